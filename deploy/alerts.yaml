@@ -19,6 +19,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: The catalog keeps changing its leader. }
 
+      - alert: StratumCatalogNotCompacting
+        expr: max(stratum_catalog_unmerged_tables and stratum_catalog_leader == 1) > 24
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "The catalog's own compactor makes no progress, so writes will stop." }
+
       - alert: StratumSnapshotStale
         expr: stratum_snapshot_age_seconds > 15
         for: 1m

@@ -2,17 +2,29 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use stratum_dedup::{Ids, Known};
 use stratum_model::{Entry, Nanos, ObjectName, Tenant, Version};
 use stratum_wire::{message, oneof};
 
-use crate::state::{Cursor, Page, Totals};
+use crate::state::{Cursor, Page, Revision, Totals};
 
 /// The longest that the leader holds a [`Request::Follow`], and so how often an idle node is heard
 /// from.
 pub const FOLLOW_HOLD: Duration = Duration::from_millis(500);
 /// How long a claim outlives its last renewal.
 pub const CLAIM_LIFETIME: Duration = Duration::from_secs(8);
+
+/// A request to another node, with what shows that the two are of one store.
+#[derive(Clone, Debug)]
+pub struct Call {
+    /// The caller's token: see `node::place`.
+    pub place: u64,
+    /// The versions that the caller builds on. A leader whose history lacks one does nothing.
+    pub known: Vec<Revision>,
+    pub request: Request,
+}
+message!(Call { 1 place, 2 known, 3 request });
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -51,6 +63,10 @@ pub enum Request {
     TimeBucket {
         is_large: bool,
     },
+    /// Asks the leader for the object that the caller has just written, or else for the lease.
+    ReadBack {
+        nonce: Option<u64>,
+    },
 }
 oneof!(Request {
     1 Apply(operation),
@@ -65,6 +81,7 @@ oneof!(Request {
     10 Peers,
     11 PingLeader,
     12 TimeBucket { 1 is_large },
+    30 ReadBack { 1 nonce },
 });
 
 #[derive(Clone, Debug)]
@@ -93,6 +110,11 @@ pub enum Reply {
         read_time: Option<Duration>,
         is_in_touch: bool,
     },
+    /// The leader has this other token, so it may be another copy's.
+    Elsewhere(u64),
+    Object(Option<Bytes>),
+    /// The store has been restored or recovered since the caller last heard of it.
+    AnotherHistory,
 }
 oneof!(Reply {
     1 Outcome(outcome),
@@ -106,6 +128,9 @@ oneof!(Reply {
     9 Known(known),
     10 Peers(nodes),
     11 Timed { 1 read_time, 2 is_in_touch },
+    30 Elsewhere(token),
+    31 Object(content),
+    32 AnotherHistory,
 });
 
 /// A member of the cluster.
@@ -151,6 +176,10 @@ pub struct Heartbeat {
     pub is_read_only: bool,
     /// Changes with the answer to [`Request::Peers`].
     pub peers_digest: u64,
+    /// Of the leader that wrote `version`.
+    pub epoch: u64,
+    /// How far the bucket's clock is known to have jumped.
+    pub jumped: Nanos,
 }
 message!(Heartbeat {
     1 version,
@@ -168,6 +197,8 @@ message!(Heartbeat {
     20 holder,
     21 is_read_only,
     22 peers_digest,
+    30 epoch,
+    31 jumped,
 });
 
 #[derive(Clone, Debug)]

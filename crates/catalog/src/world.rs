@@ -14,23 +14,34 @@ use tokio::time::Instant;
 
 use crate::{
     error::{CatalogError, Result},
-    protocol::{Reply, Request},
+    protocol::{Call, Reply},
 };
+
+pub const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The process that a node runs in.
 #[async_trait]
 pub trait Host: Send + Sync {
-    /// A monotonic clock.
+    /// A monotonic clock, which stands still while the machine is suspended.
     fn now(&self) -> Instant;
-    /// Only as a second opinion on the bucket's clock, when a store is created.
+    /// For how long it may have stood still since `earlier`. That may be far too much.
+    fn suspended_since(&self, earlier: Instant) -> Duration;
+    /// Only as a second opinion on the bucket's clock.
     fn wall_clock(&self) -> Nanos;
     fn random(&self) -> u64;
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// May never return.
-    async fn call(&self, address: &str, request: &Request) -> Result<Reply>;
+    async fn call(&self, address: &str, call: &Call) -> Result<Reply>;
 
+    /// At least this long has passed, which is what a wait needs to know.
     fn since(&self, earlier: Instant) -> Duration {
         self.now().saturating_duration_since(earlier)
+    }
+
+    /// At most this long has passed, which is what counts for something that expires.
+    fn age(&self, earlier: Instant) -> Duration {
+        self.since(earlier)
+            .saturating_add(self.suspended_since(earlier))
     }
 
     /// Within a quarter of `period`, so that nodes fall out of step.
@@ -63,10 +74,14 @@ pub trait Bucket: Send + Sync {
     }
     async fn has_ledger(&self) -> Result<bool>;
     /// Fences every ledger that was opened before: what they wrote is visible in this one, or never
-    /// will be anywhere.
+    /// will be anywhere. Gives up after [`OPEN_TIMEOUT`], unless it is getting through a long log.
     async fn open_ledger(&self, now: Nanos, permit: Arc<dyn Permit>) -> Result<Arc<dyn Ledger>>;
     fn id_segments(&self) -> Arc<dyn SegmentStore>;
     fn folder(&self) -> Option<&Path>;
+    /// Fails if the store is a folder that is no longer at its path.
+    fn check_in_place(&self) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// What a ledger waits for before each write that only a condition would otherwise fence.

@@ -161,12 +161,8 @@ impl Ingester {
         envelope: &Envelope,
         decode: impl FnOnce(&mut Intake) -> Result<(), WriteError> + Send + 'static,
     ) -> Result<Request, WriteError> {
-        let mut clock = self
-            .batcher
-            .flusher
-            .catalog
-            .clock()
-            .map_err(WriteError::unavailable)?;
+        let clock = self.batcher.flusher.catalog.current_clock().await;
+        let mut clock = clock.map_err(WriteError::unavailable)?;
         // The leader may not have noticed yet that time has moved on, as after a suspension.
         let own = std::time::UNIX_EPOCH.elapsed().map_or(0, nanos);
         clock.newest_accepted = clock.newest_accepted.max(own.saturating_add(DAY));

@@ -258,6 +258,7 @@ mod tests {
             oldest_retryable: 70 * DAY,
             newest_accepted: 101 * DAY,
             corroborated: 100 * DAY,
+            jumped: 0,
         };
         let check = |time, expected| assert_eq!(judge(stated(time).unwrap(), &clock), expected);
         check(70 * DAY - 1, Err(Rejection::TooOld));

@@ -472,9 +472,8 @@ impl Engine {
             // would.
             catalog.snapshot(None).await?;
         }
-        let own = Utc::now().timestamp_nanos_opt().unwrap_or_default();
         Ok(DateTime::from_timestamp_nanos(
-            catalog.clock()?.now_for_query(own),
+            catalog.now_for_query().await?,
         ))
     }
 

@@ -1,12 +1,11 @@
 //! From `--store` to clients for it, and the limits that suit its kind.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use object_store::{
     BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum},
     client::{ReqwestConnector, SpawnedReqwestConnector},
-    local::LocalFileSystem,
     path::Path,
     prefix::PrefixStore,
 };
@@ -14,7 +13,7 @@ use tokio::runtime::Handle;
 
 use crate::{
     error::{Result, StoreError},
-    folder_listing::FolderListing,
+    folder::{Folder, Root},
     foreign::SkipForeignKeys,
 };
 
@@ -24,7 +23,7 @@ pub(crate) struct Backend {
     pub data: Arc<dyn ObjectStore>,
     /// Retries a few times by itself.
     pub control: Arc<dyn ObjectStore>,
-    pub folder: Option<PathBuf>,
+    pub folder: Option<Arc<Root>>,
     /// How long a first attempt may stay silent before it is given up.
     pub timeout: Duration,
     pub gets_in_flight_max: usize,
@@ -69,16 +68,10 @@ impl Backend {
     }
 
     fn folder(folder: &str) -> Result<Self, Box<dyn std::error::Error>> {
-        std::fs::create_dir_all(folder)?;
-        let folder = std::fs::canonicalize(folder)?;
-        let files = LocalFileSystem::new_with_prefix(&folder)?.with_fsync(true);
-        let files = FolderListing {
-            files: Arc::new(files),
-            root: folder.clone(),
-        };
+        let files = Folder::open(folder)?;
         Ok(Self {
-            name: folder.display().to_string(),
-            folder: Some(folder),
+            name: files.root.path.display().to_string(),
+            folder: Some(files.root.clone()),
             // A slow disk is not helped by being asked again.
             timeout: Duration::from_secs(20),
             // Each holds a thread.

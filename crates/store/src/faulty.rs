@@ -45,6 +45,7 @@ pub struct FaultyStore {
     rate: Mutex<Option<Rate>>,
     failing_path: Mutex<Option<Path>>,
     standing_fault: Mutex<Option<(&'static str, Fault)>>,
+    local_fault: Mutex<Option<(&'static str, Fault)>>,
 }
 
 /// A token bucket that holds a quarter of a second's requests.
@@ -94,6 +95,11 @@ impl FaultyStore {
         *self.failing_path.lock() = Some(path.into());
     }
 
+    /// From now on every request whose path starts so meets this fault.
+    pub fn fail_under(&self, prefix_and_fault: Option<(&'static str, Fault)>) {
+        *self.local_fault.lock() = prefix_and_fault;
+    }
+
     /// Requests beyond this many a second are told to slow down.
     pub fn limit_rate(&self, per_second: Option<f64>) {
         *self.rate.lock() = per_second.map(|per_second| Rate {
@@ -126,9 +132,10 @@ impl FaultyStore {
         if self.rate.lock().as_mut().is_some_and(|rate| !rate.admits()) {
             return Err(slow_down());
         }
-        let fault = match *self.standing_fault.lock() {
+        let fault = match (*self.local_fault.lock(), *self.standing_fault.lock()) {
             _ if self.failing_path.lock().as_ref() == Some(path) => Some(Fault::Error),
-            Some((spared, fault)) if !path.as_ref().starts_with(spared) => Some(fault),
+            (Some((prefix, fault)), _) if path.as_ref().starts_with(prefix) => Some(fault),
+            (_, Some((spared, fault))) if !path.as_ref().starts_with(spared) => Some(fault),
             _ => self.faults.lock().pop_front(),
         };
         match fault {

@@ -13,6 +13,7 @@ mod budget;
 mod cache;
 mod error;
 pub mod faulty;
+mod folder;
 mod folder_listing;
 mod foreign;
 mod hedge;
@@ -107,7 +108,12 @@ impl Store {
 
     /// The folder, if the store is one. A folder has no conditional update.
     pub fn folder(&self) -> Option<&Path> {
-        self.bucket.backend.folder.as_deref()
+        Some(&self.bucket.backend.folder.as_ref()?.path)
+    }
+
+    /// Fails if the store is a folder that is no longer at its path, as then every request does.
+    pub fn check_in_place(&self) -> std::io::Result<()> {
+        (self.bucket.backend.folder.as_ref()).map_or(Ok(()), |root| root.check())
     }
 
     /// Makes sure that the bucket can be written, and that it honours conditional PUTs.
@@ -224,6 +230,7 @@ impl Store {
         let Some(root) = self.folder() else {
             return Ok(());
         };
+        (self.check_in_place()).map_err(|error| StoreError::Unavailable(error.to_string()))?;
         Ok(folder_listing::remove_unfinished(root.into(), prefix.into(), age, is_own).await?)
     }
 }

@@ -69,9 +69,10 @@ pub async fn search(
         let ids = parameters.trace_ids()?;
         let answer = match ids.as_slice() {
             [] => {
+                let now = catalog.now_for_query().await;
                 queries
                     .engine
-                    .search_traces(&tenant, parameters.search(|| Ok(catalog.clock()?.now))?)
+                    .search_traces(&tenant, parameters.search(|| Ok(now.clone()?))?)
                     .await?
             }
             ids => queries.engine.traces(&tenant, ids).await?,

@@ -49,7 +49,7 @@ pub async fn dependencies(
     let parameters = Parameters::parse(text.as_deref());
     let catalog = node.catalog()?.clone();
     let query = async move |queries: Queries| {
-        let now = catalog.clock()?.now;
+        let now = catalog.now_for_query().await?;
         let times = parameters.dependency_range(|| Ok(now))?;
         let past = TimeRange {
             max: times.max.min(now).max(times.min),

@@ -29,6 +29,8 @@ pub struct Clock {
     pub newest_accepted: Nanos,
     /// The last time on which the bucket and a leader agreed, carried on.
     pub corroborated: Nanos,
+    /// How far the bucket's clock has been seen to jump since then.
+    pub jumped: Nanos,
 }
 
 impl Clock {
@@ -54,6 +56,7 @@ impl Clock {
             },
             newest_accepted: now.saturating_add(if is_in_doubt { FUTURE_IN_DOUBT } else { DAY }),
             corroborated,
+            jumped: heartbeat.jumped,
         }
     }
 
@@ -61,8 +64,9 @@ impl Clock {
     ///
     /// The bucket's clock lags by up to a second, which would hide the newest rows from `time <= now()`.
     /// So the node's is used for as long as it agrees. It is also used if the bucket's has jumped away
-    /// from a time that the node still agrees with.
-    pub fn now_for_query(&self, wall_clock: Nanos) -> Nanos {
+    /// from a time that the node still agrees with. If no two clocks agree, the bucket's is used without
+    /// the jumps that it has been seen to make.
+    pub(super) fn now_for_query(&self, wall_clock: Nanos) -> Nanos {
         let are_near = |one: Nanos, other, within: Nanos| one.abs_diff(other) <= within as u64;
         let outvotes_bucket = |time: Nanos| {
             !are_near(time, self.now, DISAGREEMENT_MIN)
@@ -73,6 +77,12 @@ impl Clock {
             || [self.earliest, self.corroborated]
                 .into_iter()
                 .any(outvotes_bucket);
-        if is_right { wall_clock } else { self.now }
+        if is_right {
+            wall_clock
+        } else if self.is_in_doubt && self.jumped > 0 {
+            self.now.saturating_sub(self.jumped).max(self.earliest)
+        } else {
+            self.now
+        }
     }
 }

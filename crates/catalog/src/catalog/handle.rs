@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
-use stratum_model::Version;
+use stratum_model::{Nanos, Version};
 use stratum_net::Peers;
 use stratum_store::Store;
 use tokio::sync::watch;
@@ -93,8 +93,12 @@ impl Catalog {
         };
         let Self { link, stop, .. } = catalog.clone();
         host.spawn(Box::pin(async move {
-            let both = futures::future::join(node::follow(&link), node::watch_health(&link));
-            stop.run_until_cancelled(both).await;
+            let all = futures::future::join3(
+                node::follow(&link),
+                node::prove_places(&link),
+                node::watch_health(&link),
+            );
+            stop.run_until_cancelled(all).await;
         }));
         let Self {
             link,
@@ -127,7 +131,7 @@ impl Catalog {
     }
 
     /// Whether the node has found a leader and, if it holds the files, has loaded them. Once true,
-    /// it stays so.
+    /// it stays so, unless the store is restored or recovered under it.
     pub fn is_ready(&self) -> bool {
         self.link.contact.read(|contact| self.suffices(contact))
     }
@@ -167,12 +171,27 @@ impl Catalog {
         }
     }
 
+    /// For a moment after this machine wakes from a suspension, it is behind.
     pub fn clock(&self) -> Result<Clock> {
-        let heard = self.latest()?;
-        Ok(Clock::after(
+        Ok(self.carry_on(self.latest()?))
+    }
+
+    /// As [`Catalog::clock`], but it waits out that moment. For whatever a client would notice.
+    pub async fn current_clock(&self) -> Result<Clock> {
+        Ok(self.carry_on(node::heard_since_waking(&self.link).await?))
+    }
+
+    /// What `now` means in a query on this node.
+    pub async fn now_for_query(&self) -> Result<Nanos> {
+        let clock = self.current_clock().await?;
+        Ok(clock.now_for_query(self.link.around.host.wall_clock()))
+    }
+
+    fn carry_on(&self, heard: Heard) -> Clock {
+        Clock::after(
             &heard.heartbeat,
             self.link.around.host.since(heard.answered),
-        ))
+        )
     }
 
     /// The current snapshot, or an earlier one again. If the leader cannot be reached, the current

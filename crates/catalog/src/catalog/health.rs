@@ -13,15 +13,20 @@ use crate::{
 
 /// A request that takes this long is cause to look.
 const SLOW_REQUEST: Duration = Duration::from_millis(600);
+/// A write waits this long for a leader, in all. That outlasts a takeover, and leaves an SDK time to
+/// try again.
+const LEADERLESS_MAX: Duration = Duration::from_secs(8);
+const LOOK_PERIOD: Duration = Duration::from_millis(200);
 
 impl Catalog {
     /// Why load balancers should prefer this node's peers, if they should. A fault that all nodes
     /// share is no such reason.
     pub fn ailment(&self) -> Option<String> {
-        self.link
-            .health
-            .read(Health::ailment)
-            .map(|it| it.to_string())
+        if let Err(error) = self.link.around.bucket.check_in_place() {
+            return Some(error.to_string());
+        }
+        let ailment = self.link.health.read(Health::ailment);
+        ailment.map(|it| it.to_string())
     }
 
     /// Tells that this node has just refused a write for want of processor. Its leader is then
@@ -44,7 +49,21 @@ impl Catalog {
 
     /// To be raced against a write. Ends once that is known to be hopeless.
     pub async fn until_unwritable(&self) -> CatalogError {
-        CatalogError::Unavailable(self.until(false, Health::obstacle_to_writes).await)
+        let without_leader = async {
+            let mut leaderless = Duration::ZERO;
+            sleep(SLOW_REQUEST).await;
+            while leaderless < LEADERLESS_MAX {
+                self.check_writable()?;
+                sleep(LOOK_PERIOD).await;
+                leaderless += LOOK_PERIOD * u32::from(self.link.is_out_of_touch());
+            }
+            self.link.check_unobstructed()
+        };
+        tokio::select! {
+            biased;
+            obstacle = self.until(false, Health::obstacle_to_writes) => CatalogError::Unavailable(obstacle),
+            cause = without_leader => cause.err().unwrap_or(CatalogError::unavailable("no leader answers")),
+        }
     }
 
     /// To be raced against a query. Ends once a peer that `fits` is known to be better off than

@@ -180,7 +180,7 @@ async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Resu
     loop {
         let is_last = around.host.since(began) > LEASE_WAIT;
         match elector.look(Claim::Free).await {
-            Ok(Found::Won(leadership)) => return Ok(leadership),
+            Ok(Found::Won(leadership)) => return Ok(*leadership),
             Ok(Found::Holder { address, .. }) if is_last || around.bucket.folder().is_some() => {
                 return Err(CatalogError::Unusable(format!(
                     "the node at {address} is running on it: stop every node first"

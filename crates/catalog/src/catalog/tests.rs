@@ -476,7 +476,7 @@ async fn peers_need_the_secret() {
         .unwrap();
     assert!(
         stratum_net::Peers::new("guess")
-            .post(&leader, "/peer/catalog/v2")
+            .post(&leader, "/peer/catalog/v3")
             .send()
             .await
             .is_err()
@@ -528,4 +528,42 @@ async fn no_node_leads_after_a_late_write_has_overwritten_the_log() {
             assert_eq!(live(&next).await.len(), 3);
         }
     }
+}
+
+/// The lock is held as by a process that has been stopped.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a paused leader keeps the lead of a folder")]
+async fn known_issue_no_node_takes_over_a_folder_from_a_paused_leader() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path().to_str().unwrap()).unwrap();
+    let paused = std::fs::File::open(folder.path()).unwrap();
+    paused.lock().unwrap();
+    let standby = Catalog::start(store, Config::default(), CancellationToken::new());
+    let standby = standby.await.unwrap();
+    tokio::time::sleep(Duration::from_mins(2)).await;
+    assert!(
+        standby.is_ready(),
+        "a paused leader keeps the lead of a folder"
+    );
+}
+
+#[tokio::test]
+async fn a_leader_whose_folder_is_moved_stops_until_it_is_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let [path, moved] = ["store", "moved"].map(|name| dir.path().join(name));
+    let catalog = Catalog::for_tests(Store::open(path.to_str().unwrap()).unwrap()).await;
+    let (first, second) = (entry(&catalog, 0), entry(&catalog, 0));
+    commit(&catalog, &first, &[1]).await;
+
+    std::fs::rename(&path, &moved).unwrap();
+    assert!(catalog.ailment().unwrap().contains("has been moved"));
+    let refusal = || catalog.new_object(&Tenant::default(), Kind::Data).err();
+    eventually(async || refusal().is_some_and(|it| it.to_string().contains("has been moved")))
+        .await;
+
+    std::fs::remove_dir_all(&path).ok();
+    std::fs::rename(&moved, &path).unwrap();
+    eventually(async || refusal().is_none()).await;
+    commit(&catalog, &second, &[2]).await;
+    assert_eq!(live(&catalog).await.len(), 2);
 }

@@ -37,5 +37,5 @@ pub enum Found {
         holder: u64,
         has_changed: bool,
     },
-    Won(Leadership),
+    Won(Box<Leadership>),
 }

@@ -4,8 +4,9 @@
 //! counts on each yes for `validity` from *before* it asked. So a rival may take it at any moment,
 //! in two steps. It writes itself in as the successor, which ends the holder's yeses, and opens the
 //! ledger. A little more than that *after* its write, it writes itself in as the leader, and only then answers.
-//! Hence leaderships never overlap while monotonic clocks run within 8% of each other. If they do
-//! overlap, a read may be stale, but the ledger's fencing still keeps every commit.
+//! Hence leaderships never overlap while monotonic clocks run within 8% of each other, and a
+//! suspension shows on the wall clock. If they do overlap, a read may be stale, but the ledger's
+//! fencing still keeps every commit.
 //!
 //! When to replace it is only a matter of not disturbing a working leader: at once if its
 //! followers agree that they have lost it, and otherwise when it has not changed for
@@ -37,7 +38,7 @@ use crate::{
     world::{Condition, Tag, within},
 };
 
-const PATH: &str = "cluster/lease.json";
+pub const PATH: &str = "cluster/lease.json";
 /// Two renewals.
 const TAKEOVER_WAIT: Duration = Duration::from_millis(2500);
 /// The node that created the store is ahead of any rival's wait for this long.
@@ -177,87 +178,7 @@ impl Lease {
         Ok(true)
     }
 
-    /// Writes a lease where there is none: a placeholder, unless the store is new.
-    async fn create(&mut self) -> Result<Found> {
-        let probed = self.probe().await?;
-        self.check_recent(probed)?;
-        let (host, created) = (self.around.host.clone(), self.created_store);
-        let is_first = || created.is_some_and(|created| host.since(created) < HEAD_START);
-        let (sent, was_first) = (host.now(), is_first());
-        let is_won = self.write(was_first).await? && is_first();
-        Ok(if is_won {
-            self.won(sent, None).await?
-        } else {
-            Found::Nobody
-        })
-    }
-
-    /// After a write that was `sent` then. A `predecessor` may go on answering for that long.
-    async fn won(&mut self, sent: Instant, predecessor: Option<Duration>) -> Result<Found> {
-        let host = self.around.host.clone();
-        self.begins = predecessor.map(|validity| host.now() + validity * 13 / 12);
-        let confirmation = Confirmation {
-            asked: sent,
-            round_trip: host.since(sent),
-            validity: validity(false),
-            has_begun: predecessor.is_none(),
-            is_read_only: false,
-        };
-        let mut leadership = Leadership::new(host, self.holder, self.version);
-        leadership.opens += predecessor.unwrap_or_default() / 2;
-        self.confirm().await?;
-        leadership
-            .confirmation
-            .update(|it| *it = Some(confirmation));
-        Ok(Found::Won(leadership))
-    }
-
-    /// After a write that a rival may have raced. If the conditions stopped just before it, the
-    /// rival's succeeded too, and the rival may be leading. This node then disowns the lease, and
-    /// will wait for it as for any other's.
-    pub(super) async fn confirm(&mut self) -> Result<()> {
-        self.probed = None;
-        let probed = self.probe().await;
-        if probed.as_ref().is_err_and(|error| !error.is_retryable()) {
-            self.disown();
-        }
-        probed.map(drop)
-    }
-
-    pub(super) fn disown(&mut self) {
-        self.holder = self.around.host.random();
-    }
-
-    /// Returns when the probe was sent.
-    async fn probe(&mut self) -> Result<Instant> {
-        let host = &self.around.host;
-        if let Some((result, sent)) = &self.probed
-            && host.since(*sent) < PROBE_VALIDITY
-        {
-            return result.clone().map(|()| *sent);
-        }
-        let sent = host.now();
-        let result = conditions::probe(&*self.around.bucket).await;
-        if !result.as_ref().is_err_and(CatalogError::is_retryable) {
-            self.probed = Some((result.clone(), sent));
-        }
-        result.map(|()| sent)
-    }
-
-    /// This node may have been paused while it waited for the probe's answer.
-    fn check_recent(&self, probed: Instant) -> Result<()> {
-        if self.around.host.since(probed) > conditions::TIMEOUT {
-            return Err(CatalogError::unavailable(
-                "the probe of the bucket is out of date",
-            ));
-        }
-        Ok(())
-    }
-}
-
-#[async_trait]
-impl Elector for Lease {
-    async fn look(&mut self, claim: Claim) -> Result<Found> {
+    async fn look_once(&mut self, claim: Claim) -> Result<Found> {
         let (host, is_wanted) = (self.around.host.clone(), claim != Claim::Nothing);
         let (asked, before) = (host.now(), self.seen.clone());
         let Some(content) = self.read().await? else {
@@ -267,7 +188,7 @@ impl Elector for Lease {
                 Ok(Found::Nobody)
             };
         };
-        let is_lost = claim == Claim::HeldBy(content.holder) && host.since(asked) < QUICK_READ;
+        let is_lost = claim == Claim::HeldBy(content.holder) && host.age(asked) < QUICK_READ;
         let is_left =
             content.address.is_none() && content.successor.is_none() && !content.was_absent;
         // A successor writes nothing while it waits.
@@ -307,6 +228,95 @@ impl Elector for Lease {
             holder: content.holder,
             has_changed: before.is_some() && before != self.seen,
         }))
+    }
+
+    /// Writes a lease where there is none: a placeholder, unless the store is new.
+    async fn create(&mut self) -> Result<Found> {
+        let probed = self.probe().await?;
+        self.check_recent(probed)?;
+        let (host, created) = (self.around.host.clone(), self.created_store);
+        let is_first = || created.is_some_and(|created| host.age(created) < HEAD_START);
+        let (sent, was_first) = (host.now(), is_first());
+        let is_won = self.write(was_first).await? && is_first();
+        Ok(if is_won {
+            self.won(sent, None).await?
+        } else {
+            Found::Nobody
+        })
+    }
+
+    /// After a write that was `sent` then. A `predecessor` may go on answering for that long.
+    async fn won(&mut self, sent: Instant, predecessor: Option<Duration>) -> Result<Found> {
+        let host = self.around.host.clone();
+        self.begins = predecessor.map(|validity| host.now() + validity * 13 / 12);
+        let confirmation = Confirmation {
+            asked: sent,
+            round_trip: host.since(sent),
+            validity: validity(false),
+            has_begun: predecessor.is_none(),
+            is_read_only: false,
+        };
+        let mut leadership = Leadership::new(host, self.holder, self.version);
+        leadership.opens += predecessor.unwrap_or_default() / 2;
+        self.confirm().await?;
+        leadership.confirm(confirmation);
+        Ok(Found::Won(Box::new(leadership)))
+    }
+
+    /// After a write that a rival may have raced. If the conditions stopped just before it, the
+    /// rival's succeeded too, and the rival may be leading. This node then disowns the lease, and
+    /// will wait for it as for any other's.
+    pub(super) async fn confirm(&mut self) -> Result<()> {
+        self.probed = None;
+        let probed = self.probe().await;
+        if probed.as_ref().is_err_and(|error| !error.is_retryable()) {
+            self.disown();
+        }
+        probed.map(drop)
+    }
+
+    pub(super) fn disown(&mut self) {
+        self.holder = self.around.host.random();
+    }
+
+    /// Returns when the probe was sent.
+    async fn probe(&mut self) -> Result<Instant> {
+        let host = &self.around.host;
+        if let Some((result, sent)) = &self.probed
+            && host.age(*sent) < PROBE_VALIDITY
+        {
+            return result.clone().map(|()| *sent);
+        }
+        let sent = host.now();
+        let result = conditions::probe(&*self.around.bucket).await;
+        if !result.as_ref().is_err_and(CatalogError::is_retryable) {
+            self.probed = Some((result.clone(), sent));
+        }
+        result.map(|()| sent)
+    }
+
+    /// This node may have been paused while it waited for the probe's answer.
+    fn check_recent(&self, probed: Instant) -> Result<()> {
+        if self.around.host.age(probed) > conditions::TIMEOUT {
+            return Err(CatalogError::unavailable(
+                "the probe of the bucket is out of date",
+            ));
+        }
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Elector for Lease {
+    async fn look(&mut self, claim: Claim) -> Result<Found> {
+        match self.look_once(claim).await? {
+            // A leader that has lost only its peers goes on renewing, and may have done so between
+            // this node's read and its write. Its next renewal is a second away.
+            Found::Holder { holder, .. } if claim == Claim::HeldBy(holder) => {
+                self.look_once(claim).await
+            }
+            found => Ok(found),
+        }
     }
 
     async fn prepare(&mut self) -> bool {

@@ -5,6 +5,8 @@
 //! The leader locks the folder as well as the file. The file can be deleted and made again, and the
 //! new one would be free; but on NFS only the file's lock reaches other machines.
 //!
+//! The lock goes with the folder, so a leader whose folder is moved away gives up the lead.
+//!
 //! Its calls block, but only on a few bytes that need no sync.
 
 use std::{
@@ -25,6 +27,7 @@ use crate::{
     leader::{Leadership, Surroundings},
 };
 
+pub const PATH: &str = "cluster/leader.lock";
 const UPDATE_PERIOD: Duration = Duration::from_millis(500);
 
 /// Written by whoever locked the file last.
@@ -47,7 +50,7 @@ impl Lock {
         Self {
             around,
             folder: folder.into(),
-            path: folder.join("cluster/leader.lock"),
+            path: folder.join(PATH),
             held: None,
         }
     }
@@ -58,7 +61,8 @@ impl Lock {
     }
 
     fn open(&self) -> io::Result<File> {
-        fs::create_dir_all(self.folder.join("cluster"))?;
+        // It is usually there. The folder itself must never be made again.
+        fs::create_dir(self.folder.join("cluster")).ok();
         File::options().append(true).create(true).open(&self.path)
     }
 
@@ -100,10 +104,11 @@ impl Lock {
 #[async_trait]
 impl Elector for Lock {
     async fn look(&mut self, claim: Claim) -> Result<Found> {
+        self.around.bucket.check_in_place()?;
         if claim != Claim::Nothing
             && let Some(leadership) = self.try_take().map_err(|error| self.failed(error))?
         {
-            return Ok(Found::Won(leadership));
+            return Ok(Found::Won(Box::new(leadership)));
         }
         Ok(self.read().map_or(Found::Nobody, |content| Found::Holder {
             address: content.address,
@@ -112,16 +117,18 @@ impl Elector for Lock {
         }))
     }
 
-    async fn keep(&mut self, _: &Leadership) -> Result<()> {
+    async fn keep(&mut self, leadership: &Leadership) -> Result<()> {
         loop {
             sleep(UPDATE_PERIOD).await;
+            leadership.time_led();
+            self.around.bucket.check_in_place()?;
             self.update().ok();
         }
     }
 
     async fn leave(&mut self) -> Result<()> {
-        let updated = self.update();
-        self.held = None;
-        updated.map(drop).map_err(|error| self.failed(error))
+        let _held = self.held.take();
+        self.around.bucket.check_in_place()?;
+        self.update().map(drop).map_err(|error| self.failed(error))
     }
 }

@@ -14,7 +14,12 @@ pub use complaint::{PERIOD as COMPLAINT_PERIOD, complain, hear_complaint};
 pub use conditions::until_ignored as until_conditions_are_ignored;
 pub use elector::{Claim, Elector, Found};
 
-use crate::leader::Surroundings;
+use crate::{leader::Surroundings, world::Bucket};
+
+/// Of the lease or the lock.
+pub fn path(bucket: &dyn Bucket) -> &'static str {
+    bucket.folder().map_or(lease::PATH, |_| lock::PATH)
+}
 
 pub fn elector(around: &Surroundings) -> Box<dyn Elector> {
     match around.bucket.folder() {

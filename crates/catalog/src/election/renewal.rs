@@ -66,8 +66,9 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
     loop {
         let now = around.host.now();
         // Only a condition would keep the write of a leader that has lapsed from a rival's lease.
-        let may_write = !is_writing && now < renewal.confirmed + WRITE_WITHIN;
-        let next_read = (renewal.confirmed + READ_AFTER).max(last_sent + READ_PERIOD);
+        let age = around.host.age(renewal.confirmed);
+        let may_write = !is_writing && age < WRITE_WITHIN;
+        let next_read = (now + READ_AFTER.saturating_sub(age)).max(last_sent + READ_PERIOD);
         let next = if may_write {
             next_read.min(renewal.next_write)
         } else {
@@ -102,6 +103,7 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
             biased;
             Some(done) = requests.next() => done,
             () = sleep(next - now) => continue,
+            () = leadership.woken.notified() => continue,
         };
         if is_write {
             is_writing = false;
@@ -199,9 +201,7 @@ impl Renewal<'_> {
             has_begun: self.lease.begins.is_none(),
             is_read_only: self.failed_writes >= FAILED_WRITES_MAX,
         };
-        leadership
-            .confirmation
-            .update(|it| *it = Some(confirmation));
+        leadership.confirm(confirmation);
         Ok(true)
     }
 }

@@ -3,7 +3,7 @@
 //! Invariant: an object goes only when no readable snapshot lists it and no operation can still add
 //! it. Age alone proves neither: an ingester may pause for hours before its upload, or between
 //! upload and commit. Both facts stay true once they are, so any durable state will do as proof,
-//! and a deposed leader does no harm.
+//! unless the catalog has since been recovered. Hence the collector runs only under a valid lease.
 //!
 //! That is enough only while the catalog is right. So an object is deleted at once only if the
 //! catalog can account for it:

@@ -59,12 +59,17 @@ impl Epochs {
 
     /// Fails if `version` is known to be of another epoch than `id`.
     pub fn check_writer(&self, version: Version, id: u64) -> Result<()> {
-        let starts = self.earlier.iter().map(|epoch| (epoch.first, epoch.id));
-        let mut starts = starts.chain([(self.own_first, self.own_id)]);
-        match starts.rfind(|(first, _)| *first <= version) {
-            Some((_, writer)) if writer != id => Err(two_histories(version)),
+        match self.writer(version) {
+            Some(writer) if writer != id => Err(two_histories(version)),
             _ => Ok(()),
         }
+    }
+
+    /// `None` if `version` is older than the epochs that are kept.
+    pub fn writer(&self, version: Version) -> Option<u64> {
+        let starts = self.earlier.iter().map(|epoch| (epoch.first, epoch.id));
+        let mut starts = starts.chain([(self.own_first, self.own_id)]);
+        Some(starts.rfind(|(first, _)| *first <= version)?.1)
     }
 
     /// What this leader must write with `version`.

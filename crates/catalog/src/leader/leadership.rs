@@ -1,10 +1,17 @@
 //! One spell of leadership, and whether it is certain at this moment that nobody else leads.
+//!
+//! A leader that was paused, suspended or cut off cannot know what has happened since. Until it has
+//! seen its lease again it answers nothing, writes and deletes nothing, and counts no time.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use stratum_model::Version;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -12,6 +19,9 @@ use crate::{
     watched::Watched,
     world::{Host, Permit},
 };
+
+/// Under a lock, a leader that has not looked at the time for this long was paused.
+const PAUSE_MIN: Duration = Duration::from_millis(1500);
 
 /// The bucket's latest word that this node has the lease.
 #[derive(Clone, Copy)]
@@ -36,6 +46,10 @@ pub struct Leadership {
     won: Instant,
     /// `None` under a lock, which cannot lapse.
     pub confirmation: Watched<Option<Confirmation>>,
+    /// Told when a suspension has put the confirmation out of date, which no timer would notice.
+    pub woken: Notify,
+    /// The time led, and when it was last added to.
+    counted: Mutex<(Duration, Instant)>,
     pub ledger_failed: CancellationToken,
     pub ended: CancellationToken,
     /// The catalog had durably reached this version when the leadership began.
@@ -49,12 +63,47 @@ impl Leadership {
         Self {
             opens: host.now(),
             won: host.now(),
+            woken: Notify::new(),
+            counted: Mutex::new((Duration::ZERO, host.now())),
             host,
             holder,
             version_min,
             confirmation: Watched::default(),
             ledger_failed: ended.child_token(),
             ended,
+        }
+    }
+
+    pub fn confirm(&self, confirmation: Confirmation) {
+        self.time_led();
+        self.confirmation.update(|it| *it = Some(confirmation));
+    }
+
+    /// The time since it was won, less that for which it had lapsed. Under a lock this must be
+    /// called at least once a second.
+    pub fn time_led(&self) -> Duration {
+        let confirmation = self.confirmation.read(|it| *it);
+        let (total, last) = &mut *self.counted.lock();
+        let now = self.host.now();
+        let lapses = confirmation.map_or(*last + PAUSE_MIN, |it| it.asked + it.validity);
+        *total += now.min(lapses).saturating_duration_since(*last);
+        *last = now;
+        *total
+    }
+
+    /// Holds `work` still whenever the leadership is not valid, so that it then sends no request,
+    /// not even a retry. `None` if the leadership ends first.
+    pub async fn while_valid<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = pin!(work);
+        loop {
+            self.until_valid().await.ok()?;
+            let until_it_lapses = poll_fn(|context| match self.is_valid() {
+                true => work.as_mut().poll(context).map(Some),
+                false => Poll::Ready(None),
+            });
+            if let Some(done) = until_it_lapses.await {
+                return Some(done);
+            }
         }
     }
 
@@ -74,6 +123,17 @@ impl Leadership {
         self.until_it_holds(true).await
     }
 
+    /// Never returns under a lock.
+    pub async fn until_lapsed(&self) {
+        while let Some(it) = self.confirmation.read(|it| *it) {
+            match it.validity.saturating_sub(self.host.age(it.asked)) {
+                Duration::ZERO => return,
+                left => sleep(left).await,
+            }
+        }
+        std::future::pending().await
+    }
+
     /// Also waits for the lease to be read again, in case the predecessor has overwritten it.
     pub async fn until_ledger_may_open(&self) {
         sleep(self.opens.saturating_duration_since(self.host.now())).await;
@@ -89,10 +149,14 @@ impl Leadership {
     }
 
     fn holds(&self, confirmation: Option<Confirmation>, must_have_begun: bool) -> bool {
-        !self.ended.is_cancelled()
-            && confirmation.is_none_or(|it| {
-                self.host.since(it.asked) < it.validity && (it.has_begun || !must_have_begun)
-            })
+        let is_current = |it: Confirmation| {
+            let is_current = self.host.age(it.asked) < it.validity;
+            if !is_current && self.host.since(it.asked) < it.validity {
+                self.woken.notify_one();
+            }
+            is_current && (it.has_begun || !must_have_begun)
+        };
+        !self.ended.is_cancelled() && confirmation.is_none_or(is_current)
     }
 
     async fn until_it_holds(&self, must_have_begun: bool) -> Result<()> {

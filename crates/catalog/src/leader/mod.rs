@@ -13,6 +13,7 @@ mod membership;
 mod operation_locks;
 mod recovery;
 mod rederive;
+pub mod room;
 pub mod rows;
 mod sequencer;
 mod service;
@@ -21,6 +22,7 @@ mod term;
 mod transaction;
 mod watermark;
 
+pub use clocks::SUSPENSION_IGNORED;
 pub use collector::UNKNOWN_PATH;
 pub use commit_copy::{CommitCopy, CopyName};
 pub use leadership::{Confirmation, Leadership};

@@ -96,10 +96,13 @@ pub async fn recover(
     for mark in marks.iter().filter(|mark| mark.version <= version) {
         epochs.check_writer(mark.version, mark.epoch)?;
     }
-    let replica = known.state.as_ref().map(State::version);
+    let replica = known.state.as_ref().map(|state| state.head().revision());
+    if let Some(own) = replica.filter(|it| it.version <= version && it.epoch != 0) {
+        epochs.check_writer(own.version, own.epoch)?;
+    }
     let witnesses = [
         Some((known.version_min, "the lease".to_owned())),
-        replica.map(|version| (version, "this node".to_owned())),
+        replica.map(|it| (it.version, "this node".to_owned())),
         marks.last().map(|mark| (mark.version, mark.path())),
         (copies.last()).map(|it| (Version(it.version.0.saturating_sub(1)), it.path())),
         checkpoint.map(|version| (version, "a checkpoint".to_owned())),

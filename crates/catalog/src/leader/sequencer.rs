@@ -83,7 +83,8 @@ impl Sequencer {
         // A node that was paused on its way to leading may have opened the ledger after its
         // successor did. Fencing does not stop that node's writes; this does.
         self.leadership.until_valid().await?;
-        let mut transaction = Transaction::begin(self.state.clone(), self.clocks.uptime());
+        let epoch = self.watermark.epochs.own_id;
+        let mut transaction = Transaction::begin(self.state.clone(), self.clocks.uptime(), epoch);
         let (mut outcomes, mut pack) = (Vec::new(), NextPack::default());
         let mut applied = Vec::new();
         for it in &group {

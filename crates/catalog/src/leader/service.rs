@@ -4,19 +4,20 @@
 //! else has led up to then, so no other leader has answered a commit that this reply misses, and
 //! any later one will find what this one wrote.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
+use futures::future::select;
 use parking_lot::Mutex;
 use stratum_model::MovingRate;
 use tokio::time::timeout;
 
 use super::{
-    claims::Claims, clocks::Clocks, ids::StoredIds, intake::Intake, leadership::Leadership,
-    membership::Membership, surroundings::Surroundings, transaction,
+    claims::Claims, clocks::Clocks, epochs::Epochs, ids::StoredIds, intake::Intake,
+    leadership::Leadership, membership::Membership, surroundings::Surroundings, transaction,
 };
 use crate::{
     protocol::{Change, FOLLOW_HOLD, Heartbeat, Outcome, Reply, Request, least_merge_memory},
-    state::{Cursor, Page, State},
+    state::{Cursor, Page, Revision, State},
 };
 
 /// Some three megabytes, and a few milliseconds of the leader's time. Tests page through small
@@ -25,12 +26,15 @@ const PAGE_RECORDS_MAX: usize = if cfg!(test) { 16 } else { 20_000 };
 
 /// A leadership that lapsed because this node stalled is confirmed again within a round trip.
 const LAPSE_HOLD: Duration = Duration::from_millis(150);
+/// After a suspension, the bucket's clock is read again within two.
+const READING_HOLD: Duration = Duration::from_millis(400);
 
 pub struct Leader {
     around: Surroundings,
     pub leadership: Arc<Leadership>,
     clocks: Arc<Clocks>,
     ids: Arc<StoredIds>,
+    epochs: Epochs,
     intake: Intake,
     claims: Mutex<Claims>,
     membership: Mutex<Membership>,
@@ -43,6 +47,7 @@ impl Leader {
         leadership: Arc<Leadership>,
         clocks: Arc<Clocks>,
         ids: Arc<StoredIds>,
+        epochs: Epochs,
         intake: Intake,
     ) -> Self {
         let membership = Mutex::new(Membership::new(
@@ -54,6 +59,7 @@ impl Leader {
             leadership,
             clocks,
             ids,
+            epochs,
             intake,
             claims: Mutex::default(),
             membership,
@@ -61,7 +67,8 @@ impl Leader {
         }
     }
 
-    pub async fn answer(&self, request: Request) -> Reply {
+    /// `known` is what the caller builds on.
+    pub async fn answer(&self, known: &[Revision], request: Request) -> Reply {
         let leadership = &self.leadership;
         let is_valid = async || {
             matches!(
@@ -69,10 +76,18 @@ impl Leader {
                 Ok(Ok(()))
             )
         };
+        // A leader that cannot write cannot read the bucket's clock either.
+        let knows_time = async || {
+            let attempted = leadership
+                .ledger_failed
+                .run_until_cancelled(self.clocks.until_attempted());
+            timeout(READING_HOLD, attempted).await.is_ok()
+        };
         if is_valid().await
+            && knows_time().await
             && let Some(reply) = leadership
                 .ended
-                .run_until_cancelled(self.make_reply(request))
+                .run_until_cancelled(self.make_reply(known, request))
                 .await
             && is_valid().await
         {
@@ -86,9 +101,17 @@ impl Leader {
         self.around.host.since(self.membership.lock().last_company)
     }
 
-    async fn make_reply(&self, request: Request) -> Reply {
+    fn is_in_history(&self, known: Revision) -> bool {
+        let newest = self.around.replica.revision();
+        newest == Some(known)
+            || newest.is_some_and(|newest| known.version < newest.version)
+                && self.epochs.writer(known.version).unwrap_or(0) == known.epoch
+    }
+
+    async fn make_reply(&self, known: &[Revision], request: Request) -> Reply {
         let now = self.around.host.now();
         match request {
+            _ if !known.iter().all(|it| self.is_in_history(*it)) => Reply::AnotherHistory,
             Request::Apply(_) if self.leadership.ledger_failed.is_cancelled() => Reply::Overloaded,
             Request::Apply(operation) => {
                 if let Change::Commit { .. } = operation.change {
@@ -118,7 +141,10 @@ impl Leader {
             } => {
                 self.membership.lock().hear(node, in_touch, now);
                 if in_touch {
-                    timeout(FOLLOW_HOLD, self.news_for(cursor)).await.ok();
+                    // A lapse is news too: the sooner a standby hears of it, the sooner it leads.
+                    let news = pin!(self.news_for(cursor));
+                    let lapse = pin!(self.leadership.until_lapsed());
+                    timeout(FOLLOW_HOLD, select(news, lapse)).await.ok();
                 }
                 let state = self.state();
                 Reply::Heartbeat(
@@ -158,7 +184,9 @@ impl Leader {
             Request::Release { id } => Reply::Done(self.claims.lock().release(id)),
             Request::Claimed => Reply::Claimed(self.claims.lock().claimed(now)),
             Request::Peers => Reply::Peers(self.membership.lock().peers.clone()),
-            Request::PingLeader | Request::TimeBucket { .. } => Reply::NotLeader,
+            Request::PingLeader | Request::TimeBucket { .. } | Request::ReadBack { .. } => {
+                Reply::NotLeader
+            }
             Request::Totals(tenant) => Reply::Totals(self.state().snapshot().totals(&tenant)),
         }
     }
@@ -182,10 +210,12 @@ impl Leader {
         let times = state.head().clock.times(self.clocks.bucket_now(), uptime);
         Heartbeat {
             version: state.version(),
+            epoch: state.head().epoch,
             uptime,
             now: times.now,
             earliest: times.earliest.min(self.clocks.time_for_expiry()),
             corroborated: times.corroborated,
+            jumped: self.clocks.jumped(),
             clock_went_back: times.went_back,
             retention: state.head().retention,
             expired_before: state.head().expired_before(),

@@ -8,7 +8,7 @@
 use std::{sync::Arc, time::Duration};
 
 use stratum_model::{Nanos, SECOND};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
     clocks::{Clocks, Reading},
@@ -18,6 +18,7 @@ use super::{
     intake::{Intake, Prepared},
     leadership::Leadership,
     recovery::{Known, check_not_lost, recover},
+    room::until_writable,
     sequencer::Sequencer,
     service::Leader,
     surroundings::Surroundings,
@@ -26,17 +27,11 @@ use super::{
 use crate::{
     error::{CatalogError, Result},
     state::DISAGREEMENT_MIN,
-    world::{Condition, within},
+    world::{OPEN_TIMEOUT, within},
 };
 
-const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Enough to read ten million entries from scratch.
 const RECOVERY_TIMEOUT: Duration = Duration::from_mins(3);
-
-/// A new object, as large as a write of the ledger under load, by which a leader finds out whether
-/// the bucket has room.
-const ROOM_PROBE: (&str, usize) = ("probe/room", 64 << 10);
-const ROOM_PROBE_PERIOD: Duration = Duration::from_millis(1500);
 
 /// Leads until the leadership ends or the ledger fails, which ends it. Calls `announce` once it can
 /// answer. `was_following` tells whether a leader confirmed this node's replica a moment ago.
@@ -62,18 +57,19 @@ pub async fn lead(
         is_recent: was_following,
         version_min,
     };
-    let open = within(OPEN_TIMEOUT, "opening the catalog", async {
+    let prepare = within(OPEN_TIMEOUT, "opening the catalog", async {
         if is_cold {
             check_not_lost(&*around.bucket, version_min).await?;
         }
-        let reading = Reading {
-            time: around.bucket.now().await?,
-            arrived: around.host.now(),
-        };
+        let reading = Reading::take(&around).await?;
         leadership.until_ledger_may_open().await;
+        Ok(reading)
+    });
+    let open = async {
+        let reading = prepare.await?;
         let ledger = around.bucket.open_ledger(reading.time, leadership.clone());
         Ok((ledger.await?, reading))
-    });
+    };
     let Some((ledger, reading)) = leadership
         .ended
         .run_until_cancelled(open)
@@ -100,8 +96,10 @@ pub async fn lead(
         let garbage = Arc::new(Garbage::default());
         let clocks = Arc::new(Clocks::new(
             around.host.clone(),
-            state.head().uptime,
+            leadership.clone(),
+            state.head(),
             reading,
+            was_following,
         ));
         let is_copied = copies.end_at(state.version());
         let mut sequencer = Sequencer {
@@ -129,14 +127,21 @@ pub async fn lead(
             leadership.clone(),
             clocks.clone(),
             ids.clone(),
+            watermark.epochs.clone(),
             intake,
         )));
         let chores = do_chores(around.clone(), ids, clocks, garbage, watermark, copies);
-        let failed = leadership.ledger_failed.clone();
-        let ended = leadership.ended.clone();
+        let leading = leadership.clone();
         around.host.spawn(Box::pin(async move {
-            if failed.run_until_cancelled(chores).await.is_some() {
-                ended.cancel();
+            // The chores delete, which is safe only while no recovery can have made garbage live.
+            let chores = leading.while_valid(chores);
+            if leading
+                .ledger_failed
+                .run_until_cancelled(chores)
+                .await
+                .is_some()
+            {
+                leading.ended.cancel();
             }
         }));
         let stopped = leadership
@@ -170,23 +175,6 @@ pub async fn lead(
     result
 }
 
-async fn until_writable(around: &Surroundings) {
-    let ((path, bytes), bucket) = (ROOM_PROBE, &around.bucket);
-    let probe = async || {
-        bucket
-            .write(path, vec![0; bytes].into(), Condition::Always)
-            .await?;
-        bucket.remove(path).await
-    };
-    let mut has_warned = false;
-    while let Err(error) = within(ROOM_PROBE_PERIOD, "a write", probe()).await {
-        if !std::mem::replace(&mut has_warned, true) {
-            tracing::error!(%error, "the bucket takes no writes: serving only queries until it does");
-        }
-        sleep(ROOM_PROBE_PERIOD).await;
-    }
-}
-
 /// Reads the bucket's clock. After a jump it does so more often, to notice soon if that is undone.
 async fn keep_time(around: &Surroundings, clocks: &Clocks) {
     let (period, mut pause) = (around.settings.reading_period(), Duration::MAX);
@@ -211,11 +199,18 @@ async fn keep_time(around: &Surroundings, clocks: &Clocks) {
                 tracing::info!("the bucket's clock and the cluster's agree again");
             }
         }
-        sleep(pause.min(period)).await;
+        timeout(pause.min(period), clocks.outdated.notified())
+            .await
+            .ok();
         pause = pause.saturating_add(pause / 4);
-        match around.bucket.now().await {
+        let began = around.host.now();
+        match Reading::take(around).await {
             Ok(reading) => clocks.adjust(reading),
             Err(error) => tracing::warn!(%error, "could not read the bucket's clock"),
+        }
+        clocks.note_attempt(began);
+        if !clocks.is_current() {
+            pause = Duration::from_millis(500);
         }
     }
 }

@@ -43,10 +43,11 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    pub fn begin(state: State, uptime: Duration) -> Self {
+    pub fn begin(state: State, uptime: Duration, epoch: u64) -> Self {
         let head = Head {
             version: Version(state.version().0 + 1),
             uptime,
+            epoch,
             ..Head::clone(state.head())
         };
         Self {
@@ -64,7 +65,7 @@ impl Transaction {
     /// Refusals are kept like successes. Otherwise a delayed copy of a refused operation could
     /// succeed after its sender had moved on.
     pub fn decide(&mut self, operation: &Operation, has_stored_id: bool) -> Outcome {
-        if operation.id.began < self.head.timeline.commit_floor {
+        if !self.is_committable(operation.id.began) {
             return Outcome::Forgotten;
         }
         let applied = match &operation.change {
@@ -98,6 +99,12 @@ impl Transaction {
         outcome
     }
 
+    /// Whether an object that was named at this version is sure to be there still. One from a later
+    /// version than this was named before the store was restored.
+    fn is_committable(&self, began: Version) -> bool {
+        (self.head.timeline.commit_floor..self.head.version).contains(&began)
+    }
+
     /// Writes rows of another family with this version.
     pub fn include(&mut self, rows: Batch) {
         self.batch.extend(rows);
@@ -119,11 +126,9 @@ impl Transaction {
         let live = live.ok_or(Outcome::InputsGone)?;
         // An object that is live is safe from the collector, however old its name.
         let removed: BTreeSet<_> = remove.iter().map(|entry| &entry.object).collect();
-        let floor = self.head.timeline.commit_floor;
-        if add
-            .iter()
-            .any(|entry| entry.object.began < floor && !removed.contains(&entry.object))
-        {
+        if add.iter().any(|entry| {
+            !self.is_committable(entry.object.began) && !removed.contains(&entry.object)
+        }) {
             return Err(Outcome::BelowFloor);
         }
         for (added, entry) in live.into_iter().zip(remove) {

@@ -24,7 +24,7 @@ use super::{
 use crate::{
     election::{self, Claim, Elector, Found},
     error::Result,
-    leader::{self, Leadership},
+    leader::{self, Leadership, room},
     protocol::{Reply, Request},
 };
 
@@ -36,9 +36,10 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a node that failed as leader leaves the lead to others.
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(700);
 const REST_AFTER_COMPLAINT: Duration = Duration::from_secs(3);
-/// A node gives the lead to a better one at most this often, so that load cannot send it round in
-/// circles.
+/// A node gives up the lead for each reason at most this often, so that neither load nor a partition
+/// between two nodes can send it round in circles.
 const RESIGNATION_PERIOD: Duration = Duration::from_mins(5);
+const READ_ONLY_PATIENCE: Duration = Duration::from_secs(10);
 const WITNESSES_MAX: usize = 3;
 const WITNESS_TIMEOUT: Duration = PING_TIMEOUT.saturating_add(Duration::from_millis(150));
 const PING_LIFETIME: Duration = Duration::from_secs(1);
@@ -52,11 +53,18 @@ const FOLLOWED_WITHIN: Duration = Duration::from_secs(20);
 /// For leaving the lead and closing the ledger, neither of which is needed for safety.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1200);
 
+/// When this node last gave up the lead of its own accord.
+#[derive(Default)]
+struct Resignations {
+    unreachable: Option<Instant>,
+    outdone: Option<Instant>,
+}
+
 /// Runs until `cancel`, and hands over first if it leads then.
 pub async fn stand_by(link: Arc<Link>, cancel: CancellationToken) {
     let around = &link.around;
     let mut elector = election::elector(around);
-    let (mut rest, mut resigned) = (Duration::ZERO, None);
+    let (mut rest, mut resigned) = (Duration::ZERO, Resignations::default());
     while let Some(leadership) = cancel
         .run_until_cancelled(win(&link, &mut *elector, rest))
         .await
@@ -76,11 +84,11 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
     let (host, may_lead) = (&*link.around.host, link.around.config.may_lead);
     let rested = host.now() + rest;
     let (mut search_began, mut complained) = (host.now(), host.now());
-    let mut found = None;
+    let (mut found, mut read_only_since) = (None, None);
     loop {
         if !link.needs_leader() {
             link.until_it_needs_leader().await;
-            (search_began, found) = (host.now(), None);
+            (search_began, found, read_only_since) = (host.now(), None, None);
         }
         let has_lasted = host.since(search_began) > SEARCH_TIMEOUT;
         let defers = !has_lasted && link.health.read(Health::knows_better_leader);
@@ -90,10 +98,13 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
         let claim = match last.filter(|last| found.is_none_or(|found| found == *last)) {
             _ if !may_lead || defers || host.now() < rested => Claim::Nothing,
             Some(holder) if may_depose(link, elector).await => Claim::HeldBy(holder),
+            Some(holder) if can_write_instead(link, &mut read_only_since).await => {
+                Claim::HeldBy(holder)
+            }
             _ => Claim::Free,
         };
         match elector.look(claim).await {
-            Ok(Found::Won(leadership)) => return leadership,
+            Ok(Found::Won(leadership)) => return *leadership,
             Ok(Found::Holder {
                 address,
                 holder,
@@ -135,7 +146,30 @@ async fn may_depose(link: &Link, elector: &mut dyn Elector) -> bool {
         return false;
     }
     let (is_lost, is_prepared) = join(is_leader_lost(link), elector.prepare()).await;
-    is_lost && is_prepared && link.around.host.since(asked) < PING_LIFETIME
+    is_lost && is_prepared && link.around.host.age(asked) < PING_LIFETIME
+}
+
+/// Whether the leader goes on saying that it cannot write, though this node can. `since` is when it
+/// was first heard to, or this node last failed to.
+async fn can_write_instead(link: &Link, since: &mut Option<Instant>) -> bool {
+    let (around, now) = (&link.around, link.around.host.now());
+    if !link.is_read_only() || around.bucket.folder().is_some() {
+        *since = None;
+        return false;
+    }
+    if now < *since.get_or_insert(now) + READ_ONLY_PATIENCE {
+        return false;
+    }
+    if !matches!(
+        timeout(room::PROBE_PERIOD, room::probe(around)).await,
+        Ok(Ok(()))
+    ) {
+        *since = Some(now);
+        return false;
+    }
+    // If room has just been made for all, the leader finds out by itself.
+    sleep(2 * room::PROBE_PERIOD).await;
+    link.is_read_only()
 }
 
 /// Whether the leader that this node last heard answers neither it nor its peers.
@@ -169,7 +203,7 @@ async fn hold(
     link: &Arc<Link>,
     elector: &mut dyn Elector,
     leadership: Arc<Leadership>,
-    resigned: &mut Option<Instant>,
+    resigned: &mut Resignations,
     cancel: &CancellationToken,
 ) -> Duration {
     let host = &link.around.host;
@@ -180,7 +214,12 @@ async fn hold(
     link.around.host.spawn(Box::pin(async move {
         closing.send(term.await).ok();
     }));
+    let until_it_may_resign = |last: Option<Instant>| {
+        let since = last.map_or(RESIGNATION_PERIOD, |last| host.since(last));
+        sleep(RESIGNATION_PERIOD.saturating_sub(since))
+    };
     let unreachable = async {
+        until_it_may_resign(resigned.unreachable).await;
         match link
             .local_leader()
             .await
@@ -189,12 +228,12 @@ async fn hold(
             Some(leader) => election::hear_complaint(&*link.around.bucket, &leader).await,
             None => std::future::pending().await,
         }
+        resigned.unreachable = Some(host.now());
     };
     let outdone = async {
-        let since = resigned.map_or(RESIGNATION_PERIOD, |resigned| host.since(resigned));
-        sleep(RESIGNATION_PERIOD.saturating_sub(since)).await;
+        until_it_may_resign(resigned.outdone).await;
         link.health.wait_until(Health::should_hand_over).await;
-        *resigned = Some(host.now());
+        resigned.outdone = Some(host.now());
     };
     // One that has lost the bucket cannot find out that it is deposed.
     let report = async {

@@ -29,7 +29,13 @@ pub async fn follow(link: &Link) {
             in_touch,
         };
         let asked = link.around.host.now();
-        let reply = link.call(&request, TIMEOUT).await;
+        let reply = link.try_call(&request, TIMEOUT).await;
+        // Only this task starts afresh, so that it mixes no pages of two histories.
+        if let Ok(Reply::AnotherHistory) = reply {
+            link.forget_history();
+            in_touch = false;
+            continue;
+        }
         in_touch = reply.is_ok();
         let Ok(Reply::Heartbeat(heartbeat, page)) = reply else {
             under_way = catch_up.filter(|_| was_under_way);

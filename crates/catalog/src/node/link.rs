@@ -4,11 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::{Instant, sleep, timeout};
 
-use super::health::{Health, Timer};
+use super::{
+    health::{Health, Timer},
+    place::{self, Place, Standing},
+};
 use crate::{
     error::{CatalogError, Result},
     leader::{Leader, Surroundings},
-    protocol::{FOLLOW_HOLD, Heartbeat, Node, Reply, Request},
+    protocol::{Call, FOLLOW_HOLD, Heartbeat, Node, Reply, Request},
+    state::Revision,
     watched::Watched,
 };
 
@@ -31,6 +35,12 @@ pub enum Target {
     Local(Arc<Leader>),
 }
 
+impl Target {
+    fn is_own(&self) -> bool {
+        matches!(self, Self::Opening | Self::Local(_))
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Heard {
     pub heartbeat: Heartbeat,
@@ -51,6 +61,7 @@ pub struct Link {
     pub around: Surroundings,
     /// With the number of times that it has changed.
     target: Watched<(Target, u64)>,
+    pub place: Place,
     pub contact: Watched<Contact>,
     /// Why this node found that it must not lead, until it next hears from a leader.
     pub obstacle: Watched<Option<CatalogError>>,
@@ -67,6 +78,7 @@ pub struct Link {
 impl Link {
     pub fn new(around: Surroundings) -> Self {
         Self {
+            place: Place::new(&*around.host),
             around,
             target: Watched::default(),
             contact: Watched::default(),
@@ -87,7 +99,7 @@ impl Link {
             merge_memory_bytes: config.merge_memory_bytes,
             may_lead: config.may_lead,
             holds_files: self.holds_files(),
-            is_sick: self.health.read(Health::is_sick),
+            is_sick: self.health.read(Health::is_sick) || self.place.standing().is_observer,
         }
     }
 
@@ -96,8 +108,7 @@ impl Link {
     }
 
     pub fn leads(&self) -> bool {
-        self.target
-            .read(|(target, _)| matches!(target, Target::Opening | Target::Local(_)))
+        self.target.read(|(target, _)| target.is_own())
     }
 
     pub(super) fn leader(&self) -> Option<Arc<Leader>> {
@@ -132,14 +143,55 @@ impl Link {
         request: Request,
         limit: Duration,
     ) -> Option<Reply> {
-        timeout(limit, self.around.host.call(&peer.address, &request))
+        let call = self.envelop(self.place.standing(), request);
+        timeout(limit, self.around.host.call(&peer.address, &call))
             .await
             .ok()?
             .ok()
     }
 
+    pub fn envelop(&self, standing: Standing, request: Request) -> Call {
+        let heard = self.contact.read(|contact| contact.latest);
+        let heard = heard.map(|Heard { heartbeat, .. }| Revision {
+            version: heartbeat.version,
+            epoch: heartbeat.epoch,
+        });
+        Call {
+            place: standing.token,
+            known: heard
+                .into_iter()
+                .chain(self.around.replica.revision())
+                .collect(),
+            request,
+        }
+    }
+
+    /// Unless this node has begun to lead since.
+    pub(super) fn adopt(&self, standing: Standing) {
+        self.target.update(|(target, changes)| {
+            if !target.is_own() && self.place.adopt(standing) {
+                *changes += 1;
+            }
+        });
+    }
+
+    /// Drops all that this node knows of the catalog, unless it has begun to lead.
+    pub(super) fn forget_history(&self) {
+        tracing::warn!("the store has been restored or recovered: loading its catalog again");
+        // The old state is dropped outside the lock.
+        let _old = self.target.read(|(target, _)| {
+            (!target.is_own()).then(|| {
+                self.contact.update(std::mem::take);
+                self.around.replica.take()
+            })
+        });
+    }
+
     pub(super) fn point_at(&self, new: Target) {
         self.target.update(|(target, changes)| {
+            if new.is_own() {
+                self.place.prepare_to_lead(&*self.around.host);
+            }
             if !matches!((&*target, &new), (Target::Peer(old), Target::Peer(new)) if old == new) {
                 (*target, *changes) = (new, *changes + 1);
             }
@@ -172,15 +224,21 @@ impl Link {
     }
 
     /// Answers a request from a peer.
-    pub async fn answer(&self, request: Request) -> Reply {
-        match request {
+    pub async fn answer(&self, call: Call) -> Reply {
+        let (leads, token) = (self.leads(), self.place.standing().token);
+        match call.request {
+            _ if call.place != token && leads => Reply::Elsewhere(token),
+            _ if call.place != token => Reply::NotLeader,
+            Request::ReadBack { nonce } if leads => {
+                (place::read(&self.around, nonce).await).map_or(Reply::Overloaded, Reply::Object)
+            }
             Request::PingLeader => Reply::Done(self.heartbeat(PING_TIMEOUT).await.is_ok()),
             Request::TimeBucket { is_large } => Reply::Timed {
                 read_time: self.timer.recent_read_time(&self.around, is_large).await,
                 is_in_touch: !self.is_out_of_touch(),
             },
             request => match timeout(OPENING_HOLD, self.local_leader()).await {
-                Ok(Some(leader)) => leader.answer(request).await,
+                Ok(Some(leader)) => leader.answer(&call.known, request).await,
                 Ok(None) | Err(_) => Reply::NotLeader,
             },
         }
@@ -188,13 +246,46 @@ impl Link {
 
     /// One attempt, given up as soon as another node is known to lead.
     pub async fn call(&self, request: &Request, timeout: Duration) -> Result<Reply> {
+        match self.try_call(request, timeout).await? {
+            Reply::AnotherHistory => Err(CatalogError::unavailable(
+                "the store has been restored or recovered, and this node is loading it again",
+            )),
+            reply => Ok(reply),
+        }
+    }
+
+    /// As [`Link::call`], for the one caller that deals with [`Reply::AnotherHistory`].
+    pub(super) async fn try_call(&self, request: &Request, timeout: Duration) -> Result<Reply> {
         let (target, changes) = self.target.read(Clone::clone);
+        let standing = self.place.standing();
+        let call = self.envelop(standing, request.clone());
+        let changes_store = matches!(
+            request,
+            Request::Apply(_) | Request::Hold { .. } | Request::Claim { .. }
+        );
+        if let Target::Peer(address) = &target
+            && changes_store
+            && standing.is_observer
+        {
+            self.place.question(address, standing.token);
+            return Err(CatalogError::unavailable(
+                "the bucket refuses this node's writes, as it would at its quota",
+            ));
+        }
         let send = async {
             match target {
                 Target::Unknown => Err(CatalogError::unavailable("no leader is known")),
                 Target::Opening => Ok(Reply::NotLeader),
-                Target::Peer(address) => self.around.host.call(&address, request).await,
-                Target::Local(leader) => Ok(leader.answer(request.clone()).await),
+                Target::Peer(address) => match self.around.host.call(&address, &call).await? {
+                    Reply::Elsewhere(token) => {
+                        self.place.question(&address, token);
+                        Err(CatalogError::Unavailable(format!(
+                            "the leader at {address} has not been shown to use this copy of the store"
+                        )))
+                    }
+                    reply => Ok(reply),
+                },
+                Target::Local(leader) => Ok(leader.answer(&[], call.request).await),
             }
         };
         let result = tokio::select! {
@@ -268,7 +359,7 @@ impl Link {
         }
     }
 
-    pub(super) fn is_out_of_touch(&self) -> bool {
+    pub fn is_out_of_touch(&self) -> bool {
         let Contact {
             latest,
             failing_since,

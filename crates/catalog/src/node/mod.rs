@@ -5,10 +5,12 @@ mod candidate;
 mod follower;
 mod health;
 mod link;
+mod place;
 mod reading;
 
 pub use candidate::stand_by;
 pub use follower::follow;
 pub use health::{Health, watch_health};
 pub use link::{Contact, Heard, Link};
-pub use reading::{Wanted, snapshot};
+pub use place::prove_places;
+pub use reading::{Wanted, heard_since_waking, snapshot};

@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use super::link::{Contact, Heard, Link};
 use crate::{
     error::{CatalogError, Result},
+    leader::SUSPENSION_IGNORED,
     state::{Snapshot, State},
     world::within,
 };
@@ -100,27 +101,54 @@ pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> 
     })
 }
 
+/// The latest heartbeat, whose time this node can carry on. After a suspension it waits for a new
+/// one, as a query would.
+pub async fn heard_since_waking(link: &Link) -> Result<Heard> {
+    let is_usable =
+        |heard: &Heard| link.around.host.suspended_since(heard.asked) <= SUSPENSION_IGNORED;
+    let usable = |contact: &mut Contact| contact.latest.filter(is_usable);
+    let contact = link.contact.read(|contact| *contact);
+    match contact.latest {
+        None => return Err(CatalogError::unavailable("no leader found yet")),
+        Some(heard) if is_usable(&heard) => return Ok(heard),
+        Some(_) => {}
+    }
+    let failing_for = contact
+        .failing_since
+        .map(|since| link.around.host.since(since));
+    let wait = async {
+        link.heartbeat(TIMEOUT).await.ok();
+        Ok(link.contact.wait(usable).await)
+    };
+    let patience = OUTAGE_AFTER.saturating_sub(failing_for.unwrap_or_default());
+    within(patience, "asking the leader for the time", wait).await
+}
+
 async fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Version) -> Result<()> {
     // The heartbeat was taken at some moment between the two, so this node knows the leader's
     // uptime only that well.
-    let [may_have_expired, has_expired] = [heard.asked, heard.answered].map(|taken| {
-        let uptime = heard
-            .heartbeat
-            .uptime
-            .saturating_add(link.around.host.since(taken));
-        version
-            < state.head().timeline.oldest_readable(
-                uptime,
-                heard.heartbeat.version,
-                &link.around.settings,
-            )
-    });
+    let host = &link.around.host;
+    let [may_have_expired, has_expired] =
+        [host.age(heard.asked), host.since(heard.answered)].map(|elapsed| {
+            let uptime = heard.heartbeat.uptime.saturating_add(elapsed);
+            version
+                < state.head().timeline.oldest_readable(
+                    uptime,
+                    heard.heartbeat.version,
+                    &link.around.settings,
+                )
+        });
     if !may_have_expired {
         return Ok(());
     }
     // It can be neither read nor yet called expired, and after this long it has expired by either
     // reckoning.
     if !has_expired {
+        if !host.suspended_since(heard.asked).is_zero() {
+            return Err(CatalogError::unavailable(
+                "this node has been suspended, and has yet to hear from the leader",
+            ));
+        }
         sleep(heard.answered - heard.asked).await;
     }
     Err(CatalogError::Expired(version))
@@ -150,7 +178,7 @@ async fn current(link: &Link) -> Result<View> {
 fn good_enough(link: &Link, contact: &Contact, wanted: Wanted, began: Instant) -> Option<View> {
     let (heard, state) = (contact.confirmed?, link.around.replica.get()?);
     let is_fresh = heard.asked > began;
-    let is_recent = link.around.host.since(heard.asked) < link.around.settings.stale_limit;
+    let is_recent = link.around.host.age(heard.asked) < link.around.settings.stale_limit;
     let stale_will_do = !wanted.never_stale && wanted.at.max(wanted.after) <= Some(state.version());
     (is_recent && (is_fresh || stale_will_do)).then_some(View {
         state,

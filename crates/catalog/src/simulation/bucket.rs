@@ -23,7 +23,7 @@ use crate::{
     Upload,
     error::Result,
     leader::rows,
-    world::{Bucket, Condition, Ledger, Permit, Tag},
+    world::{Bucket, Condition, Ledger, OPEN_TIMEOUT, Permit, Tag, within},
 };
 
 #[derive(Clone)]
@@ -62,10 +62,13 @@ impl SimulatedBucket {
         path: Option<String>,
         serve: impl FnOnce(&Universe) -> T + Send + 'static,
     ) -> Result<T> {
+        let writer = self.route.0;
         self.request(move |universe| {
             let exists =
                 path.is_some_and(|path| universe.stored.lock().control.contains_key(&path));
-            universe.check_room(!exists).map(|()| serve(universe))
+            universe
+                .check_room(writer, !exists)
+                .map(|()| serve(universe))
         })
         .await?
     }
@@ -96,6 +99,7 @@ impl Bucket for SimulatedBucket {
     }
 
     async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>> {
+        self.universe.check_reachable(path)?;
         let path = path.to_owned();
         self.request(move |universe| {
             universe
@@ -109,6 +113,7 @@ impl Bucket for SimulatedBucket {
     }
 
     async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>> {
+        self.universe.check_reachable(path)?;
         let (name, path) = (Some(path.to_owned()), path.to_owned());
         let put = move |universe: &Universe| {
             let stored = &mut *universe.stored.lock();
@@ -171,6 +176,9 @@ impl Bucket for SimulatedBucket {
     }
 
     async fn remove(&self, path: &str) -> Result<()> {
+        if self.universe.stored.lock().refuses_deletes {
+            return Err(crate::CatalogError::unavailable("access denied"));
+        }
         let path = path.to_owned();
         self.request(move |universe| {
             universe.stored.lock().control.remove(&path);
@@ -196,10 +204,11 @@ impl Bucket for SimulatedBucket {
     }
 
     async fn open_ledger(&self, _: Nanos, permit: Arc<dyn Permit>) -> Result<Arc<dyn Ledger>> {
-        permit.wait().await?;
-        Ok(Arc::new(
-            SimulatedLedger::open(self.universe.clone(), self.route).await?,
-        ))
+        let open = async {
+            permit.wait().await?;
+            SimulatedLedger::open(self.universe.clone(), self.route).await
+        };
+        Ok(Arc::new(within(OPEN_TIMEOUT, "opening", open).await?))
     }
 
     fn id_segments(&self) -> Arc<dyn SegmentStore> {

@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{
+    accidents::LEASE,
     bucket::SimulatedBucket,
     process::{Listeners, Process},
     universe::{Place, Universe},
@@ -59,9 +60,18 @@ impl Cluster {
         }
     }
 
+    /// A cluster with no nodes yet, on the store of another `universe`.
+    pub fn on_the_same_network(&self, universe: Arc<Universe>) -> Self {
+        Self {
+            listeners: self.listeners.clone(),
+            ..Self::new(universe, self.settings)
+        }
+    }
+
     /// Kills the node's earlier process, if it has one.
     pub fn start(&self, node: usize, role: Role) -> Member {
-        let is_new_store = self.members.lock().is_empty();
+        let is_new_store = self.members.lock().is_empty()
+            && !self.universe.stored.lock().control.contains_key(LEASE);
         if let Some(earlier) = self.members.lock().remove(&node) {
             earlier.process.kill();
         }

@@ -140,7 +140,8 @@ async fn watch_the_lease(cluster: &Cluster) {
         answering.retain(|&node| {
             let link = cluster.member(node).worker.catalog.link;
             matches!(
-                link.answer(Request::Heartbeat).now_or_never(),
+                link.answer(link.envelop(link.place.standing(), Request::Heartbeat))
+                    .now_or_never(),
                 Some(Reply::Heartbeat(..))
             )
         });
@@ -234,7 +235,12 @@ async fn strike(cluster: &Cluster, quiet: &CancellationToken) {
             victim.process.pause();
             sleep(length).await;
             let clock_stood_still = universe.oracle.lock().clocks_may_stop;
-            victim.process.resume(clock_stood_still);
+            if !clock_stood_still && universe.chance(0.4) {
+                universe.note("suspension");
+                victim.process.wake_from_suspension();
+            } else {
+                victim.process.resume(clock_stood_still);
+            }
         }
         6 => {
             cluster

@@ -35,7 +35,7 @@ impl SimulatedLedger {
     pub async fn open(universe: Arc<Universe>, route: (Place, Place)) -> Result<Self> {
         let opened = universe.clone();
         let fence = async move {
-            opened.check_room(true)?;
+            opened.check_room(route.0, true)?;
             let stored = &mut *opened.stored.lock();
             stored.ledger_epoch += 1;
             stored.log.push((stored.ledger.clone(), Batch::new()));
@@ -84,8 +84,9 @@ impl Ledger for SimulatedLedger {
 
     async fn write(&self, batch: Batch) -> Result<()> {
         let (universe, next, written) = (self.universe.clone(), self.next.clone(), batch.clone());
+        let writer = self.route.0;
         let apply = async move {
-            universe.check_room(true)?;
+            universe.check_room(writer, true)?;
             let stored = &mut *universe.stored.lock();
             let position = *next.lock();
             if position < stored.log.len() {

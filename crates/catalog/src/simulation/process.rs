@@ -11,6 +11,7 @@ use std::{
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use stratum_model::Nanos;
 use tokio::{sync::oneshot, task::AbortHandle, time::Instant};
 
 use super::universe::{Place, Universe};
@@ -18,7 +19,7 @@ use crate::{
     error::{CatalogError, Result},
     leader::rows::{decode, encode},
     node::Link,
-    protocol::{Reply, Request},
+    protocol::{Call, Reply},
     world::Host,
 };
 
@@ -42,6 +43,9 @@ struct Life {
     /// Since when, and the tasks that wait to go on.
     pause: Option<(Instant, Vec<Waker>)>,
     time_unnoticed: Duration,
+    /// When each ended by the node's own clock, and its length.
+    suspensions: Vec<(Instant, Duration)>,
+    wall_clock_shift: Nanos,
 }
 
 impl Process {
@@ -75,7 +79,20 @@ impl Process {
             .get_or_insert_with(|| (Instant::now(), Vec::new()));
     }
 
-    /// The clock of a stopped process keeps running; that of a suspended machine may not.
+    pub fn set_wall_clock(&self, shift: Nanos) {
+        self.life.lock().wall_clock_shift = shift;
+    }
+
+    /// Its monotonic clock stood still, but it can tell.
+    pub fn wake_from_suspension(&self) {
+        let length = (self.life.lock().pause.as_ref()).map(|(since, _)| since.elapsed());
+        self.resume(true);
+        let suspension = length.map(|length| (self.now(), length));
+        self.life.lock().suspensions.extend(suspension);
+    }
+
+    /// The clock of a stopped process keeps running. A virtual machine may be frozen with all of its
+    /// clocks, and cannot tell.
     pub fn resume(&self, clock_stood_still: bool) {
         let mut life = self.life.lock();
         let Some((since, waiting)) = life.pause.take() else {
@@ -95,8 +112,17 @@ impl Host for Process {
             + (self.started.elapsed() - self.life.lock().time_unnoticed).mul_f64(self.clock.1)
     }
 
-    fn wall_clock(&self) -> stratum_model::Nanos {
-        self.universe.true_time()
+    fn suspended_since(&self, earlier: Instant) -> Duration {
+        let life = self.life.lock();
+        let later = life
+            .suspensions
+            .iter()
+            .filter(|(ended, _)| *ended >= earlier);
+        later.map(|(_, length)| *length).sum()
+    }
+
+    fn wall_clock(&self) -> Nanos {
+        self.universe.true_time() + self.life.lock().wall_clock_shift
     }
 
     fn random(&self) -> u64 {
@@ -118,16 +144,16 @@ impl Host for Process {
         }
     }
 
-    async fn call(&self, address: &str, request: &Request) -> Result<Reply> {
+    async fn call(&self, address: &str, call: &Call) -> Result<Reply> {
         let peer: usize = address.parse().map_err(CatalogError::unavailable)?;
         let (listeners, universe) = (self.listeners.clone(), self.universe.clone());
-        let request = decode(&universe.garble(encode(request)))?;
+        let call = decode(&universe.garble(encode(call)))?;
         let serve = async move {
             let link = listeners.lock().get(&peer).and_then(Weak::upgrade);
             let link = link.ok_or_else(|| CatalogError::unavailable("connection refused"))?;
             let (reply, replied) = oneshot::channel();
             link.around.host.clone().spawn(Box::pin(async move {
-                drop(reply.send(link.answer(request).await))
+                drop(reply.send(link.answer(call).await))
             }));
             decode(&universe.garble(encode(&replied.await.map_err(CatalogError::unavailable)?)))
         };

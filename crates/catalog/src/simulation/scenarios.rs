@@ -407,7 +407,8 @@ fn a_lease_that_is_deleted_twice_has_one_holder() {
         let answers = |node| {
             let link = cluster.member(node).worker.catalog.link;
             matches!(
-                link.answer(Request::Heartbeat).now_or_never(),
+                link.answer(link.envelop(link.place.standing(), Request::Heartbeat))
+                    .now_or_never(),
                 Some(Reply::Heartbeat(..))
             )
         };

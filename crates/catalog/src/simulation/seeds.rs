@@ -11,13 +11,14 @@ use rayon::prelude::*;
 use super::{
     accidents,
     cluster::{Run, simulate},
+    copies,
     faults::story,
     sickness,
     universe::Universe,
 };
 
 /// Each must happen in some run, or the runs prove less than they seem to.
-const EVENTS: [&str; 25] = [
+const EVENTS: [&str; 26] = [
     "commit",
     "commit below the floor",
     "cut block",
@@ -40,6 +41,7 @@ const EVENTS: [&str; 25] = [
     "second read",
     "stale read",
     "stored request",
+    "suspension",
     "swap",
     "swap below the floor",
     "two leaders",
@@ -84,6 +86,13 @@ fn the_invariants_hold_whatever_the_accidents() {
 fn the_invariants_hold_while_links_are_slow_and_the_bucket_is_full() {
     let events = EVENTS.into_iter().chain(["full bucket", "sick node"]);
     check(sickness::story, events.collect());
+}
+
+#[test]
+fn the_invariants_hold_while_nodes_run_on_a_copy_of_the_store() {
+    let play = |seed| Some((seed, simulate(seed, copies::story).failure?));
+    let failures: Vec<_> = (0..100).into_par_iter().filter_map(play).collect();
+    assert_eq!(failures, []);
 }
 
 fn check<F: Future<Output = ()> + Send + 'static>(

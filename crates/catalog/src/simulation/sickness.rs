@@ -309,3 +309,97 @@ fn a_leader_writes_its_lease_less_than_once_a_second() {
         assert!(writes.windows(2).all(|pair| pair[1] - pair[0] > seconds(1)));
     });
 }
+
+#[test]
+fn writes_resume_after_a_failed_one_though_deletes_are_refused() {
+    check(10, |cluster| async move {
+        let (universe, worker) = (&cluster.universe, cluster.member(INGEST).worker);
+        cluster.member(STANDBY).process.kill();
+        universe.stored.lock().refuses_deletes = true;
+        for _ in 0..2 {
+            universe.stored.lock().is_full = Some(false);
+            let change = worker.catalog.set_retention(cluster.settings.retention);
+            change.await.unwrap_err();
+            assert_eq!(worker.catalog.status().await.leader, Some("0".into()));
+            universe.stored.lock().is_full = None;
+            cluster.expect_service(INGEST, seconds(8)).await;
+        }
+    });
+}
+
+#[test]
+fn a_leader_that_alone_cannot_write_is_replaced_though_it_renews_its_lease() {
+    check(10, |cluster| async move {
+        cluster.universe.stored.lock().is_full_for = Some(Place::Node(LEADER));
+        cluster.expect_service(INGEST, seconds(25)).await;
+    });
+}
+
+/// What a write that is under way when the `fault` begins is told, and how soon.
+async fn expect_refusal(cluster: &Cluster, limit: Duration, cause: &str, fault: impl FnOnce()) {
+    let catalog = cluster.member(INGEST).worker.catalog;
+    fault();
+    let write = async {
+        tokio::select! {
+            biased;
+            result = catalog.set_retention(cluster.settings.retention) => result.unwrap_err(),
+            error = catalog.until_unwritable() => error,
+        }
+    };
+    let refusal = timeout(limit, write).await.expect("no reply in time");
+    assert!(refusal.to_string().contains(cause), "{refusal}");
+}
+
+#[test]
+fn a_write_that_is_under_way_when_the_bucket_fills_is_soon_told_so() {
+    check(10, |cluster| async move {
+        let fill = || cluster.universe.stored.lock().is_full = Some(true);
+        expect_refusal(&cluster, seconds(6), "as it would at its quota", fill).await;
+    });
+}
+
+#[test]
+fn a_write_that_finds_no_leader_is_refused_before_its_sender_gives_up() {
+    check(10, |cluster| async move {
+        cluster.member(STANDBY).process.kill();
+        let kill = || cluster.member(LEADER).process.kill();
+        expect_refusal(&cluster, seconds(10), "no leader", kill).await;
+    });
+}
+
+#[test]
+fn two_nodes_that_cannot_reach_each_other_do_not_keep_taking_turns() {
+    check(10, |cluster| async move {
+        for node in [QUERY, INGEST] {
+            cluster.member(node).process.kill();
+        }
+        cluster.universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(LEADER));
+        sleep(seconds(90)).await;
+        let settled = terms(&cluster);
+        sleep(seconds(180)).await;
+        assert_eq!((terms(&cluster), cluster.leaders().len()), (settled, 1));
+    });
+}
+
+#[test]
+#[should_panic(expected = "no node answers while the bucket is full")]
+fn known_issue_a_leader_that_dies_while_the_bucket_is_full_has_no_successor() {
+    check(1, |cluster| async move {
+        cluster.universe.stored.lock().is_full = Some(true);
+        cluster.member(LEADER).process.kill();
+        sleep(seconds(90)).await;
+        let answer = cluster.member(QUERY).worker.query().await;
+        assert!(answer.is_ok(), "no node answers while the bucket is full");
+    });
+}
+
+#[test]
+#[should_panic(expected = "an idle node without the bucket is still ready")]
+fn known_issue_an_idle_node_that_has_lost_the_bucket_stays_ready() {
+    check(1, |cluster| async move {
+        silence(&cluster, to_bucket(INGEST));
+        sleep(seconds(120)).await;
+        let is_sick = sick_nodes(&cluster) == [INGEST];
+        assert!(is_sick, "an idle node without the bucket is still ready");
+    });
+}

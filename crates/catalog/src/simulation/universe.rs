@@ -62,6 +62,11 @@ pub struct Stored {
     pub id_segments: BTreeMap<SegmentName, Bytes>,
     /// As at a quota, it refuses new objects. If `Some(true)`, it refuses to replace any too.
     pub is_full: Option<bool>,
+    /// It is full for this node alone, as if large requests did not get through from there.
+    pub is_full_for: Option<Place>,
+    pub refuses_deletes: bool,
+    /// A control object for which every request fails.
+    pub unreachable: Option<&'static str>,
     /// When each write of the lease arrived.
     pub lease_writes: Vec<Instant>,
     /// How far the bucket's clock is ahead of the true time.
@@ -138,11 +143,22 @@ impl Universe {
         }
     }
 
-    pub fn check_room(&self, is_new_object: bool) -> Result<()> {
-        match self.stored.lock().is_full {
+    pub fn check_room(&self, writer: Place, is_new_object: bool) -> Result<()> {
+        let stored = self.stored.lock();
+        match stored
+            .is_full
+            .or((stored.is_full_for == Some(writer)).then_some(false))
+        {
             Some(refuses_all) if refuses_all || is_new_object => {
                 Err(CatalogError::unavailable("quota exceeded"))
             }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn check_reachable(&self, path: &str) -> Result<()> {
+        match self.stored.lock().unreachable {
+            Some(unreachable) if unreachable == path => Err(CatalogError::unavailable("lost")),
             _ => Ok(()),
         }
     }

@@ -11,7 +11,7 @@ use stratum_model::{
 use tokio::time::{Instant, sleep};
 
 use super::{bucket::SimulatedBucket, oracle::Row, senders::Senders, universe::Universe};
-use crate::{Catalog, CatalogError, CommitOutcome, Result, Snapshot, SwapOutcome, Upload};
+use crate::{Catalog, CatalogError, Clock, CommitOutcome, Result, Snapshot, SwapOutcome, Upload};
 
 /// A decoded request.
 type Request = (Identity, Vec<Row>);
@@ -36,7 +36,8 @@ impl Worker {
     /// added a file.
     pub async fn ingest(&self) -> Result<bool> {
         let (universe, holder) = (&self.universe, self.catalog.new_holder());
-        let (mut requests, mut was_refused) = (self.next_batch()?, false);
+        let clock = self.catalog.current_clock().await?;
+        let (mut requests, mut was_refused) = (self.next_batch(clock), false);
         let mut refused = Vec::new();
         loop {
             // The commit must be right without asking first, and whoever holds its ids.
@@ -88,9 +89,8 @@ impl Worker {
         }
     }
 
-    fn next_batch(&self) -> Result<Vec<Request>> {
-        let (universe, clock) = (&self.universe, self.catalog.clock()?);
-
+    fn next_batch(&self, clock: Clock) -> Vec<Request> {
+        let universe = &self.universe;
         universe
             .oracle
             .lock()
@@ -110,7 +110,7 @@ impl Worker {
                 batch.push((identity, rows));
             }
         }
-        Ok(batch)
+        batch
     }
 
     /// Also tells whether any rows were left to make a file of.

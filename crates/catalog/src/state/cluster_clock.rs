@@ -7,7 +7,8 @@
 //! accepted by the later.
 //!
 //! A query's `now` has no safe side, so it needs a witness. The clock also keeps the last offset on which the bucket
-//! and a leader's own clock agreed. Nothing expires by that.
+//! and a leader's own clock agreed. Nothing expires by that. And for a node whose own clock agrees with
+//! neither, it keeps how far leaders have seen the bucket's jump since.
 
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ pub struct Observation {
     pub uptime: Duration,
     /// Whether the leader's own clock said the same.
     pub is_corroborated: bool,
+    /// The sum of the jumps that the bucket's clock has been seen to make, since it last agreed with a leader's.
+    pub jumped: Nanos,
 }
 
 /// Stored with every version.
@@ -41,8 +44,11 @@ pub struct ClusterClock {
     furthest: Nanos,
     /// The last offset that was corroborated.
     corroborated: Nanos,
+    /// Of the last observation. Zero if there was none.
+    last_offset: Nanos,
+    jumped: Nanos,
 }
-message!(ClusterClock { 1 offset, 2 behind_since, 3 furthest, 4 corroborated });
+message!(ClusterClock { 1 offset, 2 behind_since, 3 furthest, 4 corroborated, 30 last_offset, 31 jumped });
 
 /// The time, as far as the cluster can tell.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -65,6 +71,7 @@ impl ClusterClock {
             behind_since: None,
             furthest: time,
             corroborated: time,
+            ..Self::default()
         }
     }
 
@@ -81,6 +88,7 @@ impl ClusterClock {
         if observation.is_corroborated {
             self.corroborated = offset;
         }
+        (self.last_offset, self.jumped) = (offset, observation.jumped);
         self.offset.propose(offset, uptime, grace);
         if Some(offset.saturating_add(READING_LAG_MAX)) >= self.offset.settled() {
             self.behind_since = None;
@@ -91,6 +99,17 @@ impl ClusterClock {
             <= uptime
         {
             (self.offset, self.behind_since) = (Delayed::at(offset), None);
+        }
+    }
+
+    /// [`Observation::jumped`], for a new leader whose first reading has this `offset`. A clock that is ahead has
+    /// jumped only if the last leader is known to have led until now: otherwise the store may have been off.
+    pub fn jumped_by(&self, offset: Nanos, was_following: bool) -> Nanos {
+        let jump = offset.saturating_sub(self.last_offset);
+        let has_jumped = jump < -DISAGREEMENT_MIN || was_following && jump > DISAGREEMENT_MIN;
+        match self.last_offset {
+            last if last != 0 && has_jumped => self.jumped.saturating_add(jump),
+            _ => self.jumped,
         }
     }
 
@@ -133,6 +152,7 @@ mod tests {
                     offset,
                     uptime,
                     is_corroborated: *days == 0,
+                    jumped: 0,
                 },
                 Duration::from_hours(3),
             );

@@ -38,10 +38,28 @@ pub struct Head {
     pub clock: ClusterClock,
     /// Of the live entries, so that whoever loads them can tell that it has the right ones.
     pub totals: Totals,
+    /// Of the leader that wrote this version. Zero if that is not known.
+    pub epoch: u64,
 }
-message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals });
+message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch });
+
+/// A version of one history. A store that is restored from a backup uses the same numbers again,
+/// but under other epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Revision {
+    pub version: Version,
+    pub epoch: u64,
+}
+message!(Revision { 1 version, 2 epoch });
 
 impl Head {
+    pub fn revision(&self) -> Revision {
+        Revision {
+            version: self.version,
+            epoch: self.epoch,
+        }
+    }
+
     pub fn expired_before(&self) -> Nanos {
         self.timeline.expired_before(self.version)
     }

@@ -16,7 +16,7 @@ mod timeline;
 pub use cluster_clock::{ClusterClock, DISAGREEMENT_MIN, Observation, READING_LAG_MAX};
 pub use feed::{CatchUp, Cursor, Page};
 pub use file_index::{Fingerprint, Totals};
-pub use history::{Head, State};
+pub use history::{Head, Revision, State};
 pub use record::{Position, Record};
 pub use replica::Replica;
 pub use snapshot::Snapshot;

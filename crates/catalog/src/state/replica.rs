@@ -1,10 +1,10 @@
 //! The newest state that this node has, from the feed or from leading. It is always durable, and
-//! only moves forward.
+//! only moves forward within one history.
 
 use stratum_model::Version;
 use tokio::sync::watch;
 
-use super::history::State;
+use super::history::{Revision, State};
 use crate::watched::Watched;
 
 #[derive(Default)]
@@ -20,6 +20,16 @@ impl Replica {
 
     pub fn version(&self) -> Option<Version> {
         self.state.read(|state| state.as_ref().map(State::version))
+    }
+
+    pub fn revision(&self) -> Option<Revision> {
+        self.state
+            .read(|state| Some(state.as_ref()?.head().revision()))
+    }
+
+    /// Makes way for another history.
+    pub fn take(&self) -> Option<State> {
+        self.state.update(Option::take)
     }
 
     pub fn advance(&self, newer: State) {

@@ -13,7 +13,7 @@ use stratum_dedup::{SegmentName, SegmentStore};
 use stratum_model::{Kind, Nanos, ObjectName};
 use stratum_store::Store;
 
-use super::{generation, id_segments::IdSegments, slate::Slate};
+use super::{generation, id_segments::IdSegments, replay::Replay, slate::Slate};
 use crate::{
     error::{CatalogError, Result},
     leader::{CopyName, Mark, UNKNOWN_PATH},
@@ -144,8 +144,13 @@ impl Bucket for StoreBucket {
     async fn open_ledger(&self, now: Nanos, permit: Arc<dyn Permit>) -> Result<Arc<dyn Ledger>> {
         // A half-built database would leak its tasks, so the opening runs to its end even if the
         // caller gives up.
-        let opening = tokio::spawn(Slate::open(self.store.clone(), permit, now));
-        Ok(Arc::new(opening.await.map_err(CatalogError::unavailable)??))
+        let replay = Arc::new(Replay::default());
+        let opening = tokio::spawn(Slate::open(self.store.clone(), permit, now, replay.clone()));
+        tokio::select! {
+            biased;
+            opened = opening => Ok(Arc::new(opened.map_err(CatalogError::unavailable)??)),
+            error = replay.until_hopeless() => Err(error),
+        }
     }
 
     fn id_segments(&self) -> Arc<dyn SegmentStore> {
@@ -154,5 +159,9 @@ impl Bucket for StoreBucket {
 
     fn folder(&self) -> Option<&Path> {
         self.store.folder()
+    }
+
+    fn check_in_place(&self) -> Result<()> {
+        (self.store.check_in_place()).map_err(|error| CatalogError::Unusable(error.to_string()))
     }
 }

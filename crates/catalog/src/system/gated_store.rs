@@ -4,6 +4,8 @@
 //! conditions, a leader that wakes from a pause would go on with a flush, a compaction or an
 //! opening, and overwrite its successor's objects. Its other objects have names of their own.
 //!
+//! Deletes wait likewise.
+//!
 //! SlateDB also logs the errors that it is given, so they lose any quotation of the request here.
 
 use std::{
@@ -18,8 +20,9 @@ use object_store::{
     ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
     path::Path,
 };
+use tokio_util::sync::CancellationToken;
 
-use super::prefetch::Prefetch;
+use super::{prefetch::Prefetch, replay::Replay};
 use crate::world::Permit;
 
 pub struct GatedStore {
@@ -27,6 +30,10 @@ pub struct GatedStore {
     pub permit: Arc<dyn Permit>,
     /// Gone soon after the database is open.
     pub prefetch: Weak<Prefetch>,
+    /// Holds back the fence, and so the replay.
+    pub clock_is_set: CancellationToken,
+    pub replay: Arc<Replay>,
+    pub is_folder: bool,
 }
 
 #[async_trait]
@@ -35,15 +42,16 @@ impl ObjectStore for GatedStore {
         &self,
         path: &Path,
         payload: PutPayload,
-        options: PutOptions,
+        mut options: PutOptions,
     ) -> Result<PutResult> {
         self.prefetch.upgrade().inspect(|it| it.note_write());
         if options.mode != PutMode::Overwrite {
-            // A kind of error that SlateDB does not retry.
-            let refusal = |error: crate::CatalogError| Error::NotSupported {
-                source: error.into(),
-            };
+            self.clock_is_set.cancelled().await;
             self.permit.wait().await.map_err(refusal)?;
+        }
+        // A folder has no conditional update, and needs none under its lock.
+        if self.is_folder && matches!(options.mode, PutMode::Update(_)) {
+            options.mode = PutMode::Overwrite;
         }
         self.objects
             .put_opts(path, payload, options)
@@ -63,19 +71,34 @@ impl ObjectStore for GatedStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        if let Some(prefetch) = self.prefetch.upgrade()
-            && let Some(reply) = prefetch.get(path, &options).await
-        {
-            return reply;
+        let is_replay = !options.head && path.parts().any(|part| part.as_ref() == "wal");
+        let prefetched = match self.prefetch.upgrade() {
+            Some(prefetch) => prefetch.get(path, &options).await,
+            None => None,
+        };
+        let reply = match prefetched {
+            Some(reply) => reply,
+            None => self.objects.get_opts(path, options).await.map_err(redact),
+        };
+        if is_replay && reply.is_ok() {
+            self.replay.note_read();
         }
-        self.objects.get_opts(path, options).await.map_err(redact)
+        reply
     }
 
     fn delete_stream(
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        self.objects.delete_stream(paths).map_err(redact).boxed()
+        let permit = self.permit.clone();
+        let permitted = paths.and_then(move |path| {
+            let permit = permit.clone();
+            async move { permit.wait().await.map(|()| path).map_err(refusal) }
+        });
+        self.objects
+            .delete_stream(permitted.boxed())
+            .map_err(redact)
+            .boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
@@ -102,6 +125,13 @@ impl ObjectStore for GatedStore {
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
         self.objects.copy_opts(from, to, options).await
+    }
+}
+
+/// A kind of error that SlateDB does not retry.
+fn refusal(error: crate::CatalogError) -> Error {
+    Error::NotSupported {
+        source: error.into(),
     }
 }
 

@@ -1,22 +1,26 @@
 //! This process, as a node's host.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use stratum_model::Nanos;
 use stratum_net::Peers;
 use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::peers;
+use super::{peers, suspensions::Suspensions};
 use crate::{
     error::{CatalogError, Result},
-    protocol::{Reply, Request},
+    protocol::{Call, Reply},
     world::Host,
 };
 
 pub struct Process {
     runtime: Handle,
     peers: Peers,
+    suspensions: Mutex<Suspensions>,
 }
 
 impl Process {
@@ -25,6 +29,7 @@ impl Process {
         Self {
             runtime: Handle::current(),
             peers,
+            suspensions: Mutex::new(Suspensions::new()),
         }
     }
 }
@@ -32,7 +37,14 @@ impl Process {
 #[async_trait]
 impl Host for Process {
     fn now(&self) -> Instant {
+        self.suspensions.lock().notice(|| self.wall_clock());
         Instant::now()
+    }
+
+    fn suspended_since(&self, earlier: Instant) -> Duration {
+        let mut suspensions = self.suspensions.lock();
+        suspensions.notice(|| self.wall_clock());
+        suspensions.since(earlier)
     }
 
     fn wall_clock(&self) -> Nanos {
@@ -51,11 +63,11 @@ impl Host for Process {
 
     /// On this runtime whoever calls: a connection that a query had opened would make commits wait
     /// behind queries.
-    async fn call(&self, address: &str, request: &Request) -> Result<Reply> {
-        let (peers, address, request) = (self.peers.clone(), address.to_owned(), request.clone());
+    async fn call(&self, address: &str, call: &Call) -> Result<Reply> {
+        let (peers, address, call) = (self.peers.clone(), address.to_owned(), call.clone());
         let call = self
             .runtime
-            .spawn(async move { peers::call(&peers, &address, &request).await });
+            .spawn(async move { peers::call(&peers, &address, &call).await });
         AbortOnDropHandle::new(call)
             .await
             .map_err(CatalogError::unavailable)?

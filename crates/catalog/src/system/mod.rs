@@ -12,7 +12,11 @@ mod id_segments;
 mod manifest;
 mod peers;
 mod prefetch;
+mod replay;
 mod slate;
+mod slate_clock;
+mod slate_compactor;
+mod suspensions;
 mod table_cache;
 mod table_scan;
 

@@ -14,11 +14,11 @@ use crate::{
     error::{CatalogError, Result},
     leader::rows::encode,
     node::Link,
-    protocol::{Reply, Request},
+    protocol::{Call, Reply},
 };
 
 /// Changes only if releases would misread each other, so that they fail plainly instead.
-const PATH: &str = "/peer/catalog/v2";
+const PATH: &str = "/peer/catalog/v3";
 /// A swap of a hundred thousand entries fits.
 const REQUEST_BYTES_MAX: usize = 32 << 20;
 
@@ -33,8 +33,8 @@ pub fn routes(link: Arc<Link>) -> Router {
     Router::new().route(PATH, post(answer))
 }
 
-pub async fn call(peers: &Peers, address: &str, request: &Request) -> Result<Reply> {
-    let post = peers.post(address, PATH).body(encode(request));
+pub async fn call(peers: &Peers, address: &str, call: &Call) -> Result<Reply> {
+    let post = peers.post(address, PATH).body(encode(call));
     let exchange = async { post.send().await?.error_for_status()?.bytes().await };
     let failed = |error| {
         CatalogError::Unavailable(format!("the leader at {address} did not answer: {error}"))

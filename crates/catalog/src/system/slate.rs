@@ -1,36 +1,33 @@
 //! SlateDB, as the ledger. Most settings here avoid a trap that `journal/catalog.md` describes.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicI64, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use chrono::{DateTime, Utc};
-use futures::{TryStreamExt, future::BoxFuture, stream::BoxStream};
+use futures::{TryStreamExt, stream::BoxStream};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use slatedb::{
     CompactionFilter, CompactionFilterDecision, CompactionFilterError, CompactionFilterSupplier,
-    CompactionJobContext, CompactorBuilder, Db, PrefixExtractor, PrefixTarget, RowEntry,
-    ValueDeletable, WriteBatch,
-    compactor::Compactor,
+    CompactionJobContext, Db, PrefixExtractor, PrefixTarget, RowEntry, ValueDeletable, WriteBatch,
+    admin::Admin,
     config::{
-        CloseOptions, CompactionWorkerOptions, CompactorOptions, DurabilityLevel, FlushOptions,
-        FlushType, GarbageCollectorOptions, ReadOptions, Settings,
+        CloseOptions, DurabilityLevel, FlushOptions, FlushType, GarbageCollectorOptions,
+        ReadOptions, Settings,
     },
 };
-use slatedb_common::clock::{SystemClock, SystemClockTicker};
-use stratum_model::{Nanos, nanos};
+use stratum_model::Nanos;
 use stratum_store::Store;
 use tokio::{runtime::Handle, task::JoinHandle, time::Instant};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use super::{gated_store::GatedStore, generation, prefetch::Prefetch, table_cache, table_scan};
+use super::{
+    gated_store::GatedStore, generation, prefetch::Prefetch, replay::Replay,
+    slate_clock::SlateClock, slate_compactor::SlateCompactor, table_cache, table_scan,
+};
 use crate::{
     error::{CatalogError, Result},
     leader::rows,
@@ -38,11 +35,11 @@ use crate::{
 };
 
 /// Its default is for ever, which would keep an abandoned database alive through an outage.
-const STORE_RETRIES_MAX: Option<u32> = Some(6);
+pub(super) const STORE_RETRIES_MAX: Option<u32> = Some(6);
 /// The next leader replays every write since the last flush of the memtable, one object each.
 const FLUSH_AFTER: (u32, Duration) = (32, Duration::from_secs(3));
-/// Before the compactor starts, by when the first commits are through.
-const COMPACTOR_PAUSE: Duration = Duration::from_secs(1);
+/// Past this the opening goes ahead, and at worst has to be repeated.
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Through the opening, the recovery and the first commits.
 const PREFETCH_LIFETIME: Duration = Duration::from_secs(5);
 
@@ -72,13 +69,25 @@ impl Slate {
         Ok(first.is_some())
     }
 
-    pub async fn open(store: Store, permit: Arc<dyn Permit>, now: Nanos) -> Result<Self> {
+    pub async fn open(
+        store: Store,
+        permit: Arc<dyn Permit>,
+        now: Nanos,
+        replay: Arc<Replay>,
+    ) -> Result<Self> {
+        let (clock, clock_is_set) = (
+            Arc::new(SlateClock::starting_at(now)),
+            CancellationToken::new(),
+        );
         let path = generation::current_path(&store).await?;
         let prefetch = Arc::new(Prefetch::new(store.raw(), path.clone()));
         let objects: Arc<dyn ObjectStore> = Arc::new(GatedStore {
             objects: store.raw(),
-            permit,
+            permit: permit.clone(),
             prefetch: Arc::downgrade(&prefetch),
+            clock_is_set: clock_is_set.clone(),
+            replay: replay.clone(),
+            is_folder: store.folder().is_some(),
         });
         if store.folder().is_none() {
             tokio::spawn(tokio::time::timeout(PREFETCH_LIFETIME, async move {
@@ -89,31 +98,40 @@ impl Slate {
         } else {
             drop(prefetch);
         }
-        let clock = Arc::new(BucketClock {
-            at_start: now.into(),
-            start: Instant::now(),
-        });
-        let obsolete = ObsoleteRows::default();
-        let compactor = {
-            let (objects, clock, obsolete) = (objects.clone(), clock.clone(), obsolete.clone());
-            let path = path.clone();
-            move || {
-                CompactorBuilder::new(path.clone(), objects.clone())
-                    .with_options(compactor_options())
-                    .with_system_clock(clock.clone())
-                    .with_compaction_filter_supplier(Arc::new(obsolete.clone()))
-                    .build()
+        let (obsolete, opened) = (ObsoleteRows::default(), Arc::new(OnceLock::new()));
+        let compactor = SlateCompactor {
+            path: path.clone(),
+            objects: objects.clone(),
+            clock: clock.clone(),
+            filter: Arc::new(obsolete.clone()),
+            permit,
+            db: opened.clone(),
+        };
+        let closing = CancellationToken::new();
+        tokio::spawn(compactor.keep_running(replay.clone(), closing.clone()));
+        let unless_opened = closing.clone().drop_guard();
+        // A long replay flushes tables, which must not be dated before the last.
+        let set_clock = async {
+            let _when_done = clock_is_set.drop_guard();
+            let admin = Admin::builder(path.clone(), store.raw()).build();
+            let manifest = tokio::time::timeout(MANIFEST_TIMEOUT, admin.read_manifest(None));
+            if let Ok(Ok(Some(manifest))) = manifest.await {
+                clock.pass_tables(&manifest);
             }
         };
-        let db = Db::builder(path, objects)
-            .with_settings(settings(store.folder().is_some()))
+        let db = Db::builder(path.clone(), objects)
+            .with_settings(settings())
             .with_system_clock(clock.clone())
             .with_segment_extractor(Arc::new(FirstByte))
             .with_block_cache_policy(table_cache::policy())
             .with_db_cache(table_cache::new(), 0);
-        let db = db.build().await.map_err(CatalogError::unavailable)?;
-        let closing = CancellationToken::new();
-        tokio::spawn(keep_compacting(compactor, closing.clone()));
+        let (db, ()) = tokio::join!(db.build(), set_clock);
+        let db = db.map_err(CatalogError::unavailable)?;
+        clock.pass_tables(&db.manifest());
+        opened.set(db.clone()).ok();
+        unless_opened.disarm();
+        // Which starts the compactor, if there was no log to read.
+        replay.note_read();
         // The first write flushes. What was replayed must not pile up over many short terms, and
         // once the fence is never read again, no late write of a predecessor's can matter.
         let unflushed = Mutex::new(Unflushed {
@@ -139,9 +157,7 @@ impl Slate {
             .await
             .map_err(CatalogError::unavailable)?
         {
-            clock
-                .at_start
-                .fetch_max(head.create_ts.saturating_mul(1_000_000), Relaxed);
+            clock.pass(head.create_ts);
         }
         Ok(slate)
     }
@@ -228,19 +244,6 @@ impl Drop for Slate {
     }
 }
 
-/// Beside the database and not within it, whose opening would wait for the compactor's: six more
-/// round trips in a row.
-async fn keep_compacting(compactor: impl Fn() -> Compactor, closing: CancellationToken) {
-    let pause = || closing.run_until_cancelled(tokio::time::sleep(COMPACTOR_PAUSE));
-    while pause().await.is_some() {
-        let compactor = compactor();
-        if let Some(Err(error)) = closing.run_until_cancelled(compactor.run()).await {
-            tracing::warn!(%error, "the catalog's compactor has stopped; starting it again");
-        }
-        compactor.stop().await.ok();
-    }
-}
-
 /// Without a flush, which would race with the next leader's opening and saves it no time.
 async fn close(db: Db) {
     db.close_with_options(CloseOptions { flush_type: None })
@@ -248,7 +251,7 @@ async fn close(db: Db) {
         .ok();
 }
 
-fn settings(is_folder: bool) -> Settings {
+fn settings() -> Settings {
     Settings {
         // The sequencer makes the groups and flushes each, so no timer is needed.
         flush_interval: None,
@@ -261,27 +264,10 @@ fn settings(is_folder: bool) -> Settings {
         object_store_max_retries: STORE_RETRIES_MAX,
         // Leave the write-ahead log's fences uncollected, as is the default: without them a paused
         // leader loses commits.
-        garbage_collector_options: Some(GarbageCollectorOptions {
-            // They need conditional updates. On a folder the lock already keeps a second writer
-            // out.
-            boundary_files_enabled: !is_folder,
-            ..GarbageCollectorOptions::default()
-        }),
+        // Keep its boundary files too, or a reader that is behind a collected manifest takes its own
+        // for the latest.
+        garbage_collector_options: Some(GarbageCollectorOptions::default()),
         ..Settings::default()
-    }
-}
-
-fn compactor_options() -> CompactorOptions {
-    // A look-up of a late request fetches a whole table's filter, so tables stay small.
-    let worker = CompactionWorkerOptions {
-        max_sst_size: 32 << 20,
-        max_subcompactions: 2,
-        ..Default::default()
-    };
-    CompactorOptions {
-        worker: Some(worker),
-        object_store_max_retries: STORE_RETRIES_MAX,
-        ..Default::default()
     }
 }
 
@@ -333,29 +319,5 @@ impl CompactionFilter for ObsoleteRows {
     }
 }
 
-/// SlateDB stamps rows and judges the age of its own objects by a clock. A leader whose wall clock
-/// was a week ahead would delete tables still in use, and stop its successors from writing for that
-/// week.
-#[derive(Debug)]
-struct BucketClock {
-    at_start: AtomicI64,
-    start: Instant,
-}
-
-impl SystemClock for BucketClock {
-    fn now(&self) -> DateTime<Utc> {
-        DateTime::from_timestamp_nanos(
-            self.at_start
-                .load(Relaxed)
-                .saturating_add(nanos(self.start.elapsed())),
-        )
-    }
-
-    fn sleep(&self, duration: Duration) -> BoxFuture<'_, ()> {
-        Box::pin(tokio::time::sleep(duration))
-    }
-
-    fn ticker(&self, duration: Duration) -> SystemClockTicker<'_> {
-        SystemClockTicker::new(self, duration)
-    }
-}
+#[cfg(test)]
+mod tests;

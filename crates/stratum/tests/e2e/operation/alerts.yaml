@@ -45,12 +45,14 @@ tests:
       - { series: stratum_store_checksum_mismatches_total, values: 0x10 1x10 }
       - { series: stratum_reload_failing, values: 1x20 }
       - { series: stratum_node_sick, values: 1x20 }
+      - { series: stratum_catalog_unmerged_tables, values: 64x20 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
           - { labels: '{alertname="StratumNodeDown"}', value: 1 }
           - { labels: '{alertname="StratumLeaderChanging"}', value: 1 }
+          - { labels: '{alertname="StratumCatalogNotCompacting"}', value: 1 }
           - { labels: '{alertname="StratumSnapshotStale"}', value: 1 }
           - { labels: '{alertname="StratumNodeSick"}', value: 1 }
           - { labels: '{alertname="StratumAcksSlow"}', value: 1 }

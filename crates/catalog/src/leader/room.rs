@@ -1,0 +1,59 @@
+//! Finds out whether a bucket that has refused writes, as at its quota, takes them again.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{sleep, timeout};
+
+use super::surroundings::Surroundings;
+use crate::{
+    error::Result,
+    world::{Condition, within},
+};
+
+/// As large as a write of the ledger under load.
+static PROBE: [u8; 64 << 10] = [0; _];
+pub const PROBE_PERIOD: Duration = Duration::from_millis(1500);
+/// As long as a write of the ledger may take.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Writes a new object, since a full bucket may still let one be replaced. It is deleted if the
+/// bucket allows that.
+pub async fn probe(around: &Surroundings) -> Result<()> {
+    let path = format!("probe/room-{:016x}", around.host.random());
+    let (bucket, (tell, told)) = (around.bucket.clone(), tokio::sync::oneshot::channel());
+    // In a task of its own, to clean up after a caller that has given up.
+    around.host.spawn(Box::pin(async move {
+        let write = bucket.write(&path, Bytes::from_static(&PROBE), Condition::Always);
+        let written = within(PROBE_TIMEOUT, "a write", write).await;
+        let exists = written.is_ok();
+        tell.send(written.map(drop)).ok();
+        if exists {
+            timeout(PROBE_TIMEOUT, bucket.remove(&path)).await.ok();
+        }
+    }));
+    told.await.map_err(crate::CatalogError::unavailable)?
+}
+
+/// Probes overlap, so that neither a slow link nor a lost request holds this up.
+pub async fn until_writable(around: &Surroundings) {
+    let (mut probes, mut has_warned) = (FuturesUnordered::new(), false);
+    loop {
+        probes.push(probe(around));
+        let mut period = Box::pin(sleep(PROBE_PERIOD));
+        loop {
+            match tokio::select! {
+                biased;
+                Some(probed) = probes.next() => probed,
+                () = &mut period => break,
+            } {
+                Ok(()) => return,
+                Err(_) if std::mem::replace(&mut has_warned, true) => {}
+                Err(error) => {
+                    tracing::error!(%error, "the bucket takes no writes: serving only queries until it does")
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Makes sure that a node and its leader use the same copy of the store.
+//!
+//! A backup, a clone or a replica has the original's secret, and its lease names the original's
+//! leader. A node there that followed that leader would commit files which the original lacks, and
+//! the original would delete the inputs of its merges. Nothing that is stored can tell two copies
+//! apart, and nor can their URLs, since one store may be reached by several.
+//!
+//! So each process draws a random *token*, which is never stored, and sends it with every call.
+//! Nodes answer only calls that bear their own. A node that a leader turns away:
+//!
+//! 1. writes an object with a random name;
+//! 2. asks the leader to read it back;
+//! 3. if the leader finds it, adopts the leader's token.
+//!
+//! Hence nodes with one token share a place. A standby keeps the token when it takes over, so a
+//! takeover needs no new proofs. If the leader finds nothing, the node goes on as if that leader
+//! were dead, and so may take the lead of its own copy.
+//!
+//! A node that cannot write, as at a quota or with credentials for reading only, has weaker
+//! evidence: that it and the leader read the same lease. A copy that was made a moment ago would
+//! pass too. So such a node is an *observer*: it reads the catalog, changes nothing, is given no
+//! work by its peers, and keeps checking.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::try_join;
+use tokio::time::{sleep, timeout};
+
+use super::link::Link;
+use crate::{
+    election,
+    error::{CatalogError, Result},
+    leader::Surroundings,
+    protocol::{Call, Reply, Request},
+    watched::Watched,
+    world::{Condition, Host, within},
+};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// The lease may be renewed between the two reads of it.
+const LEASE_COMPARISONS_MAX: usize = 4;
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// How often an observer checks again, and a node whose leader was found to be elsewhere.
+const RECHECK_PERIOD: Duration = Duration::from_secs(5);
+
+/// What this node knows of who shares its copy of the store.
+pub struct Place {
+    standing: Watched<Standing>,
+    /// A leader that has yet to be shown to share it.
+    unproven: Watched<Option<Stranger>>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Standing {
+    pub token: u64,
+    pub is_observer: bool,
+}
+
+#[derive(Clone)]
+struct Stranger {
+    address: String,
+    token: u64,
+}
+
+impl Standing {
+    fn alone(host: &dyn Host) -> Self {
+        Self {
+            token: host.random(),
+            is_observer: false,
+        }
+    }
+}
+
+impl Place {
+    pub fn new(host: &dyn Host) -> Self {
+        let standing = Watched::default();
+        standing.update(|it| *it = Standing::alone(host));
+        Self {
+            standing,
+            unproven: Watched::default(),
+        }
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing.read(|it| *it)
+    }
+
+    /// Returns whether the token has changed.
+    pub fn adopt(&self, new: Standing) -> bool {
+        self.standing.update(|it| std::mem::replace(it, new)).token != new.token
+    }
+
+    /// An observer's token may be another copy's, so it must not be handed on.
+    pub fn prepare_to_lead(&self, host: &dyn Host) {
+        if self.standing().is_observer {
+            self.adopt(Standing::alone(host));
+        }
+    }
+
+    /// Asks for a proof, against the leader at `address` whose token this is.
+    pub fn question(&self, address: &str, token: u64) {
+        let address = address.to_owned();
+        self.unproven
+            .update(|it| *it = Some(Stranger { address, token }));
+    }
+}
+
+/// Carries out the proofs that are asked for, for as long as the node runs.
+pub async fn prove_places(link: &Link) {
+    let (place, mut logged) = (&link.place, None);
+    loop {
+        let asked = timeout(RECHECK_PERIOD, place.unproven.wait(Option::take)).await;
+        let Standing { token, is_observer } = place.standing();
+        let current = || {
+            link.leader_address()
+                .map(|address| Stranger { address, token })
+        };
+        let Some(leader) =
+            (asked.ok().or_else(current)).filter(|it| is_observer || it.token != token)
+        else {
+            continue;
+        };
+        let settle = async {
+            match prove(link, &leader).await {
+                Ok(Some(standing)) => {
+                    link.adopt(standing);
+                    sleep(RETRY_PAUSE).await;
+                }
+                Ok(None) => {
+                    if token == leader.token {
+                        link.adopt(Standing::alone(&*link.around.host));
+                    }
+                    if logged.replace(leader.token) != Some(leader.token) {
+                        tracing::warn!(
+                            leader = leader.address,
+                            "not following the leader that this store names: it leads another \
+                             copy of the store. If that is a surprise, check --store"
+                        );
+                    }
+                    sleep(RECHECK_PERIOD).await;
+                }
+                Err(error) => {
+                    tracing::debug!(%error, "could not tell whether the leader uses this store");
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        };
+        let is_another =
+            |it: &Option<Stranger>| it.as_ref().is_some_and(|it| it.token != leader.token);
+        tokio::select! {
+            biased;
+            () = settle => {}
+            () = place.unproven.wait_until(is_another) => {}
+        }
+    }
+}
+
+/// `None` if the leader uses another copy.
+async fn prove(link: &Link, leader: &Stranger) -> Result<Option<Standing>> {
+    let Surroundings { host, bucket, .. } = &link.around;
+    let (nonce, token) = (host.random(), leader.token);
+    let read_there = async |nonce| {
+        let call = Call {
+            place: token,
+            known: Vec::new(),
+            request: Request::ReadBack { nonce },
+        };
+        match within(REQUEST_TIMEOUT, "a call", host.call(&leader.address, &call)).await? {
+            Reply::Object(content) => Ok(content),
+            _ => Err(CatalogError::unavailable("the leader read nothing back")),
+        }
+    };
+    let standing = |is_observer| Standing { token, is_observer };
+
+    let path = nonce_path(nonce);
+    let write = bucket.write(&path, "place".into(), Condition::Always);
+    if within(REQUEST_TIMEOUT, "a write", write).await.is_ok() {
+        let found = read_there(Some(nonce)).await;
+        let bucket = bucket.clone();
+        // One that is left behind does no harm.
+        host.spawn(Box::pin(async move {
+            timeout(REQUEST_TIMEOUT, bucket.remove(&path)).await.ok();
+        }));
+        return Ok(found?.map(|_| standing(false)));
+    }
+    for _ in 0..LEASE_COMPARISONS_MAX {
+        let (here, there) = try_join!(read(&link.around, None), read_there(None))?;
+        if here.is_some() && here == there {
+            return Ok(Some(standing(true)));
+        }
+    }
+    Ok(None)
+}
+
+/// The object that was written for a `nonce`, or without one the lease.
+pub async fn read(around: &Surroundings, nonce: Option<u64>) -> Result<Option<Bytes>> {
+    let path = nonce.map_or_else(|| election::path(&*around.bucket).to_owned(), nonce_path);
+    let found = within(REQUEST_TIMEOUT, "a read", around.bucket.read(&path)).await?;
+    Ok(found.map(|(content, _)| content))
+}
+
+fn nonce_path(nonce: u64) -> String {
+    format!("probe/place-{nonce:016x}")
+}

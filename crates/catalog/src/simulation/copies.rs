@@ -1,0 +1,190 @@
+//! The whole store is copied while its nodes run, or is put back from such a copy.
+//!
+//! A copy is a universe of its own, whose nodes are on the original's network. The original's oracle
+//! fails the run if its catalog lists a file that only the copy has.
+
+use std::{sync::Arc, time::Duration};
+
+use stratum_model::{Kind, Signal, Tenant, TimeRange};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    accidents::LEASE,
+    cluster::{Cluster, Role},
+    faults::{self, put_to_work},
+    oracle::Row,
+    scenarios::{INGEST, LEADER, QUERY, STANDBY, check, check_with, seconds, soon_collected},
+    universe::Universe,
+};
+use crate::{CommitOutcome, Result};
+
+const ON_COPY: usize = 10;
+
+/// Replaces all that is stored. No oracle judges what is done to it from then on.
+fn copy_store(from: &Universe, to: &Universe) {
+    to.garbling.get_or_init(|| 0.0);
+    to.oracle.lock().objects = from.oracle.lock().objects.clone();
+    let (from, mut to) = (from.stored.lock(), to.stored.lock());
+    (to.control, to.id_segments) = (from.control.clone(), from.id_segments.clone());
+    (to.ledger, to.ledger_epoch) = (from.ledger.clone(), from.ledger_epoch);
+}
+
+fn copy_of(original: &Cluster) -> Cluster {
+    let copy = original.on_the_same_network(Universe::new(original.universe.roll(0..u64::MAX)));
+    copy_store(&original.universe, &copy.universe);
+    copy
+}
+
+/// Commits a file of one row, with no ids.
+async fn commit(cluster: &Cluster, node: usize) -> Result<bool> {
+    let worker = cluster.member(node).worker;
+    let row = Row {
+        event: worker.universe.roll(1 << 32..u64::MAX),
+        time: worker.catalog.clock()?.now,
+    };
+    let entry = worker.upload(vec![row], Default::default()).await?;
+    let outcome = worker.catalog.commit(entry, Arc::default()).await?;
+    Ok(matches!(outcome, CommitOutcome::Committed(_)))
+}
+
+/// Each live file must be in this cluster's own bucket.
+async fn count_files(cluster: &Cluster, node: usize) -> usize {
+    let catalog = cluster.member(node).worker.catalog;
+    let snapshot = catalog.fresh_snapshot().await.unwrap();
+    let oracle = cluster.universe.oracle.lock();
+    let files = snapshot.entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL);
+    files
+        .inspect(|file| assert!(oracle.objects.contains_key(&file.object)))
+        .count()
+}
+
+/// The usual faults, while nodes of every role work on a copy that was made among them.
+pub async fn story(universe: Arc<Universe>) {
+    let (original, quiet) = faults::begin(universe.clone(), seconds(2));
+    let work_on_a_copy = async {
+        sleep(universe.millis(0..30_000)).await;
+        let copy = copy_of(&original);
+        for (node, role) in (ON_COPY..).zip([Role::Ingest, Role::All]) {
+            let member = copy.start(node, role);
+            let copy = copy.clone();
+            member.keep_doing(1000, &quiet, move |_| {
+                let copy = copy.clone();
+                async move { commit(&copy, node).await.map(drop) }
+            });
+            sleep(universe.millis(0..8000)).await;
+        }
+        copy
+    };
+    let (copy, ()) = futures::join!(work_on_a_copy, faults::strike_all(&original, &quiet));
+    faults::end(&original, &quiet, Duration::ZERO).await;
+    assert_eq!(*copy.universe.panic.lock(), None);
+}
+
+#[test]
+fn a_node_on_a_copy_leads_the_copy_and_leaves_the_original_alone() {
+    check(20, |original| async move {
+        let (before, copy) = (count_files(&original, QUERY).await, copy_of(&original));
+        let follower = copy.start(ON_COPY, Role::Ingest).worker.catalog;
+        sleep(seconds(20)).await;
+        assert!(!follower.is_ready(), "it follows the original's leader");
+
+        copy.start(ON_COPY + 1, Role::All);
+        sleep(seconds(10)).await;
+        assert_eq!(commit(&copy, ON_COPY).await, Ok(true));
+        assert_eq!(count_files(&copy, ON_COPY + 1).await, before + 1);
+        assert_eq!(count_files(&original, QUERY).await, before);
+        assert_eq!(original.leaders(), [LEADER]);
+    });
+}
+
+/// Its lease keeps changing, as if its leader were alive. It may refuse writes too.
+#[test]
+fn a_node_on_a_replica_changes_nothing() {
+    check(20, |original| async move {
+        let replica = copy_of(&original);
+        replica.universe.stored.lock().is_full =
+            original.universe.pick(&[None, Some(true)]).unwrap();
+        let catalog = replica.start(ON_COPY, Role::All).worker.catalog;
+        let replicate = async {
+            loop {
+                let lease = original.universe.stored.lock().control[LEASE].clone();
+                (replica.universe.stored.lock().control).insert(LEASE.into(), lease);
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let shorten = async {
+            sleep(seconds(10)).await;
+            catalog.set_retention(seconds(1)).await
+        };
+        tokio::select! {
+            biased;
+            changed = shorten => assert!(changed.is_err()),
+            never = replicate => never,
+        }
+        let settings = original.member(LEADER).worker.catalog.settings();
+        assert_eq!(settings, original.settings);
+        // Nor does it go on reading once the replica falls behind.
+        sleep(seconds(30)).await;
+        let leader = catalog.status().await.leader;
+        assert_ne!(leader, Some(LEADER.to_string()));
+    });
+}
+
+/// As when a cluster is moved to a copy one node at a time. The others go on calling its address.
+#[test]
+fn a_leader_that_is_restarted_on_a_copy_takes_no_node_with_it() {
+    check_with(soon_collected(), 20, |original| async move {
+        let (copy, quiet) = (copy_of(&original), CancellationToken::new());
+        let before = count_files(&original, QUERY).await;
+        for node in [LEADER, STANDBY] {
+            original.member(node).process.kill();
+        }
+        put_to_work(original.member(INGEST), &quiet);
+        copy.start(LEADER, Role::All);
+        sleep(seconds(30)).await;
+        assert_eq!(count_files(&copy, LEADER).await, before);
+        original.start(STANDBY, Role::All);
+        original.expect_service(INGEST, seconds(15)).await;
+    });
+}
+
+/// The restored store may or may not have passed the old one's version by the time that they hear
+/// of it.
+#[test]
+fn nodes_that_outlive_a_restore_answer_from_the_restored_store() {
+    check(40, |cluster| async move {
+        let universe = &cluster.universe;
+        let (before, backup) = (count_files(&cluster, QUERY).await, copy_of(&cluster));
+        for _ in 0..10 {
+            assert_eq!(commit(&cluster, INGEST).await, Ok(true));
+        }
+        sleep(seconds(1)).await;
+        for node in cluster.nodes() {
+            cluster.member(node).process.pause();
+        }
+        for node in [LEADER, STANDBY] {
+            cluster.member(node).process.kill();
+        }
+        sleep(seconds(5)).await;
+        copy_store(&backup.universe, universe);
+
+        cluster
+            .start(LEADER, Role::All)
+            .worker
+            .catalog
+            .ready()
+            .await;
+        let since = universe.roll(1..20) as usize;
+        for _ in 0..since {
+            assert_eq!(commit(&cluster, LEADER).await, Ok(true));
+        }
+        for node in [QUERY, INGEST] {
+            cluster.member(node).process.resume(false);
+        }
+        assert_eq!(count_files(&cluster, QUERY).await, before + since);
+        sleep(seconds(3)).await;
+        assert_eq!(commit(&cluster, INGEST).await, Ok(true));
+        assert_eq!(count_files(&cluster, QUERY).await, before + since + 1);
+    });
+}

@@ -1,0 +1,177 @@
+//! A node sleeps, is paused or loses the bucket for a long time, and then goes on where it was.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use stratum_model::{HOUR, SECOND};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    accidents::LEASE,
+    cluster::{Cluster, Role},
+    faults::put_to_work,
+    scenarios::{INGEST, LEADER, QUERY, STANDBY, check, check_with, seconds, soon_collected},
+    universe::Place,
+};
+use crate::Settings;
+
+fn pause_all(cluster: &Cluster) {
+    for node in cluster.nodes() {
+        cluster.member(node).process.pause();
+    }
+}
+
+/// The simulated ledger fails the run if it writes, and the oracle if its answer is not fresh.
+#[test]
+fn a_leader_that_wakes_neither_answers_nor_writes_before_it_has_seen_its_lease() {
+    check(50, |cluster| async move {
+        let (universe, sleeper) = (&cluster.universe, cluster.member(LEADER));
+        sleeper.process.pause();
+        cluster.expect_service(INGEST, seconds(12)).await;
+        sleep(seconds(70)).await;
+        let route = (Place::Bucket, Place::Node(LEADER));
+        universe.network.lock().delays.insert(route, seconds(1));
+        universe.stored.lock().ignores_conditions_since = Some(Instant::now());
+        sleeper.process.wake_from_suspension();
+        let retention = sleeper.worker.catalog.settings().retention;
+        let write = sleeper.worker.catalog.set_retention(retention);
+        let heal = async {
+            sleep(seconds(2)).await;
+            universe.stored.lock().ignores_conditions_since = None;
+        };
+        let (_, read, ()) = futures::join!(write, sleeper.worker.query(), heal);
+        assert_eq!(read, Ok(false));
+    });
+}
+
+#[test]
+fn a_node_that_wakes_gives_no_snapshot_from_beyond_the_stale_limit() {
+    check(10, |cluster| async move {
+        let sleeper = cluster.member(QUERY);
+        sleeper.process.pause();
+        cluster.expect_service(INGEST, seconds(5)).await;
+        sleep(seconds(70)).await;
+        cluster.universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(QUERY));
+        sleeper.process.wake_from_suspension();
+        assert!(sleeper.worker.query().await.is_err());
+    });
+}
+
+/// As on a laptop.
+#[test]
+fn the_time_is_right_as_soon_as_all_have_woken() {
+    check(10, |cluster| async move {
+        pause_all(&cluster);
+        sleep(seconds(2 * 3600)).await;
+        for node in cluster.nodes() {
+            cluster.member(node).process.wake_from_suspension();
+        }
+        let check_time = async |node| {
+            let clock = cluster.member(node).worker.catalog.current_clock().await;
+            let lag = cluster.universe.true_time() - clock.unwrap().now;
+            assert!(lag.abs() < 3 * SECOND, "{lag}");
+        };
+        futures::join!(check_time(LEADER), check_time(INGEST));
+    });
+}
+
+#[test]
+fn time_without_a_valid_lease_does_not_count() {
+    check(20, |cluster| async move {
+        cluster.member(STANDBY).process.kill();
+        let leader = cluster.member(LEADER);
+        let uptime = async || {
+            cluster.expect_service(INGEST, seconds(15)).await;
+            let state = leader.worker.catalog.link.around.replica.get();
+            state.unwrap().head().uptime
+        };
+        let before = uptime().await;
+        if cluster.universe.chance(0.5) {
+            leader.process.pause();
+            sleep(seconds(600)).await;
+            leader.process.resume(false);
+        } else {
+            let routes = cluster.routes_to_nodes(Place::Bucket);
+            cluster.cut_for(routes, seconds(600)).await;
+        }
+        assert!(uptime().await < before + seconds(20));
+    });
+}
+
+/// A recovery may have made its garbage live again.
+#[test]
+fn a_leader_whose_lease_has_lapsed_deletes_nothing() {
+    check_with(soon_collected(), 30, |cluster| async move {
+        let (universe, quiet) = (&cluster.universe, CancellationToken::new());
+        cluster.member(STANDBY).process.kill();
+        put_to_work(cluster.member(QUERY), &quiet);
+        sleep(universe.millis(20_000..30_000)).await;
+        quiet.cancel();
+        universe.stored.lock().unreachable = Some(LEASE);
+        let objects = || Vec::from_iter(universe.oracle.lock().objects.keys().cloned());
+        // The lease's validity, and a request that left just within it.
+        sleep(Duration::from_millis(1400)).await;
+        let before = objects();
+        sleep(seconds(10)).await;
+        let after = objects();
+        assert!(before.iter().all(|object| after.contains(object)));
+    });
+}
+
+/// Every node's clock is weeks behind, and then the bucket's jumps ahead.
+#[test]
+fn now_is_right_though_no_two_clocks_agree() {
+    check_with(Settings::default(), 10, |cluster| async move {
+        let universe = &cluster.universe;
+        for node in cluster.nodes() {
+            cluster.member(node).process.set_wall_clock(-1008 * HOUR);
+        }
+        sleep(seconds(70)).await;
+        universe.stored.lock().clock_shift = 2 * HOUR;
+        if universe.chance(0.5) {
+            cluster.member(LEADER).process.kill();
+        }
+        let catalog = cluster.member(QUERY).worker.catalog;
+        let expect_right = async || {
+            sleep(seconds(130)).await;
+            let now = catalog.now_for_query().now_or_never().unwrap().unwrap();
+            assert!((now - universe.true_time()).abs() < 60 * SECOND);
+            assert!(catalog.link.around.host.wall_clock() < now - HOUR);
+        };
+        expect_right().await;
+        universe.stored.lock().clock_shift = 0;
+        expect_right().await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "now follows the bucket's clock")]
+fn known_issue_now_follows_a_bucket_whose_clock_jumped_while_no_node_led() {
+    check(1, |cluster| async move {
+        for node in cluster.nodes() {
+            cluster.member(node).process.kill();
+        }
+        cluster.universe.stored.lock().clock_shift = 2 * HOUR;
+        let node = cluster.start(LEADER, Role::All);
+        node.process.set_wall_clock(-1008 * HOUR);
+        node.worker.catalog.ready().await;
+        let now = node.worker.catalog.now_for_query().await.unwrap();
+        let lead = now - cluster.universe.true_time();
+        assert!(lead < HOUR, "now follows the bucket's clock");
+    });
+}
+
+/// The oracle fails the run.
+#[test]
+#[should_panic(expected = "stale: false, misses")]
+fn known_issue_a_leader_that_was_frozen_with_all_its_clocks_confirms_an_old_snapshot() {
+    check(1, |cluster| async move {
+        let frozen = cluster.member(LEADER);
+        frozen.process.pause();
+        cluster.expect_service(INGEST, seconds(12)).await;
+        sleep(seconds(70)).await;
+        frozen.process.resume(true);
+        frozen.worker.query().await.ok();
+    });
+}

@@ -1,0 +1,134 @@
+//! The ledger opens again, and its compactor runs again, whatever was done to them.
+
+use bytes::Bytes;
+use stratum_model::DAY;
+use stratum_store::faulty::{Fault, FaultyStore};
+use tokio::time::{sleep, timeout};
+
+use super::*;
+use crate::{
+    system::{StoreBucket, slate_compactor::levels_0},
+    world::Bucket,
+};
+
+const PATH: &str = "catalog";
+const NOW: Nanos = 20_000 * DAY;
+
+/// Of a leader whose clock says `now`, and whose compactor never runs.
+async fn without_compactor(store: &Store, now: Nanos) -> Db {
+    let db = Db::builder(PATH, store.raw())
+        .with_settings(settings())
+        .with_system_clock(Arc::new(SlateClock::starting_at(now)))
+        .with_segment_extractor(Arc::new(FirstByte));
+    db.build().await.unwrap()
+}
+
+async fn open(store: &Store, now: Nanos) -> Slate {
+    let slate = Slate::open(store.clone(), Arc::new(true), now, Arc::default());
+    slate.await.unwrap()
+}
+
+async fn flush_tables(db: &Db, count: usize) {
+    for _ in 0..count {
+        db.put(rows::HEAD_KEY, "row").await.unwrap();
+        let flush_type = FlushType::MemTable;
+        let flush = db.flush_with_options(FlushOptions { flush_type });
+        flush.await.unwrap();
+    }
+}
+
+async fn expect_compaction(db: &Db, within: Duration) {
+    sleep(within).await;
+    let tables = levels_0(&db.manifest()).map(|it| it.len()).max();
+    assert!(tables < Some(4), "{tables:?} tables are not merged");
+}
+
+/// Its replay waits for a flush, which waits for the compactor, and must not be dated before the
+/// tables that are there.
+#[tokio::test(start_paused = true)]
+async fn opens_again_after_the_compactor_stalled_until_writes_stopped() {
+    let store = Store::in_memory();
+    let db = without_compactor(&store, NOW + DAY).await;
+    flush_tables(&db, settings().l0_max_ssts).await;
+    let (value, mut written) = (Bytes::from(vec![7; 4 << 20]), 0_u8);
+    let key = |number| Bytes::from([&rows::HEAD_KEY[..], &[number]].concat());
+    let write = async |number| {
+        db.put(key(number), value.clone()).await.unwrap();
+        db.flush().await.unwrap();
+    };
+    while timeout(Duration::from_mins(1), write(written))
+        .await
+        .is_ok()
+    {
+        written += 1;
+    }
+    close(db).await;
+
+    let ledger = StoreBucket { store };
+    let ledger = ledger.open_ledger(NOW, Arc::new(true)).await.unwrap();
+    assert_eq!(ledger.get(&key(written - 1)).await, Ok(Some(value)));
+    let batch = [(rows::HEAD_KEY, Some("row".into()))].into();
+    let write = timeout(Duration::from_mins(1), ledger.write(batch));
+    assert_eq!(write.await, Ok(Ok(())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn compacts_after_a_leader_whose_clock_was_ahead() {
+    let store = Store::in_memory();
+    let first = without_compactor(&store, NOW).await;
+    flush_tables(&first, 4).await;
+    close(first).await;
+    let wrong = open(&store, NOW + DAY).await;
+    expect_compaction(&wrong.db, Duration::from_secs(30)).await;
+    wrong.close().await;
+
+    let right = open(&store, NOW).await;
+    flush_tables(&right.db, 4).await;
+    expect_compaction(&right.db, Duration::from_secs(30)).await;
+}
+
+/// To SlateDB's collector every manifest then looks old, even one that is yet to be read.
+#[tokio::test(start_paused = true)]
+async fn no_reader_loses_track_of_the_manifests_in_a_folder_whose_clock_was_set_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path().to_str().unwrap()).unwrap();
+    let slate = open(&store, store.now().await.unwrap() + DAY).await;
+    let reader = Admin::builder(PATH, store.raw()).build();
+    let latest = async || reader.read_manifest(None).await.unwrap().unwrap().id();
+    for _ in 0..2 {
+        latest().await;
+        flush_tables(&slate.db, 2).await;
+        sleep(Duration::from_mins(11)).await;
+        assert!(latest().await >= slate.db.manifest().id());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compactor_that_hangs_is_started_again() {
+    let objects = Arc::new(FaultyStore::default());
+    let slate = open(&Store::from_object_store(objects.clone()), NOW).await;
+    sleep(Duration::from_secs(30)).await;
+    objects.fail_under(Some(("catalog/compactions", Fault::Hang)));
+    sleep(Duration::from_secs(30)).await;
+    objects.fail_under(None);
+    flush_tables(&slate.db, 8).await;
+    expect_compaction(&slate.db, Duration::from_mins(3)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_takes_minutes_to_read_is_read_to_its_end() {
+    let objects = Arc::new(FaultyStore::default());
+    let store = Store::from_object_store(objects.clone());
+    let db = without_compactor(&store, NOW).await;
+    for _ in 0..2000 {
+        db.put(rows::HEAD_KEY, "row").await.unwrap();
+        db.flush().await.unwrap();
+    }
+    close(db).await;
+    let delay = Fault::Delay(Duration::from_secs(4));
+    objects.fail_under(Some(("catalog/wal", delay)));
+
+    let (began, catalog) = (Instant::now(), StoreBucket { store });
+    catalog.open_ledger(NOW, Arc::new(true)).await.unwrap();
+    assert!(began.elapsed() >= Duration::from_mins(1));
+}

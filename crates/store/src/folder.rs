@@ -1,0 +1,269 @@
+//! A folder as a store. It is the folder that was opened, and not whatever has its path later.
+//!
+//! Files are reached by path, and a PUT creates its missing parents. So if the folder were moved,
+//! deleted or unmounted, writes would be acknowledged into a new, empty one, and if a copy took its
+//! place, files would be deleted from that. Hence every request but a read that succeeds is made only
+//! while the path leads to the same inode, and counts only if it still does afterwards.
+//!
+//! A file is durable only if the entries of all the directories above it are. So each is synced
+//! before this process first writes below it, whoever made it.
+
+use std::{
+    collections::HashSet,
+    fmt,
+    fs::{self, File},
+    io,
+    os::unix::fs::MetadataExt,
+    path::PathBuf,
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use futures::{
+    StreamExt, TryStreamExt, future,
+    stream::{self, BoxStream},
+};
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    local::LocalFileSystem, path::Path,
+};
+use parking_lot::Mutex;
+
+use crate::folder_listing::FolderListing;
+
+#[derive(Debug)]
+pub(crate) struct Folder {
+    pub root: Arc<Root>,
+    files: FolderListing,
+    /// Directories whose entries are known to be durable.
+    synced: Mutex<HashSet<PathBuf>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Root {
+    pub path: PathBuf,
+    /// Keeps its inode from being given to another folder.
+    _open: File,
+    device_and_inode: (u64, u64),
+}
+
+impl Root {
+    pub fn check(&self) -> io::Result<()> {
+        match fs::metadata(&self.path) {
+            Ok(now) if (now.dev(), now.ino()) == self.device_and_inode => Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Err(io::Error::other(format!(
+                "{} has been moved, replaced or unmounted: put it back, or restart this node with \
+                 --store set to where it is now",
+                self.path.display()
+            ))),
+        }
+    }
+}
+
+impl Folder {
+    /// Creates it if need be.
+    pub fn open(path: &str) -> Result<Self, Box<dyn std::error::Error>> {
+        fs::create_dir_all(path)?;
+        let path = fs::canonicalize(path)?;
+        // Any of them may be new. One that may not be read, or cannot be written, is not.
+        for above in path.ancestors().skip(1) {
+            match sync_directory(above) {
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => Err(error)?,
+                _ => {}
+            }
+        }
+        let open = File::open(&path)?;
+        let metadata = open.metadata()?;
+        Ok(Self {
+            files: FolderListing {
+                files: Arc::new(LocalFileSystem::new_with_prefix(&path)?.with_fsync(true)),
+                root: path.clone(),
+            },
+            synced: Mutex::new([path.clone()].into()),
+            root: Arc::new(Root {
+                path,
+                _open: open,
+                device_and_inode: (metadata.dev(), metadata.ino()),
+            }),
+        })
+    }
+
+    async fn in_place<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        self.root.check().map_err(failed)?;
+        let result = request.await;
+        self.root.check().map_err(failed)?;
+        result
+    }
+
+    /// Checks before each item, and after the last.
+    fn each_in_place<T: Send + 'static>(
+        &self,
+        items: BoxStream<'static, Result<T>>,
+    ) -> BoxStream<'static, Result<T>> {
+        let root = self.root.clone();
+        let items = items.map_ok(Some).chain(stream::iter([Ok(None)]));
+        let check = move |item| future::ready(root.check().map(|()| item).map_err(failed));
+        items.try_filter_map(check).boxed()
+    }
+
+    async fn prepare_directories(&self, object: &Path) -> Result<()> {
+        let file = self.root.path.join(object.as_ref());
+        let unsynced = file.ancestors().skip(1).map(PathBuf::from);
+        let unsynced = Vec::from_iter(unsynced.take_while(|it| !self.synced.lock().contains(it)));
+        for directory in unsynced.into_iter().rev() {
+            let prepare = move || {
+                match fs::create_dir(&directory) {
+                    Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+                    _ => directory.parent().map_or(Ok(()), sync_directory),
+                }
+                .map(|()| directory)
+            };
+            match tokio::task::spawn_blocking(prepare).await? {
+                Ok(directory) => drop(self.synced.lock().insert(directory)),
+                // One above it has been deleted. The next attempt makes that again.
+                Err(error) => {
+                    *self.synced.lock() = [self.root.path.clone()].into();
+                    return Err(failed(error));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn sync_directory(path: &std::path::Path) -> io::Result<()> {
+    #[cfg(test)]
+    tests::SYNCED.lock().push(path.into());
+    File::open(path)?.sync_all()
+}
+
+fn failed(error: io::Error) -> Error {
+    Error::Generic {
+        store: "folder",
+        source: error.into(),
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Folder {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        payload: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
+        self.in_place(async {
+            self.prepare_directories(path).await?;
+            self.files.put_opts(path, payload, options).await
+        })
+        .await
+    }
+
+    /// Only the catalog's tables come this way. They count once a PUT of its manifest lists them.
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.in_place(async {
+            self.prepare_directories(path).await?;
+            self.files.put_multipart_opts(path, options).await
+        })
+        .await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let found = self.files.get_opts(path, options).await;
+        if found.is_err() {
+            self.root.check().map_err(failed)?;
+        }
+        found
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.files.delete_stream(self.each_in_place(paths))
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.each_in_place(self.files.list(prefix))
+    }
+
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.each_in_place(self.files.list_with_offset(prefix, offset))
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.in_place(self.files.list_with_delimiter(prefix)).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.in_place(async {
+            self.prepare_directories(to).await?;
+            self.files.copy_opts(from, to, options).await
+        })
+        .await
+    }
+}
+
+impl fmt::Display for Folder {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(&self.files, formatter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::ObjectStoreExt;
+
+    use super::*;
+
+    pub static SYNCED: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+
+    #[tokio::test]
+    async fn nothing_is_done_at_the_path_while_the_folder_is_elsewhere() {
+        let dir = tempfile::tempdir().unwrap();
+        let [path, moved] = ["store", "moved"].map(|name| dir.path().join(name));
+        let folder = Folder::open(path.to_str().unwrap()).unwrap();
+        let (old, new) = (Path::from("data/old"), Path::from("data/new"));
+        folder.put(&old, "rows".into()).await.unwrap();
+
+        fs::rename(&path, &moved).unwrap();
+        folder.put(&new, "rows".into()).await.unwrap_err();
+        folder.list(None).try_next().await.unwrap_err();
+        let unread = folder.get(&old).await.unwrap_err();
+        assert!(unread.to_string().contains("has been moved"), "{unread}");
+        assert!(!path.exists());
+
+        fs::create_dir_all(path.join("data")).unwrap();
+        fs::copy(moved.join("data/old"), path.join("data/old")).unwrap();
+        folder.put(&new, "rows".into()).await.unwrap_err();
+        folder.delete(&old).await.unwrap_err();
+        assert!(path.join("data/old").exists() && !path.join("data/new").exists());
+
+        fs::remove_dir_all(&path).unwrap();
+        fs::rename(&moved, &path).unwrap();
+        folder.put(&new, "rows".into()).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn every_directory_above_a_file_is_synced_whoever_made_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let top = dir.path().canonicalize().unwrap();
+        let folder = Folder::open(top.join("new/store").to_str().unwrap()).unwrap();
+        fs::create_dir_all(top.join("new/store/data/tenant")).unwrap();
+        let object = "data/tenant/file".into();
+        folder.put(&object, "rows".into()).await.unwrap();
+        for above in ["", "new", "new/store", "new/store/data"] {
+            assert!(SYNCED.lock().contains(&top.join(above)), "{above}");
+        }
+    }
+}

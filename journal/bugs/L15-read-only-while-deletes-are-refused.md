@@ -1,0 +1,21 @@
+# L15: If the bucket refuses deletes, one failed write stops all writes for good
+
+- **State:** fixed
+- **Test:** `simulation::sickness::writes_resume_after_a_failed_one_though_deletes_are_refused` and `a_leader_that_alone_cannot_write_is_replaced_though_it_renews_its_lease`
+
+## How it showed
+
+After 12 s of errors under `catalog/wal/`, on a bucket that refused deletes, the leader stayed read-only for ever. It went on renewing its lease, so the standby never took over.
+
+## Cause
+
+The probe that ends a read-only spell had to write and delete an object, both within 1.5 s.
+
+## Fix
+
+The probe is one PUT of a new name, which may take as long as a write of the catalog; its delete is optional (`catalog/src/leader/room.rs`). A standby probes too once the
+leader has been read-only for 10 s, and takes over if it can write and the leader still cannot.
+
+## Cost
+
+A standby tries one PUT of 64 KiB every 10 s while the bucket is full. Where deletes are refused, each spell leaves a probe or two behind.

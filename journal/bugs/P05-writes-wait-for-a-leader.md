@@ -1,0 +1,20 @@
+# P05: Writes have no reply in 20 s while leaders come and go
+
+- **State:** fixed
+- **Test:** `simulation::sickness::a_write_that_finds_no_leader_is_refused_before_its_sender_gives_up`
+
+## How it showed
+
+While leaders were paused and the bucket ignored conditions, 212 writes had no reply within 20 s. By then the SDKs have given up.
+
+## Cause
+
+A flush asked about its ids for up to 30 s, and then tried to commit for up to 20 s. A write was refused sooner only if its node was worse off than its peers, which no node is when none leads.
+
+## Fix
+
+A write gets a 503 once it has spent 8 s in all without a leader that answers.
+
+## Cost
+
+A write that would have outlasted a longer gap between leaders is now refused, and its sender must retry.
