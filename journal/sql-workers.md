@@ -84,8 +84,8 @@ An independent review found those tests still weaker than the guard's. So they w
 | Only the node's memory was bounded, at 320 MiB | The node gets 64 MiB, and node and workers together 320, as `/proc` shows them |
 | Only the node's timer was tested | After each statement, no worker may use another 200 ms of processor |
 
-The 258 MB above were a bug: the size of an answer left out its texts. One case is still looser than under the guard, which cut the work into slices: a text that is copied for every
-row of flags takes 200 MB in its worker, where all had to fit in 64 MiB.
+The 258 MB above were a bug: the size of an answer left out its texts. One case was looser than under the guard, which cut the work into slices: a text that is copied for every
+row of flags took 200 MB in its worker. `regexp_like` now takes such rows a few at a time, and the test holds it to 64 MiB again.
 
 ## An hour of hostile SQL
 

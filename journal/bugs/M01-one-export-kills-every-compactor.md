@@ -11,7 +11,7 @@ Sixteen large resources did the same to the ingester's flush.
 A job's memory was estimated from its inputs' rows and stored bytes, which say little about what they decode to. Nothing checked the estimate, and nothing remembered a failure.
 
 ## Fix
-**A bound that needs no estimate.** The allocator counts what each job holds (`crates/meter`). When the compactor's jobs together pass their limit, one that is beyond its
+**A bound that needs no estimate.** The allocator counts what each job holds (`crates/memory`). When the compactor's jobs together pass their limit, one that is beyond its
 estimate is unwound at its next checkpoint. A process for each job would also stop code that has no checkpoint, but would copy every input and output through a pipe.
 
 **Failures are remembered in the catalog.** A job that is stopped or fails leaves a setback in its inputs' entries, and later jobs with them have at most 32, 8, 4, 2 and then 1

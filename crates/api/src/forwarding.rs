@@ -6,6 +6,9 @@
 //! was granted, and the reply is streamed back. A query changes nothing, so it may start twice.
 //!
 //! A peer never passes it on again. If the peer fails to answer, the query runs here after all.
+//! Wherever it starts again, the time that it has spent is taken off its timeout.
+
+use std::time::Duration;
 
 use axum::{
     Router,
@@ -21,9 +24,11 @@ use http::{
     header::{ACCEPT, CONNECTION, CONTENT_TYPE, TRANSFER_ENCODING},
     request::Parts,
 };
+use serde::Deserialize;
 use stratum_catalog::Catalog;
 use stratum_model::Tenant;
 use stratum_wire::message;
+use tokio::time::{Instant, timeout};
 use tower::ServiceExt;
 
 use crate::{
@@ -34,11 +39,31 @@ use crate::{
         policy::{self, Need},
     },
     body::read_bytes,
+    search::TAIL_WAIT_MAX,
 };
 
 const PATH: &str = "/peer/forward/v1";
 /// The largest body of a query, and then some.
 const REQUEST_BYTES_MAX: usize = 4 << 20;
+
+/// For a peer's own answer that the time is up, which is worded for its route.
+const PEER_GRACE: Duration = Duration::from_millis(500);
+
+tokio::task_local! {
+    /// While the handler of a query runs that has started before, here or on another node.
+    static SPENT: Duration;
+}
+
+/// How much of its time the calling handler's query had used when it started this time.
+pub fn time_spent() -> Duration {
+    SPENT.try_get().unwrap_or_default()
+}
+
+/// What the body of any query may say of its time.
+#[derive(Default, Deserialize)]
+struct Timing {
+    timeout_ms: Option<u64>,
+}
 
 /// A query, as it travels between nodes.
 struct Envelope {
@@ -50,8 +75,9 @@ struct Envelope {
     person: String,
     is_admin: bool,
     has_key: bool,
+    spent: Duration,
 }
-message!(Envelope { 1 method, 2 uri, 3 headers, 4 body, 5 tenant, 6 is_admin, 7 has_key, 8 person });
+message!(Envelope { 1 method, 2 uri, 3 headers, 4 body, 5 tenant, 6 is_admin, 7 has_key, 8 person, 9 spent });
 
 /// Marks a request that a peer has let in. No client can set it.
 #[derive(Clone)]
@@ -78,21 +104,38 @@ pub async fn pass_on_if_outdone(
             .run(Request::from_parts(head.clone(), body.clone().into()))
     };
     // A tail is slow because it waits for rows.
-    let is_timed = !route.as_str().ends_with("/tail");
+    let (is_timed, started) = (!route.as_str().ends_with("/tail"), Instant::now());
     let peer = tokio::select! {
         biased;
         peer = catalog.until_outdone(is_timed, |peer| peer.roles.iter().any(|role| role == "query")) => peer,
         response = async { here().await } => return response,
     };
     metrics::counter!("stratum_queries_forwarded_total").increment(1);
-    match forward(catalog, &peer.address, &head, body.clone()).await {
-        Some(response) => response,
-        None => here().await,
+    let timing: Timing = serde_json::from_slice(&body).unwrap_or_default();
+    let wait = if is_timed {
+        Duration::ZERO
+    } else {
+        TAIL_WAIT_MAX
+    };
+    let time = node
+        .timeout_beside(wait, timing.timeout_ms)
+        .unwrap_or_default();
+    let spent = started.elapsed();
+    let there = forward(catalog, &peer.address, &head, body.clone(), spent);
+    match timeout(time.saturating_sub(spent) + PEER_GRACE, there).await {
+        Ok(Some(response)) => response,
+        Ok(None) | Err(_) => SPENT.scope(started.elapsed(), async { here().await }).await,
     }
 }
 
 /// `None` if the peer did not answer, or is unavailable itself.
-async fn forward(catalog: &Catalog, peer: &str, head: &Parts, body: Bytes) -> Option<Response> {
+async fn forward(
+    catalog: &Catalog,
+    peer: &str,
+    head: &Parts,
+    body: Bytes,
+    spent: Duration,
+) -> Option<Response> {
     let grant: &Grant = head.extensions.get()?;
     let headers = head
         .headers
@@ -111,6 +154,7 @@ async fn forward(catalog: &Catalog, peer: &str, head: &Parts, body: Bytes) -> Op
             .unwrap_or_default(),
         is_admin: grant.is_admin,
         has_key: grant.has_key,
+        spent,
     };
     let post = catalog
         .peers()
@@ -136,9 +180,10 @@ async fn forward(catalog: &Catalog, peer: &str, head: &Parts, body: Bytes) -> Op
 pub fn peer_routes(routes: Router) -> Router {
     let answer = async move |body: Body| {
         let bytes = axum::body::to_bytes(body, REQUEST_BYTES_MAX).await.ok();
-        let request = bytes.and_then(|bytes| open(stratum_wire::decode(&bytes).ok()?));
-        let request = request.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
-        Ok::<_, StatusCode>(routes.oneshot(request).await)
+        let envelope = bytes.and_then(|bytes| stratum_wire::decode::<Envelope>(&bytes).ok());
+        let opened = envelope.and_then(|it| Some((it.spent, open(it)?)));
+        let (spent, request) = opened.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+        Ok::<_, StatusCode>(SPENT.scope(spent, routes.oneshot(request)).await)
     };
     Router::new().route(PATH, post(answer))
 }
@@ -162,4 +207,33 @@ fn open(envelope: Envelope) -> Option<Request> {
         .extension(Forwarded(grant))
         .body(envelope.body.into())
         .ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{http_routes, tests::ready_node};
+
+    #[tokio::test]
+    async fn a_peer_gives_a_query_only_the_time_that_it_has_left() {
+        let routes = peer_routes(http_routes(ready_node().await));
+        for (spent_seconds, status) in [(0, 200), (200, 504)] {
+            let sql = "SELECT count(*) FROM range(20000000) WHERE value % 7 = 0";
+            let body = serde_json::json!({ "sql": sql, "timeout_ms": 200_000 });
+            let envelope = Envelope {
+                method: "POST".to_owned(),
+                uri: "/api/v1/sql".to_owned(),
+                headers: Vec::new(),
+                body: body.to_string().into(),
+                tenant: Tenant::default(),
+                person: String::new(),
+                is_admin: false,
+                has_key: false,
+                spent: Duration::from_secs(spent_seconds),
+            };
+            let request = Request::post(PATH).body(Body::from(stratum_wire::encode(&envelope)));
+            let reply = routes.clone().oneshot(request.unwrap()).await.unwrap();
+            assert_eq!(reply.status(), status);
+        }
+    }
 }

@@ -6,6 +6,7 @@
 mod access;
 mod admin;
 mod body;
+mod body_budget;
 mod distinct;
 mod failure;
 mod flight;

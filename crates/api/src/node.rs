@@ -12,14 +12,16 @@ use std::{
 use http::StatusCode;
 use stratum_catalog::Catalog;
 use stratum_ingest::Ingester;
-use stratum_query::{Engine, QueryError, TIMEOUT_DEFAULT};
-use tokio::{runtime::Handle, sync::Semaphore, time::Instant};
+use stratum_query::{Engine, FairPool, QueryError, TIMEOUT_DEFAULT};
+use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use crate::{
     access::{Gate, person::PERSON},
+    body_budget::OWNER,
     failure::Failure,
+    forwarding::time_spent,
     reply_budget::ReplyBudget,
 };
 
@@ -27,6 +29,8 @@ use crate::{
 /// queue grows with the node's threads, and those with its memory, up to an eighth of it. So this
 /// bound need not.
 const LARGE_STREAMS_MAX: usize = 3;
+/// For the bodies of all queries together. The largest fits twice.
+const BODY_BYTES_MIN: usize = 8 << 20;
 /// For writing out an answer that was ready just in time.
 const DEADLINE_GRACE: Duration = Duration::from_secs(1);
 
@@ -37,6 +41,8 @@ struct Shared {
     gate: Gate,
     parts: OnceLock<Parts>,
     leaving: AtomicBool,
+    /// For the bodies of queries while there is nothing to answer them.
+    unanswerable: Arc<FairPool>,
     render_metrics: Box<dyn Fn() -> String + Send + Sync>,
 }
 
@@ -51,18 +57,20 @@ pub struct Parts {
 pub struct Queries {
     pub(crate) engine: Engine,
     pub(crate) replies: ReplyBudget,
-    pub(crate) large_streams: Arc<Semaphore>,
+    pub(crate) large_streams: Arc<FairPool>,
+    bodies: Arc<FairPool>,
     runtime: Handle,
 }
 
 impl Queries {
     /// Queries run on `runtime`, where they cannot delay an ack or a lease. Their replies, until
-    /// they are sent, hold no more than `reply_bytes` together.
+    /// they are sent, share `reply_bytes`, and their bodies half as much.
     pub fn new(engine: Engine, runtime: Handle, reply_bytes: usize) -> Self {
         Self {
             engine,
             replies: ReplyBudget::new(reply_bytes),
-            large_streams: Arc::new(Semaphore::new(LARGE_STREAMS_MAX)),
+            large_streams: FairPool::new(LARGE_STREAMS_MAX),
+            bodies: FairPool::new(BODY_BYTES_MIN.max(reply_bytes / 2)),
             runtime,
         }
     }
@@ -75,6 +83,7 @@ impl Node {
             gate,
             parts: OnceLock::new(),
             leaving: AtomicBool::new(false),
+            unanswerable: FairPool::new(BODY_BYTES_MIN),
             render_metrics,
         }))
     }
@@ -111,6 +120,12 @@ impl Node {
         self.parts().is_ok_and(|parts| parts.queries.is_some())
     }
 
+    /// The memory for the bodies of queries.
+    pub(crate) fn bodies(&self) -> &Arc<FairPool> {
+        let queries = self.parts().ok().and_then(|parts| parts.queries.as_ref());
+        queries.map_or(&self.0.unanswerable, |it| &it.bodies)
+    }
+
     pub(crate) fn gate(&self) -> Gate {
         self.0.gate.clone()
     }
@@ -130,11 +145,19 @@ impl Node {
             .ok_or_else(|| lacks_role("ingest"))
     }
 
-    /// How long a query may take whose request asked for `millis`.
+    /// How much longer a query may take whose request asked for `millis`.
     pub(crate) fn timeout(&self, millis: Option<u64>) -> Result<Duration, Failure> {
-        Ok(millis
-            .map_or(TIMEOUT_DEFAULT, Duration::from_millis)
-            .min(self.timeout_max()?))
+        self.timeout_beside(Duration::ZERO, millis)
+    }
+
+    /// As [`Self::timeout`], for one that may `wait` for news besides.
+    pub(crate) fn timeout_beside(
+        &self,
+        wait: Duration,
+        millis: Option<u64>,
+    ) -> Result<Duration, Failure> {
+        let asked = millis.map_or(TIMEOUT_DEFAULT, Duration::from_millis);
+        Ok((asked.min(self.timeout_max()?) + wait).saturating_sub(time_spent()))
     }
 
     pub(crate) fn timeout_max(&self) -> Result<Duration, Failure> {
@@ -187,16 +210,22 @@ impl Node {
         let mut for_person = Queries {
             engine: queries
                 .engine
-                .for_person(PERSON.try_get().unwrap_or_default()),
+                .for_request(PERSON.try_get().unwrap_or_default()),
             ..queries.clone()
         };
         for_person.replies.deadline = Some(deadline);
-        let task =
-            AbortOnDropHandle::new(queries.runtime.spawn(query(for_person).in_current_span()));
+        for_person.replies.owner = OWNER.try_get().unwrap_or_default();
+        // Aborting the task would not reach work that never yields, or that has a thread of its own.
+        let meter = queries.engine.meter();
+        let _stop = meter.stop_on_drop();
+        let work = meter.scope(Box::pin(query(for_person).in_current_span()));
+        let task = AbortOnDropHandle::new(queries.runtime.spawn(work));
         let outcome = tokio::time::timeout_at(deadline, task)
             .await
             .map_err(|_| QueryError::Deadline)?;
-        outcome.map_err(|error| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error))?
+        outcome
+            .map_err(|error| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error))?
+            .map_err(QueryError::from)?
     }
 
     fn parts(&self) -> Result<&Parts, Failure> {

@@ -23,7 +23,7 @@ use serde_json::{Map, Value};
 use stratum_query::{Progress, Watch};
 use tokio::time::{Instant, sleep};
 
-use crate::body::read_bytes;
+use crate::{body::read_bytes, body_budget::OWNER};
 
 pub const MEDIA_TYPE: &str = "application/x-ndjson";
 /// Most queries are done by then, and have one line.
@@ -72,10 +72,14 @@ pub async fn answer_in_lines(route: MatchedPath, request: Request, next: Next) -
         Ok(body) => body,
         Err(failure) => return failure.into_response(),
     };
+    // Previews are asked for while the reply is sent, when this call has long returned.
+    let owner = OWNER.try_get().unwrap_or_default();
     let ask = move |watch: Watch| {
         let mut request = Request::from_parts(head.clone(), Body::from(body.clone()));
         request.extensions_mut().insert(watch);
-        next.clone().run(request).boxed()
+        OWNER
+            .scope(owner.clone(), next.clone().run(request))
+            .boxed()
     };
     let progress = Arc::<Progress>::default();
     let exact = Some(ask(Watch::Record(progress.clone())));

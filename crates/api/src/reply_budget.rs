@@ -6,30 +6,38 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http::{StatusCode, header::CONTENT_TYPE};
 use serde::Serialize;
-use stratum_query::QueryError;
-use tokio::{sync::Semaphore, time::Instant};
+use stratum_query::{FairPool, Holding, Owner, QueryError};
+use tokio::time::Instant;
 
 use crate::failure::Failure;
 
 /// A trace of 100,000 spans fits, at 2.5 KB each.
 const REPLY_BYTES_MAX: usize = 256 << 20;
-/// Smaller replies are not charged, so that large ones cannot crowd them out.
+/// Larger replies are charged in such steps as they are written. Smaller ones have a pool of their
+/// own, so that large ones cannot crowd them out.
 const CHARGE_STEP_BYTES: usize = 256 << 10;
+const SMALL_POOL_BYTES_MIN: usize = 8 << 20;
+/// Such a reply takes little more than its connection's stream does anyway, and is never refused.
+const FREE_BYTES_MAX: usize = 8 << 10;
 
 /// The memory for replies that are being written or sent.
 #[derive(Clone)]
 pub struct ReplyBudget {
-    free_steps: Arc<Semaphore>,
-    reply_bytes_max: usize,
+    large: Arc<FairPool>,
+    small: Arc<FairPool>,
+    pub reply_bytes_max: usize,
+    /// Whose replies this copy of the budget writes.
+    pub owner: Owner,
     /// From then on nobody waits for the reply.
     pub deadline: Option<Instant>,
 }
 
 impl ReplyBudget {
     pub fn new(bytes: usize) -> Self {
-        let free_steps = Arc::new(Semaphore::new(bytes.div_ceil(CHARGE_STEP_BYTES)));
         Self {
-            free_steps,
+            large: FairPool::new(bytes),
+            small: FairPool::new(SMALL_POOL_BYTES_MIN.max(bytes / 2)),
+            owner: Owner::default(),
             reply_bytes_max: bytes.min(REPLY_BYTES_MAX),
             deadline: None,
         }
@@ -41,26 +49,33 @@ impl ReplyBudget {
             budget: self.clone(),
             bytes: Vec::new(),
             steps: 0,
+            holding: self.large.open(self.owner.clone()),
             failure: None,
         };
-        match serde_json::to_writer(&mut reply, value) {
-            Ok(()) => Ok((
-                [(CONTENT_TYPE, "application/json")],
-                Bytes::from_owner(reply),
-            )
-                .into_response()),
-            Err(error) => Err(reply
-                .failure
-                .take()
-                .unwrap_or_else(|| Failure::invalid(error))),
+        if let Err(error) = serde_json::to_writer(&mut reply, value) {
+            return Err(reply.failure.unwrap_or_else(|| Failure::invalid(error)));
         }
+        if reply.steps == 0 && reply.bytes.len() > FREE_BYTES_MAX {
+            let holding = self
+                .small
+                .try_take(self.owner.clone(), reply.bytes.capacity());
+            reply.holding = holding.ok_or_else(busy)?;
+        }
+        let body = Bytes::from_owner(reply);
+        Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
     }
+}
+
+fn busy() -> Failure {
+    let message = "too many large results are being sent; try again";
+    Failure::new(StatusCode::TOO_MANY_REQUESTS, message)
 }
 
 struct ChargedBody {
     budget: ReplyBudget,
     bytes: Vec<u8>,
     steps: usize,
+    holding: Holding,
     failure: Option<Failure>,
 }
 
@@ -78,17 +93,12 @@ impl ChargedBody {
                 "the result is too large, over {limit} MiB of JSON: {advice}"
             )));
         }
-        let busy = |_| {
-            Failure::new(
-                StatusCode::TOO_MANY_REQUESTS,
-                "too many large results are being sent; try again",
-            )
-        };
-        self.budget
-            .free_steps
-            .try_acquire_many((steps - self.steps) as u32)
-            .map_err(busy)?
-            .forget();
+        if !self
+            .holding
+            .try_grow((steps - self.steps) * CHARGE_STEP_BYTES)
+        {
+            return Err(busy());
+        }
         self.steps = steps;
         Ok(())
     }
@@ -118,12 +128,6 @@ impl AsRef<[u8]> for ChargedBody {
     }
 }
 
-impl Drop for ChargedBody {
-    fn drop(&mut self) {
-        self.budget.free_steps.add_permits(self.steps);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -142,6 +146,17 @@ mod tests {
         assert!(respond(1000).is_ok());
         drop(unsent);
         assert!(respond(3 << 20).is_ok());
+    }
+
+    #[test]
+    fn one_tenants_unread_replies_are_bounded_and_keep_out_no_other() {
+        for bytes in [200_000, 500_000] {
+            let (mut budget, text) = (ReplyBudget::new(4 << 20), "x".repeat(bytes));
+            let unread = Vec::from_iter((0..200).map_while(|_| budget.respond(&text).ok()));
+            assert!(unread.len() * bytes < 10 << 20, "{} are held", unread.len());
+            budget.owner.tenant = "another".into();
+            assert!(budget.respond(&text).is_ok());
+        }
     }
 
     #[test]

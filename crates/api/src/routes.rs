@@ -19,7 +19,7 @@ use tracing::{Instrument, Span};
 use crate::{
     Node,
     access::guard::{self, Guard},
-    admin,
+    admin, body_budget,
     failure::Failure,
     flight, forwarding, jaeger,
     openapi::DescribedRouter,
@@ -98,6 +98,10 @@ pub fn http_routes(node: Node) -> Router {
             node.clone(),
             forwarding::pass_on_if_outdone,
         ))
+        .route_layer(middleware::from_fn_with_state(
+            (node.clone(), guard.refuse),
+            body_budget::charge,
+        ))
         .route_layer(middleware::from_fn_with_state(guard, guard::check))
         .route_layer(middleware::from_fn(measure))
         .fallback(async || Failure::new(StatusCode::NOT_FOUND, "no such path"))
@@ -124,6 +128,10 @@ pub fn grpc_routes(node: Node) -> Router {
             "/arrow.flight.protocol.FlightService/{method}",
             post(flight::call),
         )
+        .route_layer(middleware::from_fn_with_state(
+            (node.clone(), guard.refuse),
+            body_budget::charge,
+        ))
         .route_layer(middleware::from_fn_with_state(guard, guard::check))
         .route_layer(middleware::from_fn(measure))
         .fallback(async || {

@@ -1,5 +1,7 @@
 //! Requests through the routes of a whole node in memory.
 
+mod bounds;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use axum::{Router, body::Body};
@@ -44,6 +46,15 @@ pub fn node_that_queries_on(
     catalog: Catalog,
     store: Store,
 ) -> Node {
+    node_of([256 << 20; 2], runtime, catalog, store)
+}
+
+fn node_of(
+    [query_bytes, reply_bytes]: [usize; 2],
+    runtime: tokio::runtime::Handle,
+    catalog: Catalog,
+    store: Store,
+) -> Node {
     let (node, memory_bytes) = (Node::new(Gate::for_this_machine(), String::new), 256 << 20);
     let ingest = stratum_ingest::Config {
         flush_interval: Duration::ZERO,
@@ -52,7 +63,8 @@ pub fn node_that_queries_on(
         cores: 2,
     };
     let query = stratum_query::Config {
-        memory_bytes,
+        governor: stratum_memory::Governor::unlimited(),
+        memory_bytes: query_bytes,
         cores: 4,
         large_queries: None,
         large_query_cpu: stratum_query::LARGE_QUERY_CPU,
@@ -66,7 +78,7 @@ pub fn node_that_queries_on(
     let engine = Engine::new(catalog.clone(), store.clone(), query);
     node.open(Parts {
         ingester: Some(Ingester::new(catalog.clone(), store, ingest)),
-        queries: Some(Queries::new(engine, runtime, memory_bytes)),
+        queries: Some(Queries::new(engine, runtime, reply_bytes)),
         catalog,
     });
     node

@@ -10,7 +10,7 @@ use std::{
 };
 
 use stratum_catalog::{Catalog, CatalogError};
-use stratum_meter::Pool;
+use stratum_memory::job::Pool;
 use stratum_model::Version;
 use stratum_store::Store;
 use tokio::{

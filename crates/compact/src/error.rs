@@ -2,7 +2,7 @@
 
 use stratum_catalog::CatalogError;
 use stratum_format::FormatError;
-use stratum_meter::Exceeded;
+use stratum_memory::job::Exceeded;
 use stratum_model::ObjectName;
 use stratum_store::StoreError;
 

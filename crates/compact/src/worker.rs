@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use stratum_catalog::{Catalog, CatalogError, SwapOutcome};
 use stratum_format::FormatError;
-use stratum_meter::{Account, Pool};
+use stratum_memory::job::{Account, Pool};
 use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, SECOND, Setback, TimeRange};
 use stratum_store::{Store, StoreError};
 use tokio::{sync::Semaphore, time::Instant};

@@ -10,6 +10,7 @@
 mod json;
 mod logfmt;
 mod number;
+mod regexes;
 
 use std::{borrow::Cow, sync::Arc};
 
@@ -18,13 +19,13 @@ use arrow::{
     compute::cast,
     datatypes::DataType,
 };
-use regex::{Regex, RegexBuilder};
 use stratum_patterns::{LINE_BREAK, PatternList};
 
-pub use self::number::as_number;
+pub use self::{
+    number::as_number,
+    regexes::{CompiledRegex, RegexBudget, RegexError, RegexUse},
+};
 
-/// Of a compiled regular expression.
-const REGEX_BYTES_MAX: usize = 1 << 20;
 /// A regular expression sees only the start of a text, since one match cannot be interrupted.
 const REGEX_TEXT_BYTES_MAX: usize = 64 << 10;
 
@@ -112,21 +113,21 @@ impl Extraction {
 #[derive(Clone, Debug)]
 pub struct Extractor {
     extraction: Extraction,
-    regex: Option<Regex>,
+    regex: Option<Arc<CompiledRegex>>,
     patterns: Option<Arc<PatternList>>,
 }
 
 impl Extractor {
     /// Only a regular expression can be invalid.
-    pub fn new(extraction: &Extraction) -> Result<Self, regex::Error> {
+    pub fn new(extraction: &Extraction, regexes: &RegexBudget) -> Result<Self, RegexError> {
         let regex = match extraction {
-            Extraction::Regex(regex) => Some(
-                RegexBuilder::new(regex)
-                    .size_limit(REGEX_BYTES_MAX)
-                    .build()?,
-            ),
+            Extraction::Regex(regex) => Some(regexes.compile(regex, RegexUse::Capture)?),
             _ => None,
         };
+        if regex.iter().any(|it| !it.can_search(REGEX_TEXT_BYTES_MAX)) {
+            let reason = "it repeats too much: write * or + in place of large counts";
+            return Err(RegexError::Invalid(reason.to_owned()));
+        }
         let patterns = match extraction {
             Extraction::FirstPattern(all) => Some(PatternList::new(all.split(LINE_BREAK)).into()),
             _ => None,
@@ -153,7 +154,7 @@ impl Extractor {
             StringViewBuilder::with_capacity(values.len()),
             String::new(),
         );
-        let mut locations = self.regex.as_ref().map(Regex::capture_locations);
+        let mut groups = self.regex.as_ref().map(|it| it.regex.create_captures());
         for text in values.as_string_view() {
             found.append_option(text.and_then(|text| match &self.extraction {
                 Extraction::Pattern => {
@@ -166,14 +167,11 @@ impl Extractor {
                 Extraction::Json(path) => json::field(text, path).map(Cow::Owned),
                 Extraction::Logfmt(key) => logfmt::field(text, key),
                 Extraction::Regex(_) => {
-                    let (regex, locations) = self.regex.as_ref().zip(locations.as_mut())?;
-                    regex.captures_read(
-                        locations,
-                        &text[..text.floor_char_boundary(REGEX_TEXT_BYTES_MAX)],
-                    )?;
-                    locations
-                        .get(1)
-                        .map(|(start, end)| Cow::Borrowed(&text[start..end]))
+                    let (compiled, groups) = self.regex.as_ref().zip(groups.as_mut())?;
+                    let start = &text[..text.floor_char_boundary(REGEX_TEXT_BYTES_MAX)];
+                    stratum_memory::checkpoint();
+                    compiled.regex.captures(start, groups);
+                    groups.get_group(1).map(|span| Cow::Borrowed(&text[span]))
                 }
                 Extraction::Exceptions => json::exceptions(text).map(Cow::Owned),
                 Extraction::Values => None,
@@ -209,7 +207,9 @@ mod tests {
             (name, arguments)
         );
         let texts: ArrayRef = Arc::new(StringViewArray::from(vec![Some(text), None]));
-        let found = Extractor::new(&extraction).unwrap().apply(&texts);
+        let found = Extractor::new(&extraction, &RegexBudget::default())
+            .unwrap()
+            .apply(&texts);
         assert_eq!(Vec::from_iter(found.as_string_view()), [expected, None]);
     }
 

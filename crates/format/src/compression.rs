@@ -49,7 +49,7 @@ pub fn compress(plain: &[u8]) -> Vec<u8> {
 }
 
 pub(crate) fn compress_with(effort: Effort, plain: &[u8]) -> Vec<u8> {
-    stratum_meter::checkpoint_before(plain.len());
+    stratum_memory::job::checkpoint_before(plain.len());
     let compressed = COMPRESSORS.with_borrow_mut(|compressors| {
         let compressor = compressors[effort as usize].get_or_insert_with(|| effort.compressor());
         compressor.compress(plain)
@@ -60,7 +60,7 @@ pub(crate) fn compress_with(effort: Effort, plain: &[u8]) -> Vec<u8> {
 /// `bytes_max` keeps damaged bytes from asking for all the memory.
 pub fn decompress(compressed: &[u8], bytes_max: u64) -> Result<Vec<u8>, Damage> {
     let length = plain_length(compressed, bytes_max)?;
-    stratum_meter::checkpoint_before(length);
+    stratum_memory::job::checkpoint_before(length);
     Ok(DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(compressed, length))?)
 }
 

@@ -58,7 +58,7 @@ pub struct Description {
 
 impl Blocks {
     pub fn push(&mut self, bytes: &[u8]) -> Extent {
-        stratum_meter::checkpoint_before(bytes.len());
+        stratum_memory::job::checkpoint_before(bytes.len());
         let extent = Extent::of(self.0.len() as u64, bytes);
         self.0.extend_from_slice(bytes);
         extent

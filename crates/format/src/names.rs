@@ -33,7 +33,7 @@ impl Names {
     /// The number of `name`, which is added unless it is the last already.
     pub fn push(&mut self, name: &str) -> u32 {
         if self.ends.is_empty() || self.get(self.len() as u32 - 1) != name {
-            stratum_meter::checkpoint();
+            stratum_memory::job::checkpoint();
             self.text.push_str(name);
             self.ends.push(self.text.len() as u32);
         }

@@ -1,5 +1,5 @@
 //! The allocator of every test binary that uses this crate. It counts what the thread of a case
-//! holds.
+//! holds, and feeds the meters as a node's does.
 #![expect(unsafe_code, reason = "an allocator cannot be written without it")]
 
 use std::{
@@ -7,6 +7,8 @@ use std::{
     cell::Cell,
     io::Write,
 };
+
+use stratum_memory::Metered;
 
 /// An allocator cannot unwind, so past this the process ends, before the machine suffers.
 const BYTES_FATAL: isize = 2 << 30;
@@ -89,21 +91,21 @@ static ALLOCATOR: Counting = Counting;
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         count(layout.size() as isize);
-        unsafe { System.alloc(layout) }
+        unsafe { Metered(System).alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         count(layout.size() as isize);
-        unsafe { System.alloc_zeroed(layout) }
+        unsafe { Metered(System).alloc_zeroed(layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
         count(bytes as isize - layout.size() as isize);
-        unsafe { System.realloc(block, layout, bytes) }
+        unsafe { Metered(System).realloc(block, layout, bytes) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         count(-(layout.size() as isize));
-        unsafe { System.dealloc(block, layout) }
+        unsafe { Metered(System).dealloc(block, layout) }
     }
 }

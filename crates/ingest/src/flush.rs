@@ -20,7 +20,7 @@ use std::{sync::Arc, time::Duration};
 use stratum_catalog::{Catalog, CommitOutcome, Holder};
 use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Selection};
 use stratum_format::{EncodedFile, Rows, encode_flush};
-use stratum_meter::Pool;
+use stratum_memory::job::Pool;
 use stratum_model::{Kind, Lineage, ObjectName, Tenant};
 use stratum_store::Store;
 use stratum_telemetry::span;

@@ -6,12 +6,17 @@
 //!    took, and notes the earlier ones that it overlaps.
 //! 3. A text that no candidate took is a pattern by itself.
 //!
+//! Lines with a dozen fields of a few values each have millions of candidates. So each round of the
+//! first step keeps only so many: those with the most evidence, and equally many for each length of
+//! text, so that one such kind of line does not crowd out the others.
+//!
 //! Invariant: each text is in one group, and a group's texts are exactly those that match its
 //! pattern and none of its exceptions. Tested by `a_pattern_finds_exactly_its_texts`.
 
 use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 
 use ahash::{HashMap, HashSet, RandomState};
+use stratum_memory::checkpoint;
 
 use crate::mask::{SEPARATORS, VALUE, is_separator};
 
@@ -32,6 +37,10 @@ const FIXED_WORDS_MIN: usize = 2;
 const ANY_WORDS_MAX: usize = 3;
 /// Of a pattern with its exceptions, which must fit in a search even if every byte is escaped.
 const GROUP_BYTES_MAX: usize = 3500;
+/// Of the candidates of one round.
+const CANDIDATE_BYTES_MAX: usize = 8 << 20;
+/// The evidence for so many words is gathered at a time, in about 35 MB.
+const WORDS_PER_PASS: usize = 800_000;
 
 /// Masked texts that a person would call the same message.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +64,7 @@ impl Group {
 pub fn group(texts: &[&str]) -> Vec<Group> {
     let (mut groups, mut owners) = (Vec::<Group>::new(), vec![None; texts.len()]);
     for (pattern, matched) in matches(&candidates(texts), texts) {
+        checkpoint();
         let overlapped: BTreeSet<usize> = matched.iter().filter_map(|&it| owners[it]).collect();
         let exceptions: Vec<_> = overlapped
             .iter()
@@ -116,19 +126,63 @@ fn candidates(texts: &[&str]) -> Vec<String> {
     all
 }
 
-/// Each pattern that enough of `texts` turn into when one of their words is blanked out.
+/// A text with one of its words blanked out.
+#[derive(Clone, Copy)]
+struct Blanked {
+    text: u32,
+    /// Of the word, among the text's.
+    place: u16,
+    evidence: u16,
+}
+
+/// The patterns that enough of `texts` turn into when one of their words is blanked out.
 fn one_word_blanked(texts: &[&str]) -> Vec<String> {
+    let lengths = Vec::from_iter(texts.iter().map(|text| words(text).len()));
+    let passes = lengths.iter().sum::<usize>().div_ceil(WORDS_PER_PASS);
+    let mut found = Vec::new();
+    for pass in 0..passes {
+        // Texts can become the same only if they are equally long, and lose the same word.
+        let all = gather_evidence(texts, |length, place| (length + place) % passes == pass);
+        let is_slot = |(_, it): &(u64, Blanked)| usize::from(it.evidence) >= EVIDENCE_MIN;
+        found.extend(all.into_iter().filter(is_slot));
+    }
+    let length = |it: &Blanked| lengths[it.text as usize];
+    found.sort_unstable_by_key(|(hash, it)| (length(it), Reverse(it.evidence), *hash));
+    let of_one_length = found.chunk_by(|a, b| length(&a.1) == length(&b.1));
+    let mut ranked = Vec::from_iter(of_one_length.flat_map(|all| all.iter().enumerate()));
+    ranked.sort_by_key(|(rank, _)| *rank);
+    let mut bytes = 0;
+    let patterns = ranked.into_iter().map(|(_, (_, it))| {
+        let text = texts[it.text as usize];
+        let word = &words(text)[usize::from(it.place)];
+        [&text[..word.start], ANY_WORD, &text[word.end..]].concat()
+    });
+    let fits = |pattern: &String| {
+        bytes += pattern.len();
+        bytes <= CANDIDATE_BYTES_MAX
+    };
+    patterns.take_while(fits).collect()
+}
+
+/// By the hash of what is left, for the words of which `is_wanted` holds. That is given the number of
+/// a text's words, and the place of one.
+fn gather_evidence(
+    texts: &[&str],
+    is_wanted: impl Fn(usize, usize) -> bool,
+) -> HashMap<u64, Blanked> {
     // A collision would only propose a candidate that matches too few texts.
     let hasher = RandomState::with_seeds(1, 2, 3, 4);
-    let (mut values, mut found) = (HashMap::<u64, usize>::default(), BTreeSet::new());
-    for text in texts {
+    let mut all = HashMap::<u64, Blanked>::default();
+    for (number, text) in texts.iter().enumerate() {
+        checkpoint();
         let words = words(text);
         let is_fixed = |word: &Range<usize>| {
             let word = &text[word.clone()];
             word != VALUE && word != ANY_WORD && word.chars().any(char::is_alphabetic)
         };
         let fixed = words.iter().filter(|word| is_fixed(word)).count();
-        for word in &words {
+        let places = (0..words.len()).filter(|&place| is_wanted(words.len(), place));
+        for (place, word) in places.map(|place| (place, &words[place])) {
             let (before, after) = (&text[..word.start], &text[word.end..]);
             let (word, others) = (&text[word.clone()], fixed - usize::from(is_fixed(word)));
             let is_key = after.starts_with('=') || after.starts_with("\":");
@@ -145,14 +199,17 @@ fn one_word_blanked(texts: &[&str]) -> Vec<String> {
             } else {
                 EVIDENCE_OF_WORD
             };
-            let count = values.entry(hasher.hash_one((before, after))).or_default();
-            if (EVIDENCE_MIN - weight..EVIDENCE_MIN).contains(count) {
-                found.insert([before, ANY_WORD, after].concat());
-            }
-            *count += weight;
+            let blanked = all
+                .entry(hasher.hash_one((before, after)))
+                .or_insert(Blanked {
+                    text: number as u32,
+                    place: place as u16,
+                    evidence: 0,
+                });
+            blanked.evidence = blanked.evidence.saturating_add(weight as u16);
         }
     }
-    found.into_iter().collect()
+    all
 }
 
 fn is_exception(word: &str) -> bool {
@@ -182,14 +239,18 @@ fn matches(patterns: &[String], texts: &[&str]) -> Vec<(String, Vec<usize>)> {
             .insert(places.collect());
     }
     let mut matched: HashMap<_, _> = patterns.iter().map(|it| (it.clone(), Vec::new())).collect();
+    let mut blanked = String::new();
     for (index, &text) in texts.iter().enumerate() {
+        checkpoint();
         let words = words(text);
         for places in blanks.get(&words.len()).into_iter().flatten() {
-            let mut blanked = text.to_owned();
-            places
-                .iter()
-                .rev()
-                .for_each(|&it| blanked.replace_range(words[it].clone(), ANY_WORD));
+            let mut copied = 0;
+            blanked.clear();
+            for word in places.iter().map(|&it| &words[it]) {
+                blanked.extend([&text[copied..word.start], ANY_WORD]);
+                copied = word.end;
+            }
+            blanked.push_str(&text[copied..]);
             if let Some(members) = matched.get_mut(&blanked) {
                 members.push(index);
             }
@@ -290,6 +351,32 @@ mod tests {
             &texts.iter().map(String::as_str).collect::<Vec<_>>(),
             &["<_> paid <_> back"],
         );
+    }
+
+    #[test]
+    fn lines_of_many_fields_are_merged_in_bounded_memory() {
+        let filler = "com.example.gateway.http.RequestLoggingFilter ".repeat(8);
+        let line = |bits: usize| {
+            let field = |at| {
+                format!(
+                    "f{}={}",
+                    char::from(b'a' + at),
+                    ["on", "off"][bits >> at & 1]
+                )
+            };
+            format!(
+                "{filler}served {}",
+                Vec::from_iter((0..12).map(field)).join(" ")
+            )
+        };
+        let others = ["al", "bo", "cy"].map(|name| format!("user {name} is in"));
+        let texts = Vec::from_iter((0..1 << 12).map(line).chain(others));
+        let texts = Vec::from_iter(texts.iter().map(String::as_str));
+        let (groups, peak_bytes) = stratum_fuzz::peak_bytes(0, || group(&texts));
+        assert!(peak_bytes < 80 << 20, "{peak_bytes} bytes");
+        assert!(groups.iter().any(|it| it.pattern == "user <_> is in"));
+        let members: usize = groups.iter().map(|it| it.members.len()).sum();
+        assert_eq!(members, texts.len());
     }
 
     proptest! {

@@ -8,18 +8,17 @@ use std::{
 };
 
 use chrono::{DateTime, Utc};
-use datafusion::execution::{
-    TaskContext, memory_pool::GreedyMemoryPool, runtime_env::RuntimeEnvBuilder,
-};
+use datafusion::execution::{memory_pool::GreedyMemoryPool, runtime_env::RuntimeEnvBuilder};
 use futures::{FutureExt, stream::BoxStream};
 use itertools::Itertools;
 use stratum_catalog::Catalog;
 use stratum_cluster::{QueryPeers, RemoteTasks};
+use stratum_memory::{Governor, Meter};
 use stratum_model::{Nanos, SECOND, Signal, SpanKind, Tenant, TraceId, Version};
-use stratum_plan::ScanRequest;
+use stratum_plan::{RegexBudget, ScanRequest};
 use stratum_scan::{
-    AggregateCache, Batches, CpuScheduler, Execution, FairSemaphore, FooterCache, QueryError,
-    ReadAhead, Repairs, Resources, Result, Stats,
+    AggregateCache, Batches, CpuScheduler, Execution, FairPool, FairSemaphore, FooterCache, Owner,
+    Pick, QueryError, QueryMemory, ReadAhead, Repairs, Resources, Result, Stats,
 };
 use stratum_sql::{Host, Planner};
 use stratum_store::Store;
@@ -27,7 +26,6 @@ use stratum_telemetry::span;
 use stratum_worker::{Invitation, Pool, Statement};
 use tokio::{
     runtime::Handle,
-    sync::Semaphore,
     time::{Instant, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -37,7 +35,7 @@ use crate::{
     interest::Interest,
     newest, prefetch,
     progress::{Progress, Watch},
-    session::{Scanner, Scans, Session, Table},
+    session::{Scanner, Scans, Session, Table, answer_bytes_max},
     slow_log::Stopwatch,
     traces::{self, Trace, TraceSearch},
 };
@@ -55,6 +53,8 @@ pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 #[derive(Clone, Debug)]
 pub struct Config {
     pub memory_bytes: usize,
+    /// Stops the largest query when the process is short of memory, whatever the pools say.
+    pub governor: Arc<Governor>,
     /// The threads that run queries. A scan keeps two decoded row groups ready for each.
     pub cores: usize,
     /// As many threads again, of a lower priority, for large queries. Without them all queries
@@ -97,6 +97,8 @@ pub struct QueryOptions {
     pub watch: Option<Watch>,
     /// It only prepares the search, so what it reads is no progress.
     pub is_preliminary: bool,
+    /// Of a request for rows, if not all are wanted.
+    pub pick: Option<Pick>,
 }
 
 impl Default for QueryOptions {
@@ -108,6 +110,7 @@ impl Default for QueryOptions {
             arrived_after: None,
             watch: None,
             is_preliminary: false,
+            pick: None,
         }
     }
 }
@@ -124,13 +127,19 @@ pub struct Answer<T> {
     pub stats: Stats,
 }
 
-/// Answers queries. Clones share everything but the person whom they answer.
+/// Answers queries. Clones share everything but the request that they answer.
 #[derive(Clone)]
-pub struct Engine(Arc<Inner>, Arc<str>, Option<StaleSnapshot>);
+pub struct Engine(Arc<Inner>, Asker);
 
-/// The snapshot of one request's answer that was stale. A later query that names a snapshot asks no
-/// leader, and would otherwise pass for fresh.
-type StaleSnapshot = Arc<OnceLock<Version>>;
+#[derive(Clone, Default)]
+struct Asker {
+    person: Arc<str>,
+    /// For all the queries of one request. Without it each has its own.
+    regexes: Option<Arc<RegexBudget>>,
+    /// The snapshot of the request's answer that was stale. A later query that names a snapshot asks
+    /// no leader, and would otherwise pass for fresh.
+    stale_snapshot: Option<Arc<OnceLock<Version>>>,
+}
 
 struct Inner {
     catalog: Catalog,
@@ -138,8 +147,9 @@ struct Inner {
     peers: Arc<QueryPeers>,
     interest: Arc<Interest>,
     sql: SqlRunner,
-    admitted: Semaphore,
-    /// Shared among tenants, and their people. A tenant's SQL counts as another owner, so that it cannot keep out searches.
+    /// This and the next are shared among tenants, and their people. A tenant's SQL counts as another
+    /// tenant, so that it cannot keep out searches.
+    admitted: Arc<FairPool>,
     running: Arc<FairSemaphore>,
     _prefetch: AbortOnDropHandle<()>,
     slow_query: Duration,
@@ -197,7 +207,7 @@ impl Engine {
         let resources = Resources {
             footers: FooterCache::new(store.clone(), footer_bytes),
             store,
-            memory: runtime.memory_pool.clone(),
+            memory: QueryMemory::new(pool_bytes, runtime.clone()),
             read_ahead: ReadAhead::new(read_ahead_bytes),
             aggregate_cache: AggregateCache::new(config.cache_bytes),
 
@@ -207,8 +217,8 @@ impl Engine {
                 config.cores,
                 config.large_query_cpu,
                 config.large_queries,
+                config.governor,
             ),
-            operators: Arc::new(TaskContext::default().with_runtime(runtime.clone())),
             cores: config.cores,
         };
         let resources = Arc::new(resources);
@@ -234,17 +244,32 @@ impl Engine {
                 catalog,
                 slow_query: config.slow_query,
                 runtime_filter_bytes: config.memory_bytes / 32,
-                admitted: Semaphore::new(QUERIES_MAX),
+                admitted: FairPool::new(QUERIES_MAX),
                 running: FairSemaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
             }),
-            Arc::default(),
-            None,
+            Asker::default(),
         )
     }
 
-    /// The same engine for one request, whose queries take their turns as this person's.
-    pub fn for_person(&self, person: Arc<str>) -> Self {
-        Self(self.0.clone(), person, Some(Arc::default()))
+    /// The same engine, for one request. Its queries take their turns as this person's, and share one
+    /// budget for their patterns.
+    pub fn for_request(&self, person: Arc<str>) -> Self {
+        let asker = Asker {
+            person,
+            regexes: Some(Arc::default()),
+            stale_snapshot: Some(Arc::default()),
+        };
+        Self(self.0.clone(), asker)
+    }
+
+    /// For a new request to run under. All its queries are then charged to it, and stopped with it.
+    pub fn meter(&self) -> Meter {
+        self.0.resources.scheduler.meter()
+    }
+
+    /// Of the rows or groups of one answer.
+    pub fn answer_bytes_max(&self) -> usize {
+        answer_bytes_max(&self.0.resources)
     }
 
     /// Takes the advertised addresses of this node and of the other query nodes. A wrong list costs
@@ -300,12 +325,15 @@ impl Engine {
         request: ScanRequest,
         options: QueryOptions,
     ) -> Result<Answer<Table>> {
+        let pick = options.pick.clone();
         let terms = Terms {
             options,
             ..Terms::of("search", request.to_string())
         };
-        self.answer(tenant, terms, async |session| session.answer(request).await)
-            .await
+        self.answer(tenant, terms, async |session| {
+            session.answer_picking(request, pick).await
+        })
+        .await
     }
 
     /// The answer to `whole` over the rows that `pieces` match, for a predicate that is too large to
@@ -319,12 +347,14 @@ impl Engine {
         pieces: impl FnOnce(Scanner) -> BoxStream<'static, Result<ScanRequest>>,
         options: QueryOptions,
     ) -> Result<Answer<Table>> {
+        let pick = options.pick.clone();
         let terms = Terms {
             options,
             ..Terms::of("search", format!("in pieces: {whole}"))
         };
-        let work =
-            |session: Arc<Session>| async move { session.answer_in_pieces(whole, pieces).await };
+        let work = |session: Arc<Session>| async move {
+            session.answer_in_pieces(whole, pieces, pick).await
+        };
         self.answer(tenant, terms, work).await
     }
 
@@ -386,7 +416,7 @@ impl Engine {
                     now,
                     // A preview reads what this node has kept.
                     is_shareable: !matches!(session.scans, Scans::Replay(_)),
-                    person: self.1.clone(),
+                    person: self.1.person.clone(),
                     query,
                     host,
                     row_bytes_max: session.answer_bytes_max() / 2,
@@ -498,7 +528,7 @@ impl Engine {
         let options = &terms.options;
         // No longer, or the snapshot's files could be deleted under the query.
         let timeout = options.timeout.min(catalog.settings().query_timeout_max);
-        let overloaded = |_| {
+        let overloaded = || {
             QueryError::Overloaded(
                 "too many queries are waiting on this node: try again".to_owned(),
             )
@@ -508,7 +538,11 @@ impl Engine {
                 "this node cannot reach the catalog: try another ({error})"
             ))
         };
-        let _admitted = admitted.try_acquire().map_err(overloaded)?;
+        let owner = Owner {
+            tenant: format!("{tenant} {}", terms.kind.starts_with("sql")).into(),
+            person: self.1.person.clone(),
+        };
+        let _admitted = admitted.try_take(owner.clone(), 1).ok_or_else(overloaded)?;
         let stopwatch = Stopwatch::start(self.0.slow_query, tenant, terms.kind, &terms.text);
         let run = async {
             // It may wait out a takeover, and must not keep a place meanwhile from queries that can
@@ -518,12 +552,7 @@ impl Engine {
             } else {
                 None
             };
-            let _running = running
-                .acquire(
-                    &format!("{tenant} {}", terms.kind.starts_with("sql")),
-                    &self.1,
-                )
-                .await;
+            let _running = running.acquire(&owner.tenant, &owner.person).await;
             let snapshot = match (fresh, options.arrived_after) {
                 (Some(fresh), _) => fresh,
                 (None, None) => catalog.snapshot(options.snapshot).await?,
@@ -534,13 +563,17 @@ impl Engine {
             let partial_at = options
                 .allow_partial
                 .then(|| started + timeout.mul_f32(0.8));
-            let query = Arc::new(Execution::new(
+            let mut query = Execution::new(
                 resources.clone(),
                 tenant.clone(),
                 snapshot,
                 started + timeout,
                 partial_at,
-            ));
+            );
+            if let Some(regexes) = &self.1.regexes {
+                query.regexes = regexes.clone();
+            }
+            let query = Arc::new(query);
             stopwatch.watch(&query);
             let _interrupt = query.interrupt.on_drop();
             let scans = match &options.watch {
@@ -569,6 +602,7 @@ impl Engine {
                 stats: query.stats(started.elapsed()),
             })
         };
+        let run = self.meter().scope(Box::pin(run)).map(|outcome| outcome?);
         let span =
             span!("query", kind = terms.kind, %tenant, text = format!("{:.2000}", terms.text));
         let answer = match timeout_at(started + timeout, run)
@@ -595,7 +629,7 @@ impl Engine {
 
     fn is_stale(&self, query: &Execution) -> bool {
         let (version, is_stale) = (query.snapshot.version(), query.snapshot.is_stale());
-        let Some(earlier) = &self.2 else {
+        let Some(earlier) = &self.1.stale_snapshot else {
             return is_stale;
         };
         if is_stale {

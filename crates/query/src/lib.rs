@@ -21,5 +21,8 @@ pub use engine::{
 pub use progress::{Progress, Watch};
 pub use session::{Scanner, Table};
 pub use stratum_plan::table::schema as table_schema;
-pub use stratum_scan::{Batches, Coverage, QueryError, Stats};
+pub use stratum_scan::{
+    Batches, Coverage, FairPool, Holding, Owner, Pick, QueryError, Stats, bytes_of,
+    equal_rows_at_end, row_digest,
+};
 pub use traces::{Trace, TraceSearch};

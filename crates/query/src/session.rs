@@ -6,14 +6,16 @@ use std::{
 };
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
-use datafusion::execution::memory_pool::MemoryLimit;
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use stratum_model::{Kind, TimeRange};
 use stratum_plan::{ScanRequest, TimeCuts};
-use stratum_scan::{Batches, Counters, Execution, QueryError, Result, Scan, compacted, finish};
+use stratum_scan::{
+    Batches, Counters, Execution, Pick, QueryError, Resources, Result, Scan, compacted, finish,
+    pick_rows,
+};
 use stratum_sql::Host;
 use stratum_telemetry::span;
 
@@ -22,11 +24,18 @@ use crate::progress::RecordedQuery;
 /// An answer is held whole, so that a failure can still be reported as one.
 const RESULT_BYTES_MAX: usize = 256 << 20;
 
+/// An answer that could never fit must not be called an overload, which a client would retry for ever.
+pub(crate) fn answer_bytes_max(resources: &Resources) -> usize {
+    RESULT_BYTES_MAX.min(resources.memory.bytes_max() / 2)
+}
+
 /// A whole answer.
 #[derive(Clone, Debug)]
 pub struct Table {
     pub schema: SchemaRef,
     pub batches: Vec<RecordBatch>,
+    /// Only of a [`Pick`] of a page: more rows follow it.
+    pub is_followed: bool,
 }
 
 pub(crate) struct Session {
@@ -56,8 +65,13 @@ impl Scanner {
 impl Session {
     /// The request's whole answer: merged, sorted and cut.
     pub async fn answer(&self, request: ScanRequest) -> Result<Table> {
+        self.answer_picking(request, None).await
+    }
+
+    /// As [`Self::answer`], or only the rows that `pick` wants.
+    pub async fn answer_picking(&self, request: ScanRequest, pick: Option<Pick>) -> Result<Table> {
         let partial_results = self.scan(request.clone(), Arc::default());
-        self.finish(&request, partial_results).await
+        self.finish(&request, pick, partial_results).await
     }
 
     /// As [`crate::Engine::scan_in_pieces`] describes it.
@@ -65,6 +79,7 @@ impl Session {
         &self,
         whole: ScanRequest,
         pieces: impl FnOnce(Scanner) -> BoxStream<'static, Result<ScanRequest>>,
+        pick: Option<Pick>,
     ) -> Result<Table> {
         let unwatched = || Session {
             query: self.query.clone(),
@@ -79,7 +94,7 @@ impl Session {
             }
             Scans::Replay(recorded) => recorded.replay(&whole),
         };
-        self.finish(&whole, partial_results).await
+        self.finish(&whole, pick, partial_results).await
     }
 
     /// The partial results of one piece after another. `report` is told the share of the range that
@@ -125,12 +140,8 @@ impl Session {
         .boxed()
     }
 
-    /// An answer that could never fit must not be called an overload, which a client would retry for ever.
     pub fn answer_bytes_max(&self) -> usize {
-        match self.query.resources.memory.memory_limit() {
-            MemoryLimit::Finite(pool_bytes) => RESULT_BYTES_MAX.min(pool_bytes / 2),
-            MemoryLimit::Infinite | MemoryLimit::Unknown => RESULT_BYTES_MAX,
-        }
+        answer_bytes_max(&self.query.resources)
     }
 
     /// Merging and sorting may be much work, so they are charged to the query, and follow it to the
@@ -138,8 +149,18 @@ impl Session {
     async fn finish(
         &self,
         request: &ScanRequest,
+        pick: Option<Pick>,
         partial_results: BoxStream<'static, Result<RecordBatch>>,
     ) -> Result<Table> {
+        if let Some(pick) = pick {
+            let picked = pick_rows(&self.query, request, pick, partial_results);
+            let (rows, is_followed) = self.query.account.run(picked).await?;
+            return Ok(Table {
+                schema: rows.schema(),
+                batches: vec![rows],
+                is_followed,
+            });
+        }
         let answer = self.collect(finish(&self.query, request, partial_results)?);
         self.query.account.run(answer).await
     }
@@ -151,13 +172,14 @@ impl Session {
         let mut table = Table {
             schema,
             batches: Vec::new(),
+            is_followed: false,
         };
         let memory = self.query.reserve("answer");
         let bytes_max = self.answer_bytes_max();
         async move {
             while let Some(batch) = stream.try_next().await? {
                 let batch = compacted(&batch)?;
-                let bytes = stratum_worker::bytes_of(&batch);
+                let bytes = stratum_scan::bytes_of(&batch);
                 if memory.size() + bytes > bytes_max {
                     let message = format!(
                         "the result is too large, at over {} MiB: add a LIMIT",

@@ -85,9 +85,11 @@ fn memory_bytes(span: &Span) -> usize {
         .chain([&span.attributes])
         .flatten();
     let mut scratch = String::new();
-    1024 + attributes
-        .map(|(key, value)| 64 + key.len() + value.text(&mut scratch).len())
-        .sum::<usize>()
+    1024 + size_of_val(&span.events[..])
+        + size_of_val(&span.links[..])
+        + attributes
+            .map(|(key, value)| 64 + key.len() + value.text(&mut scratch).len())
+            .sum::<usize>()
 }
 
 pub(crate) async fn search(session: &Session, search: &TraceSearch) -> Result<Vec<Trace>> {

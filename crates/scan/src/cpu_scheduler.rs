@@ -22,8 +22,10 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
+use stratum_memory::{Governor, Meter};
 use stratum_store::WaitClock;
 use tokio::{
     runtime::Handle,
@@ -51,6 +53,7 @@ pub struct CpuScheduler {
     front: Arc<Mutex<Queue>>,
     back: Option<(Handle, Arc<Mutex<Queue>>)>,
     arrivals: AtomicU64,
+    governor: Arc<Governor>,
 }
 
 struct Queue {
@@ -63,6 +66,8 @@ struct Queue {
 pub struct Account {
     scheduler: Arc<CpuScheduler>,
     arrival: u64,
+    /// That of its request.
+    meter: Meter,
     used_nanos: AtomicU64,
     expected_nanos: AtomicU64,
     is_watched: AtomicBool,
@@ -88,7 +93,12 @@ struct Core(Option<Arc<Mutex<Queue>>>);
 impl CpuScheduler {
     /// A query whose size is `large` goes on in the `back`. Without a runtime for that, all queries
     /// share the same threads.
-    pub fn new(cores: usize, large: Duration, back: Option<Handle>) -> Arc<Self> {
+    pub fn new(
+        cores: usize,
+        large: Duration,
+        back: Option<Handle>,
+        governor: Arc<Governor>,
+    ) -> Arc<Self> {
         let queue = || {
             Arc::new(Mutex::new(Queue {
                 free: cores,
@@ -101,7 +111,13 @@ impl CpuScheduler {
             front: queue(),
             back: back.map(|runtime| (runtime, queue())),
             arrivals: AtomicU64::new(0),
+            governor,
         })
+    }
+
+    /// That of the request which is calling, or else a new one.
+    pub fn meter(&self) -> Meter {
+        Meter::current().unwrap_or_else(|| self.governor.meter())
     }
 
     /// That of the calling thread.
@@ -117,6 +133,7 @@ impl CpuScheduler {
         Arc::new(Account {
             scheduler: self.clone(),
             arrival: self.arrivals.fetch_add(1, Relaxed),
+            meter: self.meter(),
             used_nanos: AtomicU64::new(0),
             expected_nanos: AtomicU64::new(0),
             is_watched: false.into(),
@@ -191,14 +208,15 @@ impl Account {
             .map_or_else(Handle::current, |(runtime, _)| runtime.clone())
     }
 
-    /// Starts a task whose CPU time is charged here, and which moves to the back if the query turns
+    /// Starts a task whose CPU time and memory are charged here, and which moves to the back if the query turns
     /// out large.
     pub fn spawn<T: Send + 'static>(
         self: &Arc<Self>,
         tasks: &mut JoinSet<Result<T>>,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) {
-        let (account, mut work) = (self.clone(), Box::pin(work.in_current_span()));
+        let work = self.meter.clone().scope(Box::pin(work.in_current_span()));
+        let (account, mut work) = (self.clone(), Box::pin(work.map(|outcome| outcome?)));
         let may_move = self.back().is_none();
         let task = async move {
             let here = poll_fn(|context| match account.back().filter(|_| may_move) {
@@ -303,13 +321,13 @@ impl Drop for Core {
 
 #[cfg(test)]
 mod tests {
-    use futures::{FutureExt, poll};
+    use futures::poll;
 
     use super::*;
 
     #[tokio::test]
     async fn a_newcomer_passes_a_scan_and_an_abandoned_wait_loses_no_core() {
-        let scheduler = CpuScheduler::new(1, Duration::MAX, None);
+        let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
         let [scan, holder, abandoned, look_up] = [(); 4].map(|()| scheduler.open_account());
         scan.expect_more(FIRST_RANK);
 
@@ -328,7 +346,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_pause_gives_way_to_a_smaller_query_and_not_to_a_larger() {
-        let scheduler = CpuScheduler::new(1, Duration::MAX, None);
+        let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
         let [larger, scan, smaller] = [4, 2, 0].map(|size| {
             let account = scheduler.open_account();
             account.expect_more(size * FIRST_RANK);

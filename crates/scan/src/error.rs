@@ -4,7 +4,11 @@ use arrow::error::ArrowError;
 use datafusion::{common::SchemaError, error::DataFusionError};
 use stratum_catalog::CatalogError;
 use stratum_format::FormatError;
+use stratum_memory::Stopped;
+use stratum_plan::RegexError;
 use stratum_store::StoreError;
+
+use crate::memory_pool::TOO_LARGE_ALONE;
 
 pub type Result<T, E = QueryError> = std::result::Result<T, E>;
 
@@ -94,6 +98,33 @@ impl From<stratum_plan::InvalidRequest> for QueryError {
     }
 }
 
+impl From<RegexError> for QueryError {
+    fn from(error: RegexError) -> Self {
+        match error {
+            RegexError::Invalid(reason) => {
+                Self::Invalid(format!("this regular expression cannot be used: {reason}"))
+            }
+            RegexError::OverBudget => Self::TooLarge(error.to_string()),
+        }
+    }
+}
+
+impl From<Stopped> for QueryError {
+    fn from(reason: Stopped) -> Self {
+        match reason {
+            Stopped::TooLarge => Self::TooLarge(
+                "the query needs more memory than this node has for one: narrow it, ask for fewer rows or groups, or raise --memory"
+                    .to_owned(),
+            ),
+            Stopped::Crowded => Self::Overloaded(
+                "the query needs more memory than this node has free: narrow it, or try again"
+                    .to_owned(),
+            ),
+            Stopped::Abandoned => Self::Deadline,
+        }
+    }
+}
+
 impl From<ArrowError> for QueryError {
     fn from(error: ArrowError) -> Self {
         DataFusionError::from(error).into()
@@ -119,10 +150,10 @@ impl From<DataFusionError> for QueryError {
             DataFusionError::External(ours) if let Some(ours) = ours.downcast_ref::<Self>() => {
                 ours.clone()
             }
-            DataFusionError::ResourcesExhausted(_) => Self::Overloaded(
-                "the query needs more memory than this node has free: narrow it, or try again"
-                    .to_owned(),
-            ),
+            DataFusionError::ResourcesExhausted(why) if why.contains(TOO_LARGE_ALONE) => {
+                Stopped::TooLarge.into()
+            }
+            DataFusionError::ResourcesExhausted(_) => Stopped::Crowded.into(),
             DataFusionError::ArrowError(error, _)
                 if let ArrowError::ArithmeticOverflow(what) = &**error =>
             {

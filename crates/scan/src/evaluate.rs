@@ -21,9 +21,10 @@ use arrow::{
 use itertools::Itertools;
 use md5::{Digest, Md5};
 use stratum_format::{AttributeMap, Column, Fixed};
+use stratum_memory::checkpoint;
 use stratum_model::token::Needle;
 use stratum_plan::{
-    Comparison, Extraction, Extractor, Literal, Pattern, Predicate, Scalar, as_number,
+    Comparison, Extraction, Extractor, Literal, Pattern, Predicate, RegexBudget, Scalar, as_number,
 };
 use stratum_summary::Phrase;
 
@@ -33,9 +34,6 @@ use crate::{
     interrupt::Interrupt,
     search::Search,
 };
-
-/// For all the patterns of one request. A search may have 200, of which few are large.
-const PATTERN_BYTES_MAX: usize = 64 << 20;
 
 /// The shortcuts for tokens cannot be interrupted, and may take a text's length times the needle's.
 const SHORT_NEEDLE_BYTES_MAX: usize = 256;
@@ -99,14 +97,20 @@ enum Node {
 type Function = Box<dyn Fn(&ArrayRef, &Interrupt) -> Result<ArrayRef> + Send + Sync>;
 
 /// Compiles the parts of one request, which must have passed its `check`.
-#[derive(Default)]
 pub(crate) struct Compiler {
-    pattern_bytes: usize,
+    regexes: Arc<RegexBudget>,
     /// Of the predicate that is being compiled.
     phrases: Vec<Arc<Phrase>>,
 }
 
 impl Compiler {
+    pub fn new(regexes: Arc<RegexBudget>) -> Self {
+        Self {
+            regexes,
+            phrases: Vec::new(),
+        }
+    }
+
     pub fn scalar(&mut self, scalar: &Scalar) -> Result<Formula> {
         let (columns, data_type) = (scalar.columns().unique().collect(), scalar.data_type());
         Ok(Formula {
@@ -179,8 +183,7 @@ impl Compiler {
             }
             Scalar::Test(predicate) => self.test(predicate)?,
             Scalar::Extract(of, extraction) => {
-                let extractor = Extractor::new(extraction)
-                    .map_err(|error| QueryError::TooLarge(error.to_string()))?;
+                let extractor = Extractor::new(extraction, &self.regexes)?;
                 self.value(of)?.map(move |values, interrupt| {
                     if !extractor.is_slow() {
                         return Ok(extractor.apply(values));
@@ -240,12 +243,10 @@ impl Compiler {
             Predicate::In(value, literals) => is_in(self.value(value)?, literals),
             Predicate::Matches(value, pattern) => {
                 // As in SQL, a bad pattern is an error only if some text is searched with it.
-                let search = Search::new(pattern);
-                self.pattern_bytes += search.as_ref().map_or(0, Search::memory_bytes);
-                if self.pattern_bytes > PATTERN_BYTES_MAX {
-                    let message = "the patterns are too large together: use fewer or simpler ones";
-                    return Err(QueryError::TooLarge(message.to_owned()));
-                }
+                let search = match Search::new(pattern, &self.regexes) {
+                    Err(over_budget @ QueryError::TooLarge(_)) => return Err(over_budget),
+                    search => search,
+                };
                 let searched = self.value(value)?.map(move |texts, interrupt| {
                     search
                         .as_ref()
@@ -321,6 +322,7 @@ impl Node {
 
     /// A column comes as it is stored, and all else as [`plain`] gives it.
     fn evaluate(&self, rows: &mut dyn Columns, interrupt: &Interrupt) -> Result<ArrayRef> {
+        checkpoint();
         let count = rows.len();
         let known = match self {
             Self::HasPhrase(phrase, _) => rows.has_phrase(phrase),

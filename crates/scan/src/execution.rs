@@ -12,17 +12,18 @@ use std::{
 
 use datafusion::execution::{
     TaskContext,
-    memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation},
+    memory_pool::{MemoryConsumer, MemoryReservation},
 };
 use parking_lot::Mutex;
 use stratum_catalog::Snapshot;
 use stratum_model::{ObjectName, Tenant};
+use stratum_plan::RegexBudget;
 use stratum_store::{Reads, Store};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    AggregateCache, Cluster, Counters, Interrupt, ReadAhead,
+    AggregateCache, Cluster, Counters, Interrupt, QueryMemory, ReadAhead,
     cpu_scheduler::{Account, CpuPermit, CpuScheduler},
     error::{QueryError, Result},
     footer_cache::FooterCache,
@@ -36,7 +37,7 @@ const COUNTED_SCANS_MAX: usize = 64;
 pub struct Resources {
     pub store: Store,
     pub footers: FooterCache,
-    pub memory: Arc<dyn MemoryPool>,
+    pub memory: QueryMemory,
     pub read_ahead: ReadAhead,
     /// `None` if caching is off.
     pub aggregate_cache: Option<AggregateCache>,
@@ -44,8 +45,6 @@ pub struct Resources {
     pub repairs: Repairs,
     pub cluster: Arc<dyn Cluster>,
     pub scheduler: Arc<CpuScheduler>,
-    /// For DataFusion's operators. They charge `memory`, and spill to the node's disk.
-    pub operators: Arc<TaskContext>,
     pub cores: usize,
 }
 
@@ -82,6 +81,10 @@ pub struct Execution {
     pub partial_at: Option<Instant>,
     pub interrupt: Interrupt,
     pub account: Arc<Account>,
+    /// To be replaced by that of its request, if that has several queries.
+    pub regexes: Arc<RegexBudget>,
+    /// For DataFusion's operators. They charge the query's memory pool, and spill to the node's disk.
+    pub(crate) operators: Arc<TaskContext>,
     has_head_start: AtomicBool,
     rows_searched: AtomicU64,
     rows_left: AtomicU64,
@@ -103,6 +106,8 @@ impl Execution {
         let (reads, rows_searched, rows_left, whole, files_read, counters) = Default::default();
         let account = resources.scheduler.open_account();
         Self {
+            regexes: Arc::default(),
+            operators: resources.memory.context(),
             resources,
             tenant,
             snapshot,
@@ -154,7 +159,7 @@ impl Execution {
 
     /// An empty share of the node's memory for queries.
     pub fn reserve(&self, purpose: &str) -> MemoryReservation {
-        MemoryConsumer::new(purpose).register(&self.resources.memory)
+        MemoryConsumer::new(purpose).register(self.operators.memory_pool())
     }
 
     pub fn count_as_read(&self, object: &ObjectName) {

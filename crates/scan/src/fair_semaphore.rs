@@ -14,6 +14,8 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::fair_pool::count_down;
+
 /// See the module.
 pub struct FairSemaphore {
     tenant_held_max: usize,
@@ -120,17 +122,9 @@ impl Drop for FairPermit {
         };
         let mut state = semaphore.state.lock();
         state.free += 1;
-        count_down(&mut state.held_by_tenant, &owner.0);
-        count_down(&mut state.held, &owner);
+        count_down(&mut state.held_by_tenant, &owner.0, 1);
+        count_down(&mut state.held, &owner, 1);
         semaphore.grant(&mut state);
-    }
-}
-
-fn count_down<K: Eq + std::hash::Hash>(held: &mut HashMap<K, usize>, key: &K) {
-    let count = held.get_mut(key).expect("it holds a permit");
-    *count -= 1;
-    if *count == 0 {
-        held.remove(key);
     }
 }
 

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use arrow::{
     array::{RecordBatch, RecordBatchOptions},
-    compute::SortOptions,
     datatypes::SchemaRef,
 };
 use datafusion::{
@@ -28,7 +27,12 @@ use futures::{
 use parking_lot::Mutex;
 use stratum_plan::{Output, ScanRequest, SortKey};
 
-use crate::{aggregate::Operators, compacted, error::Result, execution::Execution};
+use crate::{
+    aggregate::{Operators, deduplicated},
+    compacted,
+    error::Result,
+    execution::Execution,
+};
 
 /// An answer that is made as it is read. It is whole only if the stream ends without an error.
 pub struct Batches {
@@ -48,20 +52,13 @@ pub fn finish(
     let mut plan = match request.output {
         Output::Rows(_) => Source::of(schema.clone(), partial_results)?,
         Output::Groups { .. } => {
-            let operators = Operators::new(&request.output)?;
-            let states = Source::of(operators.states.clone(), partial_results)?;
+            let (operators, states) = deduplicated(query, &request.output, partial_results)?;
             operators.over(states, AggregateMode::Final)?
         }
     };
-    let sort_key = |&SortKey { column, descending }| {
-        let column = Arc::new(Column::new(plan.schema().field(column).name(), column));
-        PhysicalSortExpr::new(
-            column,
-            SortOptions {
-                descending,
-                nulls_first: descending,
-            },
-        )
+    let sort_key = |key: &SortKey| {
+        let column = Column::new(plan.schema().field(key.column).name(), key.column);
+        PhysicalSortExpr::new(Arc::new(column), crate::page::options(key))
     };
     let order = LexOrdering::new(request.order.iter().map(sort_key));
     // DataFusion's top-k cannot keep no rows.
@@ -71,17 +68,15 @@ pub fn finish(
         plan = Arc::new(GlobalLimitExec::new(plan, 0, request.limit));
     }
     let named = schema.clone();
-    let stream = plan
-        .execute(0, query.resources.operators.clone())?
-        .map(move |batch| {
-            let (_, columns, rows) = batch?.into_parts();
-            let options = RecordBatchOptions::new().with_row_count(Some(rows));
-            Ok(RecordBatch::try_new_with_options(
-                named.clone(),
-                columns,
-                &options,
-            )?)
-        });
+    let stream = plan.execute(0, query.operators.clone())?.map(move |batch| {
+        let (_, columns, rows) = batch?.into_parts();
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        Ok(RecordBatch::try_new_with_options(
+            named.clone(),
+            columns,
+            &options,
+        )?)
+    });
     Ok(Batches {
         schema,
         stream: stream.boxed(),
@@ -100,10 +95,9 @@ pub async fn condense(
         Output::Rows(_) => finish(query, request, batches)?.stream,
         Output::Groups { .. } => {
             let operators = Operators::new(&request.output)?;
-            let states = Source::of(operators.states.clone(), batches)?;
-            let merged = operators.over(states, AggregateMode::PartialReduce)?;
+            let merged = operators.over(batches, AggregateMode::PartialReduce)?;
             merged
-                .execute(0, query.resources.operators.clone())?
+                .execute(0, query.operators.clone())?
                 .err_into()
                 .boxed()
         }
@@ -115,13 +109,13 @@ pub async fn condense(
 }
 
 /// A stream as the first step of a plan, which can therefore be run only once.
-struct Source(
+pub(crate) struct Source(
     SchemaRef,
     Mutex<Option<BoxStream<'static, Result<RecordBatch>>>>,
 );
 
 impl Source {
-    fn of(
+    pub fn of(
         schema: SchemaRef,
         batches: BoxStream<'static, Result<RecordBatch>>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
@@ -144,6 +138,8 @@ impl PartitionStream for Source {
 
     fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
         let batches = self.1.lock().take().expect("the plan is run once");
+        // An operator never yields while its input is ready.
+        let batches = batches.inspect(|_| stratum_memory::checkpoint());
         Box::pin(RecordBatchStreamAdapter::new(
             self.0.clone(),
             batches.err_into(),

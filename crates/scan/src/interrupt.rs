@@ -34,6 +34,7 @@ impl Interrupt {
     }
 
     pub(crate) fn check(&self) -> Result<()> {
+        stratum_memory::checkpoint();
         let is_wanted = !self.is_abandoned.load(Relaxed) && Instant::now() < self.deadline;
         if is_wanted {
             Ok(())

@@ -13,12 +13,13 @@
 //!    becomes a batch of rows (`projection`) or of partial aggregates (`aggregate`).
 //!
 //! Those batches are yielded as their morsels finish, and dropping the stream stops the work.
-//! [`finish`] merges, sorts and cuts them into the answer.
+//! [`finish`] merges, sorts and cuts them into the answer, and `page` into one page of it.
 //!
 //! Invariant: pruning only skips what cannot match, and a row group that cannot be read fails the
 //! scan or marks the answer partial. Tested by `pruned_answers_equal_full_scans`.
 
 mod aggregate;
+mod batch_size;
 mod buckets;
 mod counters;
 mod cpu_scheduler;
@@ -26,6 +27,7 @@ mod driver;
 mod error;
 mod evaluate;
 mod execution;
+mod fair_pool;
 mod fair_semaphore;
 mod filter;
 mod finish;
@@ -33,7 +35,9 @@ mod footer_cache;
 mod interrupt;
 mod locate;
 mod look_up;
+mod memory_pool;
 mod morsel;
+mod page;
 mod producer;
 mod projection;
 mod pruner;
@@ -52,18 +56,22 @@ mod waves;
 
 pub use self::{
     aggregate::{
-        AggregateCache, WIDE_INTEGER, average_function, percentile_function, state_schema,
-        sum_function,
+        AggregateCache, WIDE_INTEGER, average_function, count_function, percentile_function,
+        state_schema, sum_function,
     },
+    batch_size::{bytes_of, slices, unshared},
     counters::Counters,
     cpu_scheduler::{Account, CpuPermit, CpuScheduler},
     error::{QueryError, Result},
     execution::{Coverage, Execution, Resources, Stats},
+    fair_pool::{FairPool, Holding, Owner},
     fair_semaphore::{FairPermit, FairSemaphore},
     finish::{Batches, condense, finish},
     footer_cache::FooterCache,
     interrupt::{Interrupt, InterruptOnDrop},
+    memory_pool::QueryMemory,
     morsel::{Morsel, Step},
+    page::{Pick, equal_rows_at_end, pick_rows, row_digest},
     projection::compacted,
     read_ahead::{Lease, ReadAhead},
     repairs::Repairs,

@@ -57,6 +57,7 @@ impl Projection {
 pub fn compacted(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
     let compact = |column: &ArrayRef| match column.as_string_view_opt() {
         Some(texts) if texts.total_buffer_bytes_used() * 2 < texts.get_buffer_memory_size() => {
+            stratum_memory::checkpoint();
             Arc::new(texts.gc())
         }
         _ => column.clone(),

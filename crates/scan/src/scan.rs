@@ -45,7 +45,7 @@ impl Scan {
         query.count_steps_of(&counters);
         let unexpired = TimeRange::since(query.snapshot.expired_before());
         request.times = request.times.intersection(unexpired);
-        let compiler = &mut Compiler::default();
+        let compiler = &mut Compiler::new(query.regexes.clone());
         let filter = Arc::new(Filter::new(&request, compiler, &query.interrupt)?);
         let batcher = Arc::new(match request.output {
             Output::Rows(_) => {

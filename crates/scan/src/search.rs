@@ -8,16 +8,16 @@
 //! 2. A text whose own worst case is longer is searched by stepping a lazy DFA a byte at a time,
 //!    which can be left at any byte.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use arrow::{
     array::{Array, BooleanArray, StringViewArray},
     buffer::BooleanBuffer,
     compute::kernels::comparison::like,
 };
-use regex_automata::{Input, MatchKind, hybrid::dfa::DFA, meta::Regex, nfa::thompson::NFA};
+use regex_automata::{Input, MatchKind, hybrid::dfa::DFA, nfa::thompson::NFA};
 use stratum_model::token::Needle;
-use stratum_plan::Pattern;
+use stratum_plan::{CompiledRegex, Pattern, RegexBudget, RegexUse};
 
 use crate::{
     Interrupt,
@@ -43,8 +43,7 @@ pub(crate) enum Search {
 }
 
 pub(crate) struct Automata {
-    pattern: String,
-    regex: Regex,
+    compiled: Arc<CompiledRegex>,
     /// The most steps that a byte can take.
     width: usize,
     /// Whether a search may stop at the first match to end. Not if that can be an empty one inside a
@@ -55,7 +54,8 @@ pub(crate) struct Automata {
 }
 
 impl Search {
-    pub fn new(pattern: &Pattern) -> Result<Self> {
+    pub fn new(pattern: &Pattern, budget: &RegexBudget) -> Result<Self> {
+        let regex = |pattern| Self::regex(pattern, budget);
         match pattern {
             Pattern::Tokens(text) => {
                 let invalid = |error| QueryError::Invalid(format!("has_token: {error}"));
@@ -68,42 +68,21 @@ impl Search {
             Pattern::Like(text) if is_one_piece(text) => {
                 Ok(Self::Substring(StringViewArray::new_scalar(text)))
             }
-            Pattern::Like(text) => Self::regex(format!("(?s){}", like_as_regex(text))),
-            Pattern::LikeInAnyCase(text) => Self::regex(format!("(?si){}", like_as_regex(text))),
-            Pattern::Regex(text) => Self::regex(text.clone()),
+            Pattern::Like(text) => regex(format!("(?s){}", like_as_regex(text))),
+            Pattern::LikeInAnyCase(text) => regex(format!("(?si){}", like_as_regex(text))),
+            Pattern::Regex(text) => regex(text.clone()),
         }
     }
 
-    fn regex(pattern: String) -> Result<Self> {
-        let invalid = |error: &dyn std::error::Error| {
-            let reason = error
-                .source()
-                .map_or_else(|| error.to_string(), ToString::to_string);
-            QueryError::Invalid(format!("this regular expression cannot be used: {reason}"))
-        };
-        let config = Regex::config()
-            .nfa_size_limit(Some(REGEX_BYTES_MAX))
-            .which_captures(regex_automata::nfa::thompson::WhichCaptures::Implicit);
-        let regex = Regex::builder().configure(config).build(&pattern);
-        let regex = regex.map_err(|error| invalid(&error))?;
-        // A state takes more than this many bytes, counting its twin for searching backwards.
-        let width = 1 + regex.memory_usage() / 32;
-        let parsed = regex_syntax::parse(&pattern);
+    fn regex(pattern: String, budget: &RegexBudget) -> Result<Self> {
+        let compiled = budget.compile(&pattern, RegexUse::Match)?;
         Ok(Self::Regex(Box::new(Automata {
-            stops_early: parsed.is_ok_and(|it| it.properties().minimum_len() != Some(0)),
-            pattern,
-            regex,
-            width,
+            stops_early: !compiled.matches_empty,
+            // A state takes more than this many bytes, counting its twin for searching backwards.
+            width: 1 + compiled.regex.memory_usage() / 32,
+            compiled,
             stepped: OnceLock::new(),
         })))
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        if let Self::Regex(automata) = self {
-            automata.regex.memory_usage()
-        } else {
-            0
-        }
     }
 
     /// NULL where the text is.
@@ -118,7 +97,8 @@ impl Search {
                 })
             }
             Self::Regex(automata) => {
-                let mut cache = automata.regex.create_cache();
+                let regex = &automata.compiled.regex;
+                let mut cache = regex.create_cache();
                 each(texts, automata.width, interrupt, |text, steps| {
                     if steps > UNINTERRUPTED_STEPS_MAX {
                         match automata.step_through(text, interrupt)? {
@@ -128,10 +108,7 @@ impl Search {
                         }
                     }
                     let input = Input::new(text).earliest(automata.stops_early);
-                    Ok(automata
-                        .regex
-                        .search_half_with(&mut cache, &input)
-                        .is_some())
+                    Ok(regex.search_half_with(&mut cache, &input).is_some())
                 })
             }
         }
@@ -151,7 +128,7 @@ impl Automata {
             DFA::builder()
                 .configure(config)
                 .thompson(limit)
-                .build(&self.pattern)
+                .build(&self.compiled.pattern)
                 .ok()
         };
         let Some(dfa) = self.stepped.get_or_init(build) else {
@@ -269,7 +246,7 @@ mod tests {
     }
 
     fn search(pattern: Pattern, text: &str, interrupt: &Interrupt) -> Result<bool> {
-        Ok(Search::new(&pattern)?
+        Ok(Search::new(&pattern, &RegexBudget::default())?
             .in_each(&vec![text].into(), interrupt)?
             .value(0))
     }
@@ -290,7 +267,7 @@ mod tests {
             pattern in r"(a|é|\.|\.\*|\^|\$|\\b|\(\?-u:\\B\)|\||a\?|\[\^a\]){0,5}",
             text in "[aé b]{0,6}",
         ) {
-            let Ok(Search::Regex(automata)) = Search::regex(pattern.clone()) else { return Ok(()) };
+            let Ok(Search::Regex(automata)) = Search::regex(pattern.clone(), &RegexBudget::default()) else { return Ok(()) };
             let stepped = automata.step_through(&text, &patient()).unwrap();
             prop_assert!(stepped.is_some() || !text.is_ascii());
             let searched = search(Pattern::Regex(pattern), &text, &patient()).unwrap();

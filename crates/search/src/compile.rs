@@ -1,13 +1,13 @@
 //! From a [`Query`] to a [`Predicate`], in the plain forms that scans can prune by.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use itertools::Itertools;
-use regex::{Regex, RegexBuilder};
 use stratum_model::{Level, Signal, SpanKind, SpanStatus, TraceId, token::Needle};
 use stratum_patterns::LINE_BREAK;
 use stratum_plan::{
-    AttributeMap, Column, Extraction, Fixed, Literal, Pattern, Predicate, Scalar, looks_like_id,
+    AttributeMap, Column, CompiledRegex, Extraction, Fixed, Literal, Pattern, Predicate,
+    RegexBudget, RegexError, RegexUse, Scalar, looks_like_id,
 };
 
 use crate::{
@@ -18,9 +18,6 @@ use crate::{
     relation::Relation,
     syntax::{Comparison, Form, Query, Term},
 };
-
-/// Of a compiled regex. Ample for one that is typed, and 200 of them still compile in moments.
-const REGEX_BYTES_MAX: usize = 1 << 20;
 
 /// Compiles the filters of one query, and keeps count of its relations.
 pub(crate) struct Compiler<'a> {
@@ -181,7 +178,7 @@ fn text_pattern(term: &Term) -> Result<Pattern> {
     let has_pieces =
         |pieces: Vec<&str>| Pattern::LikeInAnyCase(like([&[""], &*pieces, &[""]].concat()));
     Ok(if term.form == Form::Regex {
-        regex(term)?
+        Pattern::Regex(term.value.clone())
     } else if has_wildcard(term) {
         has_pieces(term.value.trim_matches('*').split('*').collect())
     } else if Needle::new(&term.value).is_ok() {
@@ -191,29 +188,18 @@ fn text_pattern(term: &Term) -> Result<Pattern> {
     })
 }
 
-fn regex(term: &Term) -> Result<Pattern> {
-    check_regex(&term.value, term.at.clone()).map(|()| Pattern::Regex(term.value.clone()))
-}
-
-pub(crate) fn check_regex(text: &str, at: Range<usize>) -> Result<()> {
-    compile_regex(text, at).map(drop)
-}
-
 /// `at` is where it was typed.
-pub(crate) fn compile_regex(text: &str, at: Range<usize>) -> Result<Regex> {
-    RegexBuilder::new(text)
-        .size_limit(REGEX_BYTES_MAX)
-        .build()
-        .map_err(|error| {
-            // The lines before the last only draw the place.
-            let reason = error
-                .to_string()
-                .lines()
-                .last()
-                .unwrap_or_default()
-                .replace("error: ", "");
-            Mistake::new(at, format!("this is not a regular expression: {reason}"))
-        })
+pub(crate) fn compile_regex(
+    text: &str,
+    at: Range<usize>,
+    budget: &RegexBudget,
+) -> Result<Arc<CompiledRegex>> {
+    let explain = |error| match error {
+        RegexError::Invalid(reason) => format!("this is not a regular expression: {reason}"),
+        RegexError::OverBudget => error.to_string(),
+    };
+    let compiled = budget.compile(text, RegexUse::MatchTyped);
+    compiled.map_err(|error| Mistake::new(at, explain(error)))
 }
 
 fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
@@ -296,7 +282,7 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
         _ if !is_match => {
             ordered(field, term).ok_or_else(|| wrong("compare with a number, or with a duration if the field's name ends in a unit such as _ms"))
         }
-        _ if term.form == Form::Regex => Ok(matches(field, regex(term)?)),
+        _ if term.form == Form::Regex => Ok(matches(field, Pattern::Regex(term.value.clone()))),
         _ if is_pattern => Ok(matches(field, Pattern::Like(like(term.value.split('*'))))),
         _ => {
             let as_text = in_any_place(field, |place| Predicate::equals(place, &*term.value));

@@ -2,7 +2,8 @@
 //!
 //! Rows have no ids, and any number may share a time. But within one snapshot they have one order,
 //! by time and then by every column shown, in which only rows that look the same can change places.
-//! So a place is a time, and how many of that time's rows were given already.
+//! So a place is a time, and how many of that time's rows were given already. Where those are many,
+//! it also names the last of them, so that the next page need not hold them all to count them off.
 
 use std::{fmt, str::FromStr};
 
@@ -28,6 +29,16 @@ pub struct Cursor {
     pub times: TimeRange,
     /// Rows of the first of those times.
     pub skip: u32,
+    pub last: Option<LastRow>,
+}
+
+/// The last of the rows that a cursor skips.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LastRow {
+    /// Of its values.
+    pub digest: u128,
+    /// How many of those rows have the same, with itself.
+    pub copies: u32,
 }
 
 impl Cursor {
@@ -79,7 +90,9 @@ impl fmt::Display for Cursor {
             self.times.min,
             self.times.max,
             self.skip
-        )
+        )?;
+        let last = |it: LastRow| write!(formatter, "~{:x}~{}", it.digest, it.copies);
+        self.last.map_or(Ok(()), last)
     }
 }
 
@@ -87,6 +100,14 @@ impl FromStr for Cursor {
     type Err = NotACursor;
 
     fn from_str(text: &str) -> Result<Self, NotACursor> {
+        let (text, last) = match text.split('~').collect_array() {
+            Some([text, digest, copies]) => {
+                let digest = u128::from_str_radix(digest, 16).map_err(|_| NotACursor)?;
+                let copies = part(copies)?;
+                (text, Some(LastRow { digest, copies }))
+            }
+            None => (text, None),
+        };
         let [snapshot, from, to, min, max, skip] =
             text.split('_').collect_array().ok_or(NotACursor)?;
         let times = TimeRange {
@@ -101,6 +122,7 @@ impl FromStr for Cursor {
             },
             times,
             skip: part(skip)?,
+            last,
         })
     }
 }
@@ -143,7 +165,7 @@ mod tests {
             let order = if newest { Order::Newest } else { Order::Oldest };
             let rows = times.into_iter().sorted_by_key(|&time| if newest { -time } else { time }).enumerate();
             let (rows, mut seen) = (rows.collect_vec(), Vec::<(usize, Nanos)>::new());
-            let mut cursor = Cursor { snapshot: Version(1), asked: TimeRange::ALL, times: TimeRange { min: 0, max: 5 }, skip: 0 };
+            let mut cursor = Cursor { snapshot: Version(1), asked: TimeRange::ALL, times: TimeRange { min: 0, max: 5 }, skip: 0, last: None };
             for _ in 0..=rows.len() {
                 let left = rows.iter().filter(|(_, time)| cursor.times.contains(*time));
                 let page = left.skip(cursor.skip as usize).take(limit).collect_vec();

@@ -50,7 +50,6 @@ pub(crate) fn of_pattern(pattern: &Name, names: &[Name]) -> Result<Vec<(String, 
 }
 
 pub(crate) fn of_regex(regex: &Name) -> Result<Vec<(String, String)>> {
-    compile::check_regex(&regex.text, regex.at.clone())?;
     let tree = ast::parse::Parser::new().parse(&regex.text).ok();
     let groups = tree
         .and_then(|tree| ast::visit(&tree, Groups::default()).ok())
@@ -77,7 +76,7 @@ pub(crate) fn of_regex(regex: &Name) -> Result<Vec<(String, String)>> {
 fn checked(fields: Vec<(String, String)>, source: &Name) -> Result<Vec<(String, String)>> {
     // They differ only in which group captures.
     fields.first().map_or(Ok(()), |(_, regex)| {
-        compile::check_regex(regex, source.at.clone())
+        compile::compile_regex(regex, source.at.clone(), &Default::default()).map(drop)
     })?;
     Ok(fields)
 }

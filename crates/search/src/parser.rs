@@ -13,7 +13,10 @@
 mod ambiguous;
 mod steps;
 
+use stratum_plan::RegexBudget;
+
 use crate::{
+    compile::compile_regex,
     field::is_column,
     mistake::{Mistake, Result},
     relation::RelationKind,
@@ -37,6 +40,7 @@ pub(crate) fn parse(text: &str) -> Result<Statement> {
         text: &text,
         at: 0,
         terms: 0,
+        regexes: &RegexBudget::default(),
         is_after_stats: false,
     };
     let filter = match parser.skip_spaces().is_none() || parser.sees_pipe() {
@@ -93,6 +97,7 @@ struct Parser<'a> {
     text: &'a [char],
     at: usize,
     terms: usize,
+    regexes: &'a RegexBudget,
     /// A name may then be a measure's, with brackets.
     is_after_stats: bool,
 }
@@ -317,8 +322,14 @@ impl Parser<'_> {
         Ok(value)
     }
 
+    /// Every regular expression of a search comes through here, and so is valid and within budget.
+    fn checked_regex(&self, start: usize, pattern: String) -> Result<String> {
+        compile_regex(&pattern, start..self.at, self.regexes)?;
+        Ok(pattern)
+    }
+
     /// Only if the second slash ends the term: `/api/users` is a word.
-    fn regex(&mut self) -> Option<String> {
+    fn between_slashes(&mut self) -> Option<String> {
         self.peek(0).filter(|&first| first == '/')?;
         let mut length = 1;
         while self.peek(length)? != '/' {

@@ -6,12 +6,13 @@
 
 mod sql;
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, sync::Arc};
 
 use itertools::Itertools;
-use regex::Regex;
 use stratum_model::{Nanos, SECOND};
-use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
+use stratum_plan::{
+    CompiledRegex, Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey,
+};
 
 use crate::{
     compile,
@@ -72,7 +73,7 @@ enum Test {
     Any(Vec<Test>),
     Not(Box<Test>),
     Number(usize, Comparison, Number),
-    Text(usize, Regex),
+    Text(usize, Arc<CompiledRegex>),
 }
 
 impl Stats {
@@ -323,7 +324,7 @@ impl Stats {
         })
     }
 
-    fn text_regex(&self, column: usize, term: &Term) -> Result<Regex> {
+    fn text_regex(&self, column: usize, term: &Term) -> Result<Arc<CompiledRegex>> {
         // Levels, kinds and statuses are stored in capitals, and typed in any case.
         let is_label = matches!(&self.keys[column], Key::Value(value)
             if [Fixed::Level, Fixed::Kind, Fixed::Status].into_iter().any(|it| value.is(it)));
@@ -336,7 +337,7 @@ impl Stats {
                 term.value.split('*').map(regex::escape).join(".*")
             ),
         };
-        compile::compile_regex(&text, term.at.clone())
+        compile::compile_regex(&text, term.at.clone(), &Default::default())
     }
 }
 
@@ -410,8 +411,31 @@ fn measure(names: &Names, call: &Call) -> Result<Measure> {
     })
 }
 
+impl Stats {
+    /// Whether its filters can search these texts in good time. They cannot be interrupted.
+    pub fn can_filter(&self, columns: &[Vec<Cell>]) -> bool {
+        self.steps.iter().all(|step| match step {
+            GroupStep::Where(test) => test.can_search(columns),
+            GroupStep::Sort(_) | GroupStep::Limit(_) => true,
+        })
+    }
+}
+
 impl Test {
+    fn can_search(&self, columns: &[Vec<Cell>]) -> bool {
+        match self {
+            Self::All(parts) | Self::Any(parts) => parts.iter().all(|it| it.can_search(columns)),
+            Self::Not(part) => part.can_search(columns),
+            Self::Number(..) => true,
+            Self::Text(column, compiled) => columns[*column].iter().all(|cell| match cell {
+                Cell::Text(text) => compiled.can_search(text.len()),
+                _ => true,
+            }),
+        }
+    }
+
     fn passes(&self, columns: &[Vec<Cell>], row: usize) -> bool {
+        stratum_memory::checkpoint();
         match self {
             Self::All(parts) => parts.iter().all(|it| it.passes(columns, row)),
             Self::Any(parts) => parts.iter().any(|it| it.passes(columns, row)),
@@ -420,9 +444,9 @@ impl Test {
                 let ordering = columns[*column][row].number().map(|it| it.order(*bound));
                 ordering.is_some_and(|it| comparison.typed().holds(it))
             }
-            Self::Text(column, regex) => match columns[*column][row] {
-                Cell::Text(text) => regex.is_match(text),
-                Cell::Integer(number) => regex.is_match(&number.to_string()),
+            Self::Text(column, compiled) => match columns[*column][row] {
+                Cell::Text(text) => compiled.regex.is_match(text),
+                Cell::Integer(number) => compiled.regex.is_match(&number.to_string()),
                 Cell::Null | Cell::Float(_) => false,
             },
         }

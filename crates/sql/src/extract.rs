@@ -81,7 +81,7 @@ impl ScalarUDFImpl for Extract {
         });
         let constants: Option<Vec<_>> = constants.collect();
         let extraction = constants.and_then(|constants| Extraction::named(self.name, &constants));
-        let extractor = extraction.and_then(|it| Extractor::new(&it).ok());
+        let extractor = extraction.and_then(|it| Extractor::new(&it, &Default::default()).ok());
         let extractor =
             extractor.ok_or_else(|| plan_datafusion_err!("{} needs a constant key", self.name))?;
         Ok(ColumnarValue::Array(

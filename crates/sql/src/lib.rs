@@ -24,6 +24,7 @@ mod lower;
 mod parse;
 mod pipeline;
 mod pushdown;
+mod regexp_like;
 mod shuffle;
 mod split;
 mod windows;
@@ -42,7 +43,9 @@ use datafusion::{
 };
 use futures::{StreamExt, TryStreamExt};
 use stratum_model::Signal;
-use stratum_scan::{Batches, Result, average_function, percentile_function, sum_function};
+use stratum_scan::{
+    Batches, Result, average_function, count_function, percentile_function, sum_function,
+};
 
 pub use self::{
     extract::functions as extraction_functions,
@@ -207,7 +210,9 @@ fn register_functions(registry: &mut dyn FunctionRegistry) -> datafusion::common
     for function in extract::functions().chain([ScalarUDF::from(HasToken::default())]) {
         registry.register_udf(function.into())?;
     }
+    registry.register_udf(ScalarUDF::from(regexp_like::RegexpLike::default()).into())?;
     for function in [
+        count_function(),
         percentile_function(),
         sum_function(),
         average_function().into(),

@@ -6,10 +6,11 @@
 //!
 //! By itself it returns only huge pages that are wholly free. The scraps between what lives on stay
 //! resident, and each burst of queries leaves more of them, so a node that is short of room sweeps
-//! those up too.
+//! those up too. If it is still nearly full, the governor stops its largest query.
 
 use std::{
     io,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -17,7 +18,7 @@ use mimalloc::{
     MiMalloc, option_get, option_set,
     sys::{mi_option_arena_purge_min_size, mi_option_purge_delay},
 };
-use stratum_meter::Metered;
+use stratum_memory::{Governor, Metered};
 
 use crate::machine;
 
@@ -40,6 +41,8 @@ const LOOK_PERIOD: Duration = Duration::from_millis(25);
 const THRIFT_PERIOD: Duration = Duration::from_secs(1);
 /// What is swept up and then wanted again is faulted in by small pages, which is dear.
 const SWEEP_PERIOD: Duration = Duration::from_secs(5);
+/// Scraps then cost queries their answers, which is dearer.
+const SWEEP_PERIOD_WHEN_FULL: Duration = Duration::from_millis(100);
 /// The allocator's own unit.
 const SCRAP_KIBIBYTES: i64 = 64;
 
@@ -67,8 +70,11 @@ impl Keep {
     }
 }
 
-/// On a thread of its own, which no busy runtime can delay.
-pub fn keep_under(memory_bytes: u64) -> io::Result<()> {
+/// On a thread of its own, which no busy runtime can delay. Queries are to run under the governor.
+pub fn keep_under(memory_bytes: u64) -> io::Result<Arc<Governor>> {
+    let resident_bytes = || Some(machine::resident_bytes()? as usize);
+    let governor = Governor::new(memory_bytes as usize, resident_bytes);
+    let watched = governor.clone();
     let watch = move || {
         let usual_delay = option_get(mi_option_purge_delay);
         let (mut keep, mut held_until, mut swept) = (Keep::AsUsual, Instant::now(), Instant::now());
@@ -97,7 +103,11 @@ pub fn keep_under(memory_bytes: u64) -> io::Result<()> {
             if must_collect || wanted == Keep::Never {
                 held_until = Instant::now() + THRIFT_PERIOD;
             }
-            if matches!(keep, Keep::Briefly | Keep::Never) && swept.elapsed() > SWEEP_PERIOD {
+            let period = match watched.look() {
+                true => SWEEP_PERIOD_WHEN_FULL,
+                false => SWEEP_PERIOD,
+            };
+            if matches!(keep, Keep::Briefly | Keep::Never) && swept.elapsed() > period {
                 sweep();
                 swept = Instant::now();
             }
@@ -107,7 +117,7 @@ pub fn keep_under(memory_bytes: u64) -> io::Result<()> {
     std::thread::Builder::new()
         .name("allocator".into())
         .spawn(watch)
-        .map(drop)
+        .map(|_| governor)
 }
 
 fn sweep() {

@@ -1,8 +1,16 @@
 //! What this process may use of its machine.
 
-use std::{fs, path::Path};
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::LazyLock,
+};
 
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::{
+    sys::resource::{Resource, getrlimit, setrlimit},
+    unistd::{SysconfVar, sysconf},
+};
 
 /// Honours CPU affinity and a container's quota.
 pub fn cores() -> usize {
@@ -31,7 +39,12 @@ pub fn own_program() -> std::io::Result<std::path::PathBuf> {
 
 /// `None` off Linux.
 pub fn resident_bytes() -> Option<u64> {
-    stated_bytes("/proc/self/status", "VmRSS:")
+    // Kept open: queries ask as they grow, and a node that is out of descriptors must still know.
+    static STATM: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    let mut line = [0; 128];
+    let length = STATM.as_ref()?.read_at(&mut line, 0).ok()?;
+    let pages = str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?;
+    Some(pages.parse::<u64>().ok()? * sysconf(SysconfVar::PAGE_SIZE).ok()?? as u64)
 }
 
 fn stated_bytes(file: &str, label: &str) -> Option<u64> {

@@ -9,6 +9,7 @@ use stratum_api::{Node, Parts, Queries};
 use stratum_catalog::{Catalog, CatalogError, Settings};
 use stratum_compact::Compactor;
 use stratum_ingest::Ingester;
+use stratum_memory::Governor;
 use stratum_query::Engine;
 use stratum_store::{CacheConfig, Store, StoreError};
 use tokio::{
@@ -52,7 +53,7 @@ pub fn run(flags: Flags, own_traces: OwnTraces) -> anyhow::Result<()> {
         ByteSize(MEMORY_BYTES_MIN)
     );
     machine::allow_many_connections();
-    allocator::keep_under(memory_bytes).context("cannot start threads")?;
+    let governor = allocator::keep_under(memory_bytes).context("cannot start threads")?;
 
     let cores = affordable_cores(machine::cores(), memory_bytes);
     let runtimes = Runtimes::start(&flags, cores, memory_bytes).context("cannot start threads")?;
@@ -71,6 +72,7 @@ pub fn run(flags: Flags, own_traces: OwnTraces) -> anyhow::Result<()> {
     let server = Server {
         flags,
         memory_bytes,
+        governor,
         cores,
         scratch_dir,
         background: runtimes.background(),
@@ -83,6 +85,7 @@ pub fn run(flags: Flags, own_traces: OwnTraces) -> anyhow::Result<()> {
 struct Server {
     flags: Flags,
     memory_bytes: u64,
+    governor: Arc<Governor>,
     cores: usize,
     scratch_dir: PathBuf,
     background: Background,
@@ -327,6 +330,7 @@ impl Server {
             .await??;
         let config = stratum_query::Config {
             memory_bytes: shares.query as usize,
+            governor: self.governor.clone(),
             cores: self.cores,
             large_queries: self.background.large_queries.clone(),
             large_query_cpu: stratum_query::LARGE_QUERY_CPU,

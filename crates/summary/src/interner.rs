@@ -39,7 +39,7 @@ impl<T: Copy> Arena<T> {
     }
 
     pub fn push(&mut self, sequence: &[T]) -> u32 {
-        stratum_meter::checkpoint();
+        stratum_memory::job::checkpoint();
         self.items.extend_from_slice(sequence);
         self.starts.push(self.items.len());
         self.len() - 1

@@ -29,8 +29,21 @@ pub(crate) struct Anomaly<'a> {
     pub change: Change<'a>,
     /// For a time, the rise of its logarithm.
     pub strength: f64,
-    /// With a hit for each affected trace.
-    pub points: Vec<Point>,
+    /// The affected traces of the selection.
+    hits: Vec<Point>,
+    points: Points<'a>,
+}
+
+enum Points<'a> {
+    Listed(Vec<Point>),
+    /// Hundreds of messages may each be an anomaly, with a point for every line of their service. So
+    /// these are listed again for the few that are shown.
+    Of(Event<'a>),
+}
+
+fn hits_of(points: &[Point]) -> Vec<Point> {
+    let hits = points.iter().filter(|it| it.is_selected() && it.is_hit());
+    hits.copied().collect()
 }
 
 impl<'a> Anomaly<'a> {
@@ -47,9 +60,15 @@ impl<'a> Anomaly<'a> {
 
     /// The affected traces of the selection. There are always some.
     pub fn hits(&self) -> impl Iterator<Item = &Point> {
-        self.points
-            .iter()
-            .filter(|it| it.is_selected() && it.is_hit())
+        self.hits.iter()
+    }
+
+    /// Of both sides, with a hit for each affected trace.
+    pub fn points(&self, seen: &Observations<'a>) -> Vec<Point> {
+        match &self.points {
+            Points::Listed(points) => points.clone(),
+            Points::Of(event) => points_of(&seen.runs[&self.operation], *event),
+        }
     }
 }
 
@@ -78,6 +97,7 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
             if !may_have_changed(operation, event, times, chances) {
                 continue;
             }
+            stratum_memory::checkpoint();
             let points = points_of(runs, event);
             let Some(strength) = threshold.share_rose(&points) else {
                 if is_bad(event) && times[1] > 0 {
@@ -91,7 +111,8 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
                 operation,
                 change,
                 strength,
-                points,
+                hits: hits_of(&points),
+                points: Points::Of(event),
             };
             if is_bad(event) {
                 anomalies.push(anomaly);
@@ -167,7 +188,8 @@ fn grown<'a>(
         operation: operation(&seen.spans[hits[0].span]),
         change,
         strength,
-        points: large,
+        hits: hits_of(&large),
+        points: Points::Listed(large),
     })
 }
 

@@ -35,6 +35,7 @@ pub(crate) fn rank<'a>(seen: &Observations<'a>, anomalies: Vec<Anomaly<'a>>) -> 
     let mut firsts = HashMap::<usize, (usize, &str)>::default();
     let mut by_service = BTreeMap::<&str, Vec<&Anomaly>>::new();
     for anomaly in &anomalies {
+        stratum_memory::checkpoint();
         for hit in anomaly.hits() {
             let first = firsts
                 .entry(hit.trace)
@@ -159,7 +160,7 @@ impl<'a> Judge<'_, 'a> {
     fn finding(&self, anomaly: &Anomaly<'a>) -> Finding<'a> {
         let hits = anomaly.hits().map(|hit| self.seen.spans[hit.span]);
         let hits = hits.sorted_by_key(|span| span.duration).collect_vec();
-        let example = hits[hits.len() / 2];
+        let (example, points) = (hits[hits.len() / 2], anomaly.points(self.seen));
         let is_symptom = !matches!(anomaly.change, Change::SlowCall { .. })
             && self.share_after_others(anomaly) > 0.5;
         // The spans are the caller's, whose release says nothing about a callee.
@@ -170,8 +171,8 @@ impl<'a> Judge<'_, 'a> {
                 ..anomaly.operation
             },
             change: anomaly.change.clone(),
-            shares: Moments::split(&anomaly.points, Point::is_selected).map(|side| side.mean),
-            cause: self.cause(anomaly).filter(|_| is_own),
+            shares: Moments::split(&points, Point::is_selected).map(|side| side.mean),
+            cause: self.cause(anomaly, &points).filter(|_| is_own),
             follows: commonest(self.earlier(anomaly))
                 .map(|it| it.0)
                 .filter(|_| is_symptom),
@@ -182,8 +183,7 @@ impl<'a> Judge<'_, 'a> {
     /// A sick service has some version and some host. One is named only if it explains more than
     /// that: the service's other traces of the same time are well, or, for a release, the trouble
     /// came and went with it.
-    fn cause(&self, anomaly: &Anomaly) -> Option<Cause<'a>> {
-        let points = &anomaly.points;
+    fn cause(&self, anomaly: &Anomaly, points: &[Point]) -> Option<Cause<'a>> {
         let excess = |[with, without]: [Moments; 2]| with.excess_over(without);
         let find = |field: fn(&Origin<'a>) -> Option<&'a str>, may_be_new: bool| {
             let value_of = |point: &Point| field(&self.seen.spans[point.span].origin);

@@ -373,3 +373,33 @@ fn a_call_that_outlasts_its_window_is_measured_and_its_caller_is_not() {
     let suspects = find(&spans, &[], &read, selection, Focus::default()).suspects;
     assert_eq!(Vec::from_iter(suspects.iter().map(|it| it.service)), ["db"]);
 }
+
+#[test]
+fn hundreds_of_new_errors_take_memory_in_proportion_to_the_lines() {
+    const LINES: i64 = 20_000;
+    let letters = |number: i64| [number / 26, number % 26].map(|it| char::from(b'a' + it as u8));
+    let errors = (0..100).map(|it| String::from_iter(letters(it)));
+    let errors = Vec::from_iter(errors.map(|it| format!("{it}x {it}y {it}z")));
+    let line = |number: i64| {
+        let fails = number >= LINES * 3 / 4 && number % 2 == 0;
+        Line {
+            origin: Origin {
+                time: number * MS,
+                service: "pay",
+                ..Origin::default()
+            },
+            is_error: Some(fails),
+            pattern: if fails {
+                &errors[number as usize / 2 % 100]
+            } else {
+                "charged"
+            },
+        }
+    };
+    let lines = Vec::from_iter((0..LINES).map(line));
+    let selection = TimeRange::since(LINES * 3 / 4 * MS);
+    let judge = || find(&[], &lines, &[TimeRange::ALL], selection, Focus::default());
+    let (verdict, peak_bytes) = stratum_fuzz::peak_bytes(0, judge);
+    assert_eq!(verdict.suspects[0].service, "pay");
+    assert!(peak_bytes < 2000 * LINES as usize, "{peak_bytes} bytes");
+}

@@ -38,7 +38,6 @@ mod shuffle;
 mod statement;
 
 pub use self::{
-    pieces::bytes_of,
     pool::{Config, Pool},
     serve::serve,
     shuffle::Invitation,

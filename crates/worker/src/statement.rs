@@ -19,14 +19,15 @@ use futures::{
     stream::{self, BoxStream},
 };
 use stratum_plan::{Output, ScanRequest};
-use stratum_scan::{Batches, Counters, Execution, QueryError, Result, condense};
+use stratum_scan::{
+    Batches, Counters, Execution, QueryError, Result, bytes_of, condense, unshared,
+};
 use stratum_sql::Host;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Pool,
     monitor::Process,
-    pieces::{bytes_of, unshared},
     process::{Stopped, Worker},
     protocol::{Ipc, Order, Report, SHARED_BYTES_MAX, Scanned, Text},
 };
@@ -270,6 +271,11 @@ impl Driver {
     /// Gives these rows to whoever reads the answer, and waits until they are taken.
     pub async fn pass_on(&mut self, rows: Ipc) -> Result<()> {
         for batch in rows.batches()? {
+            // A list of a dictionary's codes is small only until it is spelled out.
+            if batch.num_rows() == 1 && bytes_of(&batch) > self.statement.row_bytes_max {
+                let message = "a row of the result is too large: select fewer or shorter values";
+                return Err(QueryError::TooLarge(message.to_owned()));
+            }
             self.has_answered |= batch.num_rows() > 0;
             // The receiver is dropped only with this future.
             let _ = self.answer.send(batch).await;

@@ -3,15 +3,17 @@
 //! Invariant: the stream ends without an error only after the engine has said that every row was
 //! sent.
 
+use std::sync::Arc;
+
 use arrow::datatypes::SchemaRef;
 use arrow_flight::{FlightData, encode::FlightDataEncoderBuilder, error::FlightError};
 use futures::{Stream, StreamExt, TryStreamExt, future::ready, stream};
 use stratum_model::Tenant;
-use stratum_query::{Batches, QueryError};
-use tokio::sync::{Semaphore, mpsc};
+use stratum_query::{Batches, FairPool, Owner, QueryError};
+use tokio::sync::mpsc;
 
 use super::portable;
-use crate::{Node, failure::Failure};
+use crate::{Node, access::person::PERSON, failure::Failure};
 
 /// An answer up to this size cannot hold much, so any number may be under way.
 const SMALL_BYTES_MAX: usize = 1 << 20;
@@ -37,12 +39,16 @@ pub fn run(
 ) -> impl Stream<Item = Result<FlightData, Failure>> {
     // One message waits while the next is made.
     let (sender, mut receiver) = mpsc::channel(1);
+    let owner = Owner {
+        tenant: tenant.to_string().into(),
+        person: PERSON.try_get().unwrap_or_default(),
+    };
     let outcome = async move {
         node.query_within(node.timeout_max()?, async move |queries| {
             Ok(queries
                 .engine
                 .stream_sql(&tenant, &sql, |batches| {
-                    send(batches, sender, &queries.large_streams)
+                    send(batches, sender, &queries.large_streams, owner)
                 })
                 .await?)
         })
@@ -58,7 +64,8 @@ pub fn run(
 async fn send(
     Batches { schema, stream }: Batches,
     sender: mpsc::Sender<FlightData>,
-    large_streams: &Semaphore,
+    large_streams: &Arc<FairPool>,
+    owner: Owner,
 ) -> Result<(), QueryError> {
     let schema = portable::schema(&schema);
     // The encoder would cut a batch into equal numbers of rows, whatever their sizes.
@@ -79,12 +86,12 @@ async fn send(
     while let Some(message) = messages.try_next().await? {
         bytes += message.data_body.len();
         if bytes > SMALL_BYTES_MAX && place.is_none() {
-            let busy = |_| {
+            let busy = || {
                 QueryError::Overloaded(
                     "too many large results are being streamed: try again".to_owned(),
                 )
             };
-            place = Some(large_streams.try_acquire().map_err(busy)?);
+            place = Some(large_streams.try_take(owner.clone(), 1).ok_or_else(busy)?);
         }
         sender
             .send(message)

@@ -22,9 +22,10 @@ use futures::future::try_join_all;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use stratum_catalog::Catalog;
+use stratum_memory::Meter;
 use stratum_model::{HOUR, Nanos, Signal, Tenant, TimeRange, Version};
 use stratum_plan::{Condition, ScanRequest};
-use stratum_query::{Answer, QueryError, QueryOptions, Stats, Table, Watch};
+use stratum_query::{Answer, Pick, QueryError, QueryOptions, Stats, Table, Watch};
 use stratum_search::{
     Mistake, Search, Steps, TIME_STEPS_MAX, ending_early, format_time, is_round, parse_time,
     round_outward,
@@ -33,8 +34,8 @@ use tokio::time::Instant;
 
 use super::relations::{self, Piece, RequestOf, Scans};
 use crate::{
-    Node, Queries, access::Caller, body::read_json, failure::Failure, openapi::DescribedRouter,
-    progressive::QueryBody, sql,
+    Node, Queries, access::Caller, body::read_json, failure::Failure, forwarding::time_spent,
+    openapi::DescribedRouter, progressive::QueryBody, sql,
 };
 
 /// Of the SQL that an answer shows. A relation appears in it as the list of its traces.
@@ -121,6 +122,8 @@ pub struct SearchContext {
     /// Its scans only prepare the search just now, and are no progress.
     pub is_preliminary: bool,
     pub deadline: Instant,
+    /// The end of its [`Route::wait`].
+    pub wait_until: Instant,
     pub catalog: Catalog,
     pub now: Nanos,
     /// Where relations look for spans.
@@ -155,7 +158,8 @@ async fn handle<T: Route>(
 ) -> Result<Response, Failure> {
     let request: Request<T> = read_json(body).await?;
     let catalog = node.catalog()?.clone();
-    let timeout = node.timeout(request.timeout_ms)? + request.particulars.wait();
+    let timeout = node.timeout_beside(request.particulars.wait(), request.timeout_ms)?;
+    let wait_until = Instant::now() + request.particulars.wait().saturating_sub(time_spent());
     node.query_within(timeout, async move |queries| {
         let signal = Signal::ALL
             .into_iter()
@@ -207,6 +211,7 @@ async fn handle<T: Route>(
             allow_partial: request.allow_partial.unwrap_or(false),
             is_preliminary: false,
             deadline: started + timeout,
+            wait_until,
             catalog,
             reach: relations::reach(times),
             queries,
@@ -356,8 +361,27 @@ impl SearchContext {
         &mut self,
         request_of: impl RequestOf,
     ) -> Result<RecordBatch, Failure> {
-        let answer = self.ask_of_matches(request_of).await?;
+        let answer = self.ask_of_matches(request_of, None).await?;
         Ok(self.account_for(answer)?)
+    }
+
+    /// As [`Self::scan_matches`], of the rows that `pick` wants. Also says whether others follow.
+    pub async fn pick_matches(
+        &mut self,
+        request_of: impl RequestOf,
+        pick: Pick,
+    ) -> Result<(RecordBatch, bool), Failure> {
+        let answer = self.ask_of_matches(request_of, Some(pick)).await?;
+        let is_followed = answer.value.is_followed;
+        Ok((self.account_for(answer)?, is_followed))
+    }
+
+    /// The most that a page's rows may take in memory, and as JSON. The rest is for its reply.
+    pub fn page_bytes_max(&self) -> usize {
+        let Queries {
+            engine, replies, ..
+        } = &self.queries;
+        (replies.reply_bytes_max / 4 * 3).min(engine.answer_bytes_max())
     }
 
     /// As [`Self::scan_all`], of the rows that the search matches.
@@ -365,7 +389,8 @@ impl SearchContext {
         &mut self,
         requests: Vec<impl RequestOf>,
     ) -> Result<Vec<RecordBatch>, Failure> {
-        let answers = try_join_all(requests.into_iter().map(|it| self.ask_of_matches(it))).await?;
+        let answers =
+            try_join_all(requests.into_iter().map(|it| self.ask_of_matches(it, None))).await?;
         answers
             .into_iter()
             .map(|it| Ok(self.account_for(it)?))
@@ -375,10 +400,15 @@ impl SearchContext {
     async fn ask_of_matches(
         &self,
         request_of: impl RequestOf,
+        pick: Option<Pick>,
     ) -> Result<Answer<Table>, QueryError> {
+        let options = QueryOptions {
+            pick,
+            ..self.options()
+        };
         let (engine, request) = (&self.queries.engine, request_of(&self.search));
         if self.search.unresolved().is_none() {
-            return engine.scan(&self.tenant, request, self.options()).await;
+            return engine.scan(&self.tenant, request, options).await;
         }
         let whole = Piece {
             search: self.search.clone(),
@@ -389,7 +419,7 @@ impl SearchContext {
         let pieces =
             |scanner| relations::requests(scanner, whole, is_newest_first, Arc::new(request_of));
         engine
-            .scan_in_pieces(&self.tenant, request, pieces, self.options())
+            .scan_in_pieces(&self.tenant, request, pieces, options)
             .await
     }
 
@@ -425,8 +455,7 @@ impl SearchContext {
         self,
         work: impl FnOnce(Self) -> Result<Response, Failure> + Send + 'static,
     ) -> Result<Response, Failure> {
-        let done = tokio::task::spawn_blocking(move || work(self)).await;
-        done.map_err(|error| QueryError::Internal(error.to_string()))?
+        on_own_thread(move || work(self)).await?
     }
 
     fn options(&self) -> QueryOptions {
@@ -437,6 +466,7 @@ impl SearchContext {
             arrived_after: self.arrived_after,
             watch: self.watch.clone(),
             is_preliminary: self.is_preliminary,
+            pick: None,
         }
     }
 
@@ -492,6 +522,15 @@ impl Scans for SearchContext {
             .await?;
         self.account_for(answer)
     }
+}
+
+/// Runs long work as part of the calling request. It is charged for its memory, and ends at its next
+/// checkpoint once the request has.
+pub async fn on_own_thread<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, QueryError> {
+    let meter = Meter::current().expect("every request runs under a meter");
+    Ok(tokio::task::spawn_blocking(move || meter.run(work)).await??)
 }
 
 /// The engine may hand over text as views or dictionaries, and counts as any integer.

@@ -13,6 +13,9 @@ mod suspects;
 mod table;
 
 use self::context::add;
+#[cfg(test)]
+pub use self::context::on_own_thread;
+pub use self::rows::TAIL_WAIT_MAX;
 use crate::openapi::DescribedRouter;
 
 /// Adds them all.

@@ -17,12 +17,12 @@ use axum::response::Response;
 use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use stratum_memory::checkpoint;
 use stratum_model::{Signal, TimeRange};
 use stratum_patterns::{Group, overlap};
-use stratum_query::QueryError;
 use stratum_search::{Search, Steps, format_time, spell_pattern};
 
-use super::context::{Route, SearchContext};
+use super::context::{Route, SearchContext, on_own_thread};
 use crate::failure::Failure;
 
 const PATTERNS_MAX: usize = 10_000;
@@ -157,10 +157,7 @@ async fn find_in_sample(context: &mut SearchContext) -> Result<Vec<Group>, Failu
     context.is_preliminary = true;
     let tables = context.scan_all_matches(requests.collect()).await?;
     context.is_preliminary = false;
-    let find = move || commonest(&tables);
-    Ok(tokio::task::spawn_blocking(find)
-        .await
-        .map_err(QueryError::from)?)
+    Ok(on_own_thread(move || commonest(&tables)).await?)
 }
 
 /// `tables` are answers to [`Search::last_patterns`].
@@ -181,6 +178,7 @@ fn commonest(tables: &[RecordBatch]) -> Vec<Group> {
         .take(COUNTED_PATTERNS_MAX);
     let mut listed = Vec::<Group>::new();
     for (_, mut group) in groups.sorted_by_key(|it| it.0) {
+        checkpoint();
         // They may overlap in texts that the sample lacks.
         let earlier = listed.iter().map(|it| &it.pattern);
         group.exceptions = earlier
@@ -245,6 +243,7 @@ fn reply(
     };
     let distinct = groups.len();
     let patterns = groups.into_iter().map(|group| {
+        checkpoint();
         let (mut counts, mut errors) = (vec![0; starts.len()], 0);
         for &(step, count, is_error) in group.members.iter().flat_map(|&it| &cells[it]) {
             counts[step] += count;

@@ -1,6 +1,6 @@
 //! The matching rows: page by page within one snapshot, or as they arrive.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use arrow::{
     array::{AsArray, RecordBatch, StructArray},
@@ -11,18 +11,28 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use stratum_model::{TimeRange, Version};
-use stratum_query::QueryError;
-use stratum_search::{Cursor, Order, TailCursor};
-use tokio::time::{Instant, sleep, timeout_at};
+use stratum_query::{Pick, QueryError, bytes_of, equal_rows_at_end, row_digest};
+use stratum_search::{Cursor, LastRow, Order, Search, TailCursor};
+use tokio::time::{sleep, timeout_at};
 
-use super::context::{Route, SearchContext, unreadable};
+use super::{
+    context::{Route, SearchContext, unreadable},
+    relations::RequestOf,
+};
 use crate::{failure::Failure, sql::Cells};
 
 const ROWS_MAX: usize = 10_000;
 /// Of a search with `sort` or `limit`, whose every page reads those before it again.
 const SORTED_ROWS_MAX: usize = 100_000;
+/// A cursor that skips more than this names its last row. The next page then takes a second scan to
+/// find that, and need not hold the rows before it.
+const SKIPPED_ROWS_MAX: usize = 1000;
+const SKIPPED_BYTES_MAX: usize = 1 << 20;
+/// The most that JSON makes of a byte, and of a column's name and punctuation.
+const JSON_BYTES_PER_BYTE: usize = 6;
+const JSON_BYTES_PER_CELL: usize = 64;
 /// Proxies commonly give up on a quiet request after a minute.
-const WAIT_MAX: Duration = Duration::from_secs(30);
+pub const TAIL_WAIT_MAX: Duration = Duration::from_secs(30);
 /// Between a tail's looks. A busy catalog has many versions a second, and each look is a query.
 const PAUSE: Duration = Duration::from_millis(200);
 
@@ -100,7 +110,7 @@ impl Route for TailRequest {
     const RESOLVES_ITSELF: bool = true;
 
     fn wait(&self) -> Duration {
-        Duration::from_millis(self.wait_ms.unwrap_or(10_000)).min(WAIT_MAX)
+        Duration::from_millis(self.wait_ms.unwrap_or(10_000)).min(TAIL_WAIT_MAX)
     }
 
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
@@ -109,7 +119,7 @@ impl Route for TailRequest {
             let message = "a tail cannot have sort, limit, stats, in_trace: or under:";
             return Err(Failure::invalid(message));
         }
-        let wait_until = Instant::now() + self.wait();
+        let wait_until = context.wait_until;
         let mut changes = context.catalog.changes();
         let mut cursor = match (self.cursor, self.after) {
             (Some(cursor), _) => cursor.parse().map_err(Failure::invalid)?,
@@ -160,7 +170,8 @@ impl Route for TailRequest {
 }
 
 /// Also returns the place after the page, if any row is there. A page has as many rows as were
-/// `asked` for, or as the search's `limit` step says, or else the `usual`.
+/// `asked` for, or as the search's `limit` step says, or else the `usual`. It has fewer if they
+/// are very long.
 pub(super) async fn read_page(
     context: &mut SearchContext,
     cursor: Option<Cursor>,
@@ -190,37 +201,121 @@ pub(super) async fn read_page(
     context.resolve_part(asked, times).await?;
     let wanted = (skip as usize + limit + 1).min(context.search.limit().unwrap_or(usize::MAX));
     let (_, columns) = context.search.page(times, order, wanted);
-    let found = context
-        .scan_matches(move |it| it.page(times, order, wanted).0)
-        .await?;
-    let skipped = found.num_rows().min(skip as usize);
-    let found = found.slice(skipped, found.num_rows() - skipped);
-    let rows = found.slice(0, found.num_rows().min(limit));
-    let next = context
-        .snapshot
-        .filter(|_| found.num_rows() > limit && !context.is_preview())
-        .map(|snapshot| {
-            let (cursor, times) = (
-                Cursor {
-                    snapshot,
-                    asked,
-                    times,
-                    skip,
-                },
-                rows.column(0),
-            );
-            match is_by_time {
-                true => cursor.after(
-                    times.as_primitive::<TimestampNanosecondType>().values(),
+    let last = match cursor.and_then(|cursor| cursor.last) {
+        Some(last) => {
+            let given = move |it: &Search| it.page(times, order, skip as usize).0;
+            Some((find_row(context, given, last).await?, last.copies as usize))
+        }
+        None => None,
+    };
+    let (bytes_max, included) = (
+        context.page_bytes_max(),
+        if last.is_some() { 0 } else { skip },
+    );
+    let page = Pick::Page {
+        skip: skip as usize,
+        last,
+        rows_max: limit,
+        bytes_max,
+    };
+    let request = move |it: &Search| it.page(times, order, wanted).0;
+    let (found, mut is_followed) = context.pick_matches(request, page).await?;
+    let included = found.num_rows().min(included as usize);
+    let mut rows = found.slice(included, found.num_rows() - included);
+    while rows.num_rows() > 1 && !fits_as_json(shown(&rows, columns.clone())?, bytes_max) {
+        (rows, is_followed) = (rows.slice(0, rows.num_rows() / 2), true);
+    }
+    let next = match context.snapshot {
+        Some(snapshot) if is_followed && !context.is_preview() => {
+            let first = Cursor {
+                snapshot,
+                asked,
+                times,
+                skip: 0,
+                last: None,
+            };
+            let (start, given) = (cursor.unwrap_or(first), included + rows.num_rows());
+            let place = match is_by_time {
+                true => start.after(
+                    rows.column(0)
+                        .as_primitive::<TimestampNanosecondType>()
+                        .values(),
                     order,
                 ),
                 false => Cursor {
-                    skip: skip + limit as u32,
-                    ..cursor
+                    skip: skip + rows.num_rows() as u32,
+                    ..start
                 },
-            }
-        });
+            };
+            let last = last_row(&found.slice(0, given), place.skip as usize, start.last)?;
+            Some(Cursor { last, ..place })
+        }
+        _ => None,
+    };
     Ok((shown(&rows, columns)?, next))
+}
+
+/// `given` asks for the rows that a cursor skips, of which `last` names the last.
+async fn find_row(
+    context: &mut SearchContext,
+    given: impl RequestOf,
+    last: LastRow,
+) -> Result<RecordBatch, Failure> {
+    context.is_preliminary = true;
+    let found = context
+        .pick_matches(given, Pick::WithDigest(last.digest))
+        .await;
+    context.is_preliminary = false;
+    let lost = "the cursor's row was not found: repeat the search that the cursor came from, or start again without it";
+    let row = Some(found?.0).filter(|it| it.num_rows() == 1);
+    row.ok_or_else(|| Failure::invalid(lost))
+}
+
+/// For a cursor that skips so many rows, unless the next page can well hold those. `given` are the
+/// last rows that were given: all those after `earlier`, or if there is none, at least those skipped.
+fn last_row(
+    given: &RecordBatch,
+    skip: usize,
+    earlier: Option<LastRow>,
+) -> Result<Option<LastRow>, QueryError> {
+    let count = given.num_rows();
+    if skip <= SKIPPED_ROWS_MAX.min(count)
+        && bytes_of(&given.slice(count - skip, skip)) <= SKIPPED_BYTES_MAX
+    {
+        return Ok(None);
+    }
+    let (digest, copies) = (
+        row_digest(given, count - 1)?,
+        equal_rows_at_end(given)? as u32,
+    );
+    let earlier = earlier.filter(|it| it.digest == digest);
+    let copies = copies.saturating_add(earlier.map_or(0, |it| it.copies));
+    Ok(Some(LastRow { digest, copies }))
+}
+
+fn fits_as_json(rows: RecordBatch, bytes_max: usize) -> bool {
+    let names = rows.schema_ref().fields().iter().map(|it| it.name().len());
+    let per_row: usize = names
+        .map(|it| JSON_BYTES_PER_CELL + JSON_BYTES_PER_BYTE * it)
+        .sum();
+    let worst = JSON_BYTES_PER_BYTE * bytes_of(&rows) + per_row * rows.num_rows();
+    let write = || serde_json::to_writer(Room(bytes_max), &Cells(&StructArray::from(rows)));
+    worst <= bytes_max || write().is_ok()
+}
+
+/// Takes so many more bytes, and keeps none.
+struct Room(usize);
+
+impl io::Write for Room {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let left = self.0.checked_sub(bytes.len());
+        self.0 = left.ok_or(io::ErrorKind::OutOfMemory)?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// These columns of a scan's answer, under these names.

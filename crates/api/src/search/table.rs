@@ -86,7 +86,13 @@ async fn groups(context: &mut SearchContext, stats: &Stats) -> Result<RecordBatc
         (table, columns) = scan_groups(context, &stats).await?;
         context.search.replace_stats(stats.clone());
     }
-    let rows = stats.finish(&columns.iter().map(cells).collect::<Vec<_>>());
+    let cells = Vec::from_iter(columns.iter().map(cells));
+    if !stats.can_filter(&cells) {
+        return Err(Failure::invalid(
+            "a text is too long to search with this pattern: make the pattern simpler, or put its `where` before `stats`",
+        ));
+    }
+    let rows = stats.finish(&cells);
     let rows = UInt64Array::from_iter_values(rows.into_iter().map(|row| row as u64));
     shown(
         &take_record_batch(&table, &rows).map_err(unreadable)?,

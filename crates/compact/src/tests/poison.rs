@@ -3,7 +3,7 @@
 use std::alloc::System;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use stratum_meter::Metered;
+use stratum_memory::Metered;
 use stratum_model::{Value, Version};
 
 use super::*;

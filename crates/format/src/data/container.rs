@@ -84,7 +84,7 @@ impl<'a> Container<'a> {
         chunks: Vec<EncodedChunk>,
         extents: Vec<Extent>,
     ) -> Result<Vec<Chunk>> {
-        stratum_meter::checkpoint();
+        stratum_memory::job::checkpoint();
         let (mut columns, mut column_indexes, mut offset_indexes) = (vec![], vec![], vec![]);
         let (mut read, mut plain_bytes) = (Vec::new(), 0);
         let (rows, start) = (chunks[0].rows(), extents[0].offset);

@@ -48,7 +48,7 @@ impl KeyCounts {
                 count.values = count.values.saturating_add(more.values);
             }
             None if more.rows > 0 && (1..=SHREDDED_KEY_BYTES_MAX).contains(&key.len()) => {
-                stratum_meter::checkpoint();
+                stratum_memory::job::checkpoint();
                 counts.insert(key.into(), more);
             }
             None => {}

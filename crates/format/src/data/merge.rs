@@ -157,7 +157,7 @@ pub fn rows_by_service(
     for (entry, bytes) in inputs {
         let file = WholeFile::open(entry, bytes)?;
         for (_, segment) in file.footer.segments(Severities::of(entry.signal)) {
-            stratum_meter::checkpoint();
+            stratum_memory::job::checkpoint();
             *rows.entry(segment.service.to_owned()).or_default() += segment.rows.len() as u64;
         }
     }

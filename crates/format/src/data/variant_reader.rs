@@ -28,7 +28,7 @@ impl<'a> KeyLists<'a> {
     pub fn new(metadata: &'a ArrayRef) -> Result<Self, Damage> {
         let column = ByteStrings::new(metadata);
         let lists = column.distinct.iter().flatten().map(variant::read_metadata);
-        let lists = lists.inspect(|_| stratum_meter::checkpoint());
+        let lists = lists.inspect(|_| stratum_memory::job::checkpoint());
         let lists = lists.collect::<Result<_, _>>()?;
         Ok(Self { lists, column })
     }

@@ -188,7 +188,7 @@ impl VariantWriter {
             });
             self.streams.clear();
         }
-        stratum_meter::checkpoint();
+        stratum_memory::job::checkpoint();
         let open = self.key_lists.len();
         let list = &mut self.key_lists[open - 1];
         for field in &mut self.fields {

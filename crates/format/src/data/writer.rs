@@ -123,7 +123,7 @@ impl FileWriter {
         sources: &[&Source],
         places: &'p [RowRef],
     ) -> Result<&'p [RowRef], FormatError> {
-        stratum_meter::checkpoint();
+        stratum_memory::job::checkpoint();
         let mut rest = places;
         while let count @ 1.. = self.admit_segment(sources, rest) {
             rest = &rest[count..];
@@ -256,7 +256,7 @@ impl FileWriter {
     }
 
     fn push_group(&mut self, group: Group, chunks: Vec<EncodedChunk>, bloom: Option<Vec<u8>>) {
-        stratum_meter::checkpoint();
+        stratum_memory::job::checkpoint();
         self.chunk_bytes += chunks.iter().map(|it| it.bytes.len() as u64).sum::<u64>();
         self.chunks.push(chunks);
         self.groups.push(group);

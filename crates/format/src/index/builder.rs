@@ -78,7 +78,7 @@ impl Postings {
         match self.latest.entry(posting.key) {
             Entry::Occupied(latest) if self.all[*latest.get() as usize].absorb(posting) => {}
             latest => {
-                stratum_meter::checkpoint();
+                stratum_memory::job::checkpoint();
                 latest.insert_entry(self.all.len() as u32);
                 self.all.push(posting);
             }

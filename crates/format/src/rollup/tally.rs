@@ -69,7 +69,7 @@ impl Tally {
     }
 
     fn count(&mut self, series: u32, severity: Severity, time: Nanos) {
-        stratum_meter::checkpoint();
+        stratum_memory::job::checkpoint();
         if severity.is_error() {
             self.cells
                 .entry((Grain::Exact, true))

@@ -14,6 +14,8 @@ impl Table {
     pub fn spans(&self) -> Option<Vec<StoredSpan>> {
         let mut spans: Vec<StoredSpan> = Vec::with_capacity(self.len());
         for row in 0..self.len() {
+            // An event takes many times more room here than it does in a file.
+            stratum_memory::checkpoint();
             let origin = self.origin(row)?;
             let shared = spans
                 .last()

@@ -177,7 +177,7 @@ impl Table {
 
     #[inline]
     pub fn store(&mut self, text: &str) -> Cell {
-        stratum_meter::checkpoint();
+        stratum_memory::job::checkpoint();
         let start = self.text.len();
         self.text.push_str(text);
         assert!(

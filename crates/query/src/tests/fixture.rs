@@ -74,6 +74,7 @@ pub fn config() -> Config {
     let (spill_dir, peer_timeout) = (std::env::temp_dir(), Duration::MAX);
     Config {
         memory_bytes: 4 << 30,
+        governor: stratum_memory::Governor::unlimited(),
         cores: 4,
         large_queries: None,
         large_query_cpu: Duration::from_secs(1),

@@ -10,6 +10,8 @@
 //! Invariant: each row goes into exactly one state.
 
 mod cache;
+mod deduplicate;
+mod distinct;
 mod operators;
 mod partial;
 mod percentile;
@@ -20,11 +22,13 @@ mod widened;
 
 pub use self::{
     cache::AggregateCache,
+    distinct::count_function,
     operators::state_schema,
     percentile::percentile_function,
     widened::{WIDE_INTEGER, average_function, sum_function},
 };
 pub(crate) use self::{
+    deduplicate::deduplicated,
     operators::Operators,
     partial::Aggregation,
     percentile::counts_of_values,

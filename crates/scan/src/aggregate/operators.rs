@@ -5,7 +5,10 @@
 
 use std::{ops::Range, sync::Arc};
 
-use arrow::datatypes::{Field, Fields, Schema, SchemaRef};
+use arrow::{
+    array::RecordBatch,
+    datatypes::{Field, Fields, Schema, SchemaRef},
+};
 use datafusion::{
     functions_aggregate::{average, count, min_max},
     physical_expr::{
@@ -18,9 +21,16 @@ use datafusion::{
         aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy},
     },
 };
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use stratum_plan::{Measure, Output, ScanRequest};
 
-use crate::error::Result;
+use crate::{error::Result, finish::Source, slices};
+
+/// The operator copies all of a batch before it asks for the memory, and cannot be stopped meanwhile.
+pub(super) const SLICE_BYTES_MAX: usize = 2 << 20;
 
 pub(crate) struct Operators {
     /// Of what the first half takes: a column for each of [`Output::scalars`].
@@ -28,7 +38,7 @@ pub(crate) struct Operators {
     /// Of what it gives: the keys, then the states.
     pub states: SchemaRef,
     /// The columns of each measure's state.
-    places: Vec<Range<usize>>,
+    pub places: Vec<Range<usize>>,
     keys: PhysicalGroupBy,
     calls: Vec<Arc<AggregateFunctionExpr>>,
 }
@@ -82,9 +92,15 @@ impl Operators {
     /// The half that `mode` names, over `input`.
     pub fn over(
         &self,
-        input: Arc<dyn ExecutionPlan>,
+        input: BoxStream<'static, Result<RecordBatch>>,
         mode: AggregateMode,
     ) -> Result<Arc<dyn ExecutionPlan>> {
+        let schema = match mode {
+            AggregateMode::Partial => &self.input,
+            _ => &self.states,
+        };
+        let input = input.map_ok(|batch| stream::iter(slices(batch, SLICE_BYTES_MAX)).map(Ok));
+        let input = Source::of(schema.clone(), input.try_flatten().boxed())?;
         let (keys, calls) = (self.keys.clone(), self.calls.clone());
         let filters = vec![None; calls.len()];
         Ok(Arc::new(AggregateExec::try_new(
@@ -102,7 +118,7 @@ fn call(measure: &Measure, argument: Arc<dyn PhysicalExpr>) -> AggregateExprBuil
     let of = |function| AggregateExprBuilder::new(function, vec![argument.clone()]);
     match measure {
         Measure::CountRows | Measure::Count(_) => of(count::count_udaf()),
-        Measure::CountDistinct(_) => of(count::count_udaf()).distinct(),
+        Measure::CountDistinct(_) => of(super::count_function()).distinct(),
         Measure::Sum(_) => of(super::sum_function()),
         Measure::Min(_) => of(min_max::min_udaf()),
         Measure::Max(_) => of(min_max::max_udaf()),

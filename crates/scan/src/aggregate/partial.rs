@@ -6,20 +6,21 @@ use arrow::{
     compute::concat_batches,
     datatypes::Int64Type,
 };
-use datafusion::{
-    datasource::memory::MemorySourceConfig,
-    physical_plan::{aggregates::AggregateMode, collect},
-};
+use datafusion::physical_plan::{aggregates::AggregateMode, collect};
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 use stratum_format::{Column, Fixed};
 use stratum_model::{Digest, TimeRange};
 use stratum_plan::{Measure, Scalar, ScanRequest};
 use tokio::sync::mpsc;
 
-use super::{AggregateCache, Operators, percentile, weighted::Weighted, widened::weighted_sums};
+use super::{
+    AggregateCache, Operators, operators::SLICE_BYTES_MAX, percentile, weighted::Weighted,
+    widened::weighted_sums,
+};
 use crate::{
     Compiler, Interrupt, Morsel, Result, buckets::Buckets, compacted, projection::Projection,
-    pruner::Candidate,
+    pruner::Candidate, slices,
 };
 
 /// The keys and measures of a request, compiled.
@@ -169,6 +170,18 @@ impl Aggregation {
         Some(Digest::of(("morsel", self.fingerprint, rows)))
     }
 
+    /// Divides rows among runs of the operator. One that is short of memory gives its groups out early,
+    /// but without keys it fails instead. So distinct values are then gathered a slice at a time.
+    fn runs_of(&self, rows: Vec<RecordBatch>) -> Vec<Vec<RecordBatch>> {
+        let has_keys = self.operators.places.first().is_none_or(|it| it.start > 0);
+        let is_distinct = |it: &Measure| matches!(it, Measure::CountDistinct(_));
+        if has_keys || !self.measures.iter().any(is_distinct) {
+            return Vec::from_iter((!rows.is_empty()).then_some(rows));
+        }
+        let each = rows.into_iter().flat_map(|it| slices(it, SLICE_BYTES_MAX));
+        each.map(|slice| vec![slice]).collect()
+    }
+
     async fn aggregate(&self, morsel: &Morsel) -> Result<RecordBatch> {
         let (query, output) = (&morsel.scan.query, |it: &_| self.columns(it));
         // Its permit lasts to the end, or every morsel in flight could be left waiting with its rows
@@ -189,11 +202,10 @@ impl Aggregation {
                 None => uncounted.push(self.input.project(&mut rows, &query.interrupt)?),
             }
         }
-        if !uncounted.is_empty() {
-            let rows =
-                MemorySourceConfig::try_new_exec(&[uncounted], self.operators.input.clone(), None)?;
+        for rows in self.runs_of(uncounted) {
+            let rows = stream::iter(rows).map(Ok).boxed();
             let operator = self.operators.over(rows, AggregateMode::Partial)?;
-            states.extend(collect(operator, query.resources.operators.clone()).await?);
+            states.extend(collect(operator, query.operators.clone()).await?);
         }
         Ok(compacted(&concat_batches(
             &self.operators.states,

@@ -38,12 +38,12 @@ impl Parser<'_> {
     /// `route:/login OR route:/`.
     pub(super) fn regex_term(&mut self, scope: Scope) -> Result<Option<String>> {
         let start = self.at;
-        let Some(pattern) = self.regex() else {
+        let Some(pattern) = self.between_slashes() else {
             return Ok(None);
         };
         let is_assigned = self.text[..start].last() == Some(&'=');
         match is_two_terms(&pattern, scope.field, is_assigned) {
-            Some(false) => Ok(Some(pattern)),
+            Some(false) => self.checked_regex(start, pattern).map(Some),
             Some(true) => {
                 self.at = start;
                 Ok(None)

@@ -105,9 +105,9 @@ impl Parser<'_> {
             Ok(StepKind::ParseJson)
         } else if self.take_word("logfmt") {
             Ok(StepKind::ParseLogfmt)
-        } else if let Some(text) = self.regex() {
+        } else if let Some(text) = self.between_slashes() {
             Ok(StepKind::ParseRegex(Name {
-                text,
+                text: self.checked_regex(start, text)?,
                 at: start..self.at,
             }))
         } else if self.sees("\"") {

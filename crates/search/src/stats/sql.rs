@@ -149,7 +149,10 @@ impl Test {
                 }
             }
             Self::Text(column, regex) => {
-                let (value, regex) = (columns[*column].value(), Literal::from(regex.as_str()));
+                let (value, regex) = (
+                    columns[*column].value(),
+                    Literal::from(regex.pattern.as_str()),
+                );
                 match columns[*column].is_text {
                     true => format!("regexp_like({value}, {regex})"),
                     false => format!("regexp_like(CAST({value} AS VARCHAR), {regex})"),

@@ -19,6 +19,7 @@ mod faults;
 mod fidelity;
 mod go;
 mod jaeger;
+mod memory;
 mod month;
 mod operation;
 mod overload;

@@ -30,7 +30,7 @@ impl Draft {
     /// `term` is a name and a tail. Its cells are in order, and of labels that come after all so far.
     pub fn add(&mut self, list: List, term: &[u8], cells: &mut [Cell]) {
         let (name, tail) = term.split_at(list.name_length(term).expect("it starts with a name"));
-        stratum_meter::checkpoint();
+        stratum_memory::job::checkpoint();
         let position = list.position(name);
         let window = |cell: &Cell| key::window_bytes(Level::Sparse, cell.period);
         cells.sort_by_key(window);

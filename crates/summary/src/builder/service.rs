@@ -125,7 +125,7 @@ impl ServiceRows {
                 _ => seconds.push((row.time() / SECOND, 1)),
             }
             self.rows.push(code);
-            stratum_meter::checkpoint();
+            stratum_memory::job::checkpoint();
         }
         for (second, rows) in seconds {
             *self.seconds.entry(second).or_default() += rows;
@@ -161,7 +161,7 @@ impl ServiceRows {
 
     fn number(&mut self, field: Field) -> u32 {
         *self.field_numbers.entry(field).or_insert_with_key(|field| {
-            stratum_meter::checkpoint();
+            stratum_memory::job::checkpoint();
             self.fields.push(FieldValues::new(field.clone()));
             self.fields.len() as u32 - 1
         })

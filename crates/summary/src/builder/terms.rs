@@ -259,7 +259,7 @@ impl Counts {
     }
 
     fn end_group(&mut self) {
-        stratum_meter::checkpoint();
+        stratum_memory::job::checkpoint();
         let mut sums = Vec::with_capacity(self.tally.touched.len());
         sums.extend(self.tally.drain());
         self.ended.push(sums);
@@ -275,7 +275,7 @@ impl Counts {
             .flatten()
             .for_each(|&(term, _)| ends[term as usize + 1] += 1);
         (1..ends.len()).for_each(|term| ends[term] += ends[term - 1]);
-        stratum_meter::checkpoint_before(8 * ends[ends.len() - 1] as usize);
+        stratum_memory::job::checkpoint_before(8 * ends[ends.len() - 1] as usize);
         let mut by_term = vec![(0u32, 0); ends[ends.len() - 1] as usize];
         for (group, sums) in (0..).zip(self.ended) {
             for (term, rows) in sums {

@@ -22,7 +22,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use stratum_plan::ScanRequest;
-use stratum_scan::{Batches, Counters, QueryError, Result};
+use stratum_scan::{Batches, Counters, QueryError, Result, bytes_of, unshared};
 use stratum_sql::{Host, Planner};
 use stratum_telemetry::span;
 use tokio::{
@@ -32,10 +32,7 @@ use tokio::{
 use tracing::Instrument;
 
 use super::Node;
-use crate::{
-    pieces::{bytes_of, unshared},
-    protocol::{Ipc, Report, SHARED_BYTES_MAX, Scanned, Text},
-};
+use crate::protocol::{Ipc, Report, SHARED_BYTES_MAX, Scanned, Text};
 
 /// A statement that has been dropped from these is planned again.
 const WAITING_MAX: usize = 128;

@@ -4,6 +4,7 @@ use super::{
     LONG, ROWS, Target,
     check::{AMPLE, Outcome::*, check},
     list, nest, tower,
+    workers::Workers,
 };
 use crate::tests::fixture::lines;
 
@@ -169,7 +170,9 @@ fn a_text_that_is_copied_for_every_row_of_flags_is_answered() {
         "SELECT regexp_like('{text}', 'x', substr('is', 1 + v % 2, 1)) FROM range(2000) g(v)"
     );
     Target::with(|target| {
-        check(target, &sql, Answered);
+        let answer = || check(target, &sql, Answered);
+        let ((), in_workers) = Workers::of_this_thread().peak_bytes(answer);
+        assert!(in_workers < 64 << 20, "{in_workers} bytes");
     });
 }
 

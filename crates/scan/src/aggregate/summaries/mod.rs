@@ -27,7 +27,10 @@ use stratum_plan::{
     Counter, Predicate, ScanRequest, Share,
     summaries::{LeafKind, Ledger, Pending, Place, SummaryPlan, Tile},
 };
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    task::JoinSet,
+};
 
 use self::classes::BucketClass;
 use super::Aggregation;
@@ -47,8 +50,8 @@ pub(crate) struct SummaryScan {
     /// The class of each duration's bucket, and an example of each class.
     buckets: OnceLock<(Vec<u32>, Arc<[BucketClass]>)>,
     services: Option<Vec<String>>,
-    /// Held by the one task that may go ahead without memory from the pool.
-    unreserved: Arc<tokio::sync::Mutex<()>>,
+    /// For the tasks that go ahead without memory from the pool, one for each core.
+    unreserved: Arc<Semaphore>,
     results: mpsc::Sender<RecordBatch>,
     unsettled: Option<Unsettled>,
 }
@@ -98,7 +101,7 @@ impl SummaryScan {
                 .flat_map(|day| plan.tiles(day))
                 .filter(has_summaries)
                 .collect();
-            let compiler = &mut Compiler::default();
+            let compiler = &mut Compiler::new(query.regexes.clone());
             let formulas = plan.leaves.iter().map(|leaf| match leaf.kind {
                 LeafKind::Fields(_) | LeafKind::Pattern => {
                     compiler.predicate(&leaf.predicate).map(Some)
@@ -113,7 +116,7 @@ impl SummaryScan {
                 formulas,
                 buckets: OnceLock::new(),
                 services,
-                unreserved: Default::default(),
+                unreserved: Semaphore::new(query.resources.cores).into(),
                 results,
                 unsettled,
             });

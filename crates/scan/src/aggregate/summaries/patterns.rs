@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use ahash::{HashMap, HashMapExt};
 use arrow::compute::concat_batches;
+use futures::future::try_join_all;
 use itertools::Itertools;
-use tokio_util::task::AbortOnDropHandle;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, RecordBatch, StringViewArray,
@@ -50,13 +50,10 @@ impl SummaryScan {
                     let _permit = own.cpu_permit().await;
                     patterns_of(&block).map_err(|damage| QueryError::from(footer.damaged(damage)))
                 };
-                blocks.push(AbortOnDropHandle::new(query.account.runtime().spawn(mask)));
+                blocks.push(query.account.run(mask));
             }
             let empty = patterns_batch(StringViewBuilder::new(), Vec::new());
-            let mut all = Vec::new();
-            for block in blocks {
-                all.push(block.await??);
-            }
+            let all = try_join_all(blocks).await?;
             Ok(concat_batches(empty.schema_ref(), &all)?)
         };
         let Some(cache) = &query.resources.aggregate_cache else {

@@ -12,13 +12,14 @@ use arrow::{
 };
 use bytes::Bytes;
 use stratum_format::derived::Damage;
+use stratum_memory::checkpoint;
 use stratum_model::{DAY, Digest, Entry, Extent, Nanos, Signal, TimeRange};
 use stratum_plan::summaries::{Periods, Tile};
 use stratum_summary::{
     Classes, Label, Reading, Resolution, Segment, SegmentEntry, SegmentName, SummaryFooter,
     UNWANTED,
 };
-use tokio::{sync::OwnedMutexGuard, task::JoinSet};
+use tokio::{sync::OwnedSemaphorePermit, task::JoinSet};
 
 use super::{
     SummaryScan,
@@ -34,8 +35,20 @@ const BLOCKS_PER_PERMIT: usize = 8;
 /// While it is added up, and then as a row of [`Sums`].
 const BYTES_PER_SUM: usize = 96;
 
-/// A task's memory, or else its turn to go without.
-type Room = Result<Lease, OwnedMutexGuard<()>>;
+/// A decoded header, with the classes of its labels, for each of its stored bytes.
+const BYTES_PER_HEADER_BYTE: usize = 32;
+/// For the classes of a segment's ticks, and the steps by which its cells are added up.
+const BYTES_PER_SEGMENT: usize = 8 << 10;
+const BYTES_PER_CONTENT: usize = 16;
+/// Its text, once in a batch and once in the example of its class.
+const BYTES_PER_PATTERN: usize = 512;
+
+/// A task's memory, and its turn to go without if the pool had too little.
+#[derive(Default)]
+struct Room {
+    leases: Vec<Lease>,
+    turn: Option<OwnedSemaphorePermit>,
+}
 
 /// What one step wants of segments.
 pub(super) struct Asked {
@@ -150,6 +163,12 @@ impl SummaryScan {
         let (query, (entry, footer)) = (&self.scan.query, &task.object);
         let damaged = |damage: Damage| QueryError::from(footer.damaged(damage));
         let entries = Vec::from_iter(task.segments.iter().map(|it| &it.1));
+        let mut room = Room::default();
+        let of_header = |it: &&SegmentEntry| {
+            BYTES_PER_SEGMENT + it.header().length as usize * BYTES_PER_HEADER_BYTE
+        };
+        self.make_room(&mut room, entries.iter().map(of_header).sum())
+            .await;
         let segments = query
             .resources
             .footers
@@ -164,6 +183,15 @@ impl SummaryScan {
             }
         }
         drop(permit);
+        let of_contents = |segment: &Segment| {
+            let each =
+                BYTES_PER_CONTENT + usize::from(self.plan.reads_patterns()) * BYTES_PER_PATTERN;
+            let reads_templates = self.plan.reads_patterns() || !self.plan.phrases.is_empty();
+            let templates = segment.template_extents().filter(|_| reads_templates);
+            segment.contents() * each + templates.map(|it| it.length as usize).sum::<usize>()
+        };
+        self.make_room(&mut room, wanted.iter().map(|it| of_contents(it.0)).sum())
+            .await;
         let truths = self
             .judge_templates(task, &Vec::from_iter(wanted.iter().map(|it| it.0)))
             .await?;
@@ -177,6 +205,7 @@ impl SummaryScan {
         let (mut truths, mut readings) = (&truths[..], Vec::new());
         let permit = query.cpu_permit().await;
         for (segment, (attributes, streams), ticks) in wanted {
+            checkpoint();
             let own = truths.split_off(..segment.contents() * self.plan.phrases.len());
             let contents = own.and_then(|own| self.classify_contents(segment, own));
             let lacking = || damaged(Damage::new("a segment lacks some of its contents"));
@@ -213,8 +242,10 @@ impl SummaryScan {
         drop(permit);
 
         let extents = Vec::from_iter(readings.iter().flat_map(|it| it.0.extents()));
-        let sums = readings.iter().map(|it| it.0.sums_max()).sum();
-        let room = self.make_room(&extents, sums).await;
+        let sums: usize = readings.iter().map(|it| it.0.sums_max()).sum();
+        let fetched: usize = extents.iter().map(|it| it.length as usize).sum();
+        self.make_room(&mut room, fetched + sums * BYTES_PER_SUM)
+            .await;
         let mut blocks = self
             .fetch_extents(entry, &extents)
             .await?
@@ -269,7 +300,7 @@ impl SummaryScan {
             return Ok(Vec::new());
         }
         let judge = async {
-            let (mut truths, _room) = (Vec::new(), self.make_room(&extents, 0).await);
+            let mut truths = Vec::new();
             for block in self.fetch_extents(&task.object.0, &extents).await? {
                 let _permit = query.cpu_permit().await;
                 let judged = Segment::judge_templates(&block, phrases, &mut truths);
@@ -296,18 +327,19 @@ impl SummaryScan {
             .to_vec())
     }
 
-    /// Sets memory aside for a fetch and for so many sums of it. If there is none, the scan's tasks go
-    /// one at a time.
-    async fn make_room(&self, extents: &[Extent], sums: usize) -> Room {
-        let (query, fetched) = (
-            &self.scan.query,
-            extents.iter().map(|it| it.length as usize),
-        );
-        let bytes = fetched.sum::<usize>() + sums * BYTES_PER_SUM;
-        match query.resources.read_ahead.try_lease(&query.account, bytes) {
-            Some(lease) => Ok(lease),
-            None => Err(self.unreserved.clone().lock_owned().await),
+    /// Sets memory aside for a task's next step. If there is none, the scan's tasks go a few at a time.
+    /// Whoever has such a turn keeps it to the end, and so never waits for memory again.
+    async fn make_room(&self, room: &mut Room, bytes: usize) {
+        let query = &self.scan.query;
+        let try_lease = || query.resources.read_ahead.try_lease(&query.account, bytes);
+        let mut lease = try_lease();
+        if lease.is_none() && room.turn.is_none() {
+            let turn = self.unreserved.clone().acquire_owned().await;
+            // Memory may have come free meanwhile.
+            lease = try_lease();
+            room.turn = turn.ok().filter(|_| lease.is_none());
         }
+        room.leases.extend(lease);
     }
 
     pub(super) async fn fetch_extents(

@@ -1,4 +1,16 @@
-//! What jobs hold, and the checkpoints at which one is stopped.
+//! Stops a merge or a flush that holds more than its pool has.
+//!
+//! What a merge needs depends on what its rows turn out to be, so every estimate is wrong for some
+//! data. This needs none:
+//!
+//! 1. A job runs on one thread, under an [`Account`] with a [`Pool`] that it may share with others.
+//! 2. Code that grows with its input calls [`checkpoint`], which enters what the thread has allocated
+//!    and freed in the account. If the pool is overdrawn and the job holds more than it reserved, the
+//!    job unwinds, which frees all that it holds, and [`Account::run`] returns [`Exceeded`].
+//!
+//! A checkpoint sees every allocation since the last, wherever it was made, so a few in the lowest
+//! building blocks serve all the code above them. Those never stop a request: its decoders would take
+//! the unwinding for damage in a file.
 
 use std::{
     cell::RefCell,
@@ -144,13 +156,9 @@ fn settle(coming: u64) {
 
 #[cfg(test)]
 mod tests {
-    use std::{alloc::System, hint::black_box};
+    use std::hint::black_box;
 
     use super::*;
-    use crate::Metered;
-
-    #[global_allocator]
-    static ALLOCATOR: Metered<System> = Metered(System);
 
     const MIB: u64 = 1 << 20;
 

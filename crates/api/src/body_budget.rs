@@ -1,0 +1,68 @@
+//! The memory for the bodies of queries, from their first byte until their replies begin.
+//!
+//! A body is charged as it arrives, so one that is announced and never sent costs nothing.
+
+use std::sync::Arc;
+
+use axum::{
+    body::Body,
+    extract::{MatchedPath, Request, State},
+    middleware::Next,
+    response::Response,
+};
+use futures::StreamExt;
+use http::{HeaderMap, StatusCode};
+use parking_lot::Mutex;
+use stratum_query::Owner;
+
+use crate::{
+    Node,
+    access::{
+        Grant,
+        person::PERSON,
+        policy::{self, Need},
+    },
+    failure::Failure,
+};
+
+/// Words a refusal for the clients of a route.
+pub type Refuse = fn(Failure, &str, &HeaderMap) -> Response;
+
+tokio::task_local! {
+    /// While a query's handler runs.
+    pub static OWNER: Owner;
+}
+
+/// It stands behind the guard, which has said whose the request is.
+pub async fn charge(
+    State((node, refuse)): State<(Node, Refuse)>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let is_query = policy::need(request.method(), route.as_str()) == Need::Query;
+    let (true, Some(grant)) = (is_query, request.extensions().get::<Grant>()) else {
+        return next.run(request).await;
+    };
+    let owner = Owner {
+        tenant: grant.tenant.to_string().into(),
+        person: PERSON.try_get().unwrap_or_default(),
+    };
+    // `None` once it has been refused.
+    let holding = Arc::new(Mutex::new(Some(node.bodies().open(owner.clone()))));
+    let charged = holding.clone();
+    let charge = move |chunk: Result<bytes::Bytes, axum::Error>| {
+        let (chunk, mut holding) = (chunk?, charged.lock());
+        holding.take_if(|it| !it.try_grow(chunk.len()));
+        let refused = || axum::Error::new("there is no room for it");
+        holding.as_ref().map(|_| chunk).ok_or_else(refused)
+    };
+    let request = request.map(|body| Body::from_stream(body.into_data_stream().map(charge)));
+    let response = OWNER.scope(owner, next.run(request)).await;
+    if holding.lock().is_some() {
+        return response;
+    }
+    let message = "too many large queries are being received: try again";
+    let failure = Failure::new(StatusCode::TOO_MANY_REQUESTS, message);
+    refuse(failure, route.as_str(), &HeaderMap::new())
+}

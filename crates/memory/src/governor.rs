@@ -1,0 +1,170 @@
+//! Keeps a process under its limit, by stopping the largest of its meters.
+//!
+//! It goes by the resident size, so whatever else has filled the process counts too: writes, merges,
+//! caches and connections. Those are never stopped.
+//!
+//! - Above the *soft limit* it stops large meters, largest first, until what they are about to free
+//!   brings the process back under it. So while the process stays that full, each new request is
+//!   stopped as it becomes large, and small ones go on.
+//! - Above the *hard limit* it no longer counts on what is about to be freed, and spares only the
+//!   very small.
+
+use std::{cmp::Reverse, fmt, sync::Arc};
+
+use parking_lot::Mutex;
+
+use crate::{Meter, Stopped, meter::WeakMeter};
+
+const SOFT_PERCENT: usize = 82;
+const HARD_PERCENT: usize = 91;
+/// A large meter has this much, or a 64th of the limit if that is less.
+const LARGE_BYTES: usize = 32 << 20;
+/// Enough for a look-up.
+const SPARED_BYTES_MAX: usize = 4 << 20;
+
+type ResidentBytes = Box<dyn Fn() -> Option<usize> + Send + Sync>;
+
+/// See the module.
+pub struct Governor {
+    limit_bytes: usize,
+    resident_bytes: ResidentBytes,
+    meters: Mutex<Vec<WeakMeter>>,
+}
+
+impl Governor {
+    /// Where `resident_bytes` cannot tell, the sum of the meters stands in for it.
+    pub fn new(
+        limit_bytes: usize,
+        resident_bytes: impl Fn() -> Option<usize> + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            limit_bytes,
+            resident_bytes: Box::new(resident_bytes),
+            meters: Mutex::default(),
+        })
+    }
+
+    /// One that never stops anything.
+    pub fn unlimited() -> Arc<Self> {
+        Self::new(usize::MAX, || Some(0))
+    }
+
+    /// A meter for new work, which this may stop.
+    pub fn meter(self: &Arc<Self>) -> Meter {
+        let (meter, mut meters) = (
+            Meter::new(usize::MAX, Some(self.clone())),
+            self.meters.lock(),
+        );
+        // Sweeping only when the list is full keeps it in proportion to the work in flight.
+        if meters.len() == meters.capacity() {
+            meters.retain(WeakMeter::is_alive);
+            let in_flight = meters.len();
+            meters.reserve(in_flight);
+        }
+        meters.push(meter.downgrade());
+        meter
+    }
+
+    /// Stops what must be stopped, and says whether the process is above the soft limit. Meters call
+    /// it as they grow. Call it now and then besides, for the growth of everything else.
+    pub fn look(&self) -> bool {
+        let resident_bytes = (self.resident_bytes)();
+        let soft_bytes = self.limit_bytes / 100 * SOFT_PERCENT;
+        if resident_bytes.is_some_and(|bytes| bytes <= soft_bytes) {
+            return false;
+        }
+        // Held to the end, or two threads could each stop a meter for the same excess.
+        let listed = self.meters.lock();
+        let meters = Vec::from_iter(listed.iter().filter_map(WeakMeter::upgrade));
+        let usage = |meter: &Meter| Usage {
+            bytes: meter.bytes(),
+            is_stopped: meter.verdict().is_err(),
+        };
+        let usages = Vec::from_iter(meters.iter().map(usage));
+        let resident_bytes = resident_bytes.unwrap_or(usages.iter().map(|it| it.bytes).sum());
+        for (at, verdict) in victims(&usages, resident_bytes, self.limit_bytes) {
+            meters[at].stop(verdict);
+        }
+        resident_bytes > soft_bytes
+    }
+}
+
+impl fmt::Debug for Governor {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "Governor({} bytes)", self.limit_bytes)
+    }
+}
+
+struct Usage {
+    bytes: usize,
+    is_stopped: bool,
+}
+
+/// Which meters to stop, and why.
+fn victims(usages: &[Usage], resident_bytes: usize, limit_bytes: usize) -> Vec<(usize, Stopped)> {
+    let [soft_bytes, hard_bytes] = [SOFT_PERCENT, HARD_PERCENT].map(|it| limit_bytes / 100 * it);
+    let all_bytes: usize = usages.iter().map(|it| it.bytes).sum();
+    let stopped = usages.iter().filter(|it| it.is_stopped);
+    let (freed_bytes, spared_bytes) = match resident_bytes > hard_bytes {
+        true => (0, SPARED_BYTES_MAX),
+        false => (
+            stopped.map(|it| it.bytes).sum(),
+            (limit_bytes / 64).clamp(SPARED_BYTES_MAX, LARGE_BYTES),
+        ),
+    };
+    let mut excess_bytes = resident_bytes.saturating_sub(soft_bytes + freed_bytes);
+    let mut order = Vec::from_iter((0..usages.len()).filter(|&at| !usages[at].is_stopped));
+    order.sort_by_key(|&at| Reverse(usages[at].bytes));
+    let mut victims = Vec::new();
+    for at in order {
+        let bytes = usages[at].bytes;
+        if excess_bytes == 0 || bytes <= spared_bytes {
+            break;
+        }
+        excess_bytes = excess_bytes.saturating_sub(bytes);
+        // An idle node would have had little more room for it.
+        let is_alone = bytes > limit_bytes / 4 && bytes > 3 * (all_bytes - bytes);
+        let verdict = match is_alone {
+            true => Stopped::TooLarge,
+            false => Stopped::Crowded,
+        };
+        victims.push((at, verdict));
+    }
+    victims
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Stopped::*, *};
+
+    /// In MiB, of a limit of 1,000. A meter that is stopped already is negative.
+    #[track_caller]
+    fn check(resident: usize, meters: &[isize], expected: &[(usize, Stopped)]) {
+        let usage = |&size: &isize| Usage {
+            bytes: size.unsigned_abs() << 20,
+            is_stopped: size < 0,
+        };
+        let usages = Vec::from_iter(meters.iter().map(usage));
+        assert_eq!(victims(&usages, resident << 20, 1000 << 20), expected);
+    }
+
+    #[test]
+    fn the_largest_is_stopped_and_told_whether_a_retry_could_help() {
+        check(800, &[600], &[]);
+        check(830, &[1, 600, 20], &[(1, TooLarge)]);
+        check(830, &[290, 300, 20], &[(1, Crowded)]);
+        check(870, &[30, 40, 20], &[(1, Crowded), (0, Crowded)]);
+    }
+
+    #[test]
+    fn memory_that_is_about_to_be_freed_counts_up_to_the_hard_limit() {
+        check(850, &[290, -300], &[]);
+        check(920, &[290, -300], &[(0, Crowded)]);
+    }
+
+    #[test]
+    fn small_work_goes_on_in_a_full_process() {
+        check(900, &[10, 3], &[]);
+        check(990, &[10, 3], &[(0, Crowded)]);
+    }
+}

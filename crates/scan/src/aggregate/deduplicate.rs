@@ -1,0 +1,148 @@
+//! Merges the states of distinct counts in a way that can spill.
+//!
+//! Such a state lists a group's values. DataFusion spills whole groups, so one group with millions
+//! of values would have to fit in memory. Instead:
+//!
+//! 1. Each listed value becomes a row, beside its group's keys. What is left of the state goes on,
+//!    with a count of 0 in place of the list.
+//! 2. Those rows are grouped by keys and value, which leaves each once, and spills as any grouping.
+//! 3. Each row that is left becomes a state that counts 1, and adds nothing to the other measures.
+//!
+//! The result is the states of a request that has plain counts in place of the distinct ones.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, new_null_array},
+    compute::{cast, is_not_null, take},
+    datatypes::{DataType, SchemaRef},
+};
+use datafusion::physical_plan::aggregates::AggregateMode;
+use futures::{
+    SinkExt, StreamExt, TryStreamExt,
+    channel::mpsc,
+    stream::{self, BoxStream},
+};
+use stratum_plan::{Measure, Output};
+
+use super::Operators;
+use crate::{Execution, QueryError, Result};
+
+/// Each has its own copy of the keys.
+const ROWS_AT_ONCE: usize = 8192;
+
+type States = BoxStream<'static, Result<RecordBatch>>;
+
+struct Layout {
+    key_count: usize,
+    /// The columns of the states that are lists of distinct values.
+    lists: Vec<usize>,
+    /// The keys, and a column for each list.
+    rows: SchemaRef,
+    counted: SchemaRef,
+}
+
+/// Takes the states of `output`. Gives states with the same answer, and the operators to merge them.
+pub(crate) fn deduplicated(
+    query: &Execution,
+    output: &Output,
+    states: States,
+) -> Result<(Operators, States)> {
+    let (keys, measures) = output.parts();
+    let (mut counted, mut grouped, mut distinct) = (measures.to_vec(), keys.to_vec(), Vec::new());
+    for (number, measure) in measures.iter().enumerate() {
+        if let Measure::CountDistinct(of) = measure {
+            counted[number] = Measure::Count(of.clone());
+            grouped.push(of.clone());
+            distinct.push(number);
+        }
+    }
+    let operators = |keys, measures| Operators::new(&Output::Groups { keys, measures });
+    let counting = operators(keys.to_vec(), counted)?;
+    if distinct.is_empty() {
+        return Ok((counting, states));
+    }
+    let grouping = operators(grouped, Vec::new())?;
+    let layout = Arc::new(Layout {
+        key_count: keys.len(),
+        lists: Vec::from_iter(distinct.iter().map(|&it| counting.places[it].start)),
+        rows: grouping.states.clone(),
+        counted: counting.states.clone(),
+    });
+
+    let (sender, remainders) = mpsc::channel(1);
+    let split = |(mut states, mut sender, layout): (States, mpsc::Sender<_>, Arc<Layout>)| async {
+        let Some(batch) = states.try_next().await? else {
+            return Ok::<_, QueryError>(None);
+        };
+        // The receiver is dropped only with this stream.
+        let _ = sender.send(layout.without_lists(&batch)).await;
+        let rows = stream::iter(layout.clone().rows_of(batch));
+        Ok(Some((rows, (states, sender, layout))))
+    };
+    let rows = stream::try_unfold((states, sender, layout.clone()), split).try_flatten();
+    let once_each = grouping.over(rows.boxed(), AggregateMode::Final)?;
+    let once_each = once_each.execute(0, query.operators.clone())?;
+    let ones = once_each.map(move |rows| layout.counting_one(&rows?));
+    Ok((counting, stream::select(remainders, ones).boxed()))
+}
+
+impl Layout {
+    fn without_lists(&self, states: &RecordBatch) -> Result<RecordBatch> {
+        let mut columns = states.columns().to_vec();
+        for &place in &self.lists {
+            columns[place] = zeros(states.num_rows());
+        }
+        Ok(RecordBatch::try_new(self.counted.clone(), columns)?)
+    }
+
+    /// A row for each listed value, with NULL in the columns of the other lists.
+    fn rows_of(self: Arc<Self>, states: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
+        let mut chunks = Vec::new();
+        for (number, &place) in self.lists.iter().enumerate() {
+            let offsets = states.column(place).as_list::<i32>().value_offsets();
+            let (start, end) = (offsets[0] as usize, offsets[states.num_rows()] as usize);
+            let starts = (start..end).step_by(ROWS_AT_ONCE);
+            chunks.extend(starts.map(|it| (number, it..end.min(it + ROWS_AT_ONCE))));
+        }
+        chunks.into_iter().map(move |(number, items)| {
+            let lists = states.column(self.lists[number]).as_list::<i32>();
+            let ends = &lists.value_offsets()[1..];
+            let mut group = ends.partition_point(|&end| end as usize <= items.start);
+            let groups = UInt32Array::from_iter_values(items.clone().map(|item| {
+                while ends[group] as usize <= item {
+                    group += 1;
+                }
+                group as u32
+            }));
+            let fields = self.rows.fields().iter().enumerate();
+            let columns = fields.map(|(place, field)| match place.checked_sub(self.key_count) {
+                None => take(states.column(place), &groups, None),
+                Some(own) if own == number => Ok(lists.values().slice(items.start, items.len())),
+                Some(_) => Ok(new_null_array(field.data_type(), items.len())),
+            });
+            let columns = columns.collect::<Result<_, _>>()?;
+            Ok(RecordBatch::try_new(self.rows.clone(), columns)?)
+        })
+    }
+
+    fn counting_one(&self, rows: &RecordBatch) -> Result<RecordBatch> {
+        let mut columns = rows.columns()[..self.key_count].to_vec();
+        for (place, field) in (self.counted.fields().iter().enumerate()).skip(self.key_count) {
+            columns.push(match self.lists.iter().position(|&it| it == place) {
+                Some(number) => {
+                    let has_value = is_not_null(rows.column(self.key_count + number))?;
+                    cast(&has_value, &DataType::Int64)?
+                }
+                None if field.is_nullable() => new_null_array(field.data_type(), rows.num_rows()),
+                // Only a count is never NULL.
+                None => zeros(rows.num_rows()),
+            });
+        }
+        Ok(RecordBatch::try_new(self.counted.clone(), columns)?)
+    }
+}
+
+fn zeros(count: usize) -> ArrayRef {
+    Arc::new(Int64Array::from_value(0, count))
+}

@@ -1,0 +1,31 @@
+//! A node stays under `--memory`, whatever its queries' estimates say.
+
+use serde_json::json;
+
+use crate::bed::{Bed, node};
+use crate::records::*;
+use crate::search::post;
+
+#[tokio::test]
+async fn a_query_that_outgrows_the_node_is_stopped_and_the_node_goes_on() {
+    let bed = Bed::start([node("ingest,query,catalog").env("STRATUM_MEMORY", "640MiB")]).await;
+    let line = |at: u64| log(now(), &format!("{at} {}", "abc def ".repeat(8000)));
+    for start in [0, 100] {
+        bed.store(&logs_of("cart", (start..start + 100).map(line)))
+            .await;
+    }
+    // Each of the 64 columns is a copy of all the lines, and no pool is asked before they are made.
+    let each = |text: &str| Vec::from_iter((0..32).map(|at| format!("{text}{at}"))).join(", ");
+    let query = format!(
+        "| stats {} by {}",
+        each("distinct(body) as a"),
+        each("body as b")
+    );
+    let (status, answer) = post(&bed, 0, "/table", json!({ "query": query })).await;
+    assert_eq!(status, 400, "{answer}");
+    let peak_mib = bed.cluster.nodes[0].usage().peak_rss_bytes >> 20;
+    assert!(peak_mib <= 640, "{peak_mib} MiB");
+
+    bed.store(&logs_of("cart", [line(200)])).await;
+    assert_eq!(bed.count("logs").await, 201);
+}

@@ -1,0 +1,28 @@
+# M02: Ordinary queries take a node to 2 to 3 times `--memory`
+
+- **State:** fixed
+- **Test:** `tests::memory::an_allocation_that_no_estimate_knows_of_stops_only_the_largest_query`, `tests::memory::distinct_counts_of_many_groups_take_little`, `group::tests::lines_of_many_fields_are_merged_in_bounded_memory`, `tests::hundreds_of_new_errors_take_memory_in_proportion_to_the_lines`, `tests::bounds::work_on_a_thread_of_its_own_ends_with_its_request`
+
+## How it showed
+
+Twenty people asked a 1 GiB node for percentiles, patterns or distinct traces over 6M records, and it reached 2 to 2.8 GiB. So did one `count(DISTINCT host)` by
+message, one `/patterns` of lines with 14 fields, and one "Find the cause" with 500 new messages. The last two went on after their 504.
+
+## Cause
+
+The only bound was a set of pools, and each went by estimates. These allocations had none: what a task of summaries builds before it fetches, DataFusion's
+hash table for each group of a distinct count, millions of candidate patterns, and a point for every line for each anomaly. Work on blocking threads never looked at the deadline.
+
+## Fix
+
+**A bound that needs no estimate** (`stratum-memory`). Each request runs under a meter, which the allocator charges. Whenever a meter has grown by 2 MiB, and every 25 ms, a governor reads the
+process's resident size. Above 82% of `--memory` it stops the largest meters, if they hold over a 64th of it or 32 MiB; above 91%, if they hold over 4 MiB. Stopped work ends at its next poll or
+checkpoint. The end of a request stops its meter too, which reaches the work on blocking threads.
+
+**The sites.** A task of summaries leases memory before each of its three steps. All the groups of a distinct count share one hash table, in scans and in SQL's workers. Each round of merging
+patterns keeps 8 MiB of candidates. An anomaly keeps only its hits.
+
+## Cost
+
+Each allocation adds to a thread-local sum, and one of 4 KiB or more also updates a table of owners. Twenty large queries at once on a 1 GiB node get some 429s: 13, 17 and 2 of 20 in the three cases above.
+Where candidates are cut, lines with a dozen varying fields may fall into more patterns than before. An allocator cannot refuse, so a query overshoots by what it allocates between two checkpoints.

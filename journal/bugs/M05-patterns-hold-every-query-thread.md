@@ -1,0 +1,25 @@
+# M05: A few patterns hold every query thread
+
+- **State:** fixed
+- **Test:** `tests::bounds::all_the_patterns_of_a_request_have_one_budget`, `regexes::tests::every_kind_of_cost_spends_the_budget`
+
+## How it showed
+
+Four searches with wide classes under `(?i)` and 500 named groups, or four statements with 1,500 patterns, left no thread for any query, long after their deadlines.
+A `parse` of 1,100 groups, or 16 scans with five large patterns each, took the node past `--memory`.
+
+## Cause
+
+Patterns were compiled in three places, each with its own limits. The one budget was for a single scan, and left out `parse`, patterns that failed for their size, and the time to fold case.
+
+## Fix
+
+`RegexBudget` in `stratum-extract` is the only way in which a node compiles a request's pattern. It prices the classes from the syntax tree before it expands any, charges a failure its whole limit,
+and keeps what it has compiled. All the scans of a request share one budget of 64 MiB, which is about a third of a second. The parser of searches checks their text against another of the same size.
+Each compilation starts at a checkpoint, so none starts after the request has ended.
+
+A `parse`, or a `where` after `stats`, is refused if its search of one text could take over about three seconds, and has a checkpoint between texts.
+
+## Cost
+
+A request over its budget gets a 400. That allows about 100 fields of `parse`, or some 3,000 small patterns in SQL. A `parse` may have 4,096 characters and classes with its repetitions written out.
