@@ -121,3 +121,7 @@ and merges every few seconds. Bugs were planted, one at a time:
 - **The checker relied on the old rule.** One of its batches in a thousand has whole microseconds for times, and so no identity. Those now carry a key.
 - **Real data has true duplicates.** TrainTicket holds lines that were collected twice, equal to the nanosecond. Sent each in its own block, they are now stored once.
 - Look-ups searched a segment for each of a batch's ids at a given time. But most segments have just one id there, from an early clock, and that took a third of the leader's processor. They now start from the smaller side.
+
+## Since then
+
+The lifetimes, the limit on the rate and the 64-bit ids above are gone, and the figures here are of the ids as they were. [record-ids.md](record-ids.md) has what replaced them.

@@ -229,7 +229,7 @@ fn batch(now: Nanos, blocks: i64) -> Arc<Ids> {
                     time: time >> 26,
                     hash,
                 },
-                None,
+                Some(receipt(time)),
             ),
         }
     };

@@ -167,7 +167,6 @@ pub struct Heartbeat {
     pub expired_before: Nanos,
     pub totals: Totals,
     pub is_backlogged: bool,
-    pub allows_record_ids: bool,
     /// Of flushed files, from all ingesters, over about the last ten seconds.
     pub commits_per_second: f64,
     /// As the lease names the leader.
@@ -181,6 +180,7 @@ pub struct Heartbeat {
     /// How far the bucket's clock is known to have jumped.
     pub jumped: Nanos,
 }
+// Field 8 said whether single records got ids.
 message!(Heartbeat {
     1 version,
     2 uptime,
@@ -189,7 +189,6 @@ message!(Heartbeat {
     5 expired_before,
     6 totals,
     7 is_backlogged,
-    8 allows_record_ids,
     9 earliest,
     10 clock_went_back,
     11 commits_per_second,

@@ -6,19 +6,24 @@
 //! A commit goes by ids alone: an id that is stored stands for all its rows, wherever they are.
 //! That is too little here. A file may have an id and lack some of its rows, which an earlier
 //! commit had stored, and nobody knows any longer which commit was earlier. So a row is called a
-//! repeat only if another file really holds the row at the same place under the same id.
+//! repeat only if another file really holds the row at the same place under the same id. As in a
+//! commit, a pair counts only within a run of pairs that has an identity.
 //!
-//! Under a request's id, places count the refused records too, since two tries of it may have had
-//! different ones refused. The id of a part covers that already.
+//! Under the id of a request or a block, places count the refused records too, since two tries of
+//! it may have had different ones refused.
 
-use std::{collections::HashMap, ops::Range};
+use std::{collections::HashMap, iter::repeat, ops::Range};
 
 use bytes::Bytes;
-use itertools::izip;
+use itertools::{Itertools, izip};
 use stratum_model::{Nanos, Version};
 use stratum_wire::{Error, convert, message};
 
-use crate::{Id, IdKind, Identity, Ids, Receipt, Selection};
+use crate::{
+    Id, IdKind, Identity, Ids, Part, Receipt, Selection, Shape,
+    evidence::{Row, cut_pieces},
+    set::{join_hashes, split_hashes, steps, sums},
+};
 
 /// The requests of a flushed file, in the order in which their rows were given to it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -27,8 +32,10 @@ pub struct FileIds {
     /// it did not answer.
     pub asked_after: Option<Version>,
     requests: Vec<RequestIds>,
+    /// The receipts that its commit revises. They cover rows of earlier files too.
+    revised: Ids,
 }
-message!(FileIds { 1 asked_after, 2 requests });
+message!(FileIds { 1 asked_after, 2 requests, 3 revised });
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct RequestIds {
@@ -36,73 +43,170 @@ struct RequestIds {
     rows: u32,
     /// Whether the file has each row. Empty if it has them all.
     kept: Vec<bool>,
-    ids: IdRows,
+    ids: Parts,
     /// As in [`Identity::refused`].
     refused: Vec<u32>,
+    /// Of every row, unless no part needs them and no stamped row can expire before the others.
+    details: Rows,
 }
-message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused });
+message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details });
 
-/// A request's own id and its parts', each with its rows.
+/// A request's parts, after its own id as if that were a block's. Their groups are not kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct IdRows(Vec<(IdKind, Id, Range<u32>)>);
-convert!(IdRows as Columns, IdRows::to_columns, IdRows::from_columns);
+struct Parts(Vec<Part>);
+convert!(Parts as PartColumns, Parts::to_columns, Parts::from_columns);
 
 /// There may be an id for every row. All but the hashes compress to nothing, if they lie apart from
-/// those: the kinds; then for each id the steps from the one before to its time, first row and end.
-type Columns = (Vec<IdKind>, Vec<i64>, Bytes);
+/// those.
+struct PartColumns {
+    kinds: Vec<IdKind>,
+    /// For each id, the steps from the one before to its time, first row and end.
+    steps: Vec<i64>,
+    upper_hashes: Bytes,
+    lower_hashes: Bytes,
+    /// 0 for a named record, 1 for a pair, and for a block 2 more than its `refused_before`. Legacy
+    /// files have none: each of their ids stood by itself, as that of a named record does.
+    shapes: Vec<u32>,
+}
+message!(PartColumns { 1 kinds, 2 steps, 3 upper_hashes, 4 lower_hashes, 5 shapes });
 
-impl IdRows {
-    fn to_columns(&self) -> Columns {
-        let (ids, mut before) = (self.0.len(), [0; 3]);
-        let (mut steps, mut hashes) = (Vec::with_capacity(3 * ids), Vec::with_capacity(8 * ids));
-        for (_, id, rows) in &self.0 {
+impl Parts {
+    fn to_columns(&self) -> PartColumns {
+        let (mut steps, mut before) = (Vec::with_capacity(3 * self.0.len()), [0; 3]);
+        for Part { id, rows, .. } in &self.0 {
             let numbers = [id.time, rows.start.into(), rows.end.into()];
             for (number, before) in numbers.into_iter().zip(before) {
                 steps.push(number.wrapping_sub(before));
             }
-            hashes.extend(id.hash.to_le_bytes());
             before = numbers;
         }
-        (self.0.iter().map(|it| it.0).collect(), steps, hashes.into())
+        let shape = |part: &Part| match part.shape {
+            Shape::Named => 0,
+            Shape::Pair => 1,
+            Shape::Block { refused_before } => 2 + refused_before,
+        };
+        let [upper_hashes, lower_hashes] = split_hashes(self.0.iter().map(|part| part.id.hash));
+        PartColumns {
+            kinds: self.0.iter().map(|part| part.kind).collect(),
+            steps,
+            upper_hashes,
+            lower_hashes,
+            shapes: self.0.iter().map(shape).collect(),
+        }
     }
 
-    fn from_columns((kinds, steps, hashes): Columns) -> Result<Self, Error> {
-        if steps.len() != 3 * kinds.len() || hashes.len() != 8 * kinds.len() {
+    fn from_columns(columns: PartColumns) -> Result<Self, Error> {
+        let count = columns.kinds.len();
+        if columns.steps.len() != 3 * count || columns.upper_hashes.len() != 8 * count {
             return Err(Error::Malformed("the parts of some ids are missing"));
         }
-        let (mut ids, mut numbers) = (Vec::new(), [0i64; 3]);
-        for (kind, steps, hash) in izip!(kinds, steps.chunks(3), hashes.as_chunks().0) {
+        let hashes = join_hashes(&columns.upper_hashes, &columns.lower_hashes);
+        let shapes = columns.shapes.into_iter().chain(repeat(0));
+        let (mut parts, mut numbers) = (Vec::new(), [0i64; 3]);
+        for (kind, steps, hash, shape) in
+            izip!(columns.kinds, columns.steps.chunks(3), hashes, shapes)
+        {
             numbers = [0, 1, 2].map(|at| numbers[at].wrapping_add(steps[at]));
-            let ([time, start, end], hash) = (numbers, u64::from_le_bytes(*hash));
-            ids.push((kind, Id { time, hash }, start as u32..end as u32));
+            let [time, start, end] = numbers;
+            let shape = match shape {
+                0 if kind != IdKind::Request => Shape::Named,
+                1 => Shape::Pair,
+                _ => Shape::Block {
+                    refused_before: shape.saturating_sub(2),
+                },
+            };
+            parts.push(Part {
+                kind,
+                id: Id { time, hash },
+                shape,
+                group: 0,
+                rows: start as u32..end as u32,
+            });
         }
-        Ok(Self(ids))
+        Ok(Self(parts))
+    }
+}
+
+/// Stored as the steps between their clocks, how far each one's time is from its clock, and their
+/// flags.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Rows(Vec<Row>);
+convert!(
+    Rows as (Vec<i64>, Vec<i64>, Bytes),
+    Rows::to_columns,
+    Rows::from_columns
+);
+
+impl Rows {
+    fn to_columns(&self) -> (Vec<i64>, Vec<i64>, Bytes) {
+        let flags = |row: &Row| {
+            u8::from(row.is_stamped)
+                | u8::from(row.names_itself) << 1
+                | u8::from(row.names_instance) << 2
+                | u8::from(row.equals_previous) << 3
+        };
+        let rows = self.0.iter();
+        (
+            steps(rows.clone().map(|row| row.clock)),
+            (rows.clone().map(|row| row.time.wrapping_sub(row.clock))).collect(),
+            rows.map(flags).collect(),
+        )
+    }
+
+    fn from_columns((steps, offsets, flags): (Vec<i64>, Vec<i64>, Bytes)) -> Result<Self, Error> {
+        let row = |(clock, offset, flags): (Nanos, i64, u8)| Row {
+            time: clock.wrapping_add(offset),
+            clock,
+            is_stamped: flags & 1 != 0,
+            names_itself: flags & 1 << 1 != 0,
+            names_instance: flags & 1 << 2 != 0,
+            equals_previous: flags & 1 << 3 != 0,
+        };
+        Ok(Self(izip!(sums(&steps), offsets, flags).map(row).collect()))
     }
 }
 
 impl FileIds {
     /// For the file of the rows that `selection` keeps of `requests`.
     pub fn of(requests: &[&Identity], selection: &Selection, asked_after: Option<Version>) -> Self {
-        let of_request = |(request, kept): (&&Identity, &Option<Vec<bool>>)| {
-            let own = request
-                .request
-                .map(|id| (IdKind::Request, id, 0..request.rows));
-            let parts = request
-                .parts
-                .iter()
-                .map(|it| (it.kind, it.id, it.rows.clone()));
+        let of_request = |(request, kept, equal_rows): (&&Identity, &Option<Vec<bool>>, &u32)| {
+            let rows = request.rows.len() as u32;
+            let own = request.request.map(|id| Part {
+                kind: IdKind::Request,
+                id,
+                shape: Shape::Block { refused_before: 0 },
+                group: 0,
+                rows: 0..rows,
+            });
+            let parts = request.parts.iter().map(|part| Part {
+                group: 0,
+                ..part.clone()
+            });
+            let mut receipt = Receipt::of(&request.rows);
+            receipt.notes.equal_rows = *equal_rows;
+            let has_both_times = !request.rows.iter().map(|row| row.is_stamped).all_equal();
+            let has_details = request.parts.iter().any(needs_details)
+                || (request.request.is_some() && has_both_times);
+            let details = has_details.then(|| request.rows.clone());
             RequestIds {
-                receipt: request.receipt,
-                rows: request.rows,
+                receipt,
+                rows,
                 kept: kept.clone().unwrap_or_default(),
-                ids: IdRows(own.into_iter().chain(parts).collect()),
+                ids: Parts(own.into_iter().chain(parts).collect()),
                 refused: request.refused.clone(),
+                details: Rows(details.unwrap_or_default()),
             }
         };
-        let requests = requests.iter().zip(&selection.kept_rows).map(of_request);
+        let requests = izip!(requests, &selection.kept_rows, &selection.equal_rows);
         Self {
             asked_after,
-            requests: requests.collect(),
+            requests: requests.map(of_request).collect(),
+            revised: Ids::from_fn(|kind| {
+                let items = selection.ids[kind].iter();
+                let items = items.map_while(|(id, receipt)| Some((id, receipt?)));
+                let revised = items.filter(|(_, receipt)| receipt.notes.revision > 0);
+                revised.map(|(id, receipt)| (id, Some(receipt))).collect()
+            }),
         }
     }
 
@@ -110,15 +214,13 @@ impl FileIds {
     pub fn to_ids(&self) -> Ids {
         Ids::from_fn(|wanted| {
             let items = self.requests.iter().flat_map(|request| {
-                let receipt = (wanted == IdKind::Request).then_some(request.receipt);
-                let ids = request
-                    .ids
-                    .0
-                    .iter()
-                    .filter(move |(kind, ..)| *kind == wanted);
-                ids.map(move |(_, id, _)| (*id, receipt))
+                let parts = request.ids.0.iter().filter(move |part| part.kind == wanted);
+                parts.map(|part| match part.kind {
+                    IdKind::Request => (part.id, Some(request.receipt)),
+                    IdKind::Block | IdKind::Record => part.item(&request.details.0),
+                })
             });
-            items.collect()
+            items.chain(self.revised[wanted].iter()).collect()
         })
     }
 
@@ -130,9 +232,14 @@ impl FileIds {
     /// Whether it can be that of a file of so many `rows`. Check this of what was decoded.
     pub fn fits(&self, rows: u64) -> bool {
         let count = |request: &RequestIds| {
-            let is_within = |rows: &Range<u32>| rows.start <= rows.end && rows.end <= request.rows;
+            let has_details = request.details.0.len() == request.rows as usize;
+            let is_sound = |part: &Part| {
+                part.rows.start <= part.rows.end
+                    && part.rows.end <= request.rows
+                    && (has_details || !needs_details(part))
+            };
             let is_sound = [0, request.rows as usize].contains(&request.kept.len())
-                && request.ids.0.iter().all(|(.., rows)| is_within(rows));
+                && request.ids.0.iter().all(is_sound);
             let left_out = request.kept.iter().filter(|is_kept| !**is_kept).count();
             is_sound.then(|| u64::from(request.rows) - left_out as u64)
         };
@@ -141,42 +248,43 @@ impl FileIds {
     }
 }
 
+/// For its receipt, or for the rule on runs.
+fn needs_details(part: &Part) -> bool {
+    part.kind == IdKind::Block || part.shape == Shape::Pair
+}
+
 impl RequestIds {
     fn is_kept(&self, row: usize) -> bool {
         self.kept.get(row).is_none_or(|&is_kept| is_kept)
     }
 
-    /// Each id, with its rows and their places under it.
-    fn keys(&self) -> impl Iterator<Item = (Key, impl Iterator<Item = (usize, usize)>)> {
-        self.ids.0.iter().map(|(kind, id, rows)| {
-            let refused: &[u32] = if *kind == IdKind::Request {
-                &self.refused
-            } else {
-                &[]
+    /// Each row of `part`, with its place under the part's id.
+    fn places(&self, part: &Part) -> impl Iterator<Item = (usize, usize)> {
+        let (Range { start, end }, shape) = (part.range(), part.shape);
+        let refused_up_to = |row| self.refused.partition_point(|&it| it as usize <= row);
+        (start..end).map(move |row| {
+            let refused = match shape {
+                Shape::Named | Shape::Pair => 0,
+                Shape::Block { .. } if part.kind == IdKind::Request => refused_up_to(row),
+                Shape::Block { refused_before } => {
+                    // No more than the request has, whatever a damaged file says.
+                    (refused_before as usize).min(self.refused.len()) + refused_up_to(row)
+                        - refused_up_to(start)
+                }
             };
-            let with_place = move |(rows_before, row): (usize, u32)| {
-                (
-                    row as usize,
-                    rows_before + refused.partition_point(|&it| it <= row),
-                )
-            };
-            let key = (*kind, *id, rows.len() + refused.len());
-            (key, rows.clone().enumerate().map(with_place))
+            (row, row - start + refused)
         })
     }
 }
 
-/// An id, and how many places it has.
-type Key = (IdKind, Id, usize);
-
 /// For each id of some files: at which of its places those files hold a row.
 pub struct HeldRows {
     dropped_before: Nanos,
-    by_id: HashMap<Key, Vec<bool>>,
+    by_id: HashMap<(IdKind, Id), Vec<bool>>,
 }
 
 impl HeldRows {
-    /// A request whose rows are all before `dropped_before` counts as not held.
+    /// Rows before `dropped_before` count as not held.
     pub fn new(dropped_before: Nanos) -> Self {
         Self {
             dropped_before,
@@ -201,10 +309,16 @@ impl HeldRows {
             if request.receipt.newest_row < self.dropped_before {
                 continue;
             }
-            for (key @ (.., places), rows) in request.keys() {
-                let of_id = self.by_id.entry(key).or_insert_with(|| vec![false; places]);
-                for (row, place) in rows {
-                    of_id[place] |= held[row] || request.is_kept(row);
+            // A retry is stamped anew, so its row may be the only one that has not expired.
+            let is_gone = |row| {
+                let row: Option<&Row> = request.details.0.get(row);
+                row.is_some_and(|row| row.time < self.dropped_before)
+            };
+            for part in &request.ids.0 {
+                let of_id = self.by_id.entry((part.kind, part.id)).or_default();
+                for (row, place) in request.places(part) {
+                    of_id.resize(of_id.len().max(place + 1), false);
+                    of_id[place] |= held[row] || (request.is_kept(row) && !is_gone(row));
                 }
             }
         }
@@ -212,10 +326,20 @@ impl HeldRows {
     }
 
     fn held_of(&self, request: &RequestIds) -> Vec<bool> {
+        let known = request.ids.0.iter().filter_map(|part| {
+            let of_id = self.by_id.get(&(part.kind, part.id))?;
+            Some((part, of_id))
+        });
+        let pairs = known.clone().filter(|(part, _)| part.shape == Shape::Pair);
+        let mut is_in_piece = vec![false; request.rows as usize];
+        for piece in cut_pieces(&request.details.0, pairs.map(|(part, _)| part.range())) {
+            is_in_piece[piece].fill(true);
+        }
         let mut held = vec![false; request.rows as usize];
-        for (key, rows) in request.keys() {
-            if let Some(of_id) = self.by_id.get(&key) {
-                rows.for_each(|(row, place)| held[row] |= of_id[place]);
+        for (part, of_id) in known {
+            for (row, place) in request.places(part) {
+                let counts = part.shape != Shape::Pair || is_in_piece[row];
+                held[row] |= counts && of_id.get(place) == Some(&true);
             }
         }
         held
@@ -233,11 +357,12 @@ mod tests {
         let marks = files.iter().map(|(request, stored)| {
             let stored = Selection::of(&[&identity(stored)], &Ids::default()).ids;
             let requests = [&identity(request)];
-            let repeats = held.add(&FileIds::of(
-                &requests,
-                &Selection::of(&requests, &stored),
-                None,
-            ));
+            let file = FileIds::of(&requests, &Selection::of(&requests, &stored), None);
+            assert_eq!(
+                stratum_wire::decode(&stratum_wire::encode(&file)).as_ref(),
+                Ok(&file)
+            );
+            let repeats = held.add(&file);
             repeats
                 .iter()
                 .map(|&it| if it { '-' } else { '+' })
@@ -255,10 +380,22 @@ mod tests {
 
     #[test]
     fn tries_that_had_different_records_refused_share_only_the_others() {
-        check(&[("a@1 !b@2", ""), ("a@1 b@2", "")], &["+", "-+"]);
+        check(&[("a@1 b@2!", ""), ("a@1 b@2", "")], &["+", "-+"]);
         check(&[("!a@1 b@2", ""), ("a@1 b@2", "")], &["+", "+-"]);
         check(&[("a@1 b@2", ""), ("!a@1 b@2", "")], &["++", "-"]);
-        check(&[("a@1 b@2 !c@3", ""), ("!a@1 b@2 c@3", "")], &["++", "-+"]);
+        check(&[("a@1 b@2 c@3!", ""), ("!a@1 b@2 c@3", "")], &["++", "-+"]);
+    }
+
+    #[test]
+    fn a_block_is_known_whichever_of_its_records_were_refused() {
+        let (first, second) = ("!x@1 | !a@2 b@3 c@9! d@5", "a@2 b@3 c@9 d@5 | y@6");
+        check(&[(first, ""), (second, "")], &["++", "+-+-+"]);
+    }
+
+    #[test]
+    fn neighbours_without_an_identity_are_no_repeats() {
+        let (first, second) = ("a@1000 b@2000 x@1", "a@1000 b@2000 y@1");
+        check(&[(first, ""), (second, first)], &["+++", "+++"]);
     }
 
     #[test]

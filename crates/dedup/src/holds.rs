@@ -22,7 +22,7 @@ const PERIOD: Duration = Duration::from_millis(1500);
 pub const HOLD_LIFETIME_MAX: Duration = PERIOD.saturating_mul(2);
 /// A sample is one id in this many. Two batches that share 100 ids then meet in all but 2 cases of
 /// 1,000. If they do not, one of them is built twice.
-const SAMPLING: u64 = 16;
+const SAMPLING: u128 = 16;
 const UNSAMPLED_IDS_MAX: usize = 512;
 
 /// The holder of each id that was asked for lately.
@@ -71,7 +71,7 @@ mod tests {
 
     #[test]
     fn the_first_to_ask_holds_an_id_until_it_lapses() {
-        let ids = |hashes: &[u64]| {
+        let ids = |hashes: &[u128]| {
             Ids::from_fn(|_| {
                 hashes
                     .iter()
@@ -80,7 +80,7 @@ mod tests {
             })
         };
         let mut holds = Holds::default();
-        let mut check = |millis, holder, asked: &[u64], held_by_others: &[u64]| {
+        let mut check = |millis, holder, asked: &[u128], held_by_others: &[u128]| {
             assert_eq!(
                 holds.take(
                     holder,
@@ -100,7 +100,7 @@ mod tests {
 
     #[test]
     fn large_batches_hold_all_their_requests_and_a_sample_of_the_rest() {
-        let ids = |hashes: std::ops::Range<u64>| {
+        let ids = |hashes: std::ops::Range<u128>| {
             Ids::from_fn(|_| {
                 hashes
                     .clone()

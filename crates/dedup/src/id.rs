@@ -1,69 +1,86 @@
 //! What an id is, whatever it names.
 
-use stratum_model::{Nanos, Rejections};
-use stratum_wire::{enumeration, message};
+use stratum_model::Nanos;
+use stratum_wire::{Error, convert};
 
 /// Names a request, a block or a few records. It follows from what the client sent, never from a
-/// node or its clock.
+/// node, its clock or the retention.
 ///
-/// 64 bits of hash are enough because two ids are equal only if their times are too. The time comes
-/// first in the order, so that the ids of fresh data lie together, and looking them up touches
-/// little of what is stored.
+/// The time comes first in the order, so that the ids of fresh data lie together, and looking them
+/// up touches little of what is stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(Rust, packed(8))]
 pub struct Id {
-    /// From the newest time that the records state. If they state none it is negative, and holds
-    /// more of the hash.
+    /// From the newest time that the records state. If they state none it is negative.
     pub time: i64,
-    /// Cryptographic, and keyed by the tenant, so that no tenant can make another's records look
-    /// like a retry.
-    pub hash: u64,
+    /// Cryptographic, and keyed by the tenant, so that nobody can make two records share one.
+    pub hash: u128,
 }
-message!(Id { 1 time, 2 hash });
+// The upper half of the hash comes first, since a legacy id has only that.
+convert!(
+    Id as (i64, u64, u64),
+    |id| (id.time, (id.hash >> 64) as u64, id.hash as u64),
+    |(time, upper, lower)| Ok(Id {
+        time,
+        hash: u128::from(upper) << 64 | u128::from(lower)
+    })
+);
 
 impl Id {
     /// Times in the ids of blocks and records count units of 2^26 ns, or 67 ms. Many ids then share
-    /// one, which is stored once. At 200,000 blocks a second, two blocks get one id less than once
-    /// a century.
+    /// one, which is stored once.
     const COARSE_TIME_SHIFT: u32 = 26;
 
-    pub(crate) fn new(kind: IdKind, newest: Option<Nanos>, hash: u128) -> Self {
-        let shift = if kind == IdKind::Request {
-            0
-        } else {
-            Self::COARSE_TIME_SHIFT
+    pub(crate) fn new(kind: IdKind, newest: Nanos, hash: u128) -> Self {
+        let time = match kind {
+            IdKind::Request => newest,
+            IdKind::Block | IdKind::Record => newest >> Self::COARSE_TIME_SHIFT,
         };
-        Self {
-            time: newest.map_or((hash >> 64) as i64 | i64::MIN, |newest| newest >> shift),
-            hash: hash as u64,
-        }
+        Self { time, hash }
     }
 
-    /// One integer that is ordered as ids are, and sorts without branches.
-    pub(crate) fn to_key(self) -> i128 {
-        i128::from(self.time) << 64 | i128::from(self.hash)
+    /// For records that state no time. Ids with the same `neighbourhood` lie together.
+    pub(crate) fn timeless(neighbourhood: u64, hash: u128) -> Self {
+        let time = (neighbourhood >> 1) as i64 | i64::MIN;
+        Self { time, hash }
     }
 
-    pub(crate) fn from_key(key: i128) -> Self {
-        Self {
-            time: (key >> 64) as i64,
-            hash: key as u64,
-        }
+    /// No row under an id of the kind [`IdKind::Record`] is newer.
+    pub fn coarse_time_end(self) -> Nanos {
+        let unit = 1 << Self::COARSE_TIME_SHIFT;
+        self.time.saturating_mul(unit).saturating_add(unit - 1)
     }
 }
 
-/// What an id names, which decides how long it is kept.
+/// Which set an id is kept in. Every id is kept for as long as any of its rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum IdKind {
-    /// A whole request. Kept for as long as any of its rows.
+    /// A whole request. It has a receipt.
     #[default]
     Request,
-    /// Records of one source that travel together, such as one `ResourceLogs`. Kept for an hour.
+    /// Records of one resource that travel together, such as one `ResourceLogs`. It has a receipt.
+    /// So the ids of records that state no time are kept here too, since only a receipt can tell
+    /// when their rows expire.
     Block,
-    /// One span, one log with a `log.record.uid`, or a pair of neighbouring logs. Kept for five
-    /// minutes.
+    /// One span, one log with a `log.record.uid`, or a pair of neighbouring logs. These are the
+    /// most numerous, and have no receipt: the id's own time tells when they expire.
     Record,
 }
-enumeration!(IdKind { 0 Request, 1 Block, 2 Record });
+// 1 stood for legacy blocks, which had no receipts.
+convert!(
+    IdKind as u32,
+    |kind| match kind {
+        IdKind::Request => 0,
+        IdKind::Record => 2,
+        IdKind::Block => 3,
+    },
+    |number| match number {
+        0 => Ok(IdKind::Request),
+        1 | 2 => Ok(IdKind::Record),
+        3 => Ok(IdKind::Block),
+        _ => Err(Error::TooNew("IdKind")),
+    }
+);
 
 impl IdKind {
     pub const ALL: [Self; 3] = [Self::Request, Self::Block, Self::Record];
@@ -75,16 +92,8 @@ impl IdKind {
             Self::Record => "record",
         }
     }
-}
 
-/// What is kept with the id of a stored request.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Receipt {
-    /// The time of its newest row, stated or stamped on arrival. The id is kept until that is gone
-    /// for good.
-    pub newest_row: Nanos,
-    /// Which records are too old or too new changes with time, so a retry is told the verdict of
-    /// the attempt that was stored, and not its own.
-    pub rejections: Rejections,
+    pub fn has_receipts(self) -> bool {
+        self != Self::Record
+    }
 }
-message!(Receipt { 1 newest_row, 2 rejections });

@@ -1,81 +1,70 @@
-//! The rule: which parts of a request can be told from new data if they come again.
+//! The ids of a request and of its parts.
 //!
-//! Equal bytes alone do not make a retry. A program that logs one line twice in a millisecond sends
-//! equal requests, and so do replicas of one job. A block has an *identity* only if an equal block
-//! could hardly be new data:
+//! 1. A request has an id if it has an idempotency key, or a block with an identity (`evidence`).
+//! 2. A record that names itself has an id, which covers little else, so that it is known whatever a
+//!    Collector adds to it.
+//! 3. A block with an identity has an id, so that it is known in another request, unless all its
+//!    records name themselves.
+//! 4. So that the pieces of such a block are known if it is cut, each pair of neighbours in it has
+//!    an id too. One log out of a larger block never has, since threads that log one line do get
+//!    the same nanosecond.
 //!
-//! - it holds a span, or a log with a `log.record.uid`; or
-//! - it has a time with digits below the microsecond, and is not one record repeated; or
-//! - it has 16 different times, or 2 if its resource has a `service.instance.id`.
+//! A record or a pair that occurs again in its block gets another id each time. So a stored one
+//! cancels only one of them, and a line that is meant twice is kept twice.
 //!
-//! A log's time here is its observed time, if it has one. Then:
-//!
-//! 1. A request has an id if it has an idempotency key, or a block with an identity.
-//! 2. A block with an identity has an id, so that it is known in another request.
-//! 3. So that the pieces of a block that was cut are known, each span and each log with a uid has
-//!    an id. So has each pair of neighbouring logs whose times differ, if either has digits below
-//!    the microsecond. One log out of a larger block never has, since threads that log one line do
-//!    get the same nanosecond.
-//!
-//! Whatever has no id is stored each time that it comes. Every id covers the tenant, the signal and
-//! the key.
+//! Every id covers the tenant, the signal and the key. None covers which records were refused as too
+//! old or too new: a receipt tells that.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use aes::{
-    Aes128Enc,
-    cipher::{BlockCipherEncrypt, KeyInit},
+use ahash::AHashMap;
+use stratum_model::{
+    Attributes, Log, Nanos, Origin, Rejection, Signal, Span, Tenant, Value, attribute,
 };
-use stratum_model::{Attributes, Log, Nanos, Origin, Signal, Span, Tenant, Value, attribute};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Id, IdKind, Receipt};
+use crate::{
+    Id, IdKind, Item, LegacyDigest, Receipt,
+    digest::{Hasher, Tag},
+    evidence::{Row, has_identity, is_certain},
+    legacy::LegacyId,
+};
 
 const UID_KEY: &str = "log.record.uid";
 const INSTANCE_KEY: &str = "service.instance.id";
-/// Replicas of a job that start together do log the same few lines in the same few milliseconds.
-const TIMES_NEEDED: usize = 16;
-const TIMES_NEEDED_OF_ONE_INSTANCE: usize = 2;
-/// Of one request, so that its ids fit in a commit. Ids of records stop at half of it.
-const PARTS_MAX: usize = 500_000;
+/// Of one request, so that its ids fit in a commit.
+const PARTS_MAX: usize = 1_100_000;
 
-/// A quick hash of bytes as their sender spelled them. A decoder makes one for each record, from
-/// the bytes of its origin and then its own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Digest(u64);
-
-impl Digest {
-    /// The digest of what this one covers, followed by `bytes`.
-    #[must_use]
-    pub fn then(self, bytes: &[u8]) -> Self {
-        self.then_word(xxh3_64(bytes))
-    }
-
-    fn then_word(self, word: u64) -> Self {
-        Self(xxh3_64_with_seed(&word.to_le_bytes(), self.0))
-    }
-}
+/// A request cannot be stored with all its ids, and so is not stored at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("its records need over {PARTS_MAX} ids, which is about one each")]
+pub struct TooManyIds;
 
 /// The ids of one request and of its parts. Its accepted records are its rows, numbered from 0.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Identity {
     pub request: Option<Id>,
-    pub receipt: Receipt,
-    pub rows: u32,
-    /// For each record that was too old or too new, the rows before it. Another try of the request
-    /// may have a row for it.
-    pub refused: Vec<u32>,
+    /// In the order of their blocks. Within a block, pairs are in the order of their rows.
+    pub parts: Vec<Part>,
     /// Rows that would be stored twice if their block came again in another request. None if there
     /// is a key.
     pub doubtful_rows: u32,
-    pub parts: Vec<Part>,
+    pub(crate) legacy_request: Option<Id>,
+    pub(crate) has_idempotency_key: bool,
+    pub(crate) rows: Vec<Row>,
+    /// For each record that was too old or too new, the rows before it. Another try of the request
+    /// may have a row for it.
+    pub(crate) refused: Vec<u32>,
+    pub(crate) too_old: u32,
+    /// The times between those of the records that were too old and too new.
+    pub(crate) accepted: RangeInclusive<Nanos>,
 }
 
 /// Rows that have an id. Parts overlap: a row can be in its block and in two pairs.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Part {
     pub kind: IdKind,
     pub id: Id,
+    pub shape: Shape,
     /// Equal parts of one request cancel each other only if this differs. It tells blocks apart,
     /// since a forwarder can join a block to its own retry. But whoever gives a key has made up the
     /// request itself, and means all of it.
@@ -83,441 +72,400 @@ pub struct Part {
     pub rows: Range<u32>,
 }
 
+/// What a part is, and so what it proves if its id is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shape {
+    /// A record that names itself. It is stored.
+    Named,
+    /// Two neighbours. They are stored if they lie in a run of such pairs that has an identity.
+    Pair,
+    /// The rows that its receipt covers are stored.
+    Block {
+        /// How many of its records come before its first row, and were refused.
+        refused_before: u32,
+    },
+}
+
+impl Part {
+    pub(crate) fn range(&self) -> Range<usize> {
+        self.rows.start as usize..self.rows.end as usize
+    }
+
+    /// Its id as it is first stored. `rows` are those of its request.
+    pub(crate) fn item(&self, rows: &[Row]) -> Item {
+        let receipt = || Receipt::of(&rows[self.range()]);
+        (self.id, self.kind.has_receipts().then(receipt))
+    }
+}
+
 impl Identity {
+    pub fn row_count(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// How many rows the sender must be told were not stored, if the whole request is left out.
+    /// `told_before` is what the try that was stored was told.
+    pub fn equal_rows_of_retry(&self, told_before: u32) -> u32 {
+        let rows = self.rows.len() as u32;
+        if self.is_certain(&self.rows) {
+            told_before.min(rows)
+        } else {
+            rows
+        }
+    }
+
+    pub(crate) fn is_certain(&self, rows: &[Row]) -> bool {
+        self.has_idempotency_key || is_certain(rows)
+    }
+
     pub fn memory_bytes(&self) -> usize {
-        self.parts.capacity() * size_of::<Part>() + self.refused.capacity() * size_of::<u32>()
+        capacity_bytes(&self.parts) + capacity_bytes(&self.rows) + capacity_bytes(&self.refused)
     }
 }
 
 /// Works out an [`Identity`] from a request's records, in the order in which they were sent.
 pub struct IdentityBuilder {
-    /// Its key is a hash of the tenant, the signal and the idempotency key.
-    cipher: Aes128Enc,
-    has_idempotency_key: bool,
-    with_record_ids: bool,
-    /// Of the blocks that have ended. It ignores which records were accepted, since that changes
-    /// with time.
-    request: Digest,
+    hasher: Hasher,
+    legacy: LegacyId,
+    /// Of the blocks that have ended.
+    block_hashes: Vec<u128>,
     newest: Option<Nanos>,
     has_block_with_identity: bool,
     block: Block,
     identity: Identity,
 }
 
+/// The block that is being read. Its hashes of origins are made when a record first needs them.
+#[derive(Default)]
+struct Block {
+    /// One of each for every record, whether or not it was accepted.
+    rows: Vec<Row>,
+    records: Vec<Record>,
+    names_instance: bool,
+    service: Option<u128>,
+    resource: Option<u128>,
+    scope: Option<u128>,
+}
+
 #[derive(Clone, Copy)]
+#[repr(Rust, packed(8))]
 struct Record {
-    digest: Digest,
-    time: Option<Nanos>,
-    has_own_id: bool,
+    hash: u128,
+    /// For an id that has no time to be ordered by.
+    neighbourhood: u64,
+    /// Whether `hash` covers the time of its row.
+    has_time: bool,
     is_accepted: bool,
 }
 
-impl Record {
-    fn has_fine_time(&self) -> bool {
-        self.time.is_some_and(|time| time % 1000 != 0)
-    }
-}
-
-/// What is known of the block that is being read.
-#[derive(Default)]
-struct Block {
-    first_row: u32,
-    /// Covers which records were accepted. One that was refused as too new must not count as stored
-    /// later.
-    digest: Digest,
-    newest: Option<Nanos>,
-    last: Option<Record>,
-    records: usize,
-    has_different_records: bool,
-    has_own_id: bool,
-    has_fine_time: bool,
-    names_instance: bool,
-    /// The first different ones, up to [`TIMES_NEEDED`].
-    times: Vec<Nanos>,
-}
-
-impl Block {
-    fn add(&mut self, record: Record) {
-        self.digest = self
-            .digest
-            .then_word(record.digest.0 ^ u64::from(record.is_accepted));
-        self.newest = self.newest.max(record.time);
-        self.records += 1;
-        self.has_different_records |= self.last.is_some_and(|last| last.digest != record.digest);
-        self.has_own_id |= record.has_own_id;
-        self.has_fine_time |= record.has_fine_time();
-        if !self.has_identity() && self.times.len() < TIMES_NEEDED {
-            self.times
-                .extend(record.time.filter(|time| !self.times.contains(time)));
-        }
-        self.last = Some(record);
-    }
-
-    fn has_identity(&self) -> bool {
-        let is_one_record_repeated = self.records > 1 && !self.has_different_records;
-        let times_needed = if self.names_instance {
-            TIMES_NEEDED_OF_ONE_INSTANCE
-        } else {
-            TIMES_NEEDED
-        };
-        self.has_own_id
-            || (self.has_fine_time && !is_one_record_repeated)
-            || self.times.len() >= times_needed
-    }
-}
-
 impl IdentityBuilder {
-    /// Ids of records are left out unless `with_record_ids`, since a busy cluster cannot afford
-    /// them.
-    pub fn new(
-        tenant: &Tenant,
-        signal: Signal,
-        idempotency_key: Option<&[u8]>,
-        with_record_ids: bool,
-    ) -> Self {
-        let mut hasher = blake3::Hasher::new();
-        for part in [
-            tenant.as_str().as_bytes(),
-            signal.name().as_bytes(),
-            idempotency_key.unwrap_or_default(),
-        ] {
-            hasher
-                .update(&(part.len() as u64).to_le_bytes())
-                .update(part);
-        }
-        let mut key = [0; 16];
-        hasher.finalize_xof().fill(&mut key);
+    pub fn new(tenant: &Tenant, signal: Signal, idempotency_key: Option<&[u8]>) -> Self {
+        let key = idempotency_key.unwrap_or_default();
         Self {
-            cipher: Aes128Enc::new(&key.into()),
-            has_idempotency_key: idempotency_key.is_some(),
-            with_record_ids,
-            request: Digest::default(),
+            hasher: Hasher::new(tenant, signal, idempotency_key),
+            legacy: LegacyId::new(tenant.as_str(), signal.name(), key),
+            block_hashes: Vec::new(),
             newest: None,
             has_block_with_identity: false,
             block: Block::default(),
-            identity: Identity::default(),
+            identity: Identity {
+                request: None,
+                parts: Vec::new(),
+                doubtful_rows: 0,
+                legacy_request: None,
+                has_idempotency_key: idempotency_key.is_some(),
+                rows: Vec::new(),
+                refused: Vec::new(),
+                too_old: 0,
+                accepted: Nanos::MIN..=Nanos::MAX,
+            },
         }
     }
 
-    /// `log.time` is as it was sent: 0 if the log states none.
-    pub fn add_log(&mut self, origin: &Origin, log: &Log, digest: Digest, is_accepted: bool) {
-        if self.block.records == 0 {
-            self.block.names_instance = has_value(&origin.resource, INSTANCE_KEY);
+    /// Must come before a record whose scope is not that of the last one.
+    pub fn change_scope(&mut self) {
+        self.block.scope = None;
+    }
+
+    /// `log.time` is as it was sent: 0 if the log states none. `time` is that of its row.
+    pub fn add_log(
+        &mut self,
+        origin: &Origin,
+        log: &Log,
+        legacy: LegacyDigest,
+        time: Nanos,
+        verdict: Result<(), Rejection>,
+    ) {
+        let Self { hasher, block, .. } = self;
+        if block.rows.is_empty() {
+            block.names_instance = value_of(&origin.resource, INSTANCE_KEY).is_some();
         }
-        let time = stated(log.observed_time.unwrap_or(log.time));
-        self.add(Record {
-            digest,
+        let uid = value_of(&log.attributes, UID_KEY);
+        let row = Row {
             time,
-            has_own_id: has_value(&log.attributes, UID_KEY),
-            is_accepted,
-        });
+            clock: log.observed_time.unwrap_or(log.time).max(0),
+            is_stamped: log.time == 0 && log.observed_time.is_none(),
+            names_itself: uid.is_some(),
+            names_instance: block.names_instance,
+            equals_previous: false,
+        };
+        let (hash, neighbourhood, has_time) = if let Some(uid) = uid {
+            let service = *block.service.get_or_insert_with(|| hasher.service(origin));
+            let hash = hasher.log_with_uid(service, uid, log);
+            (hash, first_bytes(uid), log.time != 0)
+        } else {
+            let resource = *block
+                .resource
+                .get_or_insert_with(|| hasher.resource(origin));
+            let scope = *block
+                .scope
+                .get_or_insert_with(|| hasher.scope(resource, origin));
+            (hasher.log(scope, log), resource as u64, !row.is_stamped)
+        };
+        let record = Record {
+            hash,
+            neighbourhood,
+            has_time,
+            is_accepted: verdict.is_ok(),
+        };
+        self.add(row, record, legacy, verdict);
     }
 
-    pub fn add_span(&mut self, span: &Span, digest: Digest, is_accepted: bool) {
-        self.add(Record {
-            digest,
-            time: stated(span.start),
-            has_own_id: true,
-            is_accepted,
-        });
+    /// `time` is that of its row.
+    pub fn add_span(
+        &mut self,
+        origin: &Origin,
+        span: &Span,
+        legacy: LegacyDigest,
+        time: Nanos,
+        verdict: Result<(), Rejection>,
+    ) {
+        let Self { hasher, block, .. } = self;
+        let service = *block.service.get_or_insert_with(|| hasher.service(origin));
+        let row = Row {
+            time,
+            clock: span.start.max(0),
+            names_itself: true,
+            ..Row::default()
+        };
+        let record = Record {
+            hash: hasher.span(service, span),
+            neighbourhood: 0,
+            has_time: true,
+            is_accepted: verdict.is_ok(),
+        };
+        self.add(row, record, legacy, verdict);
     }
 
     /// For a record that is refused whenever it comes, and was not decoded.
     pub fn add_invalid_record(&mut self) {
-        self.request = self.request.then_word(0);
+        self.legacy.add(LegacyDigest::default(), 0);
     }
 
-    /// The next record begins another block. A request that never calls this is one block.
-    pub fn end_block(&mut self) {
-        let rows = self.block.first_row..self.identity.rows;
-        let block = std::mem::replace(
-            &mut self.block,
-            Block {
-                first_row: rows.end,
-                ..Block::default()
-            },
-        );
-        self.newest = self.newest.max(block.newest);
-        self.has_block_with_identity |= block.has_identity();
-        if block.has_identity() && !rows.is_empty() && self.identity.parts.len() < PARTS_MAX {
-            let id = self.id(IdKind::Block, block.newest, block.digest);
-            self.identity.parts.push(Part {
-                kind: IdKind::Block,
-                id,
-                group: self.group(rows.start),
-                rows,
-            });
-        } else if !self.has_idempotency_key {
-            self.identity.doubtful_rows += rows.len() as u32;
+    /// The next record begins another block, and may have another resource. A request that never
+    /// calls this is one block.
+    pub fn end_block(&mut self) -> Result<(), TooManyIds> {
+        let mut block = std::mem::take(&mut self.block);
+        if !block.rows.is_empty() {
+            self.add_block(&mut block)?;
         }
+        (self.block.rows, self.block.records) = (block.rows, block.records);
+        self.block.rows.clear();
+        self.block.records.clear();
+        Ok(())
     }
 
+    /// With room for the ids that the block will get, unless it shows no sign of an identity.
     pub fn memory_bytes(&self) -> usize {
+        let Block { rows, records, .. } = &self.block;
+        let may_get_ids = (rows.last()).is_some_and(|row| row.clock != 0 || row.names_itself);
+        let ids = usize::from(may_get_ids) * rows.len().min(PARTS_MAX);
         self.identity.memory_bytes()
+            + self.hasher.memory_bytes()
+            + capacity_bytes(&self.block_hashes)
+            + capacity_bytes(rows)
+            + capacity_bytes(records)
+            + ids * size_of::<Part>()
     }
 
-    pub fn finish(mut self, receipt: Receipt) -> Identity {
-        self.end_block();
-        let has_id = self.has_idempotency_key || self.has_block_with_identity;
-        Identity {
-            request: has_id.then(|| self.id(IdKind::Request, self.newest, self.request)),
-            receipt,
-            ..self.identity
+    pub fn finish(mut self) -> Result<Identity, TooManyIds> {
+        self.end_block()?;
+        let has_id = self.identity.has_idempotency_key || self.has_block_with_identity;
+        if has_id {
+            let hash = self.hasher.combine(Tag::Request, self.block_hashes);
+            self.identity.request = Some(id(IdKind::Request, self.newest, hash as u64, hash));
+            self.identity.legacy_request = Some(self.legacy.finish());
         }
+        self.identity.parts.shrink_to_fit();
+        self.identity.rows.shrink_to_fit();
+        Ok(self.identity)
     }
 
-    fn add(&mut self, record: Record) {
-        if record.is_accepted {
-            if self.with_record_ids && self.identity.parts.len() < PARTS_MAX / 2 {
-                self.identity.parts.extend(self.part_ending_with(record));
+    fn add(
+        &mut self,
+        mut row: Row,
+        record: Record,
+        legacy: LegacyDigest,
+        verdict: Result<(), Rejection>,
+    ) {
+        let Self {
+            block, identity, ..
+        } = self;
+        let (oldest, newest) = (*identity.accepted.start(), *identity.accepted.end());
+        match verdict {
+            Ok(()) => {}
+            Err(Rejection::TooOld) => {
+                identity.too_old += 1;
+                identity.accepted = oldest.max(row.time.saturating_add(1))..=newest;
             }
-            self.identity.rows += 1;
-        } else {
-            self.identity.refused.push(self.identity.rows);
+            Err(_) => identity.accepted = oldest..=newest.min(row.time.saturating_sub(1)),
         }
-        self.request = self.request.then_word(record.digest.0);
-        self.block.add(record);
+        row.equals_previous = (block.records.last()).is_some_and(|last| last.hash == record.hash);
+        block.rows.push(row);
+        block.records.push(record);
+        self.legacy.add(legacy, row.clock);
     }
 
-    fn part_ending_with(&self, record: Record) -> Option<Part> {
-        let row = self.identity.rows;
-        let (digest, first_row) = if record.has_own_id {
-            (record.digest, row)
-        } else {
-            let last = self
-                .block
-                .last
-                .filter(|last| last.is_accepted && last.time != record.time)?;
-            let is_distinctive = last.has_fine_time() || record.has_fine_time();
-            is_distinctive.then(|| (last.digest.then_word(record.digest.0), row - 1))?
-        };
-        let id = self.id(IdKind::Record, record.time, digest);
-        Some(Part {
-            kind: IdKind::Record,
-            id,
-            group: self.group(self.block.first_row),
-            rows: first_row..row + 1,
-        })
-    }
+    fn add_block(&mut self, block: &mut Block) -> Result<(), TooManyIds> {
+        // A log with a uid may have an observed time that its own hash leaves out. It counts here,
+        // since a receipt for the block goes by the times of the rows.
+        let sent_time = |row: &Row| (!row.is_stamped).then_some(row.time);
+        let words = std::iter::zip(&block.rows, &block.records).flat_map(|(row, record)| {
+            let time = sent_time(row).filter(|_| !record.has_time);
+            std::iter::once(record.hash).chain(time.map(|time| time as u128))
+        });
+        let hash = self.hasher.combine(Tag::Block, words);
+        let newest = block.rows.iter().filter_map(sent_time).max();
+        let block_has_identity = has_identity(&block.rows);
+        let all_name_themselves = block.rows.iter().all(|row| row.names_itself);
+        self.block_hashes.push(hash);
+        self.newest = self.newest.max(newest);
+        self.has_block_with_identity |= block_has_identity;
 
-    fn group(&self, first_row_of_block: u32) -> u32 {
-        if self.has_idempotency_key {
+        let refused_before = block.records.iter().take_while(|it| !it.is_accepted);
+        let refused_before = refused_before.count() as u32;
+        let rows = self.take_accepted(block);
+        let group = if self.identity.has_idempotency_key {
             0
         } else {
-            first_row_of_block
+            rows.start
+        };
+        if !block_has_identity && !self.identity.has_idempotency_key {
+            self.identity.doubtful_rows += rows.len() as u32;
         }
+        if !block_has_identity || rows.is_empty() {
+            return Ok(());
+        }
+        if !all_name_themselves {
+            self.identity.parts.push(Part {
+                kind: IdKind::Block,
+                id: id(IdKind::Block, newest, hash as u64, hash),
+                shape: Shape::Block { refused_before },
+                group,
+                rows: rows.clone(),
+            });
+        }
+        self.add_records(&block.records, rows.start, group)
     }
 
-    /// The digest is padded with zeros and encrypted, and the id keeps half of that. Knowing the
-    /// key does not help to find a digest for a given id, since only one decryption in 2^64 has the
-    /// padding. A hash function would cost ten times as much.
-    fn id(&self, kind: IdKind, newest: Option<Nanos>, digest: Digest) -> Id {
-        let mut block = u128::from(digest.0).to_le_bytes().into();
-        self.cipher.encrypt_block(&mut block);
-        Id::new(kind, newest, u128::from_le_bytes(block.into()))
+    /// Makes rows of the block's accepted records, and leaves only those in `block.records`.
+    fn take_accepted(&mut self, block: &mut Block) -> Range<u32> {
+        let Identity { rows, refused, .. } = &mut self.identity;
+        let (first_row, mut previous) = (rows.len() as u32, None);
+        rows.reserve(block.rows.len());
+        for (row, record) in std::iter::zip(&block.rows, &block.records) {
+            if record.is_accepted {
+                let equals_previous = previous.replace(record.hash) == Some(record.hash);
+                rows.push(Row {
+                    equals_previous,
+                    ..*row
+                });
+            } else {
+                refused.push(rows.len() as u32);
+            }
+        }
+        block.records.retain(|record| record.is_accepted);
+        first_row..rows.len() as u32
+    }
+
+    /// Gives ids to those of a block's `records` that name themselves, and to the other pairs.
+    fn add_records(
+        &mut self,
+        records: &[Record],
+        first_row: u32,
+        group: u32,
+    ) -> Result<(), TooManyIds> {
+        let Identity { rows, parts, .. } = &mut self.identity;
+        let rows = &rows[first_row as usize..];
+        let mut occurrences = AHashMap::with_capacity(records.len().min(PARTS_MAX));
+        for last in 0..records.len() {
+            let pair = last.checked_sub(1).map(|first| (Shape::Pair, first));
+            let pair =
+                pair.filter(|&(_, first)| !(rows[first].names_itself && rows[last].names_itself));
+            let named = rows[last].names_itself.then_some((Shape::Named, last));
+            for (shape, first) in pair.into_iter().chain(named) {
+                let (records, rows) = (&records[first..=last], &rows[first..=last]);
+                let mut hash = match records {
+                    [record] => record.hash,
+                    _ => (self.hasher).combine(Tag::Pair, records.iter().map(|it| it.hash)),
+                };
+                let before: &mut u32 = occurrences.entry(hash.to_le_bytes()).or_default();
+                if *before > 0 {
+                    hash = (self.hasher).combine(Tag::Occurrence, [hash, (*before).into()]);
+                }
+                *before += 1;
+                let times = std::iter::zip(records, rows).filter(|(record, _)| record.has_time);
+                let newest = times.map(|(_, row)| row.time).max();
+                let kind = if records.iter().all(|record| record.has_time) {
+                    IdKind::Record
+                } else {
+                    IdKind::Block
+                };
+                parts.push(Part {
+                    kind,
+                    id: id(kind, newest, records[0].neighbourhood, hash),
+                    shape,
+                    group,
+                    rows: first_row + first as u32..first_row + last as u32 + 1,
+                });
+            }
+            if parts.len() > PARTS_MAX {
+                return Err(TooManyIds);
+            }
+        }
+        Ok(())
     }
 }
 
-/// A negative time was beyond the year 2262 on the wire, and says as little as none.
-fn stated(time: Nanos) -> Option<Nanos> {
-    (time > 0).then_some(time)
+fn id(kind: IdKind, newest: Option<Nanos>, neighbourhood: u64, hash: u128) -> Id {
+    match newest {
+        Some(newest) => Id::new(kind, newest, hash),
+        None => Id::timeless(neighbourhood, hash),
+    }
 }
 
-fn has_value(attributes: &Attributes, key: &str) -> bool {
+/// ULIDs, UUIDs of version 7 and counters that were made together begin alike.
+fn first_bytes(uid: &Value) -> u64 {
+    let bytes = match uid {
+        Value::Text(text) => text.as_bytes(),
+        Value::Bytes(bytes) => bytes,
+        Value::Int(number) => return (*number as u64) >> 16,
+        _ => &[],
+    };
+    let mut first = [0; 8];
+    let length = bytes.len().min(first.len());
+    first[..length].copy_from_slice(&bytes[..length]);
+    u64::from_be_bytes(first)
+}
+
+fn value_of<'v, 'a>(attributes: &'v Attributes<'a>, key: &str) -> Option<&'v Value<'a>> {
     attribute(attributes, key)
-        .is_some_and(|value| !matches!(value, Value::Empty) && *value != Value::from(""))
+        .filter(|value| !matches!(value, Value::Empty) && **value != Value::from(""))
+}
+
+fn capacity_bytes<T>(list: &Vec<T>) -> usize {
+    list.capacity() * size_of::<T>()
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
-    use stratum_model::{SpanId, TraceId};
-
-    use super::*;
-
-    /// Blocks are separated by `|`, and records by spaces. A record is a body, `@` and a time in
-    /// nanoseconds. These bodies are special: `span`; `uid`, a log that has one; `instance`, a log
-    /// of a resource that names its instance; and `seen`, a log that was observed at 5,000. A log
-    /// that is refused has `!` before it.
-    pub(crate) fn identity_in(mut builder: IdentityBuilder, request: &str) -> Identity {
-        for block in request.split('|') {
-            for record in block.split_whitespace() {
-                let (is_accepted, record) = (!record.starts_with('!'), record.trim_matches('!'));
-                let (body, time) = record.split_once('@').expect("a record has a time");
-                let (time, digest) = (
-                    time.parse().unwrap(),
-                    Digest::default().then(record.as_bytes()),
-                );
-                let only_for = |name, key: &'static str| {
-                    Vec::from_iter((body == name).then(|| (key.into(), "x".into())))
-                };
-                let origin = Origin {
-                    resource: only_for("instance", INSTANCE_KEY),
-                    ..Origin::default()
-                };
-                let (attributes, observed_time) =
-                    (only_for("uid", UID_KEY), (body == "seen").then_some(5000));
-                if body == "span" {
-                    builder.add_span(
-                        &Span {
-                            start: time,
-                            ..Span::new(TraceId([1; 16]), SpanId([1; 8]))
-                        },
-                        digest,
-                        true,
-                    );
-                } else {
-                    let log = Log {
-                        time,
-                        observed_time,
-                        attributes,
-                        ..Log::default()
-                    };
-                    builder.add_log(&origin, &log, digest, is_accepted);
-                }
-            }
-            builder.end_block();
-        }
-        builder.finish(Receipt::default())
-    }
-
-    pub(crate) fn identity(request: &str) -> Identity {
-        identity_in(
-            IdentityBuilder::new(&Tenant::default(), Signal::Logs, None, true),
-            request,
-        )
-    }
-
-    fn rows_of(kind: IdKind, request: &str) -> Vec<(u32, u32)> {
-        let parts = identity(request)
-            .parts
-            .into_iter()
-            .filter(|part| part.kind == kind);
-        parts.map(|part| (part.rows.start, part.rows.end)).collect()
-    }
-
-    #[test]
-    fn a_block_has_an_id_only_if_an_equal_one_could_hardly_be_new() {
-        let check = |block: &str, has_id: bool| {
-            let Identity {
-                request,
-                rows,
-                doubtful_rows,
-                ..
-            } = identity(block);
-            assert_eq!(
-                rows_of(IdKind::Block, block).len(),
-                usize::from(has_id),
-                "{block}"
-            );
-            assert_eq!(
-                (request.is_some(), doubtful_rows),
-                (has_id, if has_id { 0 } else { rows }),
-                "{block}"
-            );
-        };
-        let milliseconds = |count| {
-            (1..=count)
-                .map(|time| format!("a@{time}000000 "))
-                .collect::<String>()
-        };
-        check("a@0", false);
-        check("a@1000", false);
-        check("a@1000 b@2000", false);
-        check(&milliseconds(15).repeat(2), false);
-        check(&milliseconds(16), true);
-        check("instance@1000 b@1000", false);
-        check("instance@1000 instance@2000", true);
-        check("a@1001", true);
-        check("a@1001 a@1001", false);
-        check("a@1001 b@1001", true);
-        check("a@1001 a@1001 a@0", true);
-        check("seen@1001", false);
-        check("span@1000", true);
-        check("uid@0 a@0", true);
-    }
-
-    #[test]
-    fn only_records_with_ids_of_their_own_and_pairs_are_known_out_of_their_block() {
-        let check = |request, expected: &[_]| {
-            assert_eq!(rows_of(IdKind::Record, request), expected, "{request}")
-        };
-        check("a@1001", &[]);
-        check("a@1001 a@1002 a@1003", &[(0, 2), (1, 3)]);
-        check("a@1001 b@1001 c@1002", &[(1, 3)]);
-        check("a@1000 a@2000 a@2001", &[(1, 3)]);
-        check("a@1001 | a@1002", &[]);
-        check("a@1001 !a@1002 a@1003", &[]);
-        check("span@1000 span@1000 | uid@0", &[(0, 1), (1, 2), (2, 3)]);
-    }
-
-    #[test]
-    fn a_request_has_an_id_for_a_key_or_for_any_one_block() {
-        let keyed = identity_in(
-            IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"k"), true),
-            "a@0",
-        );
-        assert_eq!(
-            (
-                keyed.request.is_some(),
-                keyed.doubtful_rows,
-                keyed.parts.len()
-            ),
-            (true, 0, 0)
-        );
-        let mixed = identity("a@1000 | !a@1001");
-        assert_eq!(
-            (
-                mixed.request.is_some(),
-                mixed.doubtful_rows,
-                mixed.parts.len()
-            ),
-            (true, 1, 0)
-        );
-    }
-
-    #[test]
-    fn a_verdict_changes_the_id_of_its_block_but_not_of_its_request() {
-        let [first, second] = [true, false].map(|is_accepted| {
-            let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None, false);
-            for (time, is_accepted) in [(1, true), (2, is_accepted)] {
-                builder.add_log(
-                    &Origin::default(),
-                    &Log {
-                        time,
-                        ..Log::default()
-                    },
-                    Digest(time as u64),
-                    is_accepted,
-                );
-            }
-            builder.finish(Receipt::default())
-        });
-        assert_eq!(first.request, second.request);
-        assert_ne!(first.parts[0].id, second.parts[0].id);
-    }
-
-    #[test]
-    fn tenant_signal_key_and_records_all_tell_ids_apart() {
-        let cases = [
-            ("a", Signal::Logs, None, "a@1 b@2"),
-            ("b", Signal::Logs, None, "a@1 b@2"),
-            ("a", Signal::Spans, None, "a@1 b@2"),
-            ("a", Signal::Logs, Some("k"), "a@1 b@2"),
-            ("a", Signal::Logs, None, "c@1 b@2"),
-            ("a", Signal::Logs, None, "b@2 a@1"),
-        ];
-        let mut ids = std::collections::HashSet::new();
-        for (tenant, signal, key, request) in cases {
-            let builder = IdentityBuilder::new(
-                &tenant.parse().unwrap(),
-                signal,
-                key.map(str::as_bytes),
-                true,
-            );
-            let identity = identity_in(builder, request);
-            ids.extend(identity.parts.iter().map(|part| (part.kind, part.id)));
-            ids.extend(identity.request.map(|id| (IdKind::Request, id)));
-        }
-        assert_eq!(ids.len(), 3 * cases.len());
-    }
-}
+pub(crate) mod tests;

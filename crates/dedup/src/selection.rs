@@ -3,16 +3,20 @@
 //! Invariant: once a batch is committed, every row under one of its ids is stored, in that file or
 //! an earlier one.
 //!
-//! A row is left out if any id over it is already stored, or came in an earlier block of the same
-//! batch. Equal records of one block never cancel each other, nor do those of one request
-//! that has a key.
+//! A row is left out if it is under an id that is already stored, or came in an earlier block of the
+//! same batch, and that id proves enough (`Shape`). Equal records of one block never cancel each
+//! other, nor do those of one request that has a key.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use ahash::AHashMap;
 use stratum_wire::message;
 
-use crate::{Id, IdKind, IdSet, Identity, Ids, Part, Receipt};
+use crate::{
+    Id, IdKind, IdSet, Identity, Ids, Item, Receipt, Shape,
+    evidence::{Row, cut_pieces},
+    legacy,
+};
 
 /// What the leader knows of the ids that an ingester is about to store.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,9 +33,13 @@ impl Known {
         self.stored.is_empty() && self.held.is_empty()
     }
 
-    /// The receipt of the attempt that was stored, if the whole request was.
+    /// The receipt of the request, if earlier tries of it have stored every row of this one.
     pub fn receipt(&self, identity: &Identity) -> Option<Receipt> {
-        self.stored[IdKind::Request].get(identity.request?)?.1
+        let own = request_receipt(&self.stored, identity.request);
+        let mut receipts = own
+            .into_iter()
+            .chain(legacy_receipt(&self.stored, identity));
+        receipts.find(|receipt| identity.rows.iter().all(|row| receipt.covers(row)))
     }
 
     /// Whether another batch holds any id of the request.
@@ -52,143 +60,205 @@ pub struct Selection {
     pub ids: Arc<Ids>,
     /// For each request, whether to keep each of its rows. `None` keeps them all.
     pub kept_rows: Vec<Option<Vec<bool>>>,
+    /// For each request, how many rows are left out on evidence that is not certain. The sender must
+    /// be told that these were not stored.
+    pub equal_rows: Vec<u32>,
 }
 
 impl Selection {
-    /// The ids of the `requests` themselves must differ from each other, and not be among those
-    /// `stored`.
+    /// `stored` is the leader's answer to [`Selection::question`], or nothing.
     pub fn of(requests: &[&Identity], stored: &Ids) -> Self {
-        let mut kept_rows = vec![None; requests.len()];
-        let ids = Ids::from_fn(|kind| match kind {
-            IdKind::Request => requests
-                .iter()
-                .filter_map(|it| Some((it.request?, Some(it.receipt))))
-                .collect(),
-            IdKind::Block | IdKind::Record => {
-                new_ids(kind, requests, &stored[kind], &mut kept_rows)
-            }
-        });
-        Self {
-            ids: Arc::new(ids),
-            kept_rows,
+        if stored.is_empty()
+            && let Some(ids) = distinct_ids(requests)
+        {
+            return Self {
+                ids: Arc::new(ids),
+                kept_rows: vec![None; requests.len()],
+                equal_rows: vec![0; requests.len()],
+            };
         }
+        let mut batch = Batch {
+            stored,
+            seen: AHashMap::new(),
+        };
+        let (kept_rows, equal_rows) = (requests.iter().enumerate())
+            .map(|(number, request)| batch.add(number, request))
+            .unzip();
+        Self {
+            ids: Arc::new(batch.into_ids()),
+            kept_rows,
+            equal_rows,
+        }
+    }
+
+    /// The ids to ask the leader about, if this is the selection of `requests` with nothing stored.
+    pub fn question(&self, requests: &[&Identity]) -> Ids {
+        let mut ids = Ids::clone(&self.ids);
+        let legacy = requests.iter().filter_map(|it| it.legacy_request);
+        let legacy = legacy.map(|id| (id, Some(Receipt::default())));
+        ids[IdKind::Request] = ids[IdKind::Request].iter().chain(legacy).collect();
+        ids
     }
 }
 
-fn new_ids(
-    kind: IdKind,
-    requests: &[&Identity],
-    stored: &IdSet,
-    kept_rows: &mut [Option<Vec<bool>>],
-) -> IdSet {
-    let parts = requests.iter().enumerate().flat_map(|(request, identity)| {
-        let parts = identity.parts.iter().filter(|part| part.kind == kind);
-        parts.map(move |part| (request, part))
+/// All the ids of `requests`, unless any comes twice.
+fn distinct_ids(requests: &[&Identity]) -> Option<Ids> {
+    let mut are_distinct = true;
+    let ids = Ids::from_fn(|kind| {
+        let parts = requests.iter().flat_map(|request| {
+            let parts = request.parts.iter().filter(move |part| part.kind == kind);
+            parts.map(|part| part.item(&request.rows))
+        });
+        let own = |request: &&Identity| Some((request.request?, Some(Receipt::of(&request.rows))));
+        let mut count = 0;
+        let set = match kind {
+            IdKind::Request => (requests.iter().filter_map(own))
+                .inspect(|_| count += 1)
+                .collect(),
+            IdKind::Block => parts.inspect(|_| count += 1).collect(),
+            IdKind::Record => IdSet::from_ids(parts.map(|(id, _)| id).inspect(|_| count += 1)),
+        };
+        are_distinct &= set.len() == count;
+        set
     });
-    let mut ids = Vec::new();
-    parts
-        .clone()
-        .for_each(|(_, part)| ids.push(part.id.to_key()));
-    ids.sort_unstable();
-    // For each id that comes twice: the request and group that came first.
-    let repeated = ids.windows(2).filter(|pair| pair[0] == pair[1]);
-    let mut firsts: AHashMap<_, _> = repeated.map(|pair| (Id::from_key(pair[0]), None)).collect();
-    ids.dedup();
+    are_distinct.then_some(ids)
+}
 
-    if !firsts.is_empty() || !stored.is_empty() {
-        for (
-            request,
-            Part {
-                id, group, rows, ..
-            },
-        ) in parts
+fn request_receipt(stored: &Ids, id: Option<Id>) -> Option<Receipt> {
+    stored[IdKind::Request].get(id?)?.1
+}
+
+fn legacy_receipt(stored: &Ids, identity: &Identity) -> Option<Receipt> {
+    request_receipt(stored, identity.legacy_request).map(|it| legacy::receipt_for(identity, it))
+}
+
+/// What becomes of a row. Of two matches, the stronger counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fate {
+    Kept,
+    /// Left out, on evidence that chance could explain.
+    Equal,
+    /// Left out for certain.
+    Retry,
+}
+
+/// A batch in which some ids are stored, or come twice. Its requests are taken in turn.
+struct Batch<'a> {
+    stored: &'a Ids,
+    seen: AHashMap<(IdKind, Id), Seen>,
+}
+
+/// The number of a request in its batch, and a group in that.
+type Place = (usize, u32);
+
+/// An id of the batch.
+struct Seen {
+    /// Where it came last.
+    place: Place,
+    /// What was known of it before that place.
+    before: Option<Item>,
+    /// Its receipt once that place is stored too.
+    receipt: Option<Receipt>,
+}
+
+impl Batch<'_> {
+    /// Returns the request's entries for [`Selection::kept_rows`] and [`Selection::equal_rows`].
+    fn add(&mut self, number: usize, request: &Identity) -> (Option<Vec<bool>>, u32) {
+        let rows = &request.rows;
+        let mut fates = vec![Fate::Kept; rows.len()];
+        let mut leave_out = |range: Range<usize>, receipt: Option<Receipt>| {
+            let fate = if request.is_certain(&rows[range.clone()]) {
+                Fate::Retry
+            } else {
+                Fate::Equal
+            };
+            for at in range.filter(|&at| receipt.is_none_or(|it| it.covers(&rows[at]))) {
+                fates[at] = fates[at].max(fate);
+            }
+        };
+        let widen = |receipt: Receipt, rows: &[Row]| receipt.with(rows, &request.accepted);
+
+        let earlier = request.request.and_then(|id| {
+            let item = (id, Some(Receipt::of(rows)));
+            self.meet(IdKind::Request, item, (number, 0), |it| widen(it, rows))?
+                .1
+        });
+        for receipt in earlier
+            .into_iter()
+            .chain(legacy_receipt(self.stored, request))
         {
-            let place = (request, *group);
-            let first = firsts.get_mut(id).map(|first| *first.get_or_insert(place));
-            if first.is_some_and(|first| first != place) || stored.contains(*id) {
-                let all = || vec![true; requests[request].rows as usize];
-                kept_rows[request].get_or_insert_with(all)[rows.start as usize..rows.end as usize]
-                    .fill(false);
+            leave_out(0..rows.len(), Some(receipt));
+        }
+        let mut known_pairs = Vec::new();
+        for part in &request.parts {
+            let widen = |receipt| match part.shape {
+                Shape::Block { .. } => widen(receipt, &rows[part.range()]),
+                Shape::Named | Shape::Pair => receipt,
+            };
+            let known = self.meet(part.kind, part.item(rows), (number, part.group), widen);
+            match (known, part.shape) {
+                (None, _) => {}
+                (Some(_), Shape::Named) => leave_out(part.range(), None),
+                (Some(_), Shape::Pair) => known_pairs.push(part.range()),
+                (Some((_, receipt)), Shape::Block { .. }) => leave_out(part.range(), receipt),
             }
         }
+        cut_pieces(rows, known_pairs).for_each(|piece| leave_out(piece, None));
+
+        let count = |fate| fates.iter().filter(|it| **it == fate).count() as u32;
+        let left_out = rows.len() as u32 - count(Fate::Kept);
+        let told_before = earlier.map_or(0, |receipt| receipt.notes.equal_rows);
+        let equal_rows = count(Fate::Equal).max(told_before.min(left_out));
+        let own = request.request.map(|id| (IdKind::Request, id));
+        if let Some(receipt) = own.and_then(|own| self.seen.get_mut(&own)?.receipt.as_mut())
+            && earlier.is_none()
+        {
+            receipt.notes.equal_rows = equal_rows;
+        }
+        let kept = || fates.iter().map(|fate| *fate == Fate::Kept).collect();
+        ((left_out > 0).then(kept), equal_rows)
     }
-    let new = ids
-        .into_iter()
-        .map(Id::from_key)
-        .filter(|&id| !stored.contains(id));
-    IdSet::from_sorted(new.map(|id| (id, None)))
+
+    /// Notes that `item` comes at `place`, and returns what was known of its id before. If that has a
+    /// receipt, `widen` adds the rows of this place to it.
+    fn meet(
+        &mut self,
+        kind: IdKind,
+        (id, own): Item,
+        place: Place,
+        widen: impl FnOnce(Receipt) -> Receipt,
+    ) -> Option<Item> {
+        let before = match self.seen.get(&(kind, id)) {
+            Some(seen) if seen.place == place => return seen.before,
+            Some(seen) => Some((id, seen.receipt)),
+            None => self.stored[kind].get(id),
+        };
+        let receipt = before.map_or(own, |(_, receipt)| receipt.map(widen));
+        let seen = Seen {
+            place,
+            before,
+            receipt,
+        };
+        self.seen.insert((kind, id), seen);
+        before
+    }
+
+    /// The ids that are new, and the next revision of those whose receipts have changed.
+    fn into_ids(self) -> Ids {
+        Ids::from_fn(|wanted| {
+            let of_kind = self.seen.iter().filter(|((kind, _), _)| *kind == wanted);
+            let changed = of_kind.filter_map(|(&(_, id), seen)| {
+                let Some((_, stored)) = self.stored[wanted].get(id) else {
+                    return Some((id, seen.receipt));
+                };
+                let (stored, mut receipt) = stored.zip(seen.receipt).filter(|it| it.0 != it.1)?;
+                receipt.notes.revision = stored.notes.revision + 1;
+                Some((id, Some(receipt)))
+            });
+            changed.collect()
+        })
+    }
 }
 
 #[cfg(test)]
-mod tests {
-    use itertools::Itertools;
-    use stratum_model::{Signal, Tenant};
-
-    use super::*;
-    use crate::{
-        IdentityBuilder,
-        identity::tests::{identity, identity_in},
-    };
-
-    /// With `earlier` stored, `batch` must keep the rows that are marked `+` in `expected`.
-    fn check(earlier: &str, batch: &[&str], expected: &[&str]) {
-        let stored = Selection::of(&[&identity(earlier)], &Ids::default()).ids;
-        let batch: Vec<_> = batch.iter().map(|request| identity(request)).collect();
-        let selection = Selection::of(&batch.iter().collect_vec(), &stored);
-        let marks = batch
-            .iter()
-            .zip(&selection.kept_rows)
-            .map(|(request, kept)| {
-                let is_kept = |row| kept.as_ref().is_none_or(|kept| kept[row]);
-                (0..request.rows as usize)
-                    .map(|row| if is_kept(row) { '+' } else { '-' })
-                    .collect::<String>()
-            });
-        assert_eq!(marks.collect_vec(), expected);
-        assert!(
-            selection
-                .ids
-                .iter()
-                .all(|(kind, id)| !stored[kind].contains(id))
-        );
-    }
-
-    #[test]
-    fn a_block_is_known_in_any_request() {
-        check(
-            "a@1 | b@2 c@3",
-            &["d@4 | a@1", "b@2 c@3 | e@5"],
-            &["+-", "--+"],
-        );
-        check("", &["a@1 | b@2 | a@1", "b@2 | c@3"], &["++-", "-+"]);
-    }
-
-    #[test]
-    fn pieces_of_a_block_are_known_by_two_neighbours_and_never_by_one_log() {
-        check("a@1 b@2 c@3", &["b@2 c@3 d@4"], &["--+"]);
-        check("a@1 b@2 c@3", &["c@3 d@4"], &["++"]);
-        check(
-            "",
-            &["a@1 b@2 c@3", "b@2 c@3 d@4", "c@3 d@4 e@5"],
-            &["+++", "--+", "--+"],
-        );
-        check("span@1 span@2", &["span@2 span@3"], &["-+"]);
-    }
-
-    #[test]
-    fn a_request_with_a_key_keeps_its_equal_blocks() {
-        let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"k"), true);
-        let keyed = identity_in(builder, "a@1 | a@1 | span@1 | span@1");
-        assert_eq!(Selection::of(&[&keyed], &Ids::default()).kept_rows, [None]);
-    }
-
-    #[test]
-    fn repeats_without_an_identity_or_within_one_block_are_kept() {
-        check(
-            "a@1000 | b@1",
-            &["a@1000 | a@1000", "b@1 | a@1000"],
-            &["++", "-+"],
-        );
-        check("", &["span@1 span@1", "a@1 b@2 a@1 b@2"], &["++", "++++"]);
-    }
-}
+mod tests;

@@ -2,19 +2,27 @@
 //! segment.
 //!
 //! A set is stored by column. Ids that share a time form a run, whose time is stored once, so the
-//! id of a block takes little more than the 8 bytes of its hash.
+//! id of a record takes little more than the 16 bytes of its hash.
 
-use std::ops::{Index, IndexMut, Range, RangeInclusive};
+use std::{
+    iter::{repeat, zip},
+    ops::{Index, IndexMut, Range, RangeInclusive},
+};
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
-use stratum_model::Rejections;
+use stratum_model::Nanos;
 use stratum_wire::{Error, convert, message};
 
-use crate::{Id, IdKind, Receipt};
+use crate::{Id, IdKind, Notes, Receipt};
 
-/// An id, with its receipt if it is a request's.
+/// An id, with its receipt if its kind has them.
 pub type Item = (Id, Option<Receipt>);
+
+/// The id is kept until a row of this time is gone for good.
+pub(crate) fn newest_row((id, receipt): &Item) -> Nanos {
+    receipt.map_or_else(|| id.coarse_time_end(), |receipt| receipt.newest_row)
+}
 
 /// Ids of one kind, in order and without repeats.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,7 +31,7 @@ pub struct IdSet {
     times: Vec<i64>,
     /// Where in `hashes` each run ends.
     ends: Vec<u32>,
-    hashes: Vec<u64>,
+    hashes: Vec<u128>,
     /// One for each hash, or none at all.
     receipts: Vec<Receipt>,
 }
@@ -60,7 +68,7 @@ impl IdSet {
         let span = self.span(run);
         Some(self.item(
             run,
-            span.start + self.hashes[span].binary_search(&id.hash).ok()?,
+            span.start + self.hashes[span].binary_search(&{ id.hash }).ok()?,
         ))
     }
 
@@ -81,7 +89,7 @@ impl IdSet {
         // The first run may lie wholly before the start, by its hashes.
         let first = (first_run..self.times.len()).find_map(|run| {
             let span = self.span(run);
-            let is_before = |&hash: &u64| {
+            let is_before = |&hash: &u128| {
                 Id {
                     time: self.times[run],
                     hash,
@@ -148,7 +156,7 @@ impl IdSet {
     }
 
     /// Each time, with its hashes.
-    pub(crate) fn runs(&self) -> impl Iterator<Item = (i64, &[u64])> {
+    pub(crate) fn runs(&self) -> impl Iterator<Item = (i64, &[u128])> {
         let runs = self.times.iter().enumerate();
         runs.map(|(run, &time)| (time, &self.hashes[self.span(run)]))
     }
@@ -158,6 +166,11 @@ impl IdSet {
         sets: impl IntoIterator<Item = &'a Self>,
     ) -> impl Iterator<Item = Item> {
         merge(sets.into_iter().map(Self::iter))
+    }
+
+    /// As `from_iter`, but quicker for ids without receipts.
+    pub(crate) fn from_ids(ids: impl Iterator<Item = Id>) -> Self {
+        Self::from_sorted(ids.sorted_unstable().dedup().map(|id| (id, None)))
     }
 
     /// `items` must be in order, without repeats, and either all have receipts or none.
@@ -172,7 +185,7 @@ impl IdSet {
             set.receipts.extend(receipt);
             set.ends[set.times.len() - 1] = set.hashes.len() as u32;
         }
-        // Most sets are kept for an hour, so their spare room would be too.
+        // Sets are kept in the leader's cache, so their spare room would be too.
         set.times.shrink_to_fit();
         set.ends.shrink_to_fit();
         set.hashes.shrink_to_fit();
@@ -197,7 +210,7 @@ impl IdSet {
 }
 
 /// Appends the union of two sorted lists. No branch could be predicted, so it has none.
-fn merge_hashes(left: &[u64], right: &[u64], out: &mut Vec<u64>) {
+fn merge_hashes(left: &[u128], right: &[u128], out: &mut Vec<u128>) {
     let (mut at_left, mut at_right) = (0, 0);
     while let (Some(&a), Some(&b)) = (left.get(at_left), right.get(at_right)) {
         out.push(a.min(b));
@@ -253,13 +266,16 @@ pub(crate) fn merge(
     without_repeats(lists.into_iter().kmerge_by(|a, b| a.0 < b.0))
 }
 
-/// A request without times can be stored again once its rows are gone. Its later receipt is the one
-/// that counts.
+/// Of two receipts for one id, the later counts.
+#[expect(
+    clippy::result_large_err,
+    reason = "`coalesce` hands back both items so"
+)]
 pub(crate) fn without_repeats(sorted: impl Iterator<Item = Item>) -> impl Iterator<Item = Item> {
-    let newest_row = |item: &Item| item.1.map(|receipt| receipt.newest_row);
+    let recency = |item: &Item| item.1.map(|receipt| receipt.recency());
     sorted.coalesce(move |a, b| {
         if a.0 == b.0 {
-            Ok(std::cmp::max_by_key(a, b, newest_row))
+            Ok(std::cmp::max_by_key(a, b, recency))
         } else {
             Err((a, b))
         }
@@ -271,39 +287,61 @@ pub(crate) fn without_repeats(sorted: impl Iterator<Item = Item>) -> impl Iterat
 struct Columns {
     time_steps: Vec<i64>,
     run_lengths: Vec<u32>,
-    /// Little-endian.
-    hashes: Bytes,
+    /// The upper half of each hash, little-endian.
+    upper_hashes: Bytes,
+    /// The lower halves. Legacy ids have none.
+    lower_hashes: Bytes,
     newest_row_steps: Vec<i64>,
-    /// Only those that count something, each with its position.
-    rejections: Vec<(usize, Rejections)>,
+    /// From the oldest row of each receipt to its newest. Legacy receipts have none.
+    row_spans: Vec<i64>,
+    /// Only those that say something, each with its position.
+    notes: Vec<(usize, Notes)>,
 }
-message!(Columns { 1 time_steps, 2 run_lengths, 3 hashes, 4 newest_row_steps, 5 rejections });
+message!(Columns {
+    1 time_steps,
+    2 run_lengths,
+    3 upper_hashes,
+    4 newest_row_steps,
+    5 notes,
+    6 lower_hashes,
+    7 row_spans,
+});
+
+/// The upper and the lower halves of `hashes`, little-endian.
+pub(crate) fn split_hashes(hashes: impl Iterator<Item = u128> + Clone) -> [Bytes; 2] {
+    [64, 0].map(|shift| {
+        let halves = hashes
+            .clone()
+            .map(|it| ((it >> shift) as u64).to_le_bytes());
+        halves.collect_vec().into_flattened().into()
+    })
+}
+
+/// The inverse of [`split_hashes`]. Lower halves that are missing read as zero.
+pub(crate) fn join_hashes(upper: &[u8], lower: &[u8]) -> impl Iterator<Item = u128> {
+    let number = |half: &[u8; 8]| u128::from(u64::from_le_bytes(*half));
+    let lower = lower.as_chunks().0.iter().map(number).chain(repeat(0));
+    zip(upper.as_chunks().0, lower).map(move |(upper, lower)| number(upper) << 64 | lower)
+}
+
 convert!(IdSet as Columns, |set| set.into(), |columns| columns
     .try_into());
 
 impl From<&IdSet> for Columns {
     fn from(set: &IdSet) -> Self {
-        let rejections = set
-            .receipts
-            .iter()
-            .map(|receipt| receipt.rejections)
-            .enumerate();
+        let notes = set.receipts.iter().map(|it| it.notes).enumerate();
+        let span = |receipt: &Receipt| receipt.newest_row.wrapping_sub(receipt.oldest_row);
+        let [upper_hashes, lower_hashes] = split_hashes(set.hashes.iter().copied());
         Self {
             time_steps: steps(set.times.iter().copied()),
             run_lengths: (0..set.times.len())
                 .map(|run| set.span(run).len() as u32)
                 .collect(),
-            hashes: set
-                .hashes
-                .iter()
-                .map(|hash| hash.to_le_bytes())
-                .collect_vec()
-                .into_flattened()
-                .into(),
+            upper_hashes,
+            lower_hashes,
             newest_row_steps: steps(set.receipts.iter().map(|receipt| receipt.newest_row)),
-            rejections: rejections
-                .filter(|(_, rejections)| *rejections != Rejections::default())
-                .collect(),
+            row_spans: set.receipts.iter().map(span).collect(),
+            notes: notes.filter(|it| it.1 != Notes::default()).collect(),
         }
     }
 }
@@ -319,24 +357,22 @@ impl TryFrom<Columns> for IdSet {
             end = end.checked_add(length).filter(|_| length > 0)?;
             Some(end)
         });
-        let receipt = |newest_row| Receipt {
+        let receipt = |(newest_row, span): (Nanos, &i64)| Receipt {
+            oldest_row: newest_row.wrapping_sub(*span),
             newest_row,
-            ..Receipt::default()
+            notes: Notes::default(),
         };
+        let spans = columns.row_spans.iter().chain(repeat(&0));
         let mut set = Self {
             times: sums(&columns.time_steps).collect(),
             ends: ends.collect::<Option<_>>().ok_or(MALFORMED)?,
-            hashes: columns
-                .hashes
-                .as_chunks()
-                .0
-                .iter()
-                .map(|&hash| u64::from_le_bytes(hash))
+            hashes: join_hashes(&columns.upper_hashes, &columns.lower_hashes).collect(),
+            receipts: zip(sums(&columns.newest_row_steps), spans)
+                .map(receipt)
                 .collect(),
-            receipts: sums(&columns.newest_row_steps).map(receipt).collect(),
         };
-        for (at, rejections) in columns.rejections {
-            set.receipts.get_mut(at).ok_or(MALFORMED)?.rejections = rejections;
+        for (at, notes) in columns.notes {
+            set.receipts.get_mut(at).ok_or(MALFORMED)?.notes = notes;
         }
         let is_sound = set.times.len() == set.ends.len()
             && end as usize == set.len()
@@ -347,14 +383,14 @@ impl TryFrom<Columns> for IdSet {
     }
 }
 
-fn steps(values: impl Iterator<Item = i64>) -> Vec<i64> {
+pub(crate) fn steps(values: impl Iterator<Item = i64>) -> Vec<i64> {
     let mut last = 0;
     values
         .map(|value| value.wrapping_sub(std::mem::replace(&mut last, value)))
         .collect()
 }
 
-fn sums(steps: &[i64]) -> impl Iterator<Item = i64> {
+pub(crate) fn sums(steps: &[i64]) -> impl Iterator<Item = i64> {
     let mut sum = 0i64;
     steps.iter().map(move |&step| {
         sum = sum.wrapping_add(step);
@@ -369,7 +405,8 @@ pub struct Ids {
     blocks: IdSet,
     records: IdSet,
 }
-message!(Ids { 1 requests, 2 blocks, 3 records });
+// Field 2 held legacy blocks.
+message!(Ids { 1 requests, 3 records, 4 blocks });
 
 impl Ids {
     pub fn from_fn(set_of: impl FnMut(IdKind) -> IdSet) -> Self {
@@ -415,7 +452,6 @@ mod tests {
     use std::collections::BTreeSet;
 
     use proptest::{collection::btree_set, prelude::*};
-    use stratum_model::Rejection;
     use stratum_wire::{decode, encode};
 
     use super::*;
@@ -423,19 +459,23 @@ mod tests {
     fn any_id() -> impl Strategy<Value = Id> {
         (
             prop_oneof![-3..3i64, Just(i64::MIN), Just(i64::MAX)],
-            0..6u64,
+            0..6u128,
         )
-            .prop_map(|(time, hash)| Id { time, hash })
+            .prop_map(|(time, half)| Id {
+                time,
+                hash: (half / 2) << 64 | (half % 2),
+            })
     }
 
     fn set_of(ids: &BTreeSet<Id>) -> IdSet {
-        let receipt = |id: &Id| {
-            let mut rejections = Rejections::default();
-            (0..id.hash / 4).for_each(|_| rejections.add(Rejection::TooOld));
-            Receipt {
-                newest_row: id.time,
-                rejections,
-            }
+        let receipt = |id: &Id| Receipt {
+            oldest_row: id.time / 2,
+            newest_row: id.time,
+            notes: Notes {
+                revision: id.hash as u32,
+                equal_rows: (id.hash >> 64) as u32,
+                legacy_too_old: (id.hash >> 65) as u32,
+            },
         };
         ids.iter()
             .rev()

@@ -2,7 +2,7 @@
 
 use stratum_catalog::Committed;
 use stratum_dedup::Known;
-use stratum_model::Rejections;
+use stratum_model::{Rejection, Rejections};
 
 use crate::intake::Request;
 
@@ -13,24 +13,32 @@ pub struct Ack {
 }
 
 impl Ack {
-    /// The commit was of the batch that `request` is in.
-    pub(crate) fn after(_: Committed, request: &Request) -> Self {
-        Self {
-            rejections: request.identity.receipt.rejections,
-        }
+    /// The commit was of the batch that `request` is in, and left out its `equal_rows`.
+    pub(crate) fn after(_: Committed, request: &Request, equal_rows: u32) -> Self {
+        Self::with(request.rejections, equal_rows)
     }
 
-    /// If the leader has said that an earlier attempt is durable.
+    /// If the leader has said that earlier attempts are durable, with every row of this one.
     pub(crate) fn for_retry(known: &Known, request: &Request) -> Option<Self> {
-        known.receipt(&request.identity).map(|receipt| Self {
-            rejections: receipt.rejections,
-        })
+        let told_before = known.receipt(&request.identity)?.notes.equal_rows;
+        let equal_rows = request.identity.equal_rows_of_retry(told_before);
+        Some(Self::with(request.rejections, equal_rows))
+    }
+
+    /// For a copy of the request that got this, of which at least `equal_rows` are not certain.
+    pub(crate) fn for_copy(self, equal_rows: u32) -> Self {
+        let told_before = self.rejections.count(Rejection::EqualIsStored);
+        Self::with(self.rejections, equal_rows.max(told_before))
     }
 
     pub(crate) fn for_nothing_to_store(request: &Request) -> Option<Self> {
-        request.parts.is_empty().then_some(Self {
-            rejections: request.identity.receipt.rejections,
-        })
+        (request.parts.is_empty()).then(|| Self::with(request.rejections, 0))
+    }
+
+    fn with(rejections: Rejections, equal_rows: u32) -> Self {
+        Self {
+            rejections: rejections.with(Rejection::EqualIsStored, equal_rows),
+        }
     }
 
     pub fn rejections(&self) -> Rejections {

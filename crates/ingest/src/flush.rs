@@ -7,6 +7,10 @@
 //!    file of the batch that was refused, in case the catalog is ever lost.
 //! 3. Commit the file with the new ids, or the ids alone if no row is left. Then answer.
 //!
+//! A client that has hung up, or has been refused, will probably send its request again. If that has
+//! rows without an identity they would be doubled, so it is withdrawn: before step 1, or before step
+//! 3, in which case the others begin again.
+//!
 //! A commit that names a stored id is refused whole, and the batch begins again. Each such round
 //! leaves fewer new ids, so a storm of retries cannot starve a batch.
 //!
@@ -21,7 +25,7 @@ use stratum_catalog::{Catalog, CommitOutcome, Holder};
 use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Selection};
 use stratum_format::{EncodedFile, Rows, encode_flush};
 use stratum_memory::job::Pool;
-use stratum_model::{Kind, Lineage, ObjectName, Tenant};
+use stratum_model::{Entry, Kind, Lineage, ObjectName, Tenant};
 use stratum_store::Store;
 use stratum_telemetry::span;
 use tokio::time::{Instant, sleep};
@@ -63,7 +67,7 @@ struct Flush {
     started: Instant,
     /// The members that have no answer yet. The last group goes next.
     groups: Vec<Vec<Member>>,
-    /// The files whose commits were refused.
+    /// The files whose commits were refused, or never sent.
     refused: Vec<ObjectName>,
 }
 
@@ -101,6 +105,10 @@ impl Flusher {
             refused: Vec::new(),
         };
         while let Some(mut members) = flush.groups.pop() {
+            withdraw_abandoned(&mut members);
+            if members.is_empty() {
+                continue;
+            }
             let object = if flush.started.elapsed() > TIMEOUT {
                 Err(WriteError::unavailable(
                     "the catalog's leader took too long",
@@ -126,9 +134,8 @@ impl Flusher {
     /// there are none.
     async fn select(&self, flush: &mut Flush, members: &mut Vec<Member>) -> Option<Selection> {
         let all = select(members, &Ids::default());
-        let answer = self
-            .catalog
-            .hold(flush.holder, all.ids.clone(), ASK_TIMEOUT);
+        let question = Arc::new(all.question(&identities(members)));
+        let answer = self.catalog.hold(flush.holder, question, ASK_TIMEOUT);
         let Ok(known) = answer.await else {
             flush.groups.push(std::mem::take(members));
             return None;
@@ -141,7 +148,7 @@ impl Flusher {
         let mut waiting = Vec::new();
         for member in std::mem::take(members) {
             if let Some(ack) = Ack::for_retry(&known, &member.request) {
-                count_duplicates(member.request.identity.rows as usize);
+                count_duplicates(member.request.identity.row_count());
                 member.answer(Ok(ack));
             } else if respects_holds && known.is_held(&member.request.identity) {
                 waiting.push(member);
@@ -181,7 +188,17 @@ impl Flusher {
             )
             .await
         {
-            Ok(Some(file)) => self.commit(object, flush, file, selection.ids).await,
+            Ok(Some(file)) => match self.upload(object, file).await {
+                Ok(entry) if members.iter().any(Member::is_withdrawn) => {
+                    discard(flush, entry.object);
+                    // Apart, so that no more clients who hang up can delay those that run no risk.
+                    let safe = members.extract_if(.., |it| !it.could_be_doubled());
+                    let safe = safe.collect();
+                    return flush.groups.extend([members, safe]);
+                }
+                Ok(entry) => self.commit(entry, flush, selection.ids).await,
+                Err(error) => Err(error),
+            },
             Ok(None) => self
                 .catalog
                 .commit_ids(selection.ids)
@@ -198,8 +215,8 @@ impl Flusher {
         match outcome {
             Ok(CommitOutcome::Committed(committed)) => {
                 count_duplicates(left_out);
-                for member in members {
-                    let ack = Ack::after(committed, &member.request);
+                for (member, equal_rows) in members.into_iter().zip(selection.equal_rows) {
+                    let ack = Ack::after(committed, &member.request, equal_rows);
                     member.answer(Ok(ack));
                 }
             }
@@ -247,19 +264,23 @@ impl Flusher {
             .await?
     }
 
-    async fn commit(
-        &self,
-        object: ObjectName,
-        flush: &mut Flush,
-        file: EncodedFile,
-        ids: Arc<Ids>,
-    ) -> Result<CommitOutcome, WriteError> {
-        let entry = file.entry(object.clone());
+    async fn upload(&self, object: ObjectName, file: EncodedFile) -> Result<Entry, WriteError> {
+        let entry = file.entry(object);
         self.store
             .put(&entry.object, file.bytes)
             .instrument(span!("upload", bytes = entry.bytes))
             .await
             .map_err(WriteError::unavailable)?;
+        Ok(entry)
+    }
+
+    async fn commit(
+        &self,
+        entry: Entry,
+        flush: &mut Flush,
+        ids: Arc<Ids>,
+    ) -> Result<CommitOutcome, WriteError> {
+        let object = entry.object.clone();
         let (signal, rows, bytes) = (entry.signal.name(), entry.rows, entry.bytes);
         let outcome = self
             .catalog
@@ -273,8 +294,7 @@ impl Flusher {
                 .increment(bytes);
             metrics::counter!("stratum_ingest_files_total", "signal" => signal).increment(1);
         } else {
-            flush.refused.push(object);
-            metrics::counter!("stratum_ingest_discarded_files_total").increment(1);
+            discard(flush, object);
         }
         Ok(outcome)
     }
@@ -298,6 +318,20 @@ fn encode_metered(
         ))
     };
     encoded.map_err(too_large)?.map_err(WriteError::unavailable)
+}
+
+fn discard(flush: &mut Flush, file: ObjectName) {
+    flush.refused.push(file);
+    metrics::counter!("stratum_ingest_discarded_files_total").increment(1);
+}
+
+/// A copy that comes just now is refused, and told to try again.
+fn withdraw_abandoned(members: &mut Vec<Member>) {
+    for member in members.extract_if(.., |member| member.is_withdrawn()) {
+        member.answer(Err(WriteError::unavailable(
+            "an equal request was given up",
+        )));
+    }
 }
 
 fn identities(members: &[Member]) -> Vec<&Identity> {
@@ -334,6 +368,14 @@ fn refuse(members: Vec<Member>, error: WriteError) {
 }
 
 impl Member {
+    fn could_be_doubled(&self) -> bool {
+        self.request.identity.doubtful_rows > 0
+    }
+
+    fn is_withdrawn(&self) -> bool {
+        self.could_be_doubled() && self.promise.is_abandoned()
+    }
+
     fn answer(self, answer: Result<Ack, WriteError>) {
         // The client's next request may need this one's memory.
         drop(self.request);

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::future::{Either, ready};
 use stratum_catalog::Catalog;
 use stratum_dedup::IdentityBuilder;
 use stratum_model::{DAY, Signal, Tenant, nanos};
@@ -105,8 +106,8 @@ impl Ingester {
         self.batcher.budget.admit(tenant)
     }
 
-    /// Stores all the records that `decode` finds, or none. Dropping the future changes nothing but
-    /// who hears of it.
+    /// Stores all the records that `decode` finds, or none. If the future is dropped they are stored
+    /// all the same, unless a retry could double some and their commit has not left yet.
     pub async fn write(
         &self,
         memory: Reservation,
@@ -123,19 +124,26 @@ impl Ingester {
                     .decode(memory, &envelope, decode)
                     .instrument(span!("decode"))
                     .await?;
-                match Ack::for_nothing_to_store(&request) {
-                    Some(ack) => Ok(ack),
-                    None => ingester.submit(envelope.tenant, request).wait().await,
-                }
+                Ok::<_, WriteError>(match Ack::for_nothing_to_store(&request) {
+                    Some(ack) => Either::Left(ready(Ok(ack))),
+                    None => Either::Right(ingester.submit(envelope.tenant, request).wait()),
+                })
             }
             .in_current_span(),
         );
+        // Awaited here and not in the task, so that the flush can tell when the client has gone.
+        let answer = async { write.await.map_err(WriteError::unavailable)??.await };
         // A client that is told to retry keeps its data. One that times out first may not.
-        tokio::select! {
+        let ack = tokio::select! {
             biased;
-            answer = write => answer.map_err(WriteError::unavailable)?,
-            error = self.batcher.flusher.catalog.until_unwritable() => Err(WriteError::unavailable(error)),
+            answer = answer => answer?,
+            error = self.batcher.flusher.catalog.until_unwritable() => return Err(WriteError::unavailable(error)),
+        };
+        for (reason, count) in ack.rejections().counts() {
+            metrics::counter!("stratum_ingest_rejected_records_total", "reason" => reason)
+                .increment(count.into());
         }
+        Ok(ack)
     }
 
     /// Refuses new writes, flushes at once, and ends when every write under way has its answer.
@@ -170,7 +178,6 @@ impl Ingester {
             &envelope.tenant,
             envelope.signal,
             envelope.idempotency_key.as_deref(),
-            self.batcher.flusher.catalog.allows_record_ids(),
         );
         let signal = envelope.signal;
         let job = move || {
@@ -179,17 +186,13 @@ impl Ingester {
             intake.finish()
         };
         let request = self.decoding.run(&envelope.tenant, job).await??;
-        for (reason, count) in request.identity.receipt.rejections.counts() {
-            metrics::counter!("stratum_ingest_rejected_records_total", "reason" => reason)
-                .increment(count.into());
-        }
         metrics::counter!("stratum_ingest_doubtful_records_total")
             .increment(request.identity.doubtful_rows.into());
         Ok(request)
     }
 
     fn submit(&self, tenant: Tenant, request: Request) -> PendingAnswer {
-        let (reply, promise) = self.copies.enter(request.identity.request);
+        let (reply, promise) = self.copies.enter(&request);
         match promise {
             Some(promise) => self.batcher.add(
                 tenant,
@@ -201,7 +204,7 @@ impl Ingester {
             ),
             None => {
                 metrics::counter!("stratum_ingest_copies_total").increment(1);
-                count_duplicates(request.identity.rows as usize);
+                count_duplicates(request.identity.row_count());
             }
         }
         reply

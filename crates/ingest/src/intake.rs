@@ -2,7 +2,7 @@
 //! they come.
 
 use stratum_catalog::Clock;
-use stratum_dedup::{Digest, Identity, IdentityBuilder, Receipt};
+use stratum_dedup::{Identity, IdentityBuilder, LegacyDigest, TooManyIds};
 use stratum_format::{Rows, RowsBuilder};
 use stratum_model::{Log, Nanos, Origin, Rejection, Rejections, Signal, Span};
 
@@ -25,7 +25,6 @@ pub struct Intake {
     clock: Clock,
     identity: IdentityBuilder,
     rejections: Rejections,
-    newest_row: Nanos,
     unstamped_logs: Nanos,
     builder: RowsBuilder,
     builder_has_resource: bool,
@@ -43,8 +42,8 @@ pub struct Intake {
 /// A decoded request.
 pub(crate) struct Request {
     pub signal: Signal,
-
     pub identity: Identity,
+    pub rejections: Rejections,
     /// None of them is empty.
     pub parts: Vec<Rows>,
     _memory: Reservation,
@@ -62,7 +61,6 @@ impl Intake {
             clock,
             identity,
             rejections: Rejections::default(),
-            newest_row: Nanos::MIN,
             unstamped_logs: 0,
             builder: RowsBuilder::new(signal),
             builder_has_resource: false,
@@ -83,47 +81,48 @@ impl Intake {
         resize_blocking(&mut self.memory, self.buffer_bytes + self.row_bytes_charged)
     }
 
-    /// Ends a block: records of one source that a forwarder keeps together, even if it puts them
+    /// Ends a block: records of one resource that a forwarder keeps together, even if it puts them
     /// into another request. Without this, the request is one block.
-    pub fn end_block(&mut self) {
+    pub fn end_block(&mut self) -> Result<(), WriteError> {
         (self.builder_has_resource, self.builder_has_scope) = (false, false);
-        self.identity.end_block();
+        self.identity.end_block().map_err(too_many_ids)?;
+        self.charge()
     }
 
     /// Must come before a record whose origin is not that of the last one, since an origin is read
     /// once for its run. Its resource can change only with the block.
     pub fn change_origin(&mut self) {
         self.builder_has_scope = false;
+        self.identity.change_scope();
     }
 
-    /// A `time` of 0, which says that the log states none, is replaced with the time of arrival.
-    /// Such logs go a nanosecond apart, which keeps their order.
+    /// A `time` of 0, which says that the log states none, is replaced with its observed time, or
+    /// else with the time of arrival. Such logs go a nanosecond apart, which keeps their order.
     pub fn push_log(
         &mut self,
         origin: &Origin,
         log: &mut Log,
-        digest: Digest,
+        digest: LegacyDigest,
     ) -> Result<(), WriteError> {
-        let stated = stated(log.time);
+        let stated = stated(log.time).or(log.observed_time.and_then(stated));
         let time = stated.unwrap_or(self.clock.now + self.unstamped_logs);
         self.unstamped_logs += Nanos::from(stated.is_none());
         let verdict = self.judge(time)?;
-        self.identity.add_log(origin, log, digest, verdict.is_ok());
+        self.identity.add_log(origin, log, digest, time, verdict);
         log.time = time;
-        self.push(origin, time, verdict, |builder| builder.push_log(log))
+        self.push(origin, verdict, |builder| builder.push_log(log))
     }
 
     pub fn push_span(
         &mut self,
         origin: &Origin,
         span: &Span,
-        digest: Digest,
+        digest: LegacyDigest,
     ) -> Result<(), WriteError> {
-        let verdict = self.judge(stated(span.start).unwrap_or(0))?;
-        self.identity.add_span(span, digest, verdict.is_ok());
-        self.push(origin, span.start, verdict, |builder| {
-            builder.push_span(span)
-        })
+        let time = stated(span.start).unwrap_or(0);
+        let verdict = self.judge(time)?;
+        self.identity.add_span(origin, span, digest, time, verdict);
+        self.push(origin, verdict, |builder| builder.push_span(span))
     }
 
     /// Counts a record that could not be stored at any time.
@@ -143,21 +142,18 @@ impl Intake {
             parts,
             part_bytes,
             rejections,
-            newest_row,
             mut memory,
             ..
         } = self;
+        let identity = identity.finish().map_err(too_many_ids)?;
         // A request that fits at all is let through, if need be with the whole budget to itself.
         let bytes = ((part_bytes + identity.memory_bytes()) * FLUSH_FACTOR).min(memory.bytes_max());
         memory.expect(0);
         resize_blocking(&mut memory, bytes)?;
-        let identity = identity.finish(Receipt {
-            newest_row,
-            rejections,
-        });
         Ok(Request {
             signal,
             identity,
+            rejections,
             parts,
             _memory: memory,
         })
@@ -174,14 +170,13 @@ impl Intake {
     fn push(
         &mut self,
         origin: &Origin,
-        time: Nanos,
         verdict: Result<(), Rejection>,
         push_row: impl FnOnce(&mut RowsBuilder),
     ) -> Result<(), WriteError> {
         self.cpu_limit.check(!self.builder_has_scope)?;
         if let Err(rejection) = verdict {
             self.rejections.add(rejection);
-            return Ok(());
+            return self.charge();
         }
         if !self.builder_has_resource {
             self.builder.set_origin(origin);
@@ -193,16 +188,19 @@ impl Intake {
             self.first_origin_bytes = self.builder.memory_bytes();
         }
         push_row(&mut self.builder);
-        self.newest_row = self.newest_row.max(time);
+        self.charge()?;
+        if self.builder.memory_bytes() > PART_BYTES + 2 * self.first_origin_bytes {
+            self.end_part();
+        }
+        Ok(())
+    }
 
-        let builder_bytes = self.builder.memory_bytes();
-        let row_bytes = self.part_bytes + builder_bytes + self.identity.memory_bytes();
+    fn charge(&mut self) -> Result<(), WriteError> {
+        let row_bytes =
+            self.part_bytes + self.builder.memory_bytes() + self.identity.memory_bytes();
         if row_bytes > self.row_bytes_charged {
             self.row_bytes_charged = row_bytes + CHARGE_STEP_BYTES;
             self.hold_buffers(self.buffer_bytes)?;
-        }
-        if builder_bytes > PART_BYTES + 2 * self.first_origin_bytes {
-            self.end_part();
         }
         Ok(())
     }
@@ -213,6 +211,10 @@ impl Intake {
         self.part_bytes += part.memory_bytes();
         self.parts.push(part);
     }
+}
+
+fn too_many_ids(error: TooManyIds) -> WriteError {
+    WriteError::TooLarge(error.to_string())
 }
 
 fn resize_blocking(memory: &mut Reservation, bytes: usize) -> Result<(), WriteError> {

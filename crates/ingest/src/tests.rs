@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all};
 use stratum_catalog::{Catalog, Clock, Settings};
-use stratum_dedup::{Digest, IdentityBuilder, Selection};
+use stratum_dedup::{IdentityBuilder, LegacyDigest, Selection};
 use stratum_format::{Footer, KeyClass, RowsBuilder};
 use stratum_model::{
     DAY, Entry, Kind, Log, Nanos, Origin, Part, Signal, Span, SpanId, Tenant, TimeRange, TraceId,
@@ -31,6 +31,8 @@ use crate::{
 };
 
 const NEVER: Duration = Duration::from_hours(24);
+const EQUAL: &str =
+    "taken for retries since an equal record is stored (a log.record.uid would tell them apart)";
 
 struct Cluster {
     catalog: Catalog,
@@ -91,17 +93,18 @@ impl Cluster {
     }
 
     fn member_at(&self, clock: Clock, times: &[Nanos]) -> (Member, PendingAnswer) {
-        let identity = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None, true);
+        let identity = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
         let memory = Budget::new(16 << 20, 0).admit(&Tenant::default()).unwrap();
         let mut intake = Intake::new(Signal::Logs, clock, identity, memory);
         for &time in times {
             push(&mut intake, "a", time).unwrap();
         }
-        let (reply, promise) = Arc::<Copies>::default().enter(None);
+        let request = intake.finish().unwrap();
+        let (reply, promise) = Arc::<Copies>::default().enter(&request);
         (
             Member {
                 span: tracing::Span::none(),
-                request: intake.finish().unwrap(),
+                request,
                 promise: promise.unwrap(),
             },
             reply,
@@ -121,7 +124,7 @@ impl Cluster {
 }
 
 fn push(intake: &mut Intake, body: &str, time: Nanos) -> Result<(), WriteError> {
-    let digest = Digest::default()
+    let digest = LegacyDigest::default()
         .then(body.as_bytes())
         .then(&time.to_le_bytes());
     intake.push_log(
@@ -179,7 +182,7 @@ async fn write_blocks(ingester: &Ingester, bodies: &'static [&str], time: Nanos)
     let decode = move |intake: &mut Intake| {
         bodies
             .iter()
-            .try_for_each(|body| push(intake, body, time).map(|()| intake.end_block()))
+            .try_for_each(|body| push(intake, body, time).and_then(|()| intake.end_block()))
     };
     ingester
         .write(
@@ -215,18 +218,100 @@ async fn a_storm_of_regrouped_retries_builds_no_file_in_vain() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_regrouped_request_is_known_as_a_whole_after_its_blocks_are_forgotten() {
+async fn a_regrouped_or_cut_retry_is_known_hours_later() {
     let cluster = Cluster::new().await;
-    let write =
-        async |bodies| write_blocks(&cluster.ingester(Duration::ZERO), bodies, cluster.now).await;
-    write(&["a", "b"]).await;
-    tokio::time::sleep(Duration::from_mins(59)).await;
-    write(&["b", "a"]).await;
-    tokio::time::sleep(Duration::from_mins(10)).await;
-    write(&["b", "a"]).await;
-    assert_eq!(cluster.stored().await, (1, 2));
-    write(&["a"]).await;
-    assert_eq!(cluster.stored().await, (2, 3));
+    let (ingester, now) = (|| cluster.ingester(Duration::ZERO), cluster.now);
+    write_blocks(&ingester(), &["a", "b"], now).await;
+    write(&ingester(), "c", &[now, now + 2, now + 4])
+        .await
+        .unwrap();
+    tokio::time::sleep(Duration::from_mins(69)).await;
+    write_blocks(&ingester(), &["b", "a"], now).await;
+    write_blocks(&ingester(), &["a"], now).await;
+    write(&ingester(), "c", &[now + 2, now + 4]).await.unwrap();
+    assert_eq!(cluster.stored().await, (2, 5));
+}
+
+#[tokio::test]
+async fn equal_events_are_acknowledged_no_more_often_than_they_are_stored() {
+    let cluster = Cluster::new().await;
+    let ingesters = [(); 2].map(|()| cluster.ingester(Duration::from_millis(20)));
+    let times = [cluster.now];
+    let mut replies = Vec::new();
+    // Copies that share a flush, meet its hold, or find it stored in the node or in the leader.
+    for _ in 0..2 {
+        let writes = (0..4).map(|sender| write(&ingesters[sender % 2], "card declined", &times));
+        replies.extend(join_all(writes).await);
+    }
+    replies.push(write(&cluster.ingester(Duration::ZERO), "card declined", &times).await);
+    let rejections = replies.into_iter().map(|ack| ack.unwrap().rejections());
+    let reasons = rejections
+        .filter(|it| it.total() > 0)
+        .map(|it| it.to_string());
+    assert_eq!(
+        Vec::from_iter(reasons),
+        vec![format!("records not stored: 1 {EQUAL}"); 8]
+    );
+    assert_eq!(cluster.stored().await, (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_without_an_identity_are_not_committed_once_their_client_has_gone() {
+    // Before the flush, and during its upload.
+    for [linger, upload] in [[2, 0], [0, 2]].map(|seconds| seconds.map(Duration::from_secs)) {
+        let cluster = Cluster::new().await;
+        let (gone, gone_answer) = cluster.member();
+        let (waiting, answer) = cluster.member();
+        let (identified, _) = cluster.member_at(cluster.catalog.clock().unwrap(), &[cluster.now]);
+        cluster.bucket.inject([Fault::Delay(upload)]);
+        let flush = async {
+            tokio::time::sleep(linger).await;
+            let members = vec![gone, waiting, identified];
+            cluster.flusher().flush(&Tenant::default(), members).await
+        };
+        let (_, heard) = tokio::join!(
+            flush,
+            tokio::time::timeout(Duration::from_secs(1), gone_answer.wait())
+        );
+        assert!(heard.is_err() && answer.wait().await.is_ok());
+        assert_eq!(cluster.stored().await.1, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_without_an_identity_that_is_dropped_stores_nothing() {
+    let cluster = Cluster::new().await;
+    let ingester = cluster.ingester(NEVER);
+    let abandoned = tokio::time::timeout(Duration::from_secs(1), write(&ingester, "a", &[0]));
+    assert!(abandoned.await.is_err());
+    ingester.drain().await;
+    assert_eq!(cluster.stored().await, (0, 0));
+}
+
+/// The node cannot tell this from a program that logs the line twice.
+#[tokio::test]
+#[should_panic(expected = "the line is stored once")]
+async fn known_issue_a_block_without_an_identity_is_doubled_if_its_ack_is_lost() {
+    let cluster = Cluster::new().await;
+    let millisecond = cluster.now / 1_000_000 * 1_000_000;
+    for _ in 0..2 {
+        write_all(&cluster.ingester(Duration::ZERO), &["paid"], millisecond).await;
+    }
+    assert_eq!(cluster.stored().await.1, 1, "the line is stored once");
+}
+
+/// Nor this from another thread that logs the last line in the same nanosecond.
+#[tokio::test]
+#[should_panic(expected = "each line is stored once")]
+async fn known_issue_a_cut_piece_without_an_identity_is_doubled() {
+    let cluster = Cluster::new().await;
+    let times = [0, 2, 4].map(|later| cluster.now + later);
+    for piece in [&times[..], &times[..2], &times[2..]] {
+        write(&cluster.ingester(Duration::ZERO), "paid", piece)
+            .await
+            .unwrap();
+    }
+    assert_eq!(cluster.stored().await.1, 3, "each line is stored once");
 }
 
 #[tokio::test(start_paused = true)]
@@ -246,7 +331,7 @@ async fn a_batch_that_held_ids_and_failed_loses_nothing() {
 #[tokio::test]
 async fn a_request_has_an_identity_even_by_records_that_are_rejected() {
     let cluster = Cluster::new().await;
-    for _ in 0..2 {
+    for more in ["", &format!(", 1 {EQUAL}")] {
         let ingester = cluster.ingester(Duration::ZERO);
         write(&ingester, "unstamped", &[0]).await.unwrap();
         let mixed = write(
@@ -257,24 +342,36 @@ async fn a_request_has_an_identity_even_by_records_that_are_rejected() {
         .await
         .unwrap();
         let reasons = "records not stored: 1 older than the retention, 1 over a day in the future";
-        assert_eq!(mixed.rejections().to_string(), reasons);
+        assert_eq!(mixed.rejections().to_string(), format!("{reasons}{more}"));
     }
     assert_eq!(cluster.stored().await, (3, 3));
 }
 
 #[tokio::test]
-async fn a_retry_hears_the_verdict_of_the_attempt_that_was_stored() {
+async fn a_retry_stores_what_earlier_attempts_refused_and_nothing_else() {
     let cluster = Cluster::new().await;
-    // The second attempt finds nothing to reject, since a record has meanwhile come within a day.
-    let clock = cluster.catalog.clock().unwrap();
-    for now in [cluster.now - DAY, cluster.now] {
-        let (member, answer) = cluster.member_at(
-            Clock {
-                newest_accepted: now + DAY,
-                ..clock
-            },
-            &[cluster.now - 2, cluster.now + 2],
-        );
+    let (clock, now) = (cluster.catalog.clock().unwrap(), cluster.now);
+    let too_new = "1 over a day in the future";
+    for (accepted, reasons, rows) in [
+        (
+            now..now + 1,
+            format!("1 older than the retention, {too_new}"),
+            1,
+        ),
+        (
+            now..now + 3,
+            format!("1 older than the retention, 1 {EQUAL}"),
+            2,
+        ),
+        (now - 2..now + 1, format!("{too_new}, 1 {EQUAL}"), 3),
+    ] {
+        let clock = Clock {
+            oldest_retryable: accepted.start,
+            oldest_accepted: accepted.start,
+            newest_accepted: accepted.end - 1,
+            ..clock
+        };
+        let (member, answer) = cluster.member_at(clock, &[now + 2, now - 2, now]);
         cluster
             .flusher()
             .flush(&Tenant::default(), vec![member])
@@ -282,10 +379,18 @@ async fn a_retry_hears_the_verdict_of_the_attempt_that_was_stored() {
         let rejections = answer.wait().await.unwrap().rejections();
         assert_eq!(
             rejections.to_string(),
-            "records not stored: 1 over a day in the future"
+            format!("records not stored: {reasons}")
         );
+        assert_eq!(cluster.stored().await.1, rows);
     }
-    assert_eq!(cluster.stored().await, (1, 1));
+    write(
+        &cluster.ingester(Duration::ZERO),
+        "a",
+        &[now + 2, now - 2, now],
+    )
+    .await
+    .unwrap();
+    assert_eq!(cluster.stored().await, (3, 3));
 }
 
 #[tokio::test]

@@ -54,7 +54,8 @@ pub struct EntityRef {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Log<'a> {
-    /// Already resolved: the stated time, else the observed time, else the time of arrival.
+    /// As it is sent, 0 if none is stated. As it is stored, the stated time, else the observed time,
+    /// else the time of arrival.
     pub time: Nanos,
     pub observed_time: Option<Nanos>,
     pub severity_number: i32,

@@ -1,8 +1,6 @@
-//! Records that can never be stored, counted by reason.
+//! Records that a write leaves out and does not acknowledge, counted by reason.
 
 use std::fmt;
-
-use stratum_wire::convert;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rejection {
@@ -10,10 +8,18 @@ pub enum Rejection {
     TooNew,
     TooLarge,
     InvalidIds,
+    /// It was taken for a retry, on evidence that chance could explain.
+    EqualIsStored,
 }
 
 impl Rejection {
-    const ALL: [Self; 4] = [Self::TooOld, Self::TooNew, Self::TooLarge, Self::InvalidIds];
+    const ALL: [Self; 5] = [
+        Self::TooOld,
+        Self::TooNew,
+        Self::TooLarge,
+        Self::InvalidIds,
+        Self::EqualIsStored,
+    ];
 
     fn reason(self) -> &'static str {
         match self {
@@ -21,23 +27,31 @@ impl Rejection {
             Self::TooNew => "over a day in the future",
             Self::TooLarge => "over 1 MiB in size",
             Self::InvalidIds => "without valid trace and span ids",
+            Self::EqualIsStored => {
+                "taken for retries since an equal record is stored (a log.record.uid would tell them apart)"
+            }
         }
     }
 }
 
-/// `Display` gives the reasons, for OTLP's `partial_success`. The catalog stores these: a new
-/// reason changes its format.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// `Display` gives the reasons, for OTLP's `partial_success`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Rejections([u32; Rejection::ALL.len()]);
-convert!(
-    Rejections as (u32, u32, u32, u32),
-    |it| it.0.into(),
-    |counts| Ok(Rejections(counts.into()))
-);
 
 impl Rejections {
     pub fn add(&mut self, rejection: Rejection) {
         self.0[rejection as usize] += 1;
+    }
+
+    pub fn count(&self, rejection: Rejection) -> u32 {
+        self.0[rejection as usize]
+    }
+
+    /// These, with `count` for one reason.
+    #[must_use]
+    pub fn with(mut self, rejection: Rejection, count: u32) -> Self {
+        self.0[rejection as usize] = count;
+        self
     }
 
     pub fn total(&self) -> u32 {

@@ -236,7 +236,7 @@ fn decode(
             Decoded::NewOrigin => intake.change_origin(),
             Decoded::Log(origin, log, digest) => intake.push_log(origin, log, digest)?,
             Decoded::Span(origin, span, digest) => intake.push_span(origin, span, digest)?,
-            Decoded::EndOfBlock => intake.end_block(),
+            Decoded::EndOfBlock => intake.end_block()?,
             Decoded::Rejected(rejection) => intake.reject(rejection),
         }
         Ok(())

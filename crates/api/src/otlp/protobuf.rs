@@ -6,7 +6,7 @@
 
 use std::mem::take;
 
-use stratum_dedup::Digest;
+use stratum_dedup::LegacyDigest;
 use stratum_ingest::WriteError;
 use stratum_model::{
     Attributes, EntityRef, Event, Link, Log, Nanos, Origin, Rejection, Signal, Span, SpanId,
@@ -24,9 +24,9 @@ const EXPANDED_BYTES_MAX: usize = 2 << 30;
 pub enum Decoded<'r, 'a> {
     /// The next record's origin may differ from the last one's.
     NewOrigin,
-    /// Its `time` is 0 if it states neither a time nor an observed time.
-    Log(&'r Origin<'a>, &'r mut Log<'a>, Digest),
-    Span(&'r Origin<'a>, &'r Span<'a>, Digest),
+    /// Its `time` is 0 if it states none, even if it has an observed time.
+    Log(&'r Origin<'a>, &'r mut Log<'a>, LegacyDigest),
+    Span(&'r Origin<'a>, &'r Span<'a>, LegacyDigest),
     Rejected(Rejection),
     /// Follows the last record of each `ResourceLogs` or `ResourceSpans`.
     EndOfBlock,
@@ -105,7 +105,7 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
         })
     }
 
-    fn record(&mut self, record: &'a [u8], digest: Digest) -> Result<(), WriteError> {
+    fn record(&mut self, record: &'a [u8], digest: LegacyDigest) -> Result<(), WriteError> {
         self.attributes.clear();
         let attributes = take(&mut self.attributes);
         self.attributes = match self.signal {
@@ -156,7 +156,7 @@ fn each_message<'a, E: From<Malformed>>(
 #[derive(Clone, Copy, Default)]
 struct Header {
     bytes: usize,
-    digest: Digest,
+    digest: LegacyDigest,
 }
 
 /// Adds a group's header to the `outer` one, and gives its schema URL. It is left unread once too
@@ -241,9 +241,6 @@ fn read_log<'a>(message: &'a [u8], log: &mut Log<'a>) -> Result<(), Malformed> {
         11 => log.observed_time = Some(field.fixed64()? as Nanos).filter(|&time| time != 0),
         12 => log.event_name = field.text()?,
     });
-    if log.time == 0 {
-        log.time = log.observed_time.unwrap_or(0);
-    }
     Ok(())
 }
 

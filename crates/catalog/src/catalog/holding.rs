@@ -46,11 +46,4 @@ impl Catalog {
             _ => Err(Link::misunderstood()),
         }
     }
-
-    /// Whether the cluster takes so few records that each span, and each pair of logs, can have an
-    /// id.
-    pub fn allows_record_ids(&self) -> bool {
-        self.latest()
-            .is_ok_and(|heard| heard.heartbeat.allows_record_ids)
-    }
 }

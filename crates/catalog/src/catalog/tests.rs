@@ -60,7 +60,8 @@ fn requests(numbers: &[u64], newest_row: Nanos) -> Arc<Ids> {
     let mut ids = Ids::default();
     ids[IdKind::Request] = numbers
         .iter()
-        .map(|&hash| (Id { time: 0, hash }, Some(receipt)))
+        .map(|&number| u128::from(number))
+        .map(|hash| (Id { time: 0, hash }, Some(receipt)))
         .collect();
     Arc::new(ids)
 }

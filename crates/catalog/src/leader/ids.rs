@@ -6,8 +6,7 @@ use std::{sync::Arc, time::Duration};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use stratum_dedup::{
-    Archiver, Holds, IdIndex, Ids, Known, Lookup, Manifest, NextPack, Now, RowRate, Unavailable,
-    Update,
+    Archiver, Holds, IdIndex, Ids, Known, Lookup, Manifest, NextPack, Now, Unavailable, Update,
 };
 use stratum_model::{Nanos, Version};
 use tokio::time::{sleep, timeout};
@@ -30,7 +29,6 @@ pub struct StoredIds {
     index: Arc<IdIndex>,
     around: Surroundings,
     holds: Mutex<Holds>,
-    rate: Mutex<RowRate>,
 }
 
 impl StoredIds {
@@ -42,7 +40,6 @@ impl StoredIds {
             )),
             around: around.clone(),
             holds: Mutex::default(),
-            rate: Mutex::default(),
         }
     }
 
@@ -102,15 +99,9 @@ impl StoredIds {
         self.index.is_backlogged()
     }
 
-    pub fn allows_record_ids(&self, uptime: Duration) -> bool {
-        self.rate.lock().allows_record_ids(uptime)
-    }
-
     /// Adds the ids of a `change` that was applied, if it has any.
-    pub fn add(&self, next: &mut NextPack, change: &Change, uptime: Duration) {
-        if let Change::Commit { entry, ids } = change {
-            let rows = entry.as_ref().map_or(0, |entry| entry.rows);
-            self.rate.lock().add(rows, uptime);
+    pub fn add(&self, next: &mut NextPack, change: &Change) {
+        if let Change::Commit { ids, .. } = change {
             next.add(ids);
         }
     }
@@ -133,8 +124,6 @@ impl StoredIds {
     /// obsolete by then.
     pub fn publish(&self, update: Update, head: &Head, uptime: Duration) -> Horizon {
         self.index.publish(update, head.version, uptime);
-        metrics::gauge!("stratum_catalog_record_ids_enabled")
-            .set(u8::from(self.allows_record_ids(uptime)));
         Horizon {
             ids_archived_through: self.index.manifest().archived_through,
             commit_floor: head.timeline.commit_floor,

@@ -91,8 +91,7 @@ impl Sequencer {
             let outcome = transaction.decide(&it.operation, it.has_stored_id(&pack));
             if matches!(outcome, Outcome::Applied(_)) {
                 applied.push(it.operation.clone());
-                self.ids
-                    .add(&mut pack, &it.operation.change, self.clocks.uptime());
+                self.ids.add(&mut pack, &it.operation.change);
             }
             outcomes.push(outcome);
         }

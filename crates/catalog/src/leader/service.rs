@@ -225,7 +225,6 @@ impl Leader {
             is_read_only: self.leadership.is_read_only(),
             peers_digest: self.membership.lock().peers_digest,
             is_backlogged: transaction::is_backlogged(state),
-            allows_record_ids: self.ids.allows_record_ids(self.clocks.uptime()),
         }
     }
 }

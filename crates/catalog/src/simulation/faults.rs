@@ -53,10 +53,6 @@ pub fn begin(universe: Arc<Universe>, grace: Duration) -> (Cluster, Cancellation
     cluster.id_memory_bytes = universe
         .pick(&[16 << 10, 64 << 10, 1 << 30])
         .unwrap_or_default();
-    if universe.chance(0.3) {
-        universe.note("no record ids");
-        cluster.clients.lock().senders.without_record_ids = true;
-    }
     let mut roles = vec![Role::All; universe.roll(1..4) as usize];
     roles.extend(
         [Role::Query, Role::Ingest]

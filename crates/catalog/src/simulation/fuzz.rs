@@ -4,7 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use stratum_dedup::{Id, IdKind, IdSet, Ids, Receipt};
+use stratum_dedup::{Id, IdSet, Ids, Receipt};
 use stratum_fuzz::{IndexedRandom, Rng};
 use stratum_model::{Kind, Lineage, Signal, Tenant, TimeRange, Version};
 use tokio::time::sleep;
@@ -31,10 +31,10 @@ async fn work(worker: &Worker) -> Result<()> {
     };
     let id = Id {
         time: 0,
-        hash: universe.roll(0..20),
+        hash: universe.roll(0..20).into(),
     };
     let ids = Arc::new(Ids::from_fn(|kind| {
-        IdSet::from_iter([(id, (kind == IdKind::Request).then(Receipt::default))])
+        IdSet::from_iter([(id, kind.has_receipts().then(Receipt::default))])
     }));
     catalog
         .hold(catalog.new_holder(), ids.clone(), Duration::from_secs(1))

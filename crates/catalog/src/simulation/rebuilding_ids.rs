@@ -6,14 +6,14 @@ use std::{
     collections::{BTreeMap, HashMap, HashSet},
     ops::Range,
     sync::Arc,
-    time::Duration,
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use stratum_dedup::{
-    Id, IdIndex, IdKind, Identity, Ids, Manifest, Pack, SegmentName, SegmentStore, Unavailable,
+    Id, IdIndex, IdKind, Identity, Ids, Item, Manifest, Pack, SegmentName, SegmentStore,
+    Unavailable,
 };
 use stratum_model::{Nanos, Version};
 
@@ -26,8 +26,8 @@ type Key = (IdKind, Id);
 pub struct IdEvidence {
     /// How often the committed ids or the segments have changed.
     pub changes: u64,
-    uptime: Duration,
-    committed: HashMap<Key, Committed>,
+    /// With the time of the newest row under each.
+    committed: HashMap<Key, Nanos>,
     /// Of those, the ones that a look-up in the rebuilt list of segments does not find.
     unarchived: HashSet<Key>,
     /// A commit without a file has named these, and may be the one that stored them.
@@ -36,10 +36,8 @@ pub struct IdEvidence {
     rows: HashMap<Key, Vec<Row>>,
 }
 
-struct Committed {
-    uptime: Duration,
-    /// For a request.
-    newest_row: Option<Nanos>,
+fn newest_row((id, receipt): Item) -> Nanos {
+    receipt.map_or(id.coarse_time_end(), |it| it.newest_row)
 }
 
 impl IdEvidence {
@@ -66,16 +64,13 @@ impl IdEvidence {
     }
 
     pub fn became_durable(&mut self, batch: &Batch, head: &Head) {
-        self.uptime = head.uptime;
         let Some(Some(pack)) = batch.get(&rows::id_pack_key(head.version)) else {
             return;
         };
         let Pack { ids, .. } = rows::decode(pack).unwrap();
         for kind in IdKind::ALL {
-            for (id, receipt) in ids[kind].iter() {
-                let (uptime, newest_row) = (head.uptime, receipt.map(|it| it.newest_row));
-                self.committed
-                    .insert((kind, id), Committed { uptime, newest_row });
+            for item @ (id, _) in ids[kind].iter() {
+                self.committed.insert((kind, id), newest_row(item));
                 self.unarchived.insert((kind, id));
             }
         }
@@ -92,16 +87,11 @@ impl IdEvidence {
         let mut known = ahash::AHashSet::new();
         for (ids, kind) in itertools::iproduct!(rebuilt, IdKind::ALL) {
             let items = ids[kind].iter();
-            let items = items.filter(|it| it.1.is_none_or(|it| it.newest_row >= dropped_before));
+            let items = items.filter(|it| newest_row(*it) >= dropped_before);
             known.extend(items.map(|(id, _)| (kind, id)));
         }
         for key in self.unarchived.iter().filter(|key| !known.contains(key)) {
-            let Committed { uptime, newest_row } = self.committed[key];
-            let has_expired = match key.0 {
-                IdKind::Request => newest_row < Some(dropped_before),
-                IdKind::Block => self.uptime > uptime + Duration::from_hours(1),
-                IdKind::Record => self.uptime > uptime + Duration::from_mins(5),
-            };
+            let has_expired = self.committed[key] < dropped_before;
             let is_excused = has_expired || self.without_file.contains(key);
             assert!(is_excused, "a rebuild would forget {key:?}");
         }
@@ -126,9 +116,9 @@ impl IdEvidence {
             wanted[kind] = ids.map(|&(_, id)| (id, None)).collect();
         }
         let found = at_once(index.find(&wanted, Nanos::MIN));
-        let is_archived = |(kind, id): Key, committed: &Committed| {
+        let is_archived = |(kind, id): Key, committed: &Nanos| {
             let item = found[kind].get(id);
-            item.is_some_and(|(_, receipt)| receipt.map(|it| it.newest_row) >= committed.newest_row)
+            item.is_some_and(|item| newest_row(item) >= *committed)
         };
         let unarchived = self.committed.iter().filter(|it| !is_archived(*it.0, it.1));
         self.unarchived = unarchived.map(|(key, _)| *key).collect();

@@ -32,7 +32,7 @@ const EVENTS: [&str; 26] = [
     "ids without a file",
     "lost race",
     "lost reply",
-    "no record ids",
+    "receipt revised",
     "read of archived ids",
     "rebuild from a checkpoint",
     "rebuild that cuts a file",

@@ -2,16 +2,10 @@
 //! new events that only look like retries. Each event has a number that no node sees, by which the
 //! oracle knows a double or a loss.
 
-use std::time::Duration;
-
-use stratum_dedup::{Digest, Identity, IdentityBuilder, Receipt};
-use stratum_model::{Log, Nanos, Origin, Rejection, Rejections, SECOND, Signal, Tenant};
-use tokio::time::Instant;
+use stratum_dedup::{Identity, IdentityBuilder, LegacyDigest};
+use stratum_model::{Log, Nanos, Origin, Rejection, SECOND, Signal, Tenant, Value};
 
 use super::{oracle::Row, universe::Universe};
-
-/// Pieces of blocks are known for five minutes, and a writer may stall.
-const RETRY_WITHOUT_KEY_WITHIN: Duration = Duration::from_mins(3);
 
 #[derive(Clone, Copy)]
 struct Event {
@@ -35,56 +29,43 @@ pub struct Request {
 
 impl Request {
     /// As an ingester decodes it at the time `now`.
-    pub fn decode(
-        &self,
-        universe: &Universe,
-        now: Nanos,
-        with_record_ids: bool,
-    ) -> (Identity, Vec<Row>) {
+    pub fn decode(&self, universe: &Universe, now: Nanos) -> (Identity, Vec<Row>) {
         let key = self.key.map(u64::to_le_bytes);
-        let mut builder = IdentityBuilder::new(
-            &Tenant::default(),
-            Signal::Logs,
-            key.as_ref().map(|key| &key[..]),
-            with_record_ids,
-        );
-        let (mut rows, mut rejections) = (Vec::new(), Rejections::default());
+        let key = key.as_ref().map(|key| &key[..]);
+        let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, key);
+        let mut rows = Vec::new();
         for block in &self.blocks {
+            // What is accepted is one range of times, which takes in the logs that are stamped now.
+            let has_stamps = block.iter().any(|event| event.time.is_none());
             for event in block {
-                let rejection = event.marginal.filter(|_| universe.chance(0.5));
-                rejection.into_iter().for_each(|it| rejections.add(it));
-                let is_accepted = !event.is_refused && rejection.is_none();
-                let time = event.time.unwrap_or(0);
-                let attributes =
-                    Vec::from_iter(event.has_uid.then(|| ("log.record.uid".into(), "x".into())));
-                let digest = Digest::default()
-                    .then(&event.text.to_le_bytes())
-                    .then(&time.to_le_bytes());
-                builder.add_log(
-                    &Origin::default(),
-                    &Log {
-                        time,
-                        attributes,
-                        ..Log::default()
-                    },
-                    digest,
-                    is_accepted,
-                );
-                rows.extend(is_accepted.then_some(Row {
+                let time = event.time.unwrap_or(now);
+                let by_time = if time < now {
+                    Rejection::TooOld
+                } else {
+                    Rejection::TooNew
+                };
+                let marginal = (event.marginal).filter(|it| {
+                    universe.chance(0.5) && (!has_stamps || (*it == by_time && time != now))
+                });
+                let rejection = marginal.or(event.is_refused.then_some(by_time));
+                let log = Log {
+                    time: event.time.unwrap_or(0),
+                    body: Value::Int(event.text as i64),
+                    attributes: Vec::from_iter(
+                        event.has_uid.then(|| ("log.record.uid".into(), "x".into())),
+                    ),
+                    ..Log::default()
+                };
+                let (origin, legacy) = (Origin::default(), LegacyDigest::default());
+                builder.add_log(&origin, &log, legacy, time, rejection.map_or(Ok(()), Err));
+                rows.extend(rejection.is_none().then_some(Row {
                     event: event.number,
-                    time: event.time.unwrap_or(now),
+                    time,
                 }));
             }
-            builder.end_block();
+            builder.end_block().unwrap();
         }
-        let newest_row = rows.iter().map(|row| row.time).max().unwrap_or(now);
-        (
-            builder.finish(Receipt {
-                newest_row,
-                rejections,
-            }),
-            rows,
-        )
+        (builder.finish().unwrap(), rows)
     }
 
     pub fn oldest(&self) -> Option<Nanos> {
@@ -100,19 +81,15 @@ impl Request {
 /// They outlive the nodes.
 #[derive(Default)]
 pub struct Senders {
-    /// As in a busy cluster. No block is cut then, and no lost id of a block is made up for.
-    pub without_record_ids: bool,
     events: u64,
     /// These may be sent again, to any node, acknowledged or not.
     keyed: Vec<Request>,
-    unkeyed: Vec<(Instant, Request)>,
+    unkeyed: Vec<Request>,
 }
 
 impl Senders {
     /// `now` is the true time.
     pub fn next_request(&mut self, universe: &Universe, now: Nanos) -> Request {
-        self.unkeyed
-            .retain(|(sent, _)| sent.elapsed() < RETRY_WITHOUT_KEY_WITHIN);
         let retry = match universe.roll(0..10) {
             0 => pick_mostly_recent(universe, &self.keyed),
             1 => self.earlier(universe),
@@ -131,7 +108,7 @@ impl Senders {
                     .map(|_| self.block(universe, now))
                     .collect();
                 let request = Request { key: None, blocks };
-                self.unkeyed.push((Instant::now(), request.clone()));
+                self.unkeyed.push(request.clone());
                 request
             }
         })
@@ -156,9 +133,13 @@ impl Senders {
         });
         let mut block: Vec<_> = refused.into_iter().chain([self.event(0, time)]).collect();
         if universe.chance(0.5) {
-            let [first, last] = [Rejection::TooOld, Rejection::TooNew].map(|rejection| Event {
+            let edges = [
+                (Rejection::TooOld, late - SECOND),
+                (Rejection::TooNew, now + 5 * SECOND),
+            ];
+            let [first, last] = edges.map(|(rejection, time)| Event {
                 marginal: Some(rejection),
-                ..self.event(1, time)
+                ..self.event(1, coarse(time))
             });
             block = [vec![first], block, vec![last]].concat();
         }
@@ -169,7 +150,7 @@ impl Senders {
     }
 
     fn earlier(&self, universe: &Universe) -> Option<Request> {
-        pick_mostly_recent(universe, &self.unkeyed).map(|(_, request)| request)
+        pick_mostly_recent(universe, &self.unkeyed)
     }
 
     /// Earlier blocks, some of them cut, beside a new one perhaps. No cut falls inside the twos
@@ -179,7 +160,7 @@ impl Senders {
         let mut blocks = Vec::new();
         for _ in 0..universe.roll(1..4) {
             let mut block = universe.pick(&self.earlier(universe)?.blocks)?;
-            if block.len() > 2 && !self.without_record_ids && universe.chance(0.5) {
+            if block.len() > 2 && universe.chance(0.5) {
                 let tail = block.split_off(2 * universe.roll(1..block.len() as u64 / 2) as usize);
                 block = if universe.chance(0.5) { block } else { tail };
                 universe.note("cut block");

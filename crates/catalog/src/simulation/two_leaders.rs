@@ -40,7 +40,7 @@ async fn send(worker: &Worker, request: u64) -> Result<bool> {
     ids[IdKind::Request] = IdSet::from_iter([(
         Id {
             time: 0,
-            hash: request,
+            hash: request.into(),
         },
         Some(receipt),
     )]);

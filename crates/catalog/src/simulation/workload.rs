@@ -52,11 +52,7 @@ impl Worker {
             }
             for request in requests.extract_if(.., |it| known.receipt(&it.0).is_some()) {
                 universe.note("stored request");
-                // A retry is told which records the stored try had refused, and is promised no more.
-                let told = known.receipt(&request.0).map(|it| it.rejections);
-                if told == Some(request.0.receipt.rejections) {
-                    self.acknowledge(&request);
-                }
+                self.acknowledge(&request);
             }
             if requests.iter().any(|it| known.is_held(&it.0)) && universe.chance(0.5) {
                 universe.note("hold");
@@ -99,13 +95,10 @@ impl Worker {
         for _ in 0..universe.roll(1..4) {
             let senders = &mut self.clients.lock().senders;
             let request = senders.next_request(universe, universe.true_time());
-            let (identity, rows) = request.decode(universe, clock.now, !senders.without_record_ids);
-            let is_copy = identity.request.is_some()
-                && batch.iter().any(|it| it.0.request == identity.request);
-            if !is_copy
-                && request
-                    .oldest()
-                    .is_none_or(|time| time >= clock.oldest_accepted)
+            let (identity, rows) = request.decode(universe, clock.now);
+            if request
+                .oldest()
+                .is_none_or(|time| time >= clock.oldest_accepted)
             {
                 batch.push((identity, rows));
             }
@@ -128,7 +121,10 @@ impl Worker {
             ids: stratum_wire::encode(&FileIds::of(&identities, &selection, asked_after)).into(),
             ..Lineage::default()
         };
-        let Selection { ids, kept_rows } = selection;
+        let Selection { ids, kept_rows, .. } = selection;
+        if ids.iter().any(|(kind, id)| stored[kind].contains(id)) {
+            self.universe.note("receipt revised");
+        }
         let mut rows = Vec::new();
         for ((_, all), kept) in requests.iter().zip(kept_rows) {
             let kept = kept

@@ -21,12 +21,13 @@ use crate::{
     world::{Bucket, Condition, Ledger, Permit, Tag},
 };
 
-const CONTROL_FOLDERS: [&str; 7] = [
+const CONTROL_FOLDERS: [&str; 8] = [
     "catalog",
     "checkpoints",
     "cluster",
     "commits",
     "ids",
+    "id-copies",
     "spare",
     "watermark",
 ];
@@ -109,7 +110,9 @@ impl Bucket for StoreBucket {
     async fn remove_unfinished(&self, age: Duration) -> Result<()> {
         let is_own = |path: &str| {
             ObjectName::parse(path).is_some()
-                || SegmentName::parse(path).is_some()
+                || [SegmentName::FOLDER, SegmentName::COPIES_FOLDER]
+                    .iter()
+                    .any(|folder| SegmentName::parse(path, folder).is_some())
                 || Checkpoint::version_at(path).is_some()
                 || CopyName::parse(path).is_some()
                 || Mark::parse(path).is_some()
@@ -154,7 +157,7 @@ impl Bucket for StoreBucket {
     }
 
     fn id_segments(&self) -> Arc<dyn SegmentStore> {
-        Arc::new(IdSegments(self.store.raw()))
+        Arc::new(IdSegments::new(self.store.raw()))
     }
 
     fn folder(&self) -> Option<&Path> {

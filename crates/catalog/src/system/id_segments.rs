@@ -8,10 +8,29 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::{Error, ObjectStore, ObjectStoreExt, path::Path};
 use stratum_dedup::{SegmentName, SegmentStore, Unavailable};
 
-pub struct IdSegments(pub Arc<dyn ObjectStore>);
+pub struct IdSegments {
+    store: Arc<dyn ObjectStore>,
+    folder: &'static str,
+    copies: Option<Box<Self>>,
+}
 
-fn path(name: SegmentName) -> Path {
-    name.to_string().into()
+impl IdSegments {
+    pub fn new(store: Arc<dyn ObjectStore>) -> Self {
+        let copies = Self {
+            store: store.clone(),
+            folder: SegmentName::COPIES_FOLDER,
+            copies: None,
+        };
+        Self {
+            store,
+            folder: SegmentName::FOLDER,
+            copies: Some(Box::new(copies)),
+        }
+    }
+
+    fn path(&self, name: SegmentName) -> Path {
+        name.path_in(self.folder).into()
+    }
 }
 
 fn unavailable(error: Error) -> Unavailable {
@@ -21,8 +40,8 @@ fn unavailable(error: Error) -> Unavailable {
 #[async_trait]
 impl SegmentStore for IdSegments {
     async fn put(&self, name: SegmentName, bytes: Bytes) -> Result<(), Unavailable> {
-        self.0
-            .put(&path(name), bytes.into())
+        self.store
+            .put(&self.path(name), bytes.into())
             .await
             .map(drop)
             .map_err(unavailable)
@@ -33,11 +52,11 @@ impl SegmentStore for IdSegments {
         name: SegmentName,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unavailable> {
-        match self.0.get_range(&path(name), range.clone()).await {
+        match self.store.get_range(&self.path(name), range.clone()).await {
             Ok(bytes) => Ok(Some(bytes)),
             Err(Error::NotFound { .. }) => Ok(None),
             // The client reports a range that starts past the end like any passing fault.
-            Err(error) => match self.0.head(&path(name)).await {
+            Err(error) => match self.store.head(&self.path(name)).await {
                 Ok(object) if object.size < range.end => Ok(Some(Bytes::new())),
                 _ => Err(unavailable(error)),
             },
@@ -45,21 +64,27 @@ impl SegmentStore for IdSegments {
     }
 
     async fn list(&self) -> Result<Vec<(SegmentName, u64)>, Unavailable> {
-        let objects = self.0.list(Some(&SegmentName::FOLDER.into()));
+        let objects = self.store.list(Some(&self.folder.into()));
         let names = objects.try_filter_map(|object| {
-            future::ok(SegmentName::parse(object.location.as_ref()).zip(Some(object.size)))
+            future::ok(
+                SegmentName::parse(object.location.as_ref(), self.folder).zip(Some(object.size)),
+            )
         });
         names.try_collect().await.map_err(unavailable)
     }
 
     async fn delete(&self, names: &[SegmentName]) -> Result<(), Unavailable> {
-        let paths: Vec<_> = names.iter().map(|&name| Ok(path(name))).collect();
-        let mut outcomes = self.0.delete_stream(stream::iter(paths).boxed());
+        let paths: Vec<_> = names.iter().map(|&name| Ok(self.path(name))).collect();
+        let mut outcomes = self.store.delete_stream(stream::iter(paths).boxed());
         while let Some(outcome) = outcomes.next().await {
             if !matches!(outcome, Err(Error::NotFound { .. })) {
                 outcome.map_err(unavailable)?;
             }
         }
         Ok(())
+    }
+
+    fn copies(&self) -> Option<&dyn SegmentStore> {
+        self.copies.as_deref().map(|copies| copies as _)
     }
 }

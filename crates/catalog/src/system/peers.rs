@@ -19,8 +19,8 @@ use crate::{
 
 /// Changes only if releases would misread each other, so that they fail plainly instead.
 const PATH: &str = "/peer/catalog/v3";
-/// A swap of a hundred thousand entries fits.
-const REQUEST_BYTES_MAX: usize = 32 << 20;
+/// A swap of a hundred thousand entries fits, and so do the ids of the largest batch.
+const REQUEST_BYTES_MAX: usize = 96 << 20;
 
 pub fn routes(link: Arc<Link>) -> Router {
     let answer = async move |request: Body| {

@@ -9,15 +9,16 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
+use futures::future::try_join_all;
 use itertools::Itertools;
-use stratum_model::Version;
 use tokio::{sync::oneshot, task::yield_now};
 
 use super::{
     IdIndex, Manifest, Now, Proposal, SegmentName, Unavailable,
-    manifest::Merge,
+    manifest::{FIRST_LEVELS_SEGMENTS, Merge},
     memtable::Memtable,
-    objects::{Result, within},
+    mender::Mender,
+    objects::{LIST_OR_DELETE_TIMEOUT, Result, SWEEP_PERIOD, within},
     reader::timeout_for,
     segment::{Segment, SegmentWriter},
 };
@@ -27,26 +28,24 @@ use crate::{
 };
 
 /// A new leader replays the memtable before it answers, so it is bounded in bytes and in rows of
-/// the ledger. This many bytes are ten seconds of the busiest cluster that we design for.
+/// the ledger. This many bytes are half a second of the busiest cluster that we design for.
 const MEMTABLE_BYTES_MAX: usize = 16 << 20;
 const MEMTABLE_VERSIONS_MAX: usize = 2000;
 /// Ids expire only from segments.
 const MEMTABLE_AGE_MAX: Duration = Duration::from_mins(5);
-/// About 25 MB of requests. A merge holds three or four segments in memory.
+/// In memory, 17 MB for records and 50 MB for blocks. A merge holds up to ten segments.
 const SEGMENT_IDS_MAX: usize = 1 << 20;
 const MEMORY_BYTES_PER_SEGMENT_ID: usize = 512;
-/// In a full segment. A page is then 64 KiB of blocks' ids, which take no longer to fetch than one
+/// In a full segment. A page is then 64 KiB of records' ids, which take no longer to fetch than one
 /// byte.
-const PAGES: usize = 128;
-/// How often `ids/` is listed, for what failed writes have left.
-const SWEEP_PERIOD: Duration = Duration::from_hours(1);
-const LIST_OR_DELETE_TIMEOUT: Duration = Duration::from_mins(1);
+const PAGES: usize = 256;
 
 /// Keeps an [`IdIndex`] in shape. There must be only one for each.
 pub struct Archiver {
     index: Arc<IdIndex>,
     next_unique: u64,
     swept_at: Option<Duration>,
+    mender: Mender,
 }
 
 impl Archiver {
@@ -56,12 +55,14 @@ impl Archiver {
             index,
             next_unique: random,
             swept_at: None,
+            mender: Mender::default(),
         }
     }
 
     /// Does what is due, and returns whether anything was. Each change waits for the ledger's next
     /// write, and causes none itself.
     pub async fn step(&mut self, now: Now) -> Result<bool> {
+        self.mender.step(&self.index, now).await;
         let frozen = self.freeze_if_due(now);
         let expired = self.index.manifest().expired(now);
         let has_archived = frozen.is_some() || !expired.is_empty();
@@ -75,27 +76,41 @@ impl Archiver {
                 output.extend(items).await?;
                 added.extend(output.finish().await?);
             }
-            self.replace(
-                expired,
-                added,
-                frozen.map(|frozen| frozen.last_version),
-                now,
-            )
-            .await?;
+            let mut manifest = Manifest::clone(&self.index.manifest());
+            manifest.replace(&expired, added);
+            manifest.archived_through =
+                frozen.map_or(manifest.archived_through, |frozen| frozen.last_version);
+            self.install(manifest, now).await?;
         }
-        let merge = self.index.manifest().next_merge(self.segment_ids());
-        if let Some(merge) = &merge {
-            let inputs = merge
-                .newer
-                .iter()
-                .chain(&merge.older)
-                .map(|segment| segment.name)
-                .collect();
-            let added = self.merge(merge, now).await?;
-            self.replace(inputs, added, None, now).await?;
-        }
+        let has_merged = self.merge_what_is_due(now).await?;
         self.report();
-        Ok(has_archived || merge.is_some())
+        Ok(has_archived || has_merged)
+    }
+
+    /// Moves segments down for as long as that rewrites nothing, and then does one merge that does.
+    async fn merge_what_is_due(&mut self, now: Now) -> Result<bool> {
+        let mut manifest = self.index.manifest();
+        let (mut has_changed, mut has_rewritten) = (false, false);
+        while !has_rewritten && let Some(merge) = manifest.next_merge(self.segment_ids()) {
+            let added = if let ([only], []) = (&merge.newer[..], &merge.older[..]) {
+                vec![Segment {
+                    level: merge.into,
+                    ..only.clone()
+                }]
+            } else {
+                has_rewritten = true;
+                self.merge(&merge, now).await?
+            };
+            let inputs = merge.newer.iter().chain(&merge.older).map(|it| it.name);
+            Arc::make_mut(&mut manifest).replace(&inputs.collect(), added);
+            has_changed = true;
+            // The lease is renewed on these threads.
+            yield_now().await;
+        }
+        if has_changed {
+            self.install(Arc::unwrap_or_clone(manifest), now).await?;
+        }
+        Ok(has_changed)
     }
 
     /// Returns the frozen memtable, which an earlier step that failed may have left.
@@ -114,12 +129,6 @@ impl Archiver {
     }
 
     async fn merge(&mut self, merge: &Merge, now: Now) -> Result<Vec<Segment>> {
-        if let ([only], []) = (&merge.newer[..], &merge.older[..]) {
-            return Ok(vec![Segment {
-                level: merge.into,
-                ..only.clone()
-            }]);
-        }
         let index = self.index.clone();
         let mut inputs = Vec::new();
         for segment in &merge.newer {
@@ -127,7 +136,7 @@ impl Archiver {
         }
         let newer: Items = Box::new(set::merge(inputs.iter().map(|pages| items(pages))));
         let mut newer = newer.peekable();
-        let mut output = Output::new(self, IdKind::Request, merge.into, now);
+        let mut output = Output::new(self, merge.newer[0].kind, merge.into, now);
         for segment in &merge.older {
             let pages = index.reader.all_pages(segment).await?;
             let union: Items = {
@@ -143,23 +152,10 @@ impl Archiver {
     }
 
     /// Makes the next manifest durable, and then deletes what it no longer lists.
-    async fn replace(
-        &mut self,
-        removed: Vec<SegmentName>,
-        added: Vec<Segment>,
-        archived_through: Option<Version>,
-        now: Now,
-    ) -> Result<()> {
-        let (mut manifest, mut unlisted) = (
-            Manifest::clone(&self.index.manifest()),
-            HashSet::from_iter(removed),
-        );
-        manifest
-            .segments
-            .retain(|segment| !unlisted.contains(&segment.name));
-        unlisted.retain(|name| added.iter().all(|segment| segment.name != *name));
-        manifest.segments.extend(added);
-        manifest.archived_through = archived_through.unwrap_or(manifest.archived_through);
+    async fn install(&mut self, manifest: Manifest, now: Now) -> Result<()> {
+        let listed: HashSet<_> = manifest.names().collect();
+        let before = self.index.manifest();
+        let mut unlisted: HashSet<_> = before.names().filter(|it| !listed.contains(it)).collect();
 
         let (durable, is_durable) = oneshot::channel();
         *self.index.proposal.lock() = Some(Proposal { manifest, durable });
@@ -168,26 +164,26 @@ impl Archiver {
             .map_err(|_| Unavailable("the catalog could not be written".into()))?;
         self.index.reader.forget(&unlisted);
 
-        let (store, version) = (&self.index.reader.store, self.index.tables.lock().version);
+        let (stores, version) = (self.index.reader.stores(), self.index.tables.lock().version);
         if self
             .swept_at
             .is_none_or(|swept_at| now.uptime >= swept_at + SWEEP_PERIOD)
         {
             self.swept_at = Some(now.uptime);
-            let listed: HashSet<_> = self.index.manifest().names().collect();
-            let found = within(LIST_OR_DELETE_TIMEOUT, store.list())
-                .await
-                .unwrap_or_default();
-            unlisted.extend(
-                found
-                    .into_iter()
-                    .map(|(name, _)| name)
-                    .filter(|name| name.began < version && !listed.contains(name)),
-            );
+            for store in &stores {
+                let found = within(LIST_OR_DELETE_TIMEOUT, store.list()).await;
+                let found = found.into_iter().flatten().map(|(name, _)| name);
+                unlisted
+                    .extend(found.filter(|name| name.began < version && !listed.contains(name)));
+            }
         }
         if !unlisted.is_empty() {
             let names = unlisted.into_iter().sorted().collect_vec();
-            within(LIST_OR_DELETE_TIMEOUT, store.delete(&names)).await?;
+            let deletions = stores
+                .iter()
+                .map(|store| store.delete(&names))
+                .collect_vec();
+            within(LIST_OR_DELETE_TIMEOUT, try_join_all(deletions)).await?;
             tracing::info!(objects = names.len(), first = %names[0], "deleted ids that had expired or were merged");
         }
         Ok(())
@@ -261,17 +257,20 @@ impl<'a> Output<'a> {
 
     async fn extend(&mut self, items: Items<'_>) -> Result<()> {
         let segment_ids = self.archiver.segment_ids();
+        // A memtable of the usual size makes one segment of each kind.
+        let ids_max = segment_ids
+            * if self.level == 0 {
+                FIRST_LEVELS_SEGMENTS
+            } else {
+                1
+            };
         for item in items {
-            if item
-                .1
-                .is_some_and(|receipt| receipt.newest_row < self.now.dropped_before)
-            {
+            if set::newest_row(&item) < self.now.dropped_before {
                 continue;
             }
             self.page.push(item);
             if self.page.len() >= (segment_ids / PAGES).max(segment_ids.isqrt()) {
-                // A memtable makes one segment of each kind, whatever its size.
-                if self.end_page() >= segment_ids as u64 && self.level > 0 {
+                if self.end_page() >= ids_max as u64 {
                     self.end_segment().await?;
                 }
                 // The lease is renewed on these threads.
@@ -295,15 +294,14 @@ impl<'a> Output<'a> {
             archiver,
             kind,
             level,
-            now,
             ..
         } = self;
-        let writer = self.writer.get_or_insert_with(|| {
-            SegmentWriter::new(archiver.new_name(), *kind, *level, now.uptime)
-        });
+        let writer = self
+            .writer
+            .get_or_insert_with(|| SegmentWriter::new(archiver.new_name(), *kind, *level));
         let (extent, page) = writer.add(IdSet::from_sorted(self.page.drain(..)));
-        // What a merge writes is mostly old, and would push out what is recent.
-        if *level == 0 {
+        // What later merges write is mostly old, and would push out what is recent.
+        if *level <= 1 {
             archiver
                 .index
                 .reader
@@ -318,11 +316,10 @@ impl<'a> Output<'a> {
             return Ok(());
         };
         let reader = &self.archiver.index.reader;
-        let uploaded = within(
-            4 * timeout_for(bytes.len() as u64),
-            reader.store.put(segment.name, bytes),
-        )
-        .await;
+        let uploads = (reader.stores().into_iter())
+            .map(|store| store.put(segment.name, bytes.clone()))
+            .collect_vec();
+        let uploaded = within(4 * timeout_for(2 * segment.bytes()), try_join_all(uploads)).await;
         uploaded.inspect_err(|_| reader.forget(&HashSet::from([segment.name])))?;
         reader
             .footers

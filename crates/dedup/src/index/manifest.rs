@@ -1,14 +1,12 @@
 //! The list of segments, and the decisions on it: which have expired, and which to merge.
 //!
-//! Ids of blocks and records are never merged. Their segments expire whole, within about an hour.
-//!
-//! Ids of requests last for weeks, and a late or timeless request must not cost a read in each of
-//! thousands of segments. So they are merged in levels, as in LevelDB. Above level 0 a level's
+//! Ids last for weeks, and a late or timeless one must not cost a read in each of thousands of
+//! segments. So those of each kind are merged in levels, as in LevelDB. Above level 0 a level's
 //! segments do not overlap, and each level holds eight times the one before. A look-up then meets
-//! one segment a level, and a month at 10,000 requests a second has six levels. Since ids mostly
-//! come in the order of their times, a segment often moves on without being rewritten.
+//! one segment a level, and a month at 10,000 ids a second has six levels. Since ids mostly come in
+//! the order of their times, a segment often moves on without being rewritten.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use itertools::Itertools;
 use stratum_model::{Nanos, Version};
@@ -17,13 +15,8 @@ use stratum_wire::message;
 use super::{objects::SegmentName, segment::Segment};
 use crate::IdKind;
 
-/// Longer than the default retries of any OpenTelemetry client, and than most restarts of a
-/// Collector.
-const BLOCK_LIFETIME: Duration = Duration::from_hours(1);
-/// As long as a Collector retries by default.
-const RECORD_LIFETIME: Duration = Duration::from_mins(5);
 /// Level 0 is merged when it has this many, and level 1 holds as many full ones.
-const FIRST_LEVELS_SEGMENTS: usize = 4;
+pub(super) const FIRST_LEVELS_SEGMENTS: usize = 4;
 const LEVEL_GROWTH: u64 = 8;
 
 /// The ids that have left the ledger. It is itself a row of the ledger.
@@ -35,17 +28,16 @@ pub struct Manifest {
 }
 message!(Manifest { 1 archived_through, 2 segments });
 
-/// The times by which ids expire.
+/// The times by which ids are archived, and expire.
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
-    /// For how long leaders have run. It stands still while none does, so an outage uses up no id's
-    /// lifetime.
+    /// For how long leaders have run.
     pub uptime: Duration,
     /// Rows before this time are gone for good.
     pub dropped_before: Nanos,
 }
 
-/// Segments of requests that are to be replaced by their union, in the level `into`.
+/// Segments of one kind that are to be replaced by their union, in the level `into`.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Merge {
     /// From the level before. They are few or small enough to be read at once.
@@ -61,14 +53,14 @@ impl Manifest {
         self.segments.iter().map(|segment| segment.name)
     }
 
-    pub(super) fn expired(&self, now: Now) -> Vec<SegmentName> {
-        let has_expired = |segment: &&Segment| match segment.kind {
-            IdKind::Request => segment
-                .newest_row
-                .is_some_and(|newest| newest < now.dropped_before),
-            IdKind::Block => now.uptime.saturating_sub(segment.written_at) > BLOCK_LIFETIME,
-            IdKind::Record => now.uptime.saturating_sub(segment.written_at) > RECORD_LIFETIME,
-        };
+    /// Lists `added` in place of `removed`.
+    pub(super) fn replace(&mut self, removed: &HashSet<SegmentName>, added: Vec<Segment>) {
+        self.segments.retain(|it| !removed.contains(&it.name));
+        self.segments.extend(added);
+    }
+
+    pub(super) fn expired(&self, now: Now) -> HashSet<SegmentName> {
+        let has_expired = |segment: &&Segment| segment.newest_row < Some(now.dropped_before);
         self.segments
             .iter()
             .filter(has_expired)
@@ -79,13 +71,20 @@ impl Manifest {
     /// The merge for the level that is furthest over its size, if any is. A full segment has
     /// `segment_ids`.
     pub(super) fn next_merge(&self, segment_ids: usize) -> Option<Merge> {
-        let requests = self
-            .segments
-            .iter()
-            .filter(|segment| segment.kind == IdKind::Request);
+        let merges = IdKind::ALL.map(|kind| self.next_merge_of(kind, segment_ids));
+        let fullest = merges
+            .into_iter()
+            .flatten()
+            .max_by(|a, b| a.0.total_cmp(&b.0));
+        fullest.map(|(_, merge)| merge)
+    }
+
+    /// With how many times its size the level is.
+    fn next_merge_of(&self, kind: IdKind, segment_ids: usize) -> Option<(f64, Merge)> {
+        let of_kind = self.segments.iter().filter(|segment| segment.kind == kind);
         let mut levels =
-            vec![Vec::new(); usize::from(requests.clone().map(|it| it.level).max()?) + 2];
-        for segment in requests.sorted_by_key(|segment| segment.first) {
+            vec![Vec::new(); usize::from(of_kind.clone().map(|it| it.level).max()?) + 2];
+        for segment in of_kind.sorted_by_key(|segment| segment.first) {
             levels[usize::from(segment.level)].push(segment);
         }
         let ids = |segments: &[&Segment]| {
@@ -115,18 +114,23 @@ impl Manifest {
         };
         let rewritten_per_id = |newer: &[&Segment]| ids(overlapped_by(newer)) / ids(newer);
         let choices = levels[level].chunks(if level == 0 {
-            2 * FIRST_LEVELS_SEGMENTS
+            // They are all read at once.
+            let most = (2 * FIRST_LEVELS_SEGMENTS).min(levels[0].len());
+            let ids_max = (2 * FIRST_LEVELS_SEGMENTS * segment_ids) as f64;
+            let fits = |&count: &usize| ids(&levels[0][..count]) <= ids_max;
+            (1..=most).rfind(fits).unwrap_or(1)
         } else {
             1
         });
         let newer = choices.take(if level == 0 { 1 } else { usize::MAX });
         let newer = newer.min_by(|a, b| rewritten_per_id(a).total_cmp(&rewritten_per_id(b)))?;
         let owned = |segments: &[&Segment]| segments.iter().copied().cloned().collect();
-        Some(Merge {
+        let merge = Merge {
             newer: owned(newer),
             older: owned(overlapped_by(newer)),
             into: u8::try_from(level + 1).ok()?,
-        })
+        };
+        Some((fullness(level), merge))
     }
 }
 

@@ -8,8 +8,8 @@
 //!    under `ids/`. A new [`Manifest`] lists those, and goes into the ledger with the next version.
 //!    The packs are then obsolete.
 //! 4. A look-up searches the memtable, and the pages of segments whose ranges hold any of its ids.
-//!    Pages are cached as they are written, so with enough memory a look-up of the last hour reads
-//!    nothing from the bucket.
+//!    Pages are cached as they are written, so a look-up of fresh ids reads little or nothing from
+//!    the bucket.
 //!
 //! So a new leader reads the manifest and a few seconds of packs, however many ids there are, and
 //! fetches pages as they are wanted. A leader that is short of memory forgets nothing, and reads
@@ -22,15 +22,17 @@ mod archiver;
 mod cache;
 mod manifest;
 mod memtable;
+mod mender;
 mod objects;
 mod reader;
 mod rebuild;
 mod segment;
 #[cfg(test)]
 mod tests;
+mod troubles;
 mod validation;
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
@@ -45,11 +47,12 @@ pub use self::{
     validation::{Lookup, NextPack},
 };
 use self::{memtable::Memtable, objects::Result, reader::Reader, validation::PackList};
-use crate::{IdKind, Ids};
+use crate::{IdKind, Ids, Item, set::newest_row};
 
-/// Two minutes of the busiest cluster that we design for, in which segments could not be written.
-const UNARCHIVED_BYTES_MAX: usize = 256 << 20;
-/// An hour of that cluster's.
+/// Of ids that wait to be written to segments. Within this range, it is half of the index's memory.
+/// The most is seven seconds of the busiest cluster that we design for.
+const UNARCHIVED_BYTES: RangeInclusive<usize> = 16 << 20..=256 << 20;
+/// A few minutes of that cluster's.
 const WARMED_SEGMENTS_MAX: usize = 512;
 
 /// The ids that one version added: a row of the ledger.
@@ -183,10 +186,11 @@ impl IdIndex {
 
     /// Whether so many ids wait to be archived that no more should be added.
     pub fn is_backlogged(&self) -> bool {
-        self.tables.lock().active.memory_bytes() > UNARCHIVED_BYTES_MAX
+        let (least, most) = UNARCHIVED_BYTES.into_inner();
+        self.tables.lock().active.memory_bytes() > (self.memory_bytes / 2).clamp(least, most)
     }
 
-    /// Those of `wanted` that were published before this call, with their receipts. A request whose
+    /// Those of `wanted` that were published before this call, with their receipts. An id whose
     /// rows are all before `dropped_before` counts as absent, whether or not a merge has dropped it
     /// yet.
     pub async fn find(&self, wanted: &Ids, dropped_before: Nanos) -> Result<Ids> {
@@ -200,7 +204,15 @@ impl IdIndex {
     /// The first step of checking a commit of `ids`.
     pub async fn look_up(&self, ids: &Ids, dropped_before: Nanos) -> Result<Lookup> {
         let later = self.tables.lock().later.clone();
-        let found_any = !self.find(ids, dropped_before).await?.is_empty();
+        let found = self.find(ids, dropped_before).await?;
+        let is_revised = |kind, (id, stored): Item| {
+            let new = ids[kind].get(id).and_then(|(_, receipt)| receipt);
+            (new.zip(stored))
+                .is_some_and(|(new, stored)| new.notes.revision > stored.notes.revision)
+        };
+        let found_any = IdKind::ALL
+            .into_iter()
+            .any(|kind| found[kind].iter().any(|item| !is_revised(kind, item)));
         Ok(Lookup { found_any, later })
     }
 
@@ -237,7 +249,7 @@ impl IdIndex {
                 .flat_map(|set| set.matching(&wanted[kind]))
                 .chain(archived);
             items
-                .filter(|(_, receipt)| receipt.is_none_or(|it| it.newest_row >= dropped_before))
+                .filter(|item| newest_row(item) >= dropped_before)
                 .collect()
         }))
     }

@@ -1,4 +1,4 @@
-//! The objects under `ids/`: their names, and what the index needs of a bucket.
+//! The objects under `ids/`, and their copies: their names, and what the index needs of a bucket.
 
 use std::{fmt, ops::Range, time::Duration};
 
@@ -6,6 +6,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_model::Version;
 use stratum_wire::message;
+
+/// How often the segments are listed, for what failed writes have left and for copies that are gone.
+pub(super) const SWEEP_PERIOD: Duration = Duration::from_hours(1);
+pub(super) const LIST_OR_DELETE_TIMEOUT: Duration = Duration::from_mins(1);
 
 /// The bucket failed, or did not answer in time. Trying again may help.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,9 +29,18 @@ message!(SegmentName { 1 began, 2 unique });
 
 impl SegmentName {
     pub const FOLDER: &str = "ids";
+    /// Has a second copy of each segment, at the same path within it.
+    pub const COPIES_FOLDER: &str = "id-copies";
 
-    /// The inverse of `Display`. `None` for a path that Stratum would not have written.
-    pub fn parse(path: &str) -> Option<Self> {
+    /// Its path in one of those two folders.
+    pub fn path_in(self, folder: &str) -> String {
+        // S3 limits requests by prefix, so names are spread over 16 of them.
+        let Self { began, unique } = self;
+        format!("{folder}/{:x}/{began}-{unique:016x}.ids", unique % 16)
+    }
+
+    /// The inverse of [`Self::path_in`]. `None` for a path that Stratum would not have written.
+    pub fn parse(path: &str, folder: &str) -> Option<Self> {
         let (began, unique) = path
             .rsplit_once('/')?
             .1
@@ -37,21 +50,13 @@ impl SegmentName {
             began: Version(began.parse().ok()?),
             unique: u64::from_str_radix(unique, 16).ok()?,
         };
-        (name.to_string() == path).then_some(name)
+        (name.path_in(folder) == path).then_some(name)
     }
 }
 
 impl fmt::Display for SegmentName {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        // S3 limits requests by prefix, so names are spread over 16 of them.
-        write!(
-            formatter,
-            "{}/{:x}/{}-{:016x}.ids",
-            Self::FOLDER,
-            self.unique % 16,
-            self.began,
-            self.unique
-        )
+        formatter.write_str(&self.path_in(Self::FOLDER))
     }
 }
 
@@ -65,6 +70,15 @@ pub trait SegmentStore: Send + Sync {
     async fn list(&self) -> Result<Vec<(SegmentName, u64)>>;
     /// Those that are already gone count as deleted.
     async fn delete(&self, names: &[SegmentName]) -> Result<()>;
+    /// Where a second copy of each segment is kept, if anywhere.
+    fn copies(&self) -> Option<&dyn SegmentStore> {
+        None
+    }
+}
+
+/// `store`, and then its copies.
+pub(super) fn with_copies(store: &dyn SegmentStore) -> Vec<&dyn SegmentStore> {
+    std::iter::once(store).chain(store.copies()).collect()
 }
 
 pub(crate) async fn within<T>(

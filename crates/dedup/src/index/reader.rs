@@ -1,11 +1,16 @@
 //! Reads segments: pages through the cache for look-ups, and whole objects for merges.
 //!
-//! A segment that is lost or damaged reads as empty. Its retries are then stored twice, which is
-//! logged and counted. The alternative is to refuse, for weeks, every write whose ids it might
-//! hold.
+//! A section that cannot be read from one copy of its segment is read from the other, and the
+//! segment is noted for mending. If both are lost or damaged, it reads as empty. Its retries are
+//! then stored twice, which is logged and counted. The alternative is to refuse, for weeks, every
+//! write whose ids it might hold.
+//!
+//! An error proves no damage, so it fails the look-up. But if a section gives only errors for long,
+//! while the bucket answers other reads, its segment is passed over until it can be read again.
 
 use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use stratum_model::Extent;
@@ -14,12 +19,13 @@ use tokio::sync::Semaphore;
 
 use super::{
     cache::Cache,
-    objects::{Result, SegmentName, SegmentStore, Unavailable, within},
+    objects::{Result, SegmentName, SegmentStore, Unavailable, with_copies, within},
     segment::{Footer, PageEntry, Section, Segment},
+    troubles::{LOOK_UP_TIMEOUT, MERGE_TIMEOUT, Troubles},
 };
 use crate::{IdSet, set::Item};
 
-/// A new leader reads half a dozen sections of each of an hour's 400 segments.
+/// A new leader reads half a dozen sections of each of several hundred segments.
 const GETS_IN_FLIGHT_MAX: usize = 256;
 /// Bytes can be damaged on their way, too.
 const ATTEMPTS: u32 = 3;
@@ -32,6 +38,7 @@ pub struct Reader {
     pub store: Arc<dyn SegmentStore>,
     pub footers: Cache<Footer>,
     pub pages: Cache<IdSet>,
+    pub troubles: Troubles,
     gets_in_flight: Semaphore,
 }
 
@@ -45,8 +52,14 @@ impl Reader {
             store,
             footers,
             pages,
+            troubles: Troubles::default(),
             gets_in_flight: Semaphore::new(GETS_IN_FLIGHT_MAX),
         }
+    }
+
+    /// Each should have every segment.
+    pub fn stores(&self) -> Vec<&dyn SegmentStore> {
+        with_copies(&*self.store)
     }
 
     /// The items of `segment` whose ids are `wanted`. `is_listed` tells whether the manifest still
@@ -57,6 +70,9 @@ impl Reader {
         wanted: &IdSet,
         is_listed: &(dyn Fn() -> bool + Sync),
     ) -> Result<Vec<Item>> {
+        if self.troubles.has_failed_for(segment.name, LOOK_UP_TIMEOUT) {
+            return Ok(Vec::new());
+        }
         let footer = self
             .section(&self.footers, segment.name, segment.footer, is_listed)
             .await?;
@@ -100,11 +116,17 @@ impl Reader {
 
     /// Every page of a segment that is listed, in order and past the cache.
     pub async fn all_pages(&self, segment: &Segment) -> Result<Vec<IdSet>> {
+        if self.troubles.has_failed_for(segment.name, MERGE_TIMEOUT) {
+            return Ok(Vec::new());
+        }
         let footer = self
             .section(&self.footers, segment.name, segment.footer, &|| true)
             .await?;
         let mut whole = Default::default();
-        if let Ok(Some(bytes)) = self.get(segment.name, 0..segment.footer.offset, 1).await {
+        if let Ok(Some(bytes)) = self
+            .get(&*self.store, segment.name, 0..segment.footer.offset, 1)
+            .await
+        {
             whole = bytes;
         }
         let mut pages = Vec::new();
@@ -128,6 +150,7 @@ impl Reader {
     pub fn forget(&self, segments: &HashSet<SegmentName>) {
         self.footers.remove(segments);
         self.pages.remove(segments);
+        segments.iter().for_each(|name| self.troubles.remove(*name));
     }
 
     async fn section<T: Section>(
@@ -156,21 +179,32 @@ impl Reader {
     ) -> Result<T> {
         let mut failure = None;
         for attempt in 1..=ATTEMPTS {
-            match self.get(name, extent.range(), attempt).await {
-                Ok(Some(bytes)) if extent.matches(&bytes) => match T::decode(&bytes) {
-                    Ok(section) => return Ok(section),
-                    Err(error @ Error::TooNew(_)) => {
-                        return Err(Unavailable(format!("{name}: {error}")));
+            for (copy, store) in self.stores().into_iter().enumerate() {
+                match self.get(store, name, extent.range(), attempt).await {
+                    Ok(Some(bytes)) if extent.matches(&bytes) => match T::decode(&bytes) {
+                        Ok(section) => {
+                            self.troubles.note_success(name, extent.offset, copy > 0);
+                            return Ok(section);
+                        }
+                        Err(error @ Error::TooNew(_)) => {
+                            return Err(Unavailable(format!("{name}: {error}")));
+                        }
+                        Err(Error::Malformed(_)) => {}
+                    },
+                    Ok(_) if !is_listed() => {
+                        return Err(Unavailable(format!(
+                            "{name} was replaced while it was read"
+                        )));
                     }
-                    Err(Error::Malformed(_)) => {}
-                },
-                Ok(_) if !is_listed() => {
-                    return Err(Unavailable(format!(
-                        "{name} was replaced while it was read"
-                    )));
+                    Ok(_) => {}
+                    Err(error) => failure = Some(Unavailable(format!("{name}: {error}"))),
                 }
-                Ok(_) => {}
-                Err(error) => failure = Some(error),
+            }
+            // After each attempt, since the caller may not wait for the last.
+            if let Some(error) = &failure {
+                let no_segment = self.get(&*self.store, SegmentName::default(), 0..1, 1);
+                let bucket_answers = no_segment.await.is_ok();
+                (self.troubles).note_failure(name, extent.offset, bucket_answers, error);
             }
         }
         failure.map_or(Ok(()), Err)?;
@@ -179,17 +213,28 @@ impl Reader {
         Ok(T::default())
     }
 
+    /// The whole object, if `store` has it and every checksum in it holds.
+    pub async fn sound_copy(
+        &self,
+        store: &dyn SegmentStore,
+        segment: &Segment,
+    ) -> Result<Option<Bytes>> {
+        let whole = self.get(store, segment.name, 0..segment.bytes(), 2).await?;
+        Ok(whole.filter(|whole| segment.is_sound(whole)))
+    }
+
     async fn get(
         &self,
+        store: &dyn SegmentStore,
         name: SegmentName,
         range: Range<u64>,
         attempt: u32,
-    ) -> Result<Option<bytes::Bytes>> {
+    ) -> Result<Option<Bytes>> {
         let _permit = self.gets_in_flight.acquire().await;
         metrics::counter!("stratum_catalog_id_reads_total").increment(1);
         within(
             timeout_for(range.end - range.start) * attempt,
-            self.store.get(name, range),
+            store.get(name, range),
         )
         .await
     }

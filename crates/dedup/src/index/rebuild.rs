@@ -4,16 +4,16 @@
 //! even one that no manifest listed. And a segment is deleted only once its ids have expired or are
 //! in others. So the new manifest simply lists them all.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use stratum_model::{Extent, Version};
 use stratum_wire::Error;
 
 use super::{
     Manifest,
     manifest::level_for,
-    objects::{Result, SegmentName, SegmentStore, Unavailable},
+    objects::{Result, SegmentName, SegmentStore, Unavailable, with_copies},
     segment::{Footer, Section, Segment, TRAILER_BYTES},
 };
 use crate::{Id, IdKind};
@@ -21,22 +21,29 @@ use crate::{Id, IdKind};
 const SEGMENTS_AT_ONCE_MAX: usize = 64;
 
 impl Manifest {
-    /// For a ledger whose uptime is zero, so every id has its whole lifetime before it. Also returns
-    /// the segments that are damaged, which it leaves out. Nothing else may be writing to `store`.
+    /// Also returns the segments that are damaged, which it leaves out. Nothing else may be writing to
+    /// `store`.
     pub async fn rebuild(
         store: &dyn SegmentStore,
         archived_through: Version,
     ) -> Result<(Self, Vec<SegmentName>)> {
-        let mut objects = store.list().await?;
-        objects.sort();
-        let described = stream::iter(objects.clone())
-            .map(|(name, bytes)| describe(store, name, bytes))
-            .buffered(SEGMENTS_AT_ONCE_MAX);
+        let mut objects = BTreeMap::<_, Vec<_>>::new();
+        for store in with_copies(store) {
+            for (name, bytes) in store.list().await? {
+                objects.entry(name).or_default().push((store, bytes));
+            }
+        }
+        let described: Vec<_> = (objects.iter())
+            .map(|(name, copies)| describe(*name, copies).boxed())
+            .collect();
+        let described = stream::iter(described).buffered(SEGMENTS_AT_ONCE_MAX);
         let described: Vec<_> = described.try_collect().await?;
         let damaged = objects.iter().zip(&described).filter(|it| it.1.is_none());
         let damaged = damaged.map(|((name, _), _)| *name).collect();
         let mut segments: Vec<_> = described.into_iter().flatten().collect();
-        assign_levels(&mut segments);
+        for kind in IdKind::ALL {
+            assign_levels(&mut segments, kind);
+        }
         let manifest = Self {
             archived_through,
             segments,
@@ -45,17 +52,21 @@ impl Manifest {
     }
 }
 
-/// `None` if it is damaged.
+/// From any of its `copies`, each with its length. `None` if they are all damaged.
 async fn describe(
-    store: &dyn SegmentStore,
     name: SegmentName,
-    bytes: u64,
+    copies: &[(&dyn SegmentStore, u64)],
 ) -> Result<Option<Segment>> {
-    match try_to_describe(store, name, bytes).await? {
-        // Bytes can be damaged on their way, too.
-        None => try_to_describe(store, name, bytes).await,
-        segment => Ok(segment),
+    let mut outcome = Ok(None);
+    // Twice, since bytes can be damaged on their way too.
+    for (store, bytes) in [copies, copies].concat() {
+        match try_to_describe(store, name, bytes).await {
+            Ok(Some(segment)) => return Ok(Some(segment)),
+            Ok(None) => {}
+            Err(error) => outcome = Err(error),
+        }
     }
+    outcome
 }
 
 async fn try_to_describe(
@@ -73,7 +84,7 @@ async fn try_to_describe(
     let footer = store.get(name, extent.range()).await?;
     let footer = footer.filter(|footer| extent.matches(footer));
     match footer.map(|footer| Footer::decode(&footer)) {
-        Some(Ok(footer)) => Ok(footer.describe(name, extent, Duration::ZERO)),
+        Some(Ok(footer)) => Ok(footer.describe(name, extent)),
         Some(Err(error @ Error::TooNew(_))) => Err(Unavailable(format!("{name}: {error}"))),
         Some(Err(Error::Malformed(_))) | None => Ok(None),
     }
@@ -92,14 +103,14 @@ fn footer_extent(trailer: &[u8], end: u64) -> Option<Extent> {
     })
 }
 
-/// Puts each segment of requests, oldest first, into the last level in which it overlaps no other.
+/// Puts each segment of `kind`, oldest first, into the last level in which it overlaps no other.
 /// Any order of levels gives the same answers; this one leaves little to merge.
-fn assign_levels(segments: &mut [Segment]) {
-    let is_merged = |segment: &Segment| segment.kind == IdKind::Request;
-    let last_level = level_for(segments.iter().filter(|it| is_merged(it)).count());
+fn assign_levels(segments: &mut [Segment], kind: IdKind) {
+    let is_of_kind = |segment: &Segment| segment.kind == kind;
+    let last_level = level_for(segments.iter().filter(|it| is_of_kind(it)).count());
     // The first and the last id of each segment, by level.
     let mut levels = vec![BTreeMap::<Id, Id>::new(); usize::from(last_level) + 1];
-    for segment in segments.iter_mut().filter(|it| is_merged(it)) {
+    for segment in segments.iter_mut().filter(|it| is_of_kind(it)) {
         let has_room = |&level: &u8| {
             let before = levels[usize::from(level)]
                 .range(..=segment.last)

@@ -8,17 +8,17 @@
 //! The manifest gives the place of the footer, so the last two fields, of 4 bytes each, serve
 //! only to read a segment without it.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use stratum_model::{Extent, Nanos};
 use stratum_wire::{Error, decode, encode, message};
 
 use super::objects::SegmentName;
-use crate::{Id, IdKind, IdSet};
+use crate::{Id, IdKind, IdSet, set::newest_row};
 
-/// Of this kind of object.
-const VERSION: u32 = 1;
+/// Of this kind of object. Version 1 had hashes of 64 bits.
+const VERSION: u32 = 2;
 /// The footer's length and checksum.
 pub const TRAILER_BYTES: u64 = 8;
 
@@ -33,17 +33,36 @@ pub struct Segment {
     pub first: Id,
     pub last: Id,
     pub footer: Extent,
-    /// The newest of its receipts.
+    /// Of the rows under its ids. `None` for legacy ids of blocks and records, which are of no use.
     pub newest_row: Option<Nanos>,
-    /// In the leaders' uptime. All of its ids were committed by then.
-    pub written_at: Duration,
 }
-message!(Segment { 1 name, 2 kind, 3 level, 4 ids, 5 first, 6 last, 7 footer, 8 newest_row, 9 written_at });
+// Field 9 held the time at which it was written.
+message!(Segment { 1 name, 2 kind, 3 level, 4 ids, 5 first, 6 last, 7 footer, 8 newest_row });
 
 impl Segment {
     pub fn range(&self) -> RangeInclusive<Id> {
         self.first..=self.last
     }
+
+    /// The length of its object.
+    pub fn bytes(&self) -> u64 {
+        self.footer.range().end + TRAILER_BYTES
+    }
+
+    /// Whether `whole` is its object, undamaged.
+    pub fn is_sound(&self, whole: &[u8]) -> bool {
+        let section = |extent: Extent| {
+            let bytes = whole.get(extent.range().start as usize..extent.range().end as usize);
+            bytes.filter(|bytes| extent.matches(bytes))
+        };
+        let footer = section(self.footer).and_then(|bytes| Footer::decode(bytes).ok());
+        whole.ends_with(trailer(self.footer).as_flattened())
+            && footer.is_some_and(|it| it.pages.iter().all(|page| section(page.extent).is_some()))
+    }
+}
+
+fn trailer(footer: Extent) -> [[u8; 4]; 2] {
+    [footer.length, footer.checksum].map(u32::to_le_bytes)
 }
 
 #[derive(Clone, Debug, Default)]
@@ -58,12 +77,7 @@ message!(Footer { 1 version, 2 kind, 3 pages, 4 ids, 5 newest_row });
 
 impl Footer {
     /// Its segment, in level 0, unless that has no pages. The footer itself lies at `extent`.
-    pub fn describe(
-        &self,
-        name: SegmentName,
-        extent: Extent,
-        written_at: Duration,
-    ) -> Option<Segment> {
+    pub fn describe(&self, name: SegmentName, extent: Extent) -> Option<Segment> {
         Some(Segment {
             name,
             kind: self.kind,
@@ -73,7 +87,6 @@ impl Footer {
             last: self.pages.last()?.last,
             footer: extent,
             newest_row: self.newest_row,
-            written_at,
         })
     }
 }
@@ -125,13 +138,12 @@ pub struct SegmentWriter {
 }
 
 impl SegmentWriter {
-    pub fn new(name: SegmentName, kind: IdKind, level: u8, written_at: Duration) -> Self {
+    pub fn new(name: SegmentName, kind: IdKind, level: u8) -> Self {
         Self {
             segment: Segment {
                 name,
                 kind,
                 level,
-                written_at,
                 ..Segment::default()
             },
             footer: Footer {
@@ -150,10 +162,7 @@ impl SegmentWriter {
             self.footer.pages.is_empty() || self.segment.last < first,
             "pages come in order"
         );
-        let newest_row = page
-            .iter()
-            .map_while(|(_, receipt)| Some(receipt?.newest_row))
-            .max();
+        let newest_row = page.iter().map(|item| newest_row(&item)).max();
         self.segment.newest_row = self.segment.newest_row.max(newest_row);
         self.segment.ids += page.len() as u64;
         let message = (page,);
@@ -170,11 +179,7 @@ impl SegmentWriter {
     pub fn finish(mut self) -> (Segment, Footer, Bytes) {
         (self.footer.ids, self.footer.newest_row) = (self.segment.ids, self.segment.newest_row);
         let footer = self.append(&encode(&self.footer));
-        self.bytes.extend(
-            [footer.length, footer.checksum]
-                .map(u32::to_le_bytes)
-                .as_flattened(),
-        );
+        self.bytes.extend(trailer(footer).as_flattened());
         (
             Segment {
                 footer,

@@ -14,13 +14,23 @@ struct Bucket {
     objects: Mutex<BTreeMap<SegmentName, Bytes>>,
     gets: Mutex<usize>,
     is_down: Mutex<bool>,
+    /// Reads of these fail until they are written again.
+    unreadable: Mutex<Vec<SegmentName>>,
+    copies: Option<Box<Bucket>>,
 }
 
 #[async_trait]
 impl SegmentStore for Bucket {
     async fn put(&self, name: SegmentName, bytes: Bytes) -> Result<()> {
-        assert_eq!(SegmentName::parse(&name.to_string()), Some(name));
-        assert!(self.objects.lock().insert(name, bytes).is_none());
+        assert_eq!(SegmentName::parse(&name.to_string(), "ids"), Some(name));
+        let earlier = self.objects.lock().insert(name, bytes.clone());
+        let was_unreadable = self
+            .unreadable
+            .lock()
+            .extract_if(.., |it| *it == name)
+            .count()
+            > 0;
+        assert!(earlier.is_none_or(|it| was_unreadable || it.iter().all(|&byte| byte == 0)));
         Ok(())
     }
 
@@ -32,7 +42,7 @@ impl SegmentStore for Bucket {
             .lock()
             .get(&name)
             .map(|bytes| bytes.slice(range.start as usize..range.end as usize));
-        if *self.is_down.lock() {
+        if *self.is_down.lock() || self.unreadable.lock().contains(&name) {
             Err(Unavailable("down".into()))
         } else {
             Ok(bytes)
@@ -50,6 +60,10 @@ impl SegmentStore for Bucket {
     async fn delete(&self, names: &[SegmentName]) -> Result<()> {
         self.objects.lock().retain(|name, _| !names.contains(name));
         Ok(())
+    }
+
+    fn copies(&self) -> Option<&dyn SegmentStore> {
+        self.copies.as_deref().map(|copies| copies as _)
     }
 }
 
@@ -87,8 +101,20 @@ impl Ledger {
 
 impl Leader {
     fn new(memory_bytes: usize) -> Self {
+        Self::over(Bucket::default(), memory_bytes)
+    }
+
+    fn with_copies() -> Self {
+        let bucket = Bucket {
+            copies: Some(Box::default()),
+            ..Bucket::default()
+        };
+        Self::over(bucket, 1 << 30)
+    }
+
+    fn over(bucket: Bucket, memory_bytes: usize) -> Self {
         Self::open(
-            Arc::default(),
+            Arc::new(bucket),
             Ledger::default(),
             Now {
                 uptime: Duration::ZERO,
@@ -152,22 +178,22 @@ impl Leader {
 /// An id of each kind for each number. Most are in the order of their times, but some are late,
 /// early or timeless.
 fn ids(numbers: Range<i64>) -> Ids {
-    let item = |kind, number: i64| {
+    let item = |kind: IdKind, number: i64| {
         let hash = (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let time = match number % 100 {
             1 => (hash >> 8) as i64 % number,
             2 => number + 1_000_000,
-            3 => hash as i64 | i64::MIN,
+            3 if kind.has_receipts() => hash as i64 | i64::MIN,
             _ => number,
         };
-        let receipt = (kind == IdKind::Request).then_some(Receipt {
+        let receipt = kind.has_receipts().then_some(Receipt {
             newest_row: number,
             ..Receipt::default()
         });
         (
             Id {
                 time: time / 10,
-                hash,
+                hash: u128::from(hash) << 64 | 1,
             },
             receipt,
         )
@@ -214,22 +240,120 @@ async fn every_id_is_found_through_merges_and_restarts_with_a_read_for_each_leve
 }
 
 #[tokio::test]
-async fn each_kind_of_id_lasts_its_lifetime_and_then_leaves_the_bucket() {
-    let mut leader = Leader::new(1 << 30);
-    leader.commit(&ids(0..100), 300).await;
+async fn each_kind_of_id_lasts_as_long_as_its_rows_and_then_leaves_the_bucket() {
+    const UNIT: Nanos = 1 << 26;
+    let item = |kind: IdKind, time: i64| {
+        let receipt = Receipt {
+            newest_row: time * UNIT + UNIT - 1,
+            ..Receipt::default()
+        };
+        (Id { time, hash: 1 }, kind.has_receipts().then_some(receipt))
+    };
+    let ids = Ids::from_fn(|kind| (0..100).map(|time| item(kind, time)).collect());
+    let mut leader = Leader::with_copies();
+    leader.commit(&ids, 300).await;
     for (seconds, dropped_before, expected) in [
-        (300, 0, [100; 3]),
-        (1, 0, [100, 100, 0]),
-        (3299, 60, [40, 100, 0]),
-        (1, 99, [1, 0, 0]),
-        (1, 100, [0; 3]),
+        (301, 0, 100),
+        (30 * 86_400, 0, 100),
+        (1, 60 * UNIT, 40),
+        (1, 100 * UNIT - 1, 1),
+        (1, 100 * UNIT, 0),
     ] {
         leader.now.dropped_before = dropped_before;
         leader.commit(&Ids::default(), seconds).await;
-        assert_eq!(leader.find(&ids(0..100)).await.0, expected);
+        assert_eq!(leader.find(&ids).await.0, [expected; 3]);
         leader = leader.restart();
     }
-    assert_eq!(leader.bucket.list().await, Ok(Vec::new()));
+    for store in leader.index.reader.stores() {
+        assert_eq!(store.list().await, Ok(Vec::new()));
+    }
+}
+
+#[tokio::test]
+async fn either_copy_of_a_segment_serves_and_mends_the_other() {
+    let harms: [fn(&Bucket); 3] = [
+        |bucket| bucket.objects.lock().clear(),
+        |bucket| (bucket.objects.lock().values_mut()).for_each(|it| *it = vec![0; it.len()].into()),
+        |bucket| {
+            bucket
+                .unreadable
+                .lock()
+                .extend(bucket.objects.lock().keys())
+        },
+    ];
+    let mut leader = Leader::with_copies();
+    leader.commit(&ids(0..100), 300).await;
+    let bucket = leader.bucket.clone();
+    let (copies, sound) = (
+        bucket.copies.as_ref().unwrap(),
+        bucket.objects.lock().clone(),
+    );
+    for (harmed, harm) in harms
+        .map(|harm| (&*bucket, harm))
+        .into_iter()
+        .chain([(&**copies, harms[0])])
+    {
+        harm(harmed);
+        let (rebuilt, damaged) = Manifest::rebuild(&*bucket, Version(0)).await.unwrap();
+        assert_eq!((rebuilt.segments.len(), damaged.len()), (3, 0));
+        leader = leader.restart();
+        assert_eq!(leader.find(&ids(0..100)).await.0, [100; 3]);
+        for _ in &sound {
+            leader.commit(&Ids::default(), 1).await;
+        }
+        assert!(*harmed.objects.lock() == sound && harmed.unreadable.lock().is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_stays_unreadable_is_passed_over_unless_the_whole_bucket_fails() {
+    let mut leader = Leader::new(1 << 30);
+    leader.commit(&ids(0..100), 300).await;
+    let mut leader = leader.restart();
+    let failures = async |leader: &Leader| {
+        let mut failures = 0;
+        for _ in 0..60 {
+            failures += usize::from(leader.index.find(&ids(0..100), 0).await.is_err());
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        failures
+    };
+    *leader.bucket.is_down.lock() = true;
+    assert_eq!(failures(&leader).await, 60);
+    *leader.bucket.is_down.lock() = false;
+
+    let first = *leader.bucket.objects.lock().keys().next().unwrap();
+    leader.bucket.unreadable.lock().push(first);
+    assert_eq!(failures(&leader).await, 20);
+    assert_eq!(leader.find(&ids(0..100)).await.0, [0, 100, 100]);
+
+    leader.bucket.unreadable.lock().clear();
+    for _ in 0..3 {
+        leader.commit(&Ids::default(), 1).await;
+    }
+    assert_eq!(leader.find(&ids(0..100)).await.0, [100; 3]);
+}
+
+#[tokio::test]
+async fn a_commit_may_revise_only_the_receipt_that_it_has_seen() {
+    let mut leader = Leader::new(1 << 30);
+    let revision = |revision: u32| {
+        let mut receipt = Receipt::default();
+        (receipt.oldest_row, receipt.notes.revision) = (-i64::from(revision), revision);
+        let mut ids = Ids::default();
+        ids[IdKind::Request] = IdSet::from_iter([(Id::default(), Some(receipt))]);
+        ids
+    };
+    for stored in 0..3 {
+        leader.commit(&revision(stored), 300).await;
+        for (new, is_refused) in [(stored, true), (stored + 1, false)] {
+            let lookup = leader.index.look_up(&revision(new), 0).await.unwrap();
+            assert_eq!(
+                lookup.has_stored(&revision(new), &NextPack::default()),
+                is_refused
+            );
+        }
+    }
 }
 
 #[tokio::test]

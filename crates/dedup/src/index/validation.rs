@@ -15,6 +15,7 @@ use crate::{IdKind, Ids};
 
 /// What is known of a commit's ids before it is decided.
 pub struct Lookup {
+    /// Whether any id was stored, other than with the receipt that the commit revises.
     pub(super) found_any: bool,
     pub(super) later: Arc<PackList>,
 }

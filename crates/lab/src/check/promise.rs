@@ -41,7 +41,7 @@ promises! {
     KeysHold: "No key or a wrong one is a 401, and a missing scope a 403.",
     PartialOnRequest: "An answer is partial only if that was allowed, and even then holds nothing false.",
     RetryableRefusal: "A good write is acked or refused retryably, never with a status that drops it.",
-    Rejections: "Exactly the records that can never be stored are rejected, whatever a node's clock says.",
+    Rejections: "Exactly the records that can never be stored are rejected, whatever a node's clock says, and those repeats that chance could explain.",
     QueryStatus: "A query fails only with a documented status, and only for a cause.",
     HonestCause: "Lateness is no 503 and no partial answer, and damage fails no query that allowed one.",
     FilesOutliveReaders: "No file is deleted while a readable snapshot lists it.",

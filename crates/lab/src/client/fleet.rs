@@ -1,7 +1,7 @@
 //! Several nodes taken in turn, as a load balancer in front of a retrying client would.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use super::failure::Failure;
@@ -106,7 +106,12 @@ impl Fleet {
     }
 
     pub async fn send(&self, export: &Export) -> Result<Ack, Failure> {
-        self.retry(|client| client.send(export)).await
+        let attempts = AtomicU64::new(0);
+        let sending = self.retry(|client| {
+            attempts.fetch_add(1, Ordering::Relaxed);
+            client.send(export)
+        });
+        Ok(sending.await?.after(attempts.into_inner()))
     }
 
     pub async fn query(&self, query: &Query) -> Result<Answer, Failure> {

@@ -10,5 +10,5 @@ mod sql;
 pub use failure::Failure;
 pub use fleet::Fleet;
 pub use node::{Client, Holdings, Status, Traced};
-pub use otlp::{Ack, Export, Signal};
+pub use otlp::{Ack, Export, Signal, equal_records_in};
 pub use sql::{Answer, Query, Stats};

@@ -95,14 +95,40 @@ impl Export {
     }
 }
 
-/// The request is durable, but for the records counted here, which can never be stored.
+/// The request is durable, but for the records counted here. Those can never be stored, or
+/// equal stored ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Ack {
     pub rejected: u64,
     pub reason: String,
 }
 
+/// How many records a reply's `reason` counts as equal to stored ones, if it also says what to do
+/// about that.
+pub fn equal_records_in(reason: &str) -> u64 {
+    let count = |part: &str| {
+        let (count, why) = part.split_once(' ')?;
+        let says_all = why.contains("an equal record is stored") && why.contains("log.record.uid");
+        count.parse().ok().filter(|_| says_all)
+    };
+    let reasons = reason.split_once(": ").map_or("", |(_, list)| list);
+    reasons.split(", ").find_map(count).unwrap_or(0)
+}
+
 impl Ack {
+    /// As it reads to a sender that made so many `attempts`. After the first, records that equal
+    /// stored ones are its own.
+    pub fn after(self, attempts: u64) -> Self {
+        match equal_records_in(&self.reason) {
+            equal if attempts == 1 || equal == 0 => self,
+            equal if equal == self.rejected => Self::default(),
+            equal => Self {
+                rejected: self.rejected.saturating_sub(equal),
+                ..self
+            },
+        }
+    }
+
     /// OTLP answers in the encoding that it was asked in.
     pub(super) fn decode(export: &Export, body: &[u8]) -> Result<Self, Failure> {
         if export.content_type == PROTOBUF {

@@ -127,11 +127,14 @@ async fn send(
         tokio::time::sleep_until(due.into()).await;
     }
     let sent = Instant::now();
+    let own_attempts = AtomicU64::new(0);
     let sending = fleet.retry(|client| {
+        own_attempts.fetch_add(1, Relaxed);
         attempts.fetch_add(1, Relaxed);
         client.send(&request.export).inspect_err(show_some)
     });
     let ack = sending.await.context("sending records")?;
+    let ack = ack.after(own_attempts.into_inner());
     ensure!(
         ack.rejected == 0,
         "the store rejected {} records: {}",

@@ -65,7 +65,7 @@ pub(super) fn locate(path: &str) -> (Family, &str) {
             "index/" => Family::Index,
             "rollup/" => Family::Rollup,
             "summary/" => Family::Summary,
-            "ids/" => Family::Ids,
+            "ids/" | "id-copies/" => Family::Ids,
             "catalog/" => Family::Catalog,
             "cluster/" => Family::Cluster,
             _ => Family::Other,

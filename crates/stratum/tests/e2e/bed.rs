@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use stratum_lab::client::{Ack, Client, Export, Failure};
+use stratum_lab::client::{Ack, Client, Export, Failure, equal_records_in};
 use stratum_lab::cluster::{Cluster, NodeSpec, Store};
 use stratum_lab::s3::{self, Family, ObjectInfo};
 
@@ -89,6 +89,15 @@ impl Bed {
             self.cluster.fleet("ingest").send(export).await,
             Ok(Ack::default())
         );
+    }
+
+    /// For a repeat of which `equal` records must be counted as rejected, since chance could explain
+    /// their match.
+    pub async fn store_again(&self, export: &Export, equal: u64) {
+        let fleet = self.cluster.fleet("ingest");
+        let ack = fleet.retry(|client| client.send(export)).await.unwrap();
+        let counts = (ack.rejected, equal_records_in(&ack.reason));
+        assert_eq!(counts, (equal, equal), "{ack:?}");
     }
 
     /// The rows of a whole answer, as a JSON array of arrays.

@@ -18,6 +18,7 @@ mod fan_out;
 mod faults;
 mod fidelity;
 mod go;
+mod identities;
 mod jaeger;
 mod memory;
 mod month;

@@ -1,7 +1,7 @@
 //! Short ways to write OTLP.
 
 use std::ops::Range;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
@@ -16,13 +16,12 @@ pub const SECOND: u64 = 1_000_000_000;
 pub const HOUR: u64 = 3600 * SECOND;
 pub const DAY: u64 = 24 * HOUR;
 
-/// Never a whole microsecond, so that a log at this time always has an identity.
+/// Never a whole microsecond, so that a log at this time always has an identity. Never near a whole
+/// millisecond either, so that a few logs from this time on are always known for certain.
 pub fn now() -> u64 {
-    SystemTime::now()
-        .duration_since(UNIX_EPOCH)
-        .unwrap()
-        .as_nanos() as u64
-        | 1
+    let time = UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
+    let within = time % 1_000_000;
+    (time - within + 2000 + within * 99 / 100) | 1
 }
 
 /// As SQL answers show a time.

@@ -27,11 +27,15 @@ async fn equal_requests_without_an_identity_are_all_kept_and_counted() {
     for (export, repeats) in [
         (logs_of("one line in one millisecond", lines(1, 1)), 20),
         (logs_of("replicas of a job", lines(20, 3)), 6),
-        (logs_of("retried, with 16 times", lines(16, 16)), 3),
     ] {
         for _ in 0..repeats {
             bed.store(&export).await;
         }
+    }
+    let retried = logs_of("retried, with 16 times", lines(16, 16));
+    bed.store(&retried).await;
+    for _ in 0..2 {
+        bed.store_again(&retried, 16).await;
     }
     assert_eq!(
         bed.rows(BY_SERVICE).await,
@@ -113,18 +117,16 @@ async fn ids_leave_the_catalog_for_objects_and_outlast_every_node() {
     eventually(
         "ids are archived",
         async || bed.objects(&[Family::Ids]).await.len(),
-        |objects| *objects >= 3,
+        |objects| *objects >= 7,
     )
     .await;
 
     bed.cluster.kill_all();
     bed.cluster.start_stopped().await.unwrap();
     bed.store(&blocks(start, parts().take(1))).await;
-    bed.store(&blocks(
-        start,
-        parts().step_by(7).chain([15_000..25_000, 299_998..300_010]),
-    ))
-    .await;
+    let regrouped = parts().step_by(7).chain([15_000..25_000, 299_998..300_010]);
+    // Two times are too few to be certain.
+    bed.store_again(&blocks(start, regrouped), 2).await;
     assert_eq!(bed.rows(CENSUS).await, census_of(300_010));
     assert_eq!(
         metric(&bed, "stratum_ingest_duplicate_records_total").await,

@@ -1,7 +1,4 @@
-//! Real logs and traces come back exactly.
-//!
-//! The data set has collected some of them twice, to the nanosecond. Each is sent in a block of its
-//! own, so the second is a retry.
+//! Real logs and traces come back exactly, repeated rows included.
 //!
 //! They are a day of TrainTicket, from the data set of the Nezha paper; CONTRIBUTING.md says where
 //! the tests look for it.
@@ -206,32 +203,55 @@ async fn assert_rows(bed: &Bed, select: &str, expected: impl Iterator<Item = Val
     );
 }
 
+fn log_exports(logs: &[LogRow]) -> impl Iterator<Item = Export> {
+    logs.chunks(200).map(|rows| {
+        Export::logs(&ExportLogsServiceRequest {
+            resource_logs: rows.iter().map(LogRow::otlp).collect(),
+        })
+    })
+}
+
+/// Returns how many records were rejected.
+async fn send_all(bed: &Bed, exports: impl Iterator<Item = Export>) -> usize {
+    let fleet = bed.cluster.fleet("ingest");
+    let acks = stream::iter(exports).map(async |export| fleet.send(&export).await.unwrap());
+    let rejected = acks.buffer_unordered(4).map(|ack| ack.rejected as usize);
+    rejected.fold(0, async |sum, count| sum + count).await
+}
+
+/// The data set has collected some lines twice, to the nanosecond. Without a key, and each in a block
+/// of its own, the second cannot be told from a retry.
+#[tokio::test]
+async fn without_keys_each_line_is_either_stored_or_counted_as_rejected() {
+    let Some(logs) = read("logs.csv.zst", |log: &LogRow| &log.trace_id) else {
+        return;
+    };
+    let bed = Bed::start([node("all").flag("retention", "36500d")]).await;
+    let rejected = send_all(&bed, log_exports(&logs)).await;
+    assert_eq!(bed.count("logs").await as usize + rejected, logs.len());
+    let mut seen = BTreeSet::new();
+    let storable = logs.iter().filter(|log| log.time_unix_nano > 0);
+    let different = storable
+        .map(LogRow::expected)
+        .filter(|row| seen.insert(row.to_string()));
+    assert_rows(&bed, LogRow::SELECT, different).await;
+}
+
+/// Each request has a key, which says that all of it is meant.
 #[tokio::test]
 async fn trainticket_comes_back_exactly() {
     let logs = read("logs.csv.zst", |log: &LogRow| &log.trace_id);
-    let Some((mut logs, mut spans)) = logs.zip(read_spans()) else {
+    let Some((mut logs, spans)) = logs.zip(read_spans()) else {
         return;
     };
     // The records keep their times, which are from 2023.
     let bed = Bed::start(vec![node("all").flag("retention", "36500d"); 2]).await;
 
-    let log_exports = logs.chunks(200).map(|rows| {
-        Export::logs(&ExportLogsServiceRequest {
-            resource_logs: rows.iter().map(LogRow::otlp).collect(),
-        })
-    });
-    let fleet = bed.cluster.fleet("ingest");
-    let acks = stream::iter(log_exports.chain(span_exports(&spans)))
-        .map(async |export| fleet.send(&export).await.unwrap());
-    let rejected = acks
-        .buffer_unordered(4)
-        .fold(0, async |sum, ack| sum + ack.rejected)
-        .await;
+    let exports = log_exports(&logs).chain(span_exports(&spans)).enumerate();
+    let exports = exports.map(|(number, export)| export.with_key(number.to_string()));
+    let rejected = send_all(&bed, exports).await;
     let unstorable = logs.extract_if(.., |log| log.time_unix_nano <= 0).count();
-    assert_eq!(rejected as usize, unstorable);
-    let mut seen = BTreeSet::new();
-    logs.retain(|log| seen.insert(log.expected().to_string()));
-    spans.retain(|span| seen.insert(span.expected().to_string()));
+    assert_eq!(rejected, unstorable);
 
     let mut span_counts = BTreeMap::<&str, usize>::new();
     spans

@@ -83,11 +83,7 @@ pub fn origin(
 
 fn log(log: &LogRecord) -> Log<'_> {
     Log {
-        time: if log.time_unix_nano == 0 {
-            log.observed_time_unix_nano
-        } else {
-            log.time_unix_nano
-        } as Nanos,
+        time: log.time_unix_nano as Nanos,
         observed_time: (log.observed_time_unix_nano != 0)
             .then_some(log.observed_time_unix_nano as Nanos),
         severity_number: log.severity_number,

@@ -13,6 +13,7 @@ use rayon::prelude::*;
 use crate::check::batch::{Batch, BatchId, Identity, SECOND_NS};
 use crate::check::history::{Answer, Attempt, Event, Fault, Moment, Outcome, Reading, Settings};
 use crate::check::question::Question;
+use crate::client::equal_records_in;
 
 /// The cluster's idea of the time may be this far ahead of the checker's.
 const CLOCK_SLACK_S: f64 = 60.0;
@@ -37,8 +38,8 @@ pub struct Life<'a> {
     pub acked: Option<Moment>,
     pub seen_from: Option<u64>,
     missed_until: Option<u64>,
-    /// It was first sent while a mistaken retention turned some of it away, and a retry is answered
-    /// as the attempt that was stored.
+    /// It was first sent while a mistaken retention turned some of it away, which a retry may then
+    /// store.
     pub met_mistake: bool,
 }
 
@@ -332,9 +333,11 @@ impl<'a> Facts<'a> {
 }
 
 /// An ack that rejects good records promises nothing for them; it is judged as a rejection.
+/// But one that says that equal records are stored is held to that.
 pub fn is_stored(attempt: &Attempt, batch: &Batch) -> bool {
     !attempt.is_piece
-        && matches!(attempt.outcome, Outcome::Acked { rejected, .. } if rejected <= batch.unstorable.into())
+        && matches!(&attempt.outcome, Outcome::Acked { rejected, reason }
+            if *rejected <= u64::from(batch.unstorable) + equal_records_in(reason))
 }
 
 pub fn field<T: std::str::FromStr>(line: &str, index: usize) -> Option<T> {

@@ -5,6 +5,7 @@ mod access;
 mod accidents;
 mod answers;
 mod causes;
+mod equal_records;
 mod evidence;
 mod facts;
 mod findings;

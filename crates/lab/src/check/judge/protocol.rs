@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use super::equal_records;
 use super::evidence::{describe, faults_near};
 use super::facts::Facts;
 use super::findings::Findings;
@@ -9,6 +10,7 @@ use crate::check::history::{Moment, Outcome, Reading, Reply};
 use crate::check::plan::FaultKind;
 use crate::check::promise::Promise;
 use crate::check::route::Route;
+use crate::client::equal_records_in;
 
 /// How an error says that a file is not as the catalog has it.
 const DAMAGE_WORDS: [&str; 7] = [
@@ -22,6 +24,7 @@ const DAMAGE_WORDS: [&str; 7] = [
 ];
 
 pub fn check_writes(facts: &Facts, findings: &mut Findings) {
+    let requests = equal_records::Requests::of(facts);
     for life in facts.batches.values() {
         for attempt in &life.attempts {
             let evidence = || {
@@ -31,15 +34,19 @@ pub fn check_writes(facts: &Facts, findings: &mut Findings) {
                     faults_near(facts, &attempt.during)
                 )
             };
-            match attempt.outcome {
-                Outcome::Acked { rejected, .. } => {
+            match &attempt.outcome {
+                Outcome::Acked { rejected, reason } => {
+                    let equal = equal_records_in(reason);
+                    let rejected = rejected.saturating_sub(equal);
                     let unstorable = u64::from(life.batch.unstorable);
                     // A node may hear of a longer retention as late as of anything else.
                     let heard = attempt.during.start - facts.settings.stale_limit_s;
                     let expiring = life.met_mistake
                         || life.batch.start_ns < facts.horizon_during_ns(heard..attempt.during.end);
                     let kept = rejected == unstorable || (expiring && rejected > unstorable);
-                    findings.expect(Promise::Rejections, kept, evidence);
+                    let is_due = equal >= equal_records::least_required(life, attempt)
+                        && (equal == 0 || equal <= requests.most_allowed(attempt));
+                    findings.expect(Promise::Rejections, kept && (is_due || expiring), evidence);
                 }
                 Outcome::Refused(_) => findings.observe(Promise::RetryableRefusal, 1),
                 Outcome::Dropped(_) => findings.expect(Promise::RetryableRefusal, false, evidence),

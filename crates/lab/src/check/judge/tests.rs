@@ -1085,3 +1085,38 @@ fn words_are_counted_as_whole_tokens_between_the_bounds_that_the_answer_names() 
     );
     check(&counted(false, 0..20, timeouts), &[EveryRoute, RoundBounds]);
 }
+
+#[test]
+fn only_repeats_that_chance_could_explain_may_be_rejected_as_equal() {
+    let equal = |batch, at, rejected| {
+        let reason = format!(
+            "records not stored: {rejected} taken for retries since an equal record is stored \
+             (a log.record.uid would tell them apart)"
+        );
+        wrote(batch, at, Outcome::Acked { rejected, reason })
+    };
+    let new = |identity, records| Batch {
+        identity,
+        records,
+        ..batch(7, Signal::Logs)
+    };
+    let check_retry = |batch: Batch, rejected, broken: &[Promise]| {
+        let made = Event::Made { at: 20.0, batch };
+        check(
+            &[made, acked(batch, 21.0), equal(batch, 22.0, rejected)],
+            broken,
+        );
+    };
+    check_retry(new(Identity::Bytes, 2), 2, &[]);
+    check_retry(new(Identity::Bytes, 2), 3, &[Rejections]);
+    check_retry(new(Identity::Bytes, 13), 1, &[Rejections]);
+    check_retry(new(Identity::Key, 2), 2, &[Rejections]);
+    check_retry(new(Identity::Milliseconds, 2), 2, &[Rejections]);
+    check_retry(new(Identity::SixteenTimes, 192), 192, &[]);
+    check_retry(new(Identity::SixteenTimes, 192), 0, &[Rejections]);
+    let batch = new(Identity::Bytes, 2);
+    check(
+        &[Event::Made { at: 20.0, batch }, equal(batch, 21.0, 2)],
+        &[Rejections],
+    );
+}

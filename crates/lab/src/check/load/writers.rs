@@ -78,8 +78,9 @@ impl Load {
             .batches
             .choose(rng)
             .map(|(batch, _)| *batch);
-        // Pieces are known for only five minutes.
-        if let Some(batch) = old.filter(|batch| batch.identity != Identity::Pieces) {
+        // Pieces whose times are whole microseconds have no identity, and were never sent.
+        let was_sent = |it: &Batch| it.identity != Identity::Pieces || it.start_ns % 1000 != 0;
+        if let Some(batch) = old.filter(was_sent) {
             self.deliver(&batch, rng).await;
         }
     }

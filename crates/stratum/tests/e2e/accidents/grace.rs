@@ -77,8 +77,8 @@ async fn expired_records_come_back_whole_though_they_were_merged_meanwhile() {
     bed.cluster.start_stopped().await.unwrap();
 
     set_retention(&bed, "30d").await;
-    for retry in &exports {
-        bed.store(retry).await;
+    for (retry, equal) in exports.iter().zip([2, 1, 0]) {
+        bed.store_again(retry, equal).await;
     }
     assert_eq!(bed.rows(CENSUS).await, census_of(3));
     assert_eq!((bed.count("logs").await, bed.count("spans").await), (3, 1));

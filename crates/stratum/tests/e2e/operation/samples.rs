@@ -179,8 +179,10 @@ async fn every_sample_can_be_read_and_carried_on() {
         );
 
         bed.cluster.start_stopped().await.unwrap();
-        for retry in [0, 1].map(exports).as_flattened() {
-            bed.store(retry).await;
+        for [logs, spans] in [0, 1].map(exports) {
+            // Their times are whole seconds.
+            bed.store_again(&logs, 100).await;
+            bed.store(&spans).await;
         }
         check_answers(&bed).await;
 

@@ -1,0 +1,101 @@
+//! The rule: when records that equal stored ones are taken for a retry.
+//!
+//! Equal bytes alone do not make a retry. A program that logs one line twice in a millisecond sends
+//! equal requests, and so do replicas of one job. Records in a row have an *identity* only if equal
+//! ones could hardly be new data:
+//!
+//! - one of them names itself: it is a span, or a log with a `log.record.uid`; or
+//! - one has a time with digits below the microsecond, and they are not one record repeated; or
+//! - they have 16 different times, or 2 if their resource has a `service.instance.id`.
+//!
+//! Records without an identity are stored each time that they come. Those with one are left out the
+//! second time. But chance can repeat an identity: milliseconds that went through a double have
+//! digits below the microsecond, and replicas log their heartbeats in the same 16 seconds. So the
+//! sender is told that such records were not stored, unless the match is *certain*:
+//!
+//! - the request has an idempotency key, or one of the records names itself; or
+//! - they have 16 different times that are each over a microsecond from a whole millisecond; or
+//! - they have 3 such times that are no multiple of 100 ns, the tick of Windows' clocks.
+//!
+//! A log's time here is its observed time, if it has one.
+
+use std::ops::Range;
+
+use itertools::Itertools;
+use stratum_model::Nanos;
+
+/// Replicas of a job that start together do log the same few lines in the same few milliseconds.
+const TIMES_NEEDED: usize = 16;
+const TIMES_NEEDED_OF_ONE_INSTANCE: usize = 2;
+const NANOSECOND_TIMES_NEEDED: usize = 3;
+const MICROSECOND: Nanos = 1000;
+const MILLISECOND: Nanos = 1_000_000;
+
+/// What the rule, and a receipt, need to know of a record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Row {
+    /// The time under which it is stored.
+    pub time: Nanos,
+    /// The time that the rule goes by, or 0 if it has none.
+    pub clock: Nanos,
+    /// It stated no time, and was given that of its arrival.
+    pub is_stamped: bool,
+    pub names_itself: bool,
+    pub names_instance: bool,
+    pub equals_previous: bool,
+}
+
+pub(crate) fn has_identity(rows: &[Row]) -> bool {
+    let Some((first, rest)) = rows.split_first() else {
+        return false;
+    };
+    let is_one_record_repeated = !rest.is_empty() && rest.iter().all(|row| row.equals_previous);
+    let times_needed = if first.names_instance {
+        TIMES_NEEDED_OF_ONE_INSTANCE
+    } else {
+        TIMES_NEEDED
+    };
+    let suffices =
+        |row: &Row| row.names_itself || (row.clock % MICROSECOND != 0 && !is_one_record_repeated);
+    rows.iter().any(suffices) || has_different_times(rows, times_needed, |time| time != 0)
+}
+
+/// For `rows` that have an identity, and came without a key.
+pub(crate) fn is_certain(rows: &[Row]) -> bool {
+    let is_fine =
+        |time| (MICROSECOND + 1..MILLISECOND - MICROSECOND).contains(&(time % MILLISECOND));
+    let has_nanoseconds = |time| is_fine(time) && time % 100 != 0;
+    rows.iter().any(|row| row.names_itself)
+        || has_different_times(rows, NANOSECOND_TIMES_NEEDED, has_nanoseconds)
+        || has_different_times(rows, TIMES_NEEDED, is_fine)
+}
+
+/// The pieces of stored blocks that are among `rows`. `known_pairs` are the neighbouring rows that
+/// are neighbours in a stored block too, in order. They are joined into runs, and a run counts if it
+/// has an identity by itself.
+pub(crate) fn cut_pieces(
+    rows: &[Row],
+    known_pairs: impl IntoIterator<Item = Range<usize>>,
+) -> impl Iterator<Item = Range<usize>> {
+    let join = |run: Range<usize>, pair: Range<usize>| {
+        if pair.start < run.end {
+            Ok(run.start..pair.end)
+        } else {
+            Err((run, pair))
+        }
+    };
+    let runs = known_pairs.into_iter().coalesce(join);
+    runs.filter(|run| has_identity(&rows[run.clone()]))
+}
+
+fn has_different_times(rows: &[Row], needed: usize, counts: impl Fn(Nanos) -> bool) -> bool {
+    let (mut seen, mut found) = ([0; TIMES_NEEDED], 0);
+    let times = rows.iter().map(|row| row.clock);
+    times.filter(|&time| counts(time)).any(|time| {
+        if !seen[..found].contains(&time) {
+            seen[found] = time;
+            found += 1;
+        }
+        found == needed
+    })
+}

@@ -1,0 +1,308 @@
+use stratum_model::{SpanId, SpanKind, TraceId};
+
+use super::*;
+
+/// Blocks are separated by `|`, and records by spaces. A record is a body, `@` and a time in
+/// nanoseconds. These bodies are special: `span`; `uid`, a log that has one; `instance`, a log of a
+/// resource that names its instance; and `seen`, a log that was observed at 5,000. A log that is too
+/// old has `!` before it, and one that is too new has it after. One at 0 is stamped at 500.
+pub(crate) fn identity_in(mut builder: IdentityBuilder, request: &str) -> Identity {
+    for block in request.split('|') {
+        for record in block.split_whitespace() {
+            let verdict = match record {
+                _ if record.starts_with('!') => Err(Rejection::TooOld),
+                _ if record.ends_with('!') => Err(Rejection::TooNew),
+                _ => Ok(()),
+            };
+            let record = record.trim_matches('!');
+            let (body, time) = record.split_once('@').expect("a record has a time");
+            let (time, legacy) = (
+                time.parse().unwrap(),
+                LegacyDigest::default().then(record.as_bytes()),
+            );
+            let only_for = |name, key: &'static str| {
+                Vec::from_iter((body == name).then(|| (key.into(), "x".into())))
+            };
+            let origin = Origin {
+                resource: only_for("instance", INSTANCE_KEY),
+                ..Origin::default()
+            };
+            if body == "span" {
+                builder.add_span(&origin, &span(time), legacy, time, verdict);
+            } else {
+                let log = Log {
+                    time,
+                    observed_time: (body == "seen").then_some(5000),
+                    body: body.into(),
+                    attributes: only_for("uid", UID_KEY),
+                    ..Log::default()
+                };
+                let time = if time == 0 { 500 } else { time };
+                builder.add_log(&origin, &log, legacy, time, verdict);
+            }
+        }
+        builder.end_block().unwrap();
+    }
+    builder.finish().unwrap()
+}
+
+pub(crate) fn identity(request: &str) -> Identity {
+    identity_in(builder(), request)
+}
+
+/// Logs whose times are `step` apart, from `first`.
+pub(crate) fn lines(first: Nanos, step: Nanos, count: Nanos) -> String {
+    let line = |number| format!("a@{} ", first + number * step);
+    (0..count).map(line).collect()
+}
+
+fn builder() -> IdentityBuilder {
+    IdentityBuilder::new(&Tenant::default(), Signal::Logs, None)
+}
+
+fn span(start: Nanos) -> Span<'static> {
+    Span {
+        start,
+        ..Span::new(TraceId([1; 16]), SpanId([1; 8]))
+    }
+}
+
+#[test]
+fn a_block_has_ids_only_if_an_equal_one_could_hardly_be_new() {
+    let check = |block: &str, has_id: bool| {
+        let identity = identity(block);
+        let doubtful_rows = if has_id { 0 } else { identity.row_count() };
+        assert_eq!(
+            (
+                identity.request.is_some(),
+                !identity.parts.is_empty(),
+                identity.doubtful_rows as usize
+            ),
+            (has_id, has_id, doubtful_rows),
+            "{block}"
+        );
+    };
+    let milliseconds = |count| lines(1_000_000, 1_000_000, count);
+    check("a@0", false);
+    check("a@1000", false);
+    check("a@1000 b@2000", false);
+    check(&milliseconds(15).repeat(2), false);
+    check(&milliseconds(16), true);
+    check("instance@1000 b@1000", false);
+    check("instance@1000 instance@2000", true);
+    check("a@1001", true);
+    check("a@1001 a@1001", false);
+    check("a@1001 b@1001", true);
+    check("a@1001 a@1001 a@0", true);
+    check("seen@1001", false);
+    check("span@1000", true);
+    check("uid@0 a@0", true);
+}
+
+#[test]
+fn within_a_block_only_named_records_and_pairs_have_ids() {
+    let check = |request, expected: &[_]| {
+        let parts = identity(request).parts.into_iter();
+        let within = parts.filter(|part| !matches!(part.shape, Shape::Block { .. }));
+        let rows = Vec::from_iter(within.map(|part| (part.rows.start, part.rows.end)));
+        assert_eq!(rows, expected, "{request}")
+    };
+    check("a@1001", &[]);
+    check("a@1001 a@1002 a@1003", &[(0, 2), (1, 3)]);
+    check("a@1000 a@1000 a@2001", &[(0, 2), (1, 3)]);
+    check("a@1000 a@2000", &[]);
+    check("a@1001 | a@1002", &[]);
+    check("a@1002 !a@1001 a@1003", &[(0, 2)]);
+    check("span@1000 span@1000 | uid@0", &[(0, 1), (1, 2), (2, 3)]);
+    check("a@1000 uid@1000", &[(0, 2), (1, 2)]);
+}
+
+#[test]
+fn a_request_has_an_id_for_a_key_or_for_any_one_block() {
+    let check = |identity: Identity, doubtful_rows| {
+        assert!(identity.request.is_some() && identity.parts.is_empty());
+        assert_eq!(identity.doubtful_rows, doubtful_rows);
+    };
+    let keyed = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"k"));
+    check(identity_in(keyed, "a@0"), 0);
+    check(identity("a@1000 | !a@1001"), 1);
+}
+
+#[test]
+fn a_verdict_changes_the_id_neither_of_a_request_nor_of_its_block() {
+    let [first, second] = ["a@1 a@2", "a@1 a@2!"].map(identity);
+    assert_eq!(first.request, second.request);
+    assert_eq!(first.parts[0].id, second.parts[0].id);
+}
+
+#[test]
+fn tenant_signal_key_and_records_all_tell_ids_apart() {
+    let cases = [
+        ("a", Signal::Logs, None, "a@1 b@2"),
+        ("b", Signal::Logs, None, "a@1 b@2"),
+        ("a", Signal::Spans, None, "a@1 b@2"),
+        ("a", Signal::Logs, Some("k"), "a@1 b@2"),
+        ("a", Signal::Logs, None, "c@1 b@2"),
+        ("a", Signal::Logs, None, "b@2 a@1"),
+    ];
+    let mut ids = std::collections::HashSet::new();
+    for (tenant, signal, key, request) in cases {
+        let builder =
+            IdentityBuilder::new(&tenant.parse().unwrap(), signal, key.map(str::as_bytes));
+        let identity = identity_in(builder, request);
+        ids.extend(identity.parts.iter().map(|part| (part.kind, part.id)));
+        ids.extend(identity.request.map(|id| (IdKind::Request, id)));
+    }
+    assert_eq!(ids.len(), 3 * cases.len());
+}
+
+type Change<'a, T> = &'a dyn Fn(&mut Origin<'static>, &mut T);
+
+/// Each `change` is made to a record, and must change its id or leave it, as its flag says.
+fn check_changes<T: Clone>(
+    record: &T,
+    add: impl Fn(&mut IdentityBuilder, &Origin, &T),
+    changes: &[(bool, Change<T>)],
+) {
+    let id_after = |change: Change<T>| {
+        let (mut builder, mut origin, mut record) = (builder(), Origin::default(), record.clone());
+        change(&mut origin, &mut record);
+        add(&mut builder, &origin, &record);
+        builder.finish().unwrap().parts[0].id
+    };
+    for (case, (changes_id, change)) in changes.iter().enumerate() {
+        let has_changed = id_after(change) != id_after(&|_, _| {});
+        assert_eq!(has_changed, *changes_id, "case {case}");
+    }
+}
+
+fn add_log(builder: &mut IdentityBuilder, origin: &Origin, log: &Log) {
+    let time = Some(log.time).filter(|&time| time != 0);
+    let time = time.or(log.observed_time).unwrap_or(7);
+    builder.add_log(origin, log, LegacyDigest::default(), time, Ok(()));
+}
+
+fn pair(
+    key: &'static str,
+    value: &'static str,
+) -> (std::borrow::Cow<'static, str>, Value<'static>) {
+    (key.into(), value.into())
+}
+
+#[test]
+fn a_span_keeps_its_id_whatever_a_collector_adds() {
+    check_changes(
+        &span(1000),
+        |builder, origin, span| {
+            builder.add_span(origin, span, LegacyDigest::default(), span.start, Ok(()))
+        },
+        &[
+            (false, &|origin, _| {
+                origin.resource.push(pair("gateway", "a"))
+            }),
+            (false, &|origin, _| origin.scope_name = "other".into()),
+            (false, &|_, span| span.attributes.push(pair("seen", "now"))),
+            (true, &|origin, _| {
+                origin.resource.push(pair("service.name", "a"))
+            }),
+            (true, &|_, span| span.trace_id.0[15] = 2),
+            (true, &|_, span| span.span_id.0[7] = 2),
+            (true, &|_, span| span.parent_span_id = Some(SpanId([2; 8]))),
+            (true, &|_, span| span.start += 1),
+            (true, &|_, span| span.duration_ns += 1),
+            (true, &|_, span| span.kind = SpanKind::Client),
+            (true, &|_, span| span.name = "other".into()),
+        ],
+    );
+}
+
+#[test]
+fn a_log_with_a_uid_keeps_its_id_whatever_a_collector_adds() {
+    for time in [0, 1000] {
+        let log = Log {
+            time,
+            attributes: vec![pair(UID_KEY, "01JGM4Z8Q9-1")],
+            ..Log::default()
+        };
+        check_changes(
+            &log,
+            add_log,
+            &[
+                (false, &|origin, _| {
+                    origin.resource.push(pair("gateway", "a"))
+                }),
+                (false, &|_, log| log.observed_time = Some(1 << 40)),
+                (false, &|_, log| log.attributes.push(pair("file", "a.1"))),
+                (true, &|origin, _| {
+                    origin.resource.push(pair("service.name", "a"))
+                }),
+                (true, &|_, log| log.attributes[0].1 = "01JGM4Z8Q9-2".into()),
+                (true, &|_, log| log.time += 1),
+                (true, &|_, log| log.body = "other".into()),
+            ],
+        );
+    }
+}
+
+#[test]
+fn any_other_log_is_known_by_all_that_it_says() {
+    let log = Log {
+        time: 1001,
+        body: "ab".into(),
+        attributes: vec![pair("k", "v")],
+        ..Log::default()
+    };
+    check_changes(
+        &log,
+        add_log,
+        &[
+            (true, &|origin, _| origin.resource.push(pair("host", "a"))),
+            (true, &|origin, _| origin.resource_dropped_attributes = 1),
+            (true, &|origin, _| origin.resource_schema_url = "a".into()),
+            (true, &|origin, _| {
+                origin.entity_refs.push(Default::default())
+            }),
+            (true, &|origin, _| origin.scope_name = "a".into()),
+            (true, &|origin, _| origin.scope_version = "a".into()),
+            (true, &|origin, _| {
+                origin.scope_attributes.push(pair("", ""))
+            }),
+            (true, &|origin, _| origin.scope_dropped_attributes = 1),
+            (true, &|origin, _| origin.scope_schema_url = "a".into()),
+            (true, &|_, log| log.observed_time = Some(1001)),
+            (true, &|_, log| log.body = Value::Bytes(b"ab".into())),
+            (true, &|_, log| {
+                (log.severity_text, log.body) = ("a".into(), "b".into())
+            }),
+            (true, &|_, log| log.attributes[0] = pair("kv", "")),
+            (true, &|_, log| log.trace_id = Some(TraceId([1; 16]))),
+        ],
+    );
+}
+
+/// If this fails, every stored id has changed, and no retry of what a store holds would be known.
+#[test]
+fn ids_never_change() {
+    let identity = identity("a@1001 a@1001 a@1001 b@0 | span@5 | uid@0");
+    let parts = identity.parts.iter().map(|part| part.id);
+    let ids = parts.chain(identity.request).chain(identity.legacy_request);
+    let hash = blake3::hash(
+        &ids.flat_map(|id| stratum_wire::encode(&(id,)))
+            .collect::<Vec<_>>(),
+    );
+    assert_eq!(&hash.to_hex()[..16], "c6dbf313953ac969");
+}
+
+#[test]
+fn a_request_has_all_its_ids_or_is_refused() {
+    let parts_of = |spans: usize| {
+        let mut builder = builder();
+        for start in 1..=spans as Nanos {
+            let (origin, legacy) = Default::default();
+            builder.add_span(&origin, &span(start), legacy, start, Ok(()));
+        }
+        builder.finish().map(|identity| identity.parts.len())
+    };
+    assert_eq!(parts_of(300_000), Ok(300_000));
+    assert_eq!(parts_of(PARTS_MAX + 1), Err(TooManyIds));
+}

@@ -1,0 +1,91 @@
+//! The segments of which a copy could not be read, and for how long neither could.
+//!
+//! Look-ups add to this, and the mender removes a segment once it has read it whole. To pass over a
+//! segment doubles its retries, so that takes more than a slow or failing bucket: one section must
+//! have failed every time, from both copies, while the bucket answered another read each time.
+
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{SegmentName, Unavailable};
+
+/// For so long a segment that gives errors holds up the writes whose ids it might have.
+pub const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(20);
+/// For so long it holds up its merge, which then forgets its ids for good.
+pub const MERGE_TIMEOUT: Duration = Duration::from_hours(1);
+
+#[derive(Default)]
+pub struct Troubles(Mutex<HashMap<SegmentName, Option<Failing>>>);
+
+/// A section of which neither copy can be read.
+#[derive(Clone, Copy)]
+struct Failing {
+    offset: u64,
+    first: Instant,
+    last: Instant,
+}
+
+impl Troubles {
+    pub fn names(&self) -> HashSet<SegmentName> {
+        self.0.lock().keys().copied().collect()
+    }
+
+    pub fn add(&self, name: SegmentName) {
+        self.0.lock().entry(name).or_default();
+    }
+
+    pub fn remove(&self, name: SegmentName) {
+        self.0.lock().remove(&name);
+    }
+
+    pub fn has_failed_for(&self, name: SegmentName, span: Duration) -> bool {
+        let failing = self.0.lock().get(&name).copied().flatten();
+        failing.is_some_and(|it| it.last - it.first >= span)
+    }
+
+    /// The section at `offset` was read, if need be from the second copy.
+    pub fn note_success(&self, name: SegmentName, offset: u64, needed_copy: bool) {
+        if needed_copy {
+            self.add(name);
+        }
+        if let Some(failing) = self.0.lock().get_mut(&name) {
+            failing.take_if(|it| it.offset == offset);
+        }
+    }
+
+    /// The section at `offset` could be read from neither copy.
+    pub fn note_failure(
+        &self,
+        name: SegmentName,
+        offset: u64,
+        bucket_answers: bool,
+        error: &Unavailable,
+    ) {
+        let (mut troubles, now) = (self.0.lock(), Instant::now());
+        let failing = troubles.entry(name).or_default();
+        failing.take_if(|it| {
+            !bucket_answers || (it.offset != offset && now - it.last > LOOK_UP_TIMEOUT)
+        });
+        if !bucket_answers {
+            return;
+        }
+        let failing = failing.get_or_insert(Failing {
+            offset,
+            first: now,
+            last: now,
+        });
+        if failing.offset != offset {
+            return;
+        }
+        let before = std::mem::replace(&mut failing.last, now);
+        if (before - failing.first < LOOK_UP_TIMEOUT) && (now - failing.first >= LOOK_UP_TIMEOUT) {
+            tracing::error!(object = %name, %error, "stored ids cannot be read from either copy, so some retries may be stored twice until they can");
+            metrics::counter!("stratum_catalog_damaged_id_reads_total").increment(1);
+        }
+    }
+}

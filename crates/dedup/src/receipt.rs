@@ -1,0 +1,102 @@
+//! What is kept with the id of a request or a block: which of its records were stored.
+//!
+//! Which records are too old or too new changes with time and with the retention, so two tries of
+//! one request can have different rows. But what is accepted at any moment is one range of times.
+//! So the range from the oldest stored row to the newest tells exactly which records are stored. A
+//! try that has rows outside it stores those, and commits the next revision of the receipt.
+
+use std::{cmp::Reverse, ops::RangeInclusive};
+
+use stratum_model::Nanos;
+use stratum_wire::{convert, message};
+
+use crate::evidence::Row;
+
+/// Which of the records under an id are stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Receipt {
+    /// The time of the oldest row, stated or stamped on arrival.
+    pub oldest_row: Nanos,
+    /// The id is kept until this row is gone for good.
+    pub newest_row: Nanos,
+    pub notes: Notes,
+}
+message!(Receipt { 1 newest_row, 2 notes, 3 oldest_row });
+
+/// The parts of a receipt that are nearly always zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Notes {
+    /// Counts the changes of the receipt. A commit must raise it by one (compare and swap).
+    pub revision: u32,
+    /// Of a request: how many rows were left out on weak evidence. Its retries are told of them too.
+    pub equal_rows: u32,
+    /// A legacy receipt has no `oldest_row`, but counts the records that were too old.
+    pub legacy_too_old: u32,
+}
+
+/// Fields 2 to 4 counted other rejections in legacy receipts.
+struct StoredNotes {
+    legacy_too_old: u32,
+    revision: u32,
+    equal_rows: u32,
+}
+message!(StoredNotes { 1 legacy_too_old, 5 revision, 6 equal_rows });
+convert!(
+    Notes as StoredNotes,
+    |notes| StoredNotes {
+        legacy_too_old: notes.legacy_too_old,
+        revision: notes.revision,
+        equal_rows: notes.equal_rows,
+    },
+    |stored| Ok(Notes {
+        legacy_too_old: stored.legacy_too_old,
+        revision: stored.revision,
+        equal_rows: stored.equal_rows,
+    })
+);
+
+impl Receipt {
+    /// For `rows` that are stored together. There must be some.
+    pub(crate) fn of(rows: &[Row]) -> Self {
+        let times = rows.iter().map(|row| row.time);
+        Self {
+            oldest_row: times.clone().min().unwrap_or_default(),
+            newest_row: times.max().unwrap_or_default(),
+            notes: Notes::default(),
+        }
+    }
+
+    /// Whether the record of `row` is stored. One that states no time is never refused.
+    pub(crate) fn covers(&self, row: &Row) -> bool {
+        row.is_stamped || (self.oldest_row..=self.newest_row).contains(&row.time)
+    }
+
+    /// The receipt once `rows` are stored too, by a try that refused no record within `accepted`.
+    pub(crate) fn with(self, rows: &[Row], accepted: &RangeInclusive<Nanos>) -> Self {
+        if rows.iter().all(|row| self.covers(row)) {
+            return self;
+        }
+        let new = Self::of(rows);
+        let has_gap = *accepted.start() > self.newest_row.saturating_add(1)
+            || *accepted.end() < self.oldest_row.saturating_sub(1);
+        if has_gap {
+            // A record that both tries refused may lie between theirs, and must not pass for stored.
+            return new;
+        }
+        Self {
+            oldest_row: self.oldest_row.min(new.oldest_row),
+            newest_row: self.newest_row.max(new.newest_row),
+            ..self
+        }
+    }
+
+    /// Of two receipts for one id, the one for which this is greater is the later. It is either a
+    /// revision, or was stored after the other's rows were gone.
+    pub(crate) fn recency(&self) -> impl Ord + use<> {
+        (
+            self.newest_row,
+            Reverse(self.oldest_row),
+            self.notes.revision,
+        )
+    }
+}

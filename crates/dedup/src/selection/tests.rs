@@ -1,0 +1,198 @@
+use itertools::Itertools;
+use stratum_model::{Nanos, Signal, Tenant};
+
+use super::*;
+use crate::{
+    IdentityBuilder, Notes,
+    identity::tests::{identity, identity_in, lines},
+};
+
+const MILLISECOND: Nanos = 1_000_000;
+
+/// Stores `batch`. For each request, returns a mark for each row, `+` if it is kept, and then how
+/// many rows its sender is told were not stored, if any.
+fn store(stored: &mut Ids, batch: &[Identity]) -> Vec<String> {
+    let selection = Selection::of(&batch.iter().collect_vec(), stored);
+    for kind in IdKind::ALL {
+        for (id, new) in selection.ids[kind].iter() {
+            let revision = |receipt: Option<Receipt>| receipt.map(|it| it.notes.revision);
+            let next = stored[kind].get(id).map(|it| revision(it.1).unwrap() + 1);
+            assert_eq!(revision(new).unwrap_or(0), next.unwrap_or(0));
+        }
+        stored[kind] = stored[kind].merged(&selection.ids[kind]);
+    }
+    let marks = |(number, request): (usize, &Identity)| {
+        let kept = selection.kept_rows[number].as_ref();
+        let mark = |row| ["-", "+"][usize::from(kept.is_none_or(|kept| kept[row]))];
+        let told = Some(selection.equal_rows[number]).filter(|&told| told > 0);
+        (0..request.row_count()).map(mark).join("") + &told.iter().join("")
+    };
+    batch.iter().enumerate().map(marks).collect()
+}
+
+/// `requests` must get the `expected` marks, whether they come one by one or in one batch.
+#[track_caller]
+fn check(requests: &[&str], expected: &[&str]) {
+    let requests = requests.iter().map(|it| identity(it)).collect_vec();
+    let mut stored = Ids::default();
+    let one_by_one = requests.chunks(1).flat_map(|it| store(&mut stored, it));
+    assert_eq!(one_by_one.collect_vec(), expected, "one by one");
+    assert_eq!(store(&mut Ids::default(), &requests), expected, "together");
+}
+
+#[test]
+fn a_block_is_known_in_any_request() {
+    check(
+        &["a@1 | b@2 c@3", "d@4 | a@1", "b@2 c@3 | e@5"],
+        &["+++", "+-1", "--+2"],
+    );
+    check(&["a@1 | b@2 | a@1", "b@2 | c@3"], &["++-1", "-+1"]);
+}
+
+#[test]
+fn a_match_that_chance_could_explain_is_never_silent() {
+    let check = |block: &str, is_certain: bool| {
+        let rows = identity(block).row_count();
+        let told = if is_certain {
+            String::new()
+        } else {
+            rows.to_string()
+        };
+        let (kept, left_out) = ("+".repeat(rows), "-".repeat(rows));
+        let regrouped = format!("{block} | other@1000");
+        check(
+            &[block, block, &regrouped],
+            &[
+                &kept,
+                &format!("{left_out}{told}"),
+                &format!("{left_out}+{told}"),
+            ],
+        );
+    };
+    check("span@1000", true);
+    check("uid@0 a@0", true);
+    check(&lines(1001, 1, 2), false);
+    check(&lines(1001, 1, 3), true);
+    check(&lines(1001, 0, 1), false);
+    // Within a microsecond of a whole millisecond, as after a trip through a double.
+    check(&lines(MILLISECOND - 128, MILLISECOND, 99), false);
+    check(&lines(MILLISECOND + 1000, MILLISECOND, 99), false);
+    // Ticks of 100 ns, and microseconds.
+    check(&lines(15_625_300, 100, 15), false);
+    check(&lines(15_625_300, 100, 16), true);
+    check(&lines(2000, 1000, 16), true);
+    check(&lines(MILLISECOND, MILLISECOND, 16), false);
+    check("instance@2000 instance@3000", false);
+}
+
+#[test]
+fn a_retry_is_told_again_of_what_its_first_try_left_out() {
+    let request = "a@1 | span@2";
+    check(&["a@1", request, request], &["+", "-+1", "--1"]);
+}
+
+#[test]
+fn pieces_of_a_block_are_known_by_two_neighbours_and_never_by_one_log() {
+    check(&["a@1 b@2 c@3", "b@2 c@3 d@4"], &["+++", "--+2"]);
+    check(&["a@1 b@2 c@3", "c@3 d@4"], &["+++", "++"]);
+    check(
+        &["a@1 b@2 c@3", "b@2 c@3 d@4", "c@3 d@4 e@5"],
+        &["+++", "--+2", "--+2"],
+    );
+    check(&["span@1 span@2", "span@2 span@3"], &["++", "-+"]);
+}
+
+#[test]
+fn a_piece_with_coarse_or_equal_times_is_known_if_it_has_an_identity_by_itself() {
+    let from = |first, count| lines(first * MILLISECOND, MILLISECOND, count);
+    let marks = |left_out, kept| "-".repeat(left_out) + &"+".repeat(kept);
+    check(
+        &[&from(1, 40), &from(25, 20), &from(1, 15)],
+        &[&marks(0, 40), &(marks(16, 4) + "16"), &marks(0, 15)],
+    );
+    check(
+        &[&from(1, 40), &from(26, 20)],
+        &[&marks(0, 40), &marks(0, 20)],
+    );
+    check(
+        &["a@1 b@1 c@1 d@1", "a@1 b@1", "c@1 d@1"],
+        &["++++", "--2", "--2"],
+    );
+    check(
+        &["uid@0 a@0 b@0 c@0", "uid@0 a@0", "b@0 c@0"],
+        &["++++", "--", "++"],
+    );
+}
+
+#[test]
+fn a_stored_record_cancels_only_one_of_those_that_equal_it() {
+    check(
+        &["span@1", "span@1 span@1", "span@1 span@1 span@1"],
+        &["+", "-+", "--+"],
+    );
+    check(&["a@1 b@2 b@2", "a@1 b@2 b@2 b@2"], &["+++", "---+3"]);
+}
+
+#[test]
+fn a_request_with_a_key_keeps_its_equal_blocks_and_its_retry_is_certain() {
+    let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"k"));
+    let keyed = [identity_in(builder, "a@1 | a@1 | span@1 | span@1")];
+    let mut stored = Ids::default();
+    assert_eq!(store(&mut stored, &keyed), ["++++"]);
+    assert_eq!(store(&mut stored, &keyed), ["----"]);
+}
+
+#[test]
+fn repeats_without_an_identity_or_within_one_block_are_kept() {
+    check(
+        &["a@1000 | b@1", "a@1000 | a@1000", "b@1 | a@1000"],
+        &["++", "++", "-+1"],
+    );
+    check(&["span@1 span@1", "a@1 b@2 a@1 b@2"], &["++", "++++"]);
+}
+
+#[test]
+fn each_record_is_stored_once_whichever_tries_refuse_it() {
+    check(
+        &[
+            "b@2 !a@1 d@4! c@3",
+            "b@2 a@1 d@4! c@3",
+            "!b@2 !a@1 d@4 c@3",
+            "b@2 a@1 d@4 c@3",
+        ],
+        &["++", "-+-2", "+-1", "----4"],
+    );
+    check(&["b@2 a@1 c@3", "b@2 !a@1 c@3 | x@9"], &["+++", "--+2"]);
+    check(&["b@2 d@4! c@3", "b@2 d@4 c@3 | x@9"], &["++", "-+-+2"]);
+    check(&["a@0 !b@1 | x@1000", "a@0 b@1 | x@1000"], &["++", "-+-2"]);
+}
+
+#[test]
+fn a_record_between_the_rows_of_two_tries_does_not_pass_for_stored() {
+    let tries = ["a@1 b@2! c@3!", "!a@1 !b@2 c@3", "!a@1 b@2 c@3"];
+    check(&tries, &["+", "+", "+-1"]);
+}
+
+#[test]
+fn a_request_that_an_earlier_release_stored_is_known_but_for_what_it_refused() {
+    let check = |request, legacy_too_old, newest_row, expected: &str| {
+        let request = [identity(request)];
+        let receipt = Receipt {
+            oldest_row: newest_row,
+            newest_row,
+            notes: Notes {
+                legacy_too_old,
+                ..Notes::default()
+            },
+        };
+        let mut stored = Ids::default();
+        stored[IdKind::Request] =
+            IdSet::from_iter([(request[0].legacy_request.unwrap(), Some(receipt))]);
+        assert_eq!(store(&mut stored, &request), [expected]);
+    };
+    check("span@3 span@1 span@2", 0, 3, "---");
+    check("span@3 span@1 span@2", 0, 2, "+--");
+    check("span@3 span@1 span@2", 2, 3, "-++");
+    check("span@3 !span@1 span@2", 2, 3, "-+");
+    check("span@3 !span@1 !span@2", 1, 3, "-");
+}
