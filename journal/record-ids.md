@@ -1,0 +1,27 @@
+# An id for every record
+
+[The first design](retries.md) gave ids to single records only on a quiet cluster and for five minutes, hashed the sender's bytes into 64 bits, and acknowledged every match in full. Each of those
+lost or doubled records ([E01](bugs/E01-equal-events-dropped.md) to E13). They shared one cause, the definition of ids, so that was changed once. [The guarantees](../docs/guarantees.md#acknowledged-means-durable-once) state the rule.
+
+## Decisions
+
+| question | chosen | the alternative |
+|---|---|---|
+| what is hashed | the decoded record; of a span or a log with a uid, only what names it | its bytes, with fields sorted: JSON and protobuf still differ in lengths and defaults |
+| the hash | 128 bits of BLAKE3 | 64 bits under the store's secret would halve the space. But a recovery without `cluster/` makes a new secret, and would forget every id |
+| a cut block of logs | an id for each pair of neighbours, and the rule for an identity applied to runs of stored pairs | an id for each log: two logs that were each stored, but never together, would pass for a piece |
+| a record that occurs twice in a block | the second has another id | one id, so that a stored record cancels any number of equal ones |
+| a verdict that changes between tries | a receipt with the range of times that was stored, revised by compare and swap | a marker id for each refused record, which every retry would have to look up in a second round |
+| when an id expires | by its own time, which is its row's. One without a time has a receipt | a receipt for every id, which triples the leader's memory |
+| stores of e3ae1b8 | their ids of requests are looked up beside the new ones | their ids of blocks and records too: twice the look-ups for ever, for ids that lasted an hour |
+
+The simulation found two faults in the first attempt, both in recovery. A file's lineage lacked the receipts that its commit had revised. And a row that was stamped on arrival was cut as a repeat of a copy that had expired.
+
+## What it costs
+
+- **Stored bytes** (computed): 16 for each record and about 27 for each block of logs, twice. That is about 38 a record, as much again as the data. A flushed file holds its ids too, until it is merged.
+- **The ingester** hashes every log with BLAKE3, and holds about 70 bytes more for each record until its ack. It still computes the old 64-bit digest, for the old ids of requests.
+- **The leader** takes about nine times as many ids at a high rate, of twice the size, and merges them. Its cache holds fewer minutes, so more late records cost a GET.
+- **The list of segments** is one row of the ledger, with about 90 bytes for each million ids, and is written whole whenever it changes. At 100,000 records a second for 14 days that is 11 MB every few seconds (computed).
+  At 1.9M a second it would outgrow the leader within a day. The cure is a list in two levels, whose old parts are objects of their own. That is not built.
+- **Upgrading:** an ingester and a leader of different releases refuse each other's look-ups, and a retry that is regrouped across the upgrade is doubled. [The guide](../docs/guide.md#6-upgrading) says what to do.
