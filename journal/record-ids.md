@@ -24,4 +24,4 @@ The simulation found two faults in the first attempt, both in recovery. A file's
 - **The leader** takes about nine times as many ids at a high rate, of twice the size, and merges them. Its cache holds fewer minutes, so more late records cost a GET.
 - **The list of segments** is one row of the ledger, with about 90 bytes for each million ids, and is written whole whenever it changes. At 100,000 records a second for 14 days that is 11 MB every few seconds (computed).
   At 1.9M a second it would outgrow the leader within a day. The cure is a list in two levels, whose old parts are objects of their own. That is not built.
-- **Upgrading:** an ingester and a leader of different releases refuse each other's look-ups, and a retry that is regrouped across the upgrade is doubled. [The guide](../docs/guide.md#6-upgrading) says what to do.
+- **Upgrading:** a retry that is regrouped across the upgrade is doubled, and there is no way back. [The guide](../docs/guide.md#6-upgrading) says what to do.
