@@ -61,7 +61,7 @@ const RARE_POSTINGS_PER_PEER: usize = 4;
 
 /// Sorts and joins the postings of an object of `part`. Whatever any of them held is still held.
 pub(super) fn normalise(postings: &mut Vec<Posting>, part: Part) {
-    stratum_meter::checkpoint_before(size_of_val(&postings[..]));
+    stratum_memory::job::checkpoint_before(size_of_val(&postings[..]));
     // Stable, which is quick on the sorted runs that a merge brings.
     postings.sort();
     postings.dedup_by(|next, last| last.is_sibling(next) && last.absorb(*next));

@@ -110,7 +110,7 @@ impl Tally {
                 .iter_mut()
                 .for_each(|cell| cell.time = start_of(grain, cell.time));
             add_up(&mut cells);
-            stratum_meter::checkpoint_before(size_of_val(&cells[..]));
+            stratum_memory::job::checkpoint_before(size_of_val(&cells[..]));
             let (errors, others) = cells
                 .iter()
                 .partition(|cell| self.series[cell.series as usize].severity.is_error());

@@ -63,7 +63,7 @@ impl Cube {
             ];
             *cell = Cell::new(numbers, cell.tick(), cell.rows()).in_window(windows.of(cell.tick()));
         }
-        stratum_meter::checkpoint_before(size_of_val(&cells[..]));
+        stratum_memory::job::checkpoint_before(size_of_val(&cells[..]));
         // The stable sort is quick on the sorted runs that a merge brings.
         cells.sort();
         Cell::add_up_sorted(&mut cells);
