@@ -88,6 +88,8 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
     let (mut excused, mut stops) = (HashSet::default(), Vec::new());
     for ((&operation, runs), counts) in seen.runs.iter().zip(counts) {
         let selected = runs.iter().filter(|run| run.point.is_selected()).count();
+        // The traces with an error that has been reported.
+        let mut explained = HashSet::default();
         for (&event, &times) in &counts {
             let chances = match event {
                 Event::EndedAfter(call) => counts[&Event::Called(call)],
@@ -100,7 +102,7 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
             stratum_memory::checkpoint();
             let points = points_of(runs, event);
             let Some(strength) = threshold.share_rose(&points) else {
-                if is_bad(event) && times[1] > 0 {
+                if is_bad(event) && !is_broad(event) && times[1] > 0 {
                     let hits = points.iter().filter(|it| it.is_selected() && it.is_hit());
                     excused.extend(hits.map(|it| (it.trace, operation.service)));
                 }
@@ -114,6 +116,14 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
                 hits: hits_of(&points),
                 points: Points::Of(event),
             };
+            let is_explained = |hit: &&Point| explained.contains(&hit.trace);
+            if is_broad(event)
+                && 2 * anomaly.hits().filter(is_explained).count() > anomaly.hits().count()
+            {
+                continue;
+            } else if matches!(event, Event::Error(_) | Event::ErrorLike(_)) {
+                explained.extend(anomaly.hits().map(|hit| hit.trace));
+            }
             if is_bad(event) {
                 anomalies.push(anomaly);
             } else if !is_part_of_failing(runs, event) {
@@ -214,7 +224,12 @@ fn count_events<'a>(runs: &[Run<'a>]) -> BTreeMap<Event<'a>, [usize; 2]> {
 }
 
 fn is_bad(event: Event) -> bool {
-    matches!(event, Event::Error(_) | Event::Failed | Event::Unanswered)
+    matches!(event, Event::Error(_) | Event::Failed | Event::Unanswered) || is_broad(event)
+}
+
+/// Whether it stands for several messages. Such events come after those of the messages.
+fn is_broad(event: Event) -> bool {
+    matches!(event, Event::ErrorLike(_) | Event::AnyError)
 }
 
 /// Whether it is its absence that is measured.
@@ -246,7 +261,9 @@ fn change_of<'a>(
     event: Event<'a>,
 ) -> Change<'a> {
     match event {
-        Event::Error(message) => Change::LogsError(seen.messages[message]),
+        Event::Error(message) => Change::LogsError(seen.messages[message].to_owned()),
+        Event::ErrorLike(pattern) => Change::LogsError(seen.patterns[pattern].clone()),
+        Event::AnyError => Change::LogsErrors,
         Event::Failed => Change::Fails,
         Event::Unanswered => Change::Unanswered {
             callee: seen.callees[&operation].iter().copied().exactly_one().ok(),

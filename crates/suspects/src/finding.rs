@@ -62,7 +62,9 @@ pub enum Change<'a> {
     /// Its client spans have no server span. The callee is known if it has only ever had one.
     Unanswered { callee: Option<&'a str> },
     /// It logs this error or warning, which is masked.
-    LogsError(&'a str),
+    LogsError(String),
+    /// It logs errors or warnings, of which no one pattern stands out.
+    LogsErrors,
     /// It no longer logs this message, which is masked.
     StopsLogging(&'a str),
     /// It no longer makes this call.
@@ -130,6 +132,7 @@ impl Display for Finding<'_> {
                 write!(f, "{subject} does not reach {callee} {often}")
             }
             Change::LogsError(message) => write!(f, "{subject} logs “{}” {often}", quote(message)),
+            Change::LogsErrors => write!(f, "{subject} logs errors or warnings {often}"),
             Change::StopsLogging(message) => {
                 write!(
                     f,

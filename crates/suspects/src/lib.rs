@@ -24,6 +24,7 @@ mod shortlist;
 mod tests;
 
 pub use finding::{Cause, Change, Finding, Operation, Suspect};
+pub use observe::ERROR_WORDS;
 pub use shortlist::{Counts, shortlist};
 use stratum_model::{Nanos, TimeRange};
 

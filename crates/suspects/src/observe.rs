@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use ahash::{HashMap, HashSet};
 use itertools::Itertools;
 use stratum_model::{Nanos, TimeRange};
+use stratum_patterns::PatternList;
 
 use crate::{
     Focus, Line, Operation, Origin, Span,
@@ -16,10 +17,12 @@ use crate::{
 
 /// Messages that agree this far are the same. What follows is often a dump of some object.
 const MESSAGE_BYTES_MAX: usize = 200;
+/// Patterns are found among so many error messages, which takes some tens of milliseconds.
+const GROUPED_MESSAGES_MAX: usize = 5000;
 /// An operation is a client's if this share of its spans have just one child, in another service.
 const CLIENT_SHARE_MIN: f64 = 0.5;
 /// They mark a line that has no level as a warning or worse.
-const ERROR_WORDS: [&str; 7] = [
+pub const ERROR_WORDS: [&str; 7] = [
     "WARN", "WARNING", "ERROR", "FATAL", "SEVERE", "CRITICAL", "panic",
 ];
 
@@ -41,6 +44,10 @@ pub(crate) enum Size<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Event<'a> {
     Error(usize),
+    /// An error that matches this one of [`Observations::patterns`]. It comes beside the error itself.
+    ErrorLike(usize),
+    /// Likewise, any error at all.
+    AnyError,
     Failed,
     Unanswered,
     Called(Operation<'a>),
@@ -73,6 +80,8 @@ pub(crate) struct Observations<'a> {
     pub spans: Vec<Span<'a>>,
     /// Masked.
     pub messages: Vec<&'a str>,
+    /// Each merges error messages that differ in a word, such as a customer's name.
+    pub patterns: Vec<String>,
     /// Of ln(1 + milliseconds) or ln(calls), so that a rise of 1 means the same at any scale.
     pub sizes: BTreeMap<Size<'a>, Vec<Point>>,
     pub runs: BTreeMap<Operation<'a>, Vec<Run<'a>>>,
@@ -142,7 +151,45 @@ pub(crate) fn observe<'a>(
         );
         ranks[side] += 1;
     }
+    add_broader_errors(&mut observer.seen);
     observer.seen
+}
+
+/// Errors that each have a word of their own are each too rare to stand out.
+fn add_broader_errors(seen: &mut Observations) {
+    let message_of = |event: &(Event, usize)| match event.0 {
+        Event::Error(message) => Some((message, event.1)),
+        _ => None,
+    };
+    let events = seen.runs.values().flatten().flat_map(|run| &run.events);
+    let errors = events
+        .filter_map(message_of)
+        .map(|it| it.0)
+        .sorted()
+        .dedup()
+        .collect_vec();
+    let some = errors
+        .iter()
+        .step_by(errors.len() / GROUPED_MESSAGES_MAX + 1);
+    let groups = stratum_patterns::group(&some.map(|&it| seen.messages[it]).collect_vec());
+    let merged = groups.into_iter().filter(|it| it.members.len() > 1);
+    seen.patterns = merged.map(|it| it.pattern).collect();
+    let list = PatternList::new(seen.patterns.iter().map(String::as_str));
+    let places: HashMap<_, _> = seen.patterns.iter().map(String::as_str).zip(0..).collect();
+    for run in seen.runs.values_mut().flatten() {
+        for (message, span) in run.events.iter().filter_map(message_of).collect_vec() {
+            let like = list
+                .first_match(seen.messages[message])
+                .map(|it| Event::ErrorLike(places[it]));
+            run.events.extend(
+                like.into_iter()
+                    .chain([Event::AnyError])
+                    .map(|it| (it, span)),
+            );
+        }
+        run.events.sort();
+        run.events.dedup_by_key(|it| it.0);
+    }
 }
 
 /// A line whose span is not there gets a stand-in with no name, one for each service of its trace.

@@ -125,7 +125,7 @@ impl<'a> Judge<'_, 'a> {
             }
             // What went wrong tells a person more than what then did not happen.
             let telling = match anomaly.change {
-                Change::LogsError(_) => 4.0,
+                Change::LogsError(_) | Change::LogsErrors => 4.0,
                 Change::StopsLogging(_) | Change::StopsCalling(_) | Change::EndsAfter(_) => 0.5,
                 _ => 2.0,
             };

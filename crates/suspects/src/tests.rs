@@ -403,3 +403,41 @@ fn hundreds_of_new_errors_take_memory_in_proportion_to_the_lines() {
     assert_eq!(verdict.suspects[0].service, "pay");
     assert!(peak_bytes < 2000 * LINES as usize, "{peak_bytes} bytes");
 }
+
+#[test]
+fn errors_that_each_have_a_word_of_their_own_are_found() {
+    let check = |message: fn(&str) -> String, expected: &str| {
+        let name = |number: i64| {
+            let digits = number.to_string().into_bytes().into_iter();
+            String::from_iter(digits.map(|digit| char::from(digit - b'0' + b'g')))
+        };
+        let fails = |second| SELECTED.contains(&second) && second % 2 == 0;
+        let messages = Vec::from_iter((0..ORDERS).map(|second| message(&name(second))));
+        let lines = Vec::from_iter((0..ORDERS).zip(&messages).map(|(second, message)| Line {
+            origin: Origin {
+                time: second * SECOND,
+                service: "pay",
+                ..Origin::default()
+            },
+            is_error: Some(fails(second)),
+            pattern: if fails(second) { message } else { "charged" },
+        }));
+        let selection = TimeRange {
+            min: SELECTED.start * SECOND,
+            max: SELECTED.end * SECOND - 1,
+        };
+        let verdict = find(&[], &lines, &[TimeRange::ALL], selection, Focus::default());
+        let findings = verdict.suspects.iter().flat_map(|it| &it.findings);
+        let expected = format!("pay logs {expected} in 50% of its lines, against 0% usually.");
+        assert_eq!(
+            Vec::from_iter(findings.map(ToString::to_string)),
+            [expected]
+        );
+    };
+    check(
+        |name| format!("charge failed for {name}"),
+        "“charge failed for <_>”",
+    );
+    check(|name| format!("{name} {name}"), "errors or warnings");
+    check(|_| "no key".to_owned(), "“no key”");
+}

@@ -34,13 +34,22 @@ pub fn evidence<'t>(finding: &Finding<'t>) -> Evidence<'t> {
         "{own_spans} duration>{}ms",
         finding.example.duration / 2_000_000
     );
-    let logs_of = |pattern| format!("{service} {}", spell_pattern(pattern, &[]));
+    let logs_of = |pattern: &str| format!("{service} {}", spell_pattern(pattern, &[]));
     let (mut kind, signal, mut query) = match &finding.change {
         Change::SlowCall { .. } => ("slow_call", Signal::Spans, slow),
         Change::SlowWork { .. } => ("slow_operation", Signal::Spans, slow),
         Change::Repeats { callee, .. } => ("repeated_call", Signal::Spans, spans_of(*callee)),
         Change::Fails => ("error", Signal::Spans, format!("{own_spans} status:error")),
         Change::LogsError(pattern) => ("error", Signal::Logs, logs_of(pattern)),
+        // A line without a level is judged by its words.
+        Change::LogsErrors => {
+            let words = stratum_suspects::ERROR_WORDS.join(" OR ");
+            (
+                "error",
+                Signal::Logs,
+                format!("{service} (level>=warn OR -level:* ({words}))"),
+            )
+        }
         Change::Unanswered { .. } | Change::EndsAfter(_) => ("stopped", Signal::Spans, own_spans),
         Change::StopsLogging(pattern) => ("stopped", Signal::Logs, logs_of(pattern)),
         Change::StopsCalling(callee) => ("stopped", Signal::Spans, spans_of(*callee)),
