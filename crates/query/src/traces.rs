@@ -141,22 +141,27 @@ impl TraceSearch {
     }
 }
 
-/// Jaeger shows some of a span's own fields as tags, so they can be searched as tags.
+/// Jaeger shows some of a span's own fields as tags, so they can be searched as tags. An attribute of
+/// the same name is shown as that tag too, as OpenTracing's `error` is.
 fn has_tag((key, value): &(String, String)) -> Predicate {
-    let is = |column: Fixed, value: &str| Predicate::equals(column, value);
-    match (key.as_str(), value.as_str()) {
+    let is = |column: Fixed, value: &str| Some(Predicate::equals(column, value));
+    let of_field = match (key.as_str(), value.as_str()) {
         ("error", "true") => is(Fixed::Status, "ERROR"),
-        ("error", "false") => Predicate::Not(is(Fixed::Status, "ERROR").into()),
+        ("error", "false") => {
+            let failed = has_tag(&(key.clone(), "true".to_owned()));
+            Some(Predicate::NotTrue(failed.into()))
+        }
         ("span.kind", kind) => is(Fixed::Kind, &kind.to_ascii_uppercase()),
         ("otel.status_code", status) => is(Fixed::Status, status),
         ("otel.status_description", message) => is(Fixed::StatusMessage, message),
         ("otel.scope.name", name) => is(Fixed::ScopeName, name),
         ("otel.scope.version", version) => is(Fixed::ScopeVersion, version),
-        (key, value) => {
-            let is_in = |map| Predicate::equals(Scalar::attribute(map, key), value);
-            Predicate::any([AttributeMap::Attributes, AttributeMap::Resource].map(is_in))
-        }
-    }
+        ("w3c.tracestate", state) => is(Fixed::TraceState, state),
+        _ => None,
+    };
+    let is_in = |map| Predicate::equals(Scalar::attribute(map, key), value.as_str());
+    let of_maps = [AttributeMap::Attributes, AttributeMap::Resource].map(is_in);
+    Predicate::any(of_field.into_iter().chain(of_maps))
 }
 
 pub(crate) async fn services(session: &Session) -> Result<Vec<String>> {

@@ -1,21 +1,17 @@
 //! Which services call which: a join of spans to their parents.
 //!
-//! Beyond [`SPANS_MAX`] the join is of a sample of whole traces, and its counts are scaled up. The
+//! Beyond [`SPANS_MAX`] the join is of a sample of the spans, and its counts are scaled up. The
 //! answer's `Stratum-Sampled` header then has the share of the traces that was read.
 
-use arrow::{
-    array::AsArray,
-    datatypes::{Float64Type, Int64Type},
-};
 use axum::extract::{RawQuery, State};
 use http::HeaderValue;
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::{Signal, TimeRange};
-use stratum_plan::Predicate;
-use stratum_query::{QueryOptions, SqlRequest, TIMEOUT_DEFAULT, Table};
+use stratum_query::QueryOptions;
 
 use super::{
+    calls::{CallsByServices, Sample},
     parameters::Parameters,
     reply::{Envelope, JaegerResult, respond},
 };
@@ -66,21 +62,16 @@ pub async fn dependencies(
         let windows = Windows::new(&[past], past, &counted.value.batches);
         let spans = trace_sample::rows_at_most(&counted.value.batches) * windows.share;
         let of_traces = (SPANS_MAX / spans).min(1.0);
-        let sql = sql(
-            if windows.share < 1.0 {
-                &windows.times
-            } else {
-                std::slice::from_ref(&times)
-            },
-            of_traces,
-        );
-        let request = SqlRequest {
-            sql,
-            timeout: TIMEOUT_DEFAULT,
-            allow_partial: false,
-            snapshot: Some(counted.snapshot),
+        let sample = Sample {
+            engine: &queries.engine,
+            tenant: &tenant,
+            snapshot: counted.snapshot,
+            times,
+            windows: (windows.share < 1.0).then_some(&windows.times),
+            share_of_traces: of_traces,
         };
-        let answer = queries.engine.sql(&tenant, request).await?;
+        let mut answer = sample.calls().await?;
+        answer.stale |= counted.stale;
 
         let is_wanted = |one: &Dependency| {
             parameters
@@ -106,36 +97,19 @@ pub async fn dependencies(
     Ok(node.query(query).await?)
 }
 
-fn sql(windows: &[TimeRange], share: f64) -> String {
-    let wanted = Predicate::all([
-        trace_sample::within(windows),
-        trace_sample::share_of_traces(Signal::Spans, share),
-    ]);
-    format!(
-        "SELECT parent.service, child.service, count(*),
-                count(CASE WHEN status = 'ERROR' THEN 1 END), avg(duration_ns)
-         FROM (SELECT DISTINCT trace_id, span_id, service FROM spans WHERE {wanted}) parent
-         JOIN (SELECT trace_id, parent_span_id, service, status, duration_ns
-               FROM spans WHERE {wanted}) child
-           ON child.trace_id = parent.trace_id AND child.parent_span_id = parent.span_id
-         GROUP BY 1, 2 ORDER BY 1, 2"
-    )
-}
-
-fn rows(table: &Table, share: f64, has_details: bool) -> impl Iterator<Item = Dependency<'_>> {
-    table.batches.iter().flat_map(move |batch| {
-        let [parents, children] = [0, 1].map(|column| batch.column(column).as_string_view());
-        let count = move |column: usize, row| {
-            (batch.column(column).as_primitive::<Int64Type>().value(row) as f64 / share).round()
-                as i64
-        };
-        (0..batch.num_rows()).map(move |row| Dependency {
-            parent: parents.value(row),
-            child: children.value(row),
-            call_count: count(2, row),
-            error_count: has_details.then(|| count(3, row)),
-            mean_duration_nanos: has_details
-                .then(|| batch.column(4).as_primitive::<Float64Type>().value(row)),
+fn rows(
+    calls: &CallsByServices,
+    share: f64,
+    has_details: bool,
+) -> impl Iterator<Item = Dependency<'_>> {
+    let scaled = move |count: f64| (count / share).round() as i64;
+    calls
+        .iter()
+        .map(move |((parent, child), calls)| Dependency {
+            parent,
+            child,
+            call_count: scaled(calls.count),
+            error_count: has_details.then(|| scaled(calls.errors)),
+            mean_duration_nanos: has_details.then_some(calls.mean_nanos),
         })
-    })
 }

@@ -1,6 +1,7 @@
 //! Jaeger's query API, for the tools that have a Jaeger data source.
 
 pub mod about;
+mod calls;
 mod classic;
 mod dependencies;
 mod operation;

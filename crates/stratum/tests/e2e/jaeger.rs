@@ -193,3 +193,38 @@ async fn a_search_needs_one_span_to_meet_every_condition() {
         json!(["settle"])
     );
 }
+
+#[tokio::test]
+async fn a_tag_is_found_whether_it_came_as_a_field_or_as_an_attribute() {
+    let (bed, start) = (Bed::single().await, now() - HOUR);
+    let by_field = Span {
+        kind: 2,
+        ..failed(span(1, 1, "pay", start))
+    };
+    let by_attribute = Span {
+        attributes: attributes(&[("error", "true"), ("span.kind", "server")]),
+        ..span(2, 1, "pay", start + SECOND)
+    };
+    let with_state = Span {
+        trace_state: "vendor=1".into(),
+        ..span(3, 1, "pay", start + 2 * SECOND)
+    };
+    bed.store(&spans_of("shop", [by_field, by_attribute, with_state]))
+        .await;
+    for (tag, expected) in [
+        ("error:true", &[2, 1][..]),
+        ("error:false", &[3]),
+        ("span.kind:server", &[2, 1]),
+        ("w3c.tracestate:vendor=1", &[3]),
+    ] {
+        let conditions = [("tag", tag.to_owned())];
+        let body = bed.client(0).search_traces(&conditions).await.unwrap().body;
+        let found = body["data"].as_array().unwrap().iter();
+        let found = Vec::from_iter(found.map(|it| it["traceID"].clone()));
+        assert_eq!(
+            found,
+            Vec::from_iter(expected.iter().copied().map(jaeger_id)),
+            "{tag}"
+        );
+    }
+}
