@@ -39,7 +39,7 @@ use crate::{
         policy::{self, Need},
     },
     body::read_bytes,
-    search::TAIL_WAIT_MAX,
+    search::{TAIL_WAIT_MAX, TailFromNow},
 };
 
 const PATH: &str = "/peer/forward/v1";
@@ -99,32 +99,52 @@ pub async fn pass_on_if_outdone(
         Ok(body) => body,
         Err(failure) => return failure.into_response(),
     };
-    let here = || {
+    let here = |body: Bytes| {
         next.clone()
-            .run(Request::from_parts(head.clone(), body.clone().into()))
+            .run(Request::from_parts(head.clone(), body.into()))
+    };
+    let (is_tail, started) = (route.as_str().ends_with("/tail"), Instant::now());
+    let from_now = is_tail.then(|| TailFromNow::of(&body)).flatten();
+    // Until the leader confirms a tail's start, it is the newest version that this node has heard of.
+    let heard = from_now.as_ref().zip(catalog.version());
+    let mut with_start = heard.map_or(body.clone(), |(tail, version)| tail.after(version));
+    let mut has_run = false;
+    let answer_here = async {
+        has_run = true;
+        if let Some(tail) = &from_now
+            && let Ok(current) = catalog.snapshot(None).await
+        {
+            with_start = tail.after(current.version());
+        }
+        here(with_start.clone()).await
     };
     // A tail is slow because it waits for rows.
-    let (is_timed, started) = (!route.as_str().ends_with("/tail"), Instant::now());
     let peer = tokio::select! {
         biased;
-        peer = catalog.until_outdone(is_timed, |peer| peer.roles.iter().any(|role| role == "query")) => peer,
-        response = async { here().await } => return response,
+        peer = catalog.until_outdone(!is_tail, |peer| peer.roles.iter().any(|role| role == "query")) => peer,
+        response = answer_here => return response,
     };
     metrics::counter!("stratum_queries_forwarded_total").increment(1);
     let timing: Timing = serde_json::from_slice(&body).unwrap_or_default();
-    let wait = if is_timed {
-        Duration::ZERO
-    } else {
+    let wait = if is_tail {
         TAIL_WAIT_MAX
+    } else {
+        Duration::ZERO
     };
     let time = node
         .timeout_beside(wait, timing.timeout_ms)
         .unwrap_or_default();
     let spent = started.elapsed();
-    let there = forward(catalog, &peer.address, &head, body.clone(), spent);
+    // A peer that gets a tail at once knows better than a sick node which version is now.
+    let body = if has_run { with_start.clone() } else { body };
+    let there = forward(catalog, &peer.address, &head, body, spent);
     match timeout(time.saturating_sub(spent) + PEER_GRACE, there).await {
         Ok(Some(response)) => response,
-        Ok(None) | Err(_) => SPENT.scope(started.elapsed(), async { here().await }).await,
+        Ok(None) | Err(_) => {
+            SPENT
+                .scope(started.elapsed(), async { here(with_start).await })
+                .await
+        }
     }
 }
 

@@ -11,11 +11,13 @@ mod samples;
 mod steps;
 mod suspects;
 mod table;
+mod tail_start;
 
 use self::context::add;
 #[cfg(test)]
 pub use self::context::on_own_thread;
 pub use self::rows::TAIL_WAIT_MAX;
+pub use self::tail_start::TailFromNow;
 use crate::openapi::DescribedRouter;
 
 /// Adds them all.

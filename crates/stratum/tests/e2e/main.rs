@@ -25,6 +25,7 @@ mod month;
 mod operation;
 mod overload;
 mod own_traces;
+mod passed_on_tail;
 mod poison;
 mod progress;
 mod python;
