@@ -78,6 +78,11 @@ impl Search {
         }
     }
 
+    /// Whether it has an `in_trace:` or an `under:`, resolved or not.
+    pub fn has_relations(&self) -> bool {
+        !self.answers.is_empty() || self.unresolved().is_some()
+    }
+
     /// The next relation that needs an answer.
     pub fn unresolved(&self) -> Option<&Relation> {
         self.pipeline.unresolved.as_ref()

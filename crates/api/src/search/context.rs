@@ -79,12 +79,21 @@ struct SearchReply<T> {
     stats: sql::Costs,
     from: Option<String>,
     to: Option<String>,
+    /// Only if the query has `in_trace:` or `under:`. They saw no span that starts outside these times.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    related: Option<Related>,
     /// The query alone, as SQL.
     predicate: String,
     /// A statement that finds the same rows.
     sql: String,
     /// Set if the query is nothing but a trace id.
     trace_id: Option<String>,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct Related {
+    from: String,
+    to: Option<String>,
 }
 
 /// One route, as what its requests have besides.
@@ -502,6 +511,10 @@ impl SearchContext {
             stats: (&self.stats).into(),
             from: (self.times.min > Nanos::MIN).then(|| format_time(self.times.min)),
             to: self.times.max.checked_add(1).map(format_time),
+            related: self.search.has_relations().then(|| Related {
+                from: format_time(self.reach.min.max(0)),
+                to: self.reach.max.checked_add(1).map(format_time),
+            }),
             predicate: short(self.search.predicate().to_string()),
             sql: short(sql),
             trace_id: self.search.trace_id().map(|id| id.to_string()),

@@ -263,3 +263,15 @@ async fn relations_reach_as_far_on_every_page_and_in_every_piece() {
         );
     }
 }
+
+#[tokio::test]
+async fn an_answer_says_how_far_its_relations_looked() {
+    let (bed, end) = (Bed::single().await, now() - HOUR);
+    let request = |query| json!({ "query": query, "to": rfc3339(end) });
+    let expected = json!({ "from": rfc3339(end - 75 * MINUTE), "to": rfc3339(end + 15 * MINUTE) });
+    for route in ["", "/histogram", "/table"] {
+        let answer = ask(&bed, route, request("-in_trace:(status:error)")).await;
+        assert_eq!(answer["related"], expected);
+    }
+    assert!(ask(&bed, "", request("error")).await["related"].is_null());
+}
