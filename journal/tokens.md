@@ -21,3 +21,5 @@ id index each cut tokens in a loop of their own, and summaries would have been a
 no longer has, so the pattern's ends are now trimmed of all that a colour code can hold.
 
 Case folding is derived from Rust's own tables, and a test holds it to those of `regex-syntax` for every letter.
+
+**Version 1** reads JSON that has white space around it or half a surrogate pair in it, and colour codes with colons. [W14](bugs/W14-has-token-misses-words.md) says how older stores stay right.

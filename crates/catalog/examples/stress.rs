@@ -95,6 +95,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Result<Entry> {
         covered: true,
         summarized: false,
         retention_days: None,
+        token_version: stratum_model::token::VERSION,
         rederiving: None,
         setback: None,
         group_bytes: 0,

@@ -7,7 +7,7 @@ use stratum_format::{
     EncodedFile, FormatError, MergeOptions, Severity, merge_files, merge_indexes, merge_rollups,
     rows_by_service, sample_times,
 };
-use stratum_model::{Entry, Kind, Nanos, ObjectName, Rederiving};
+use stratum_model::{Entry, Kind, Nanos, ObjectName, Rederiving, token};
 use stratum_summary::merge_summaries;
 
 use crate::{
@@ -26,11 +26,17 @@ pub(crate) struct Output {
     pub summarized: bool,
     pub retention_days: Option<u32>,
     pub rederiving: Option<Rederiving>,
+    pub token_version: u32,
 }
 
 impl Output {
     pub fn derived(file: EncodedFile, job: &Job, rederiving: Option<Rederiving>) -> Self {
+        // A merge of derived objects cuts no text anew.
+        let merged = job.inputs.iter().filter(|it| it.object.kind != Kind::Data);
         Self {
+            token_version: merged
+                .map(|it| it.token_version)
+                .fold(token::VERSION, u32::min),
             file,
             merges: job.merges(),
             covered: false,
@@ -47,6 +53,7 @@ impl Output {
             summarized: self.summarized,
             retention_days: self.retention_days,
             rederiving: self.rederiving,
+            token_version: self.token_version,
             ..self.file.entry(object)
         }
     }
@@ -111,6 +118,7 @@ fn merge_data(
                 summarized: is_data && job.inputs[0].summarized,
                 retention_days: class.filter(|_| !is_held_back),
                 rederiving: None,
+                token_version: token::VERSION,
             });
         }
     }

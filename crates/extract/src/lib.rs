@@ -19,6 +19,7 @@ use arrow::{
     compute::cast,
     datatypes::DataType,
 };
+use stratum_model::token::second_reading;
 use stratum_patterns::{LINE_BREAK, PatternList};
 
 pub use self::{
@@ -45,7 +46,8 @@ pub enum Extraction {
     Regex(String),
     /// Of a span's events: the type, message and stack of each exception, on lines of their own.
     Exceptions,
-    /// Of an attribute map: its values, on lines of their own.
+    /// Of an attribute map: its values, on lines of their own. Among others a value is not read as
+    /// JSON, so one that is comes again with its escapes decoded.
     Values,
 }
 
@@ -189,7 +191,10 @@ fn values_of(maps: &MapArray) -> StringViewArray {
         text.clear();
         let entries =
             (offsets[row] as usize..offsets[row + 1] as usize).filter(|&it| values.is_valid(it));
-        entries.for_each(|entry| text.extend([values.value(entry), "\n"]));
+        for value in entries.map(|entry| values.value(entry)) {
+            text.extend([value, "\n"]);
+            text.extend(second_reading(value).map(|decoded| decoded + "\n"));
+        }
         all.append_option(maps.is_valid(row).then_some(&text));
     }
     all.finish()

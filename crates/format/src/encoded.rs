@@ -37,6 +37,7 @@ impl EncodedFile {
             retention_days: None,
             rederiving: None,
             setback: None,
+            token_version: stratum_model::token::VERSION,
             footer: self.footer,
         }
     }

@@ -265,6 +265,14 @@ mod tests {
         check("ch_AbCdEfGhIjKlMn", &["AbCdEfGhIjKlMn"]);
     }
 
+    #[test]
+    fn a_template_has_the_words_of_its_body() {
+        let (mut template, mut keys) = (Vec::new(), Vec::new());
+        crate::template::mask(b"cut \x1b[\x1b[0mmango", &mut template);
+        Key::for_each_new_word([&template[..]].into_iter(), |key| keys.push(key));
+        Key::for_each_word("mango", |key| assert!(keys.contains(&key)));
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(20_000))]
         #[test]

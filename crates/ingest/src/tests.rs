@@ -540,6 +540,7 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
         rederiving: None,
         setback: None,
         group_bytes: 0,
+        token_version: stratum_model::token::VERSION,
         footer: Default::default(),
     };
     cluster

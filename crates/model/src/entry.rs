@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stratum_wire::{message, oneof};
 
-use crate::{Extent, Kind, ObjectName, Signal, TimeRanges};
+use crate::{Extent, Kind, ObjectName, Signal, TimeRanges, token};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -34,6 +34,8 @@ pub struct Entry {
     pub rederiving: Option<Rederiving>,
     /// Whether compactors have failed on it.
     pub setback: Option<Setback>,
+    /// For an index or a summary: the oldest [`token::VERSION`] that any of it was made with.
+    pub token_version: u32,
     /// Where the object's table of contents is.
     pub footer: Extent,
 }
@@ -53,6 +55,7 @@ message!(Entry {
     13 retention_days,
     50 setback,
     51 group_bytes,
+    20 token_version,
 });
 
 impl Entry {
@@ -62,6 +65,11 @@ impl Entry {
             Some(Rederiving::Source(wanted)) => wanted,
             _ => Derivatives::default(),
         }
+    }
+
+    /// Whether an index or a summary has tokens as this release cuts them.
+    pub fn has_current_tokens(&self) -> bool {
+        self.token_version == token::VERSION
     }
 
     /// Whether all of `extents` lie within the object.

@@ -216,7 +216,8 @@ impl Condition {
 /// wildcard.
 fn whole_tokens(pattern: &str) -> impl Iterator<Item = &str> {
     // A wildcard may stand for part of a colour code, too.
-    let is_in_token = |c: char| !c.is_ascii() || is_token_byte(c as u8) || matches!(c, '[' | ';');
+    let is_in_token =
+        |c: char| !c.is_ascii() || is_token_byte(c as u8) || matches!(c, '[' | ';' | ':');
     let last = pattern.split(['%', '_']).count() - 1;
     pattern
         .split(['%', '_'])

@@ -328,10 +328,7 @@ impl Node {
             Self::HasPhrase(phrase, _) => rows.has_phrase(phrase),
             Self::AnyValueHas(map, needle, _) => {
                 let scratch = &mut Vec::new();
-                // By itself a value may be read as JSON too, which a line among others is not.
-                let mut has_it = |value: &str| {
-                    needle.is_in(value, scratch) && needle.is_in(&[value, "\n"].concat(), scratch)
-                };
+                let mut has_it = |value: &str| needle.is_in(value, scratch);
                 rows.any_value(*map, &mut has_it)?
             }
             _ => None,

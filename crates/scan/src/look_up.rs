@@ -18,7 +18,8 @@ const FILTERED_TRACES_MIN: usize = 3;
 #[derive(Default)]
 pub(crate) struct Found {
     pub postings: HashMap<Key, Postings>,
-    /// The times of index objects that are damaged. Nothing is known of files that overlap them.
+    /// The times of index objects that are damaged, or have ids as an older release cut them. Nothing is
+    /// known of files that overlap them.
     pub blind: Vec<TimeRanges>,
 }
 
@@ -39,13 +40,19 @@ pub(crate) async fn look_up(scan: &Scan, keys: &[Key]) -> Result<Found> {
         scan.filter.bounds(),
     );
     entries.retain(|entry| entry.times.overlaps(bounds));
+    let seeks_tokens = keys.iter().any(|key| key.class() == KeyClass::Id);
+    let mut blind = Vec::new();
+    for outdated in entries.extract_if(.., |it| seeks_tokens && !it.has_current_tokens()) {
+        blind.push(outdated.times.clone());
+        scan.query.resources.repairs.report_outdated(outdated);
+    }
     let mut outcomes = stream::iter(entries)
         .map(search)
         .buffer_unordered(OBJECTS_AT_ONCE_MAX)
         .boxed();
 
     let mut hits: HashMap<Key, Vec<_>> = keys.iter().map(|&key| (key, Vec::new())).collect();
-    let (mut blind, mut unreached) = (Vec::new(), Vec::new());
+    let mut unreached = Vec::new();
     while let Some((outcome, entry)) = outcomes.next().await {
         match outcome {
             Ok(found) => {

@@ -1,9 +1,9 @@
-//! Has a damaged index, rollup or summary derived again, once a query has run into it.
+//! Has a damaged or outdated index, rollup or summary derived again, once a query has run into it.
 
 use std::sync::Arc;
 
 use stratum_catalog::Catalog;
-use stratum_model::Entry;
+use stratum_model::{Entry, token};
 use tokio::sync::Semaphore;
 
 pub struct Repairs {
@@ -18,6 +18,13 @@ impl Repairs {
         Self {
             catalog,
             idle: Arc::new(Semaphore::new(1)),
+        }
+    }
+
+    /// For one whose tokens are of another version. A newer one is left for a newer node to read.
+    pub fn report_outdated(&self, object: Arc<Entry>) {
+        if object.token_version < token::VERSION && object.rederiving.is_none() {
+            self.report(object);
         }
     }
 

@@ -48,6 +48,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Entry {
         rederiving: None,
         setback: None,
         group_bytes: 0,
+        token_version: stratum_model::token::VERSION,
         footer: Default::default(),
     }
 }

@@ -37,6 +37,7 @@ fn entry(file: &str) -> Arc<Entry> {
         summarized: false,
         retention_days: None,
         rederiving: None,
+        token_version: stratum_model::token::VERSION,
         setback: None,
         group_bytes: 0,
         footer: Extent::of(0, rows),

@@ -289,6 +289,7 @@ impl Worker {
             covered: merges > 0,
             summarized: false,
             retention_days: None,
+            token_version: stratum_model::token::VERSION,
             rederiving: None,
             setback: None,
             group_bytes: 0,

@@ -247,6 +247,7 @@ pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
         covered: false,
         summarized: false,
         retention_days: None,
+        token_version: stratum_model::token::VERSION,
         rederiving: None,
         setback: None,
         group_bytes: 0,

@@ -42,6 +42,8 @@ pub(super) struct Contents {
     pub lineage: Extent,
     /// The weight of its largest row group. 0 in older files.
     pub group_bytes: u32,
+    /// That of its filters and its templates.
+    pub token_version: u32,
 }
 message!(Contents {
     1 signal,
@@ -53,6 +55,7 @@ message!(Contents {
     7 groups,
     8 lineage,
     50 group_bytes,
+    20 token_version,
 });
 
 /// What is known of one attribute map's keys.
@@ -298,6 +301,7 @@ impl Footer {
     /// Whether the row groups have bloom filters that hold every key of this class.
     pub fn filters(&self, class: KeyClass) -> bool {
         match self.contents.filters {
+            _ if class != KeyClass::Trace && !self.has_current_tokens() => false,
             Filters::Ids => matches!(class, KeyClass::Trace | KeyClass::Id),
             Filters::Words => class == KeyClass::Word && self.signal() == Signal::Logs,
             Filters::Nothing => false,
@@ -341,7 +345,13 @@ impl Footer {
 
     /// Whether the row group has the template of each body, in [`Fixed::Template`].
     pub fn has_templates(&self, group: usize) -> bool {
-        self.may_have(group, &Column::Fixed(Fixed::Template))
+        self.has_current_tokens() && self.may_have(group, &Column::Fixed(Fixed::Template))
+    }
+
+    /// If not, its templates are neither searched nor carried into a merge, and likewise its filters of
+    /// words and ids.
+    pub(super) fn has_current_tokens(&self) -> bool {
+        self.contents.token_version == stratum_model::token::VERSION
     }
 
     /// Every column, as is needed to rebuild whole records.

@@ -95,6 +95,7 @@ fn plan<'a>(
                 file,
                 group: number,
                 is_copied: group.fingerprint != 0
+                    && file.footer.has_current_tokens()
                     && group.segments.len() == 1
                     && may_copy(group.times.hull())
                     && copy::fits(&file.footer, number, output),

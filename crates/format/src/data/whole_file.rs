@@ -37,7 +37,9 @@ impl<'a> WholeFile<'a> {
     }
 
     pub fn whole_rows(&self, group: usize) -> Result<Rows, FormatError> {
-        self.rows(group, Fixed::of(self.footer.signal()))
+        let mut columns = Fixed::of(self.footer.signal()).to_vec();
+        columns.retain(|&it| it != Fixed::Template || self.footer.has_current_tokens());
+        self.rows(group, &columns)
     }
 
     pub fn reader(&self, group: usize, columns: &[Column]) -> Result<GroupReader, FormatError> {

@@ -312,6 +312,7 @@ impl FileWriter {
             attribute_keys,
             services: self.services,
             filters: self.filters,
+            token_version: stratum_model::token::VERSION,
             groups: self.groups,
             lineage: file.write(lineage)?,
             group_bytes: self.group_bytes,

@@ -140,6 +140,7 @@ mod tests {
         ] {
             check(text, needle, expected);
         }
+        check("\x1b[38:5:196mred\x1b[0m", "red", true);
     }
 
     #[test]
@@ -154,6 +155,9 @@ mod tests {
         );
         check(r#"{"path":"C:\\new"}"#, "ew", false);
         check(r#"{"msg":"failed\n  at main"}"#, "failed\n  at", true);
+        check(" {\"msg\":\"failed\\ntimeout\"}\r\n", "timeout", true);
+        check(r#"{"a":"\ud83d","msg":"failed\ntimeout"}"#, "timeout", true);
+        check(r#"["\ud83d\u0442\ud840\udc00"]"#, "т𠀀", true);
         check(r"[x] C:\new [y]", "new", true);
         check(r"[x] C:\new [y]", "ew", false);
     }

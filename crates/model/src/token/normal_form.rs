@@ -2,7 +2,7 @@
 //!
 //! | in the text | in its normal form |
 //! |---|---|
-//! | ASCII | itself |
+//! | ASCII, but for an escape character | itself |
 //! | another letter or digit | its case folding |
 //! | Han or kana | itself, between two `BOUNDARY` bytes |
 //! | any other character, such as `—` | its number, spelt in ASCII control bytes |
@@ -11,10 +11,17 @@
 //! JSON hides words behind its escapes: `"failed\ntimeout"` seems to hold `ntimeout`. So a text
 //! that is a JSON object or array is read twice, as it is written and then with its escapes
 //! decoded, and its normal form is one reading after the other.
+//!
+//! Invariant: normalizing a normal form again loses none of its tokens. Filters of words rely on
+//! that, since they are made of templates.
 
 use std::{borrow::Cow, sync::LazyLock};
 
 use super::is_token_byte;
+
+/// Raised whenever some text gets other tokens. Bloom filters, templates, indexes and summaries carry
+/// the version that they were made with, and say nothing about tokens to a reader of another.
+pub const VERSION: u32 = 1;
 
 const ESCAPE: u8 = 0x1b;
 /// Opens the number of a character that separates tokens. Its octal digits follow, as `ZERO + n`.
@@ -51,7 +58,7 @@ pub(super) fn is_special(byte: u8) -> bool {
 /// Whether it looks like JSON, with an escape that matters to a search.
 #[inline]
 pub(super) fn may_hide_words(text: &[u8]) -> bool {
-    matches!(text, [b'{', .., b'}'] | [b'[', .., b']'])
+    matches!(text.trim_ascii(), [b'{', .., b'}'] | [b'[', .., b']'])
         && memchr::memchr_iter(b'\\', text).any(|at| match text[at + 1..] {
             [b'"' | b'\\' | b'u', ..] => true,
             // As Docker ends every line. No word or phrase of the string goes on beyond it.
@@ -64,9 +71,7 @@ pub(super) fn rewrite(text: &[u8]) -> Vec<u8> {
     let text = String::from_utf8_lossy(text);
     let mut normal = Vec::with_capacity(text.len() + 16);
     push_reading(&text, &mut normal);
-    if may_hide_words(text.as_bytes())
-        && let Some(decoded) = decode_escapes(&text)
-    {
+    if let Some(decoded) = second_reading(&text) {
         normal.push(SECOND_READING);
         push_reading(&decoded, &mut normal);
     }
@@ -90,7 +95,7 @@ pub(super) fn push_reading(mut text: &str, normal: &mut Vec<u8>) {
         }
         let mut length = character.len_utf8();
         match class {
-            _ if character.is_ascii() => {
+            _ if character.is_ascii() && character != char::from(ESCAPE) => {
                 length += text
                     .bytes()
                     .skip(1)
@@ -135,19 +140,40 @@ pub fn readable(normal: &[u8]) -> String {
 /// What follows `ESC [ 1;31 m`, or another such command to a terminal, if `text` starts with one.
 fn after_colour_code(text: &str) -> Option<&str> {
     text.strip_prefix("\x1b[")?
-        .trim_start_matches(|it: char| it.is_ascii_digit() || it == ';')
+        .trim_start_matches(|it: char| it.is_ascii_digit() || it == ';' || it == ':')
         .strip_prefix(|it: char| it.is_ascii_alphabetic())
 }
 
-/// The text with each of its strings decoded in place. `None` unless it is JSON.
-fn decode_escapes(json: &str) -> Option<String> {
+/// The text with its escapes decoded, if it is a JSON object or array whose escapes may hide words.
+/// Half a surrogate pair, which a string that was cut short may end in, becomes U+FFFD.
+pub fn second_reading(json: &str) -> Option<String> {
+    if !may_hide_words(json.as_bytes()) {
+        return None;
+    }
     serde_json::from_str::<serde::de::IgnoredAny>(json).ok()?;
     let (mut decoded, mut rest) = (String::with_capacity(json.len()), json);
-    while let Some(quote) = rest.find('"') {
-        let mut strings = serde_json::Deserializer::from_str(&rest[quote..]).into_iter::<String>();
-        let string = strings.next()?.ok()?;
-        decoded.extend([&rest[..=quote], &string, "\""]);
-        rest = &rest[quote + strings.byte_offset()..];
+    // In valid JSON, every backslash is in a string.
+    while let Some(at) = rest.find('\\') {
+        decoded.push_str(&rest[..at]);
+        rest = &rest[at..];
+        let units = std::iter::from_fn(|| {
+            let (unit, length) = match rest.strip_prefix('\\')?.as_bytes().first()? {
+                b'u' => (u16::from_str_radix(rest.get(2..6)?, 16).ok()?, 6),
+                b'b' => (0x08, 2),
+                b'f' => (0x0c, 2),
+                b'n' => (0x0a, 2),
+                b'r' => (0x0d, 2),
+                b't' => (0x09, 2),
+                &itself => (itself.into(), 2),
+            };
+            rest = rest.get(length..)?;
+            Some(unit)
+        });
+        let characters = char::decode_utf16(units);
+        decoded.extend(characters.map(|it| it.unwrap_or(char::REPLACEMENT_CHARACTER)));
+        if rest.starts_with('\\') {
+            return None;
+        }
     }
     Some(decoded + rest)
 }

@@ -206,11 +206,29 @@ impl SummaryScan {
         (objects.len() < OBJECTS_IN_KEY_MAX).then_some(objects)
     }
 
+    /// Whether it reads bodies, and some of the tile's were counted as another release cuts tokens.
+    fn needs_newer_tokens(&self, tile: Tile) -> bool {
+        if self.plan.phrases.is_empty() && !self.plan.reads_patterns() {
+            return false;
+        }
+        let (query, signal) = (&self.scan.query, self.scan.filter.signal);
+        let entries = query
+            .snapshot
+            .entries(&query.tenant, signal, Kind::Summary, tile.times);
+        let outdated = entries.filter(|entry| !entry.has_current_tokens());
+        // One that is being replaced already needs no report.
+        let outdated = outdated.min_by_key(|entry| entry.rederiving);
+        outdated
+            .map(|it| query.resources.repairs.report_outdated(it))
+            .is_some()
+    }
+
     /// The states of what summaries settle, and what is left.
     async fn count(self: &Arc<Self>, tile: Tile) -> Result<(RecordBatch, Pending)> {
         let all = tile.periods_in(tile.times);
         let (mut open, mut settled, mut ledger) = (Open::default(), Vec::new(), Ledger::default());
         match &self.services {
+            _ if self.needs_newer_tokens(tile) => open.missing.everywhere = all,
             None if self.plan.reads_only_durations() => open.undecided.everywhere = all,
             // No other service has a row that passes.
             Some(names) if !self.plan.starts_with_terms(true) => {

@@ -2,6 +2,7 @@
 
 mod alerts;
 mod logs;
+mod older_tokens;
 mod samples;
 pub mod starting;
 pub mod verify;

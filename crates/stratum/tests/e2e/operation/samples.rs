@@ -131,7 +131,7 @@ async fn objects_of(bed: &Bed) -> Objects {
     objects
 }
 
-async fn restore(objects: &Objects) -> Bed {
+pub async fn restore(objects: &Objects) -> Bed {
     let bed = Bed::stopped([node("ingest,query,catalog")]);
     for (path, bytes) in objects {
         bed.put(path, hex::decode(bytes).unwrap()).await;
