@@ -23,4 +23,4 @@ Numbers were floats, and `inf` was one. `parse json` tried only the first `{`. A
 ## Cost
 A pair with punctuation at an end, such as `user="bob"`, reads bodies where summaries used to count it, and `service.name:x` is no longer answered from rollups as `service:x` is.
 A count without a `to` makes one more scan, of the files that reach beyond now. SQL gains `as_number`, and `nanvl` is no longer worked out in scans.
-Groups that tie are in the order of their keys' bytes, as they already were under a `limit`. During an upgrade, nodes of different releases do not share a scan that compares numbers.
+Groups that tie are in the order of their keys' bytes, as they already were under a `limit`. `Scalar::Number` has a new number on the wire.

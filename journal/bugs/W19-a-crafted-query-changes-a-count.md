@@ -17,4 +17,4 @@ A join's bloom filter is named by the node that made it, under that node's key.
 Unkeyed hashes remain where a collision cannot change a count: the keys of indexes and bloom filters, the choice of a peer or a sample, and the proposing of patterns.
 
 ## Cost
-BLAKE3 in place of XXH3, once for each morsel, tile and read. A join's filter has a new variant on the wire, so during an upgrade such a task is refused by a node of the other release, and read elsewhere.
+BLAKE3 in place of XXH3, once for each morsel, tile and read. A join's filter has a new variant on the wire.

@@ -27,8 +27,8 @@ pub use self::{
     regexes::{CompiledRegex, RegexBudget, RegexError, RegexUse},
 };
 
-/// A regular expression sees only the start of a text, since one match cannot be interrupted.
-const REGEX_TEXT_BYTES_MAX: usize = 64 << 10;
+/// A regular expression that could take too long over so much text is refused before any is read.
+const REGEX_TEXT_BYTES_MIN: usize = 64 << 10;
 
 /// What to take out of a value, which is a text for all but [`Self::Values`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -126,7 +126,7 @@ impl Extractor {
             Extraction::Regex(regex) => Some(regexes.compile(regex, RegexUse::Capture)?),
             _ => None,
         };
-        if regex.iter().any(|it| !it.can_search(REGEX_TEXT_BYTES_MAX)) {
+        if regex.iter().any(|it| !it.can_search(REGEX_TEXT_BYTES_MIN)) {
             let reason = "it repeats too much: write * or + in place of large counts";
             return Err(RegexError::Invalid(reason.to_owned()));
         }
@@ -145,6 +145,13 @@ impl Extractor {
     /// at its deadline in between.
     pub fn is_slow(&self) -> bool {
         self.regex.is_some()
+    }
+
+    /// Whether it is sure to end within seconds for each of these texts. One match cannot be
+    /// interrupted, so a caller must refuse them otherwise.
+    pub fn can_read(&self, texts: &StringViewArray) -> bool {
+        let longest = texts.iter().flatten().map(str::len).max().unwrap_or(0);
+        self.regex.iter().all(|it| it.can_search(longest))
     }
 
     /// Takes string views, or for [`Extraction::Values`] maps of texts, and gives string views.
@@ -170,9 +177,8 @@ impl Extractor {
                 Extraction::Logfmt(key) => logfmt::field(text, key),
                 Extraction::Regex(_) => {
                     let (compiled, groups) = self.regex.as_ref().zip(groups.as_mut())?;
-                    let start = &text[..text.floor_char_boundary(REGEX_TEXT_BYTES_MAX)];
                     stratum_memory::checkpoint();
-                    compiled.regex.captures(start, groups);
+                    compiled.regex.captures(text, groups);
                     groups.get_group(1).map(|span| Cow::Borrowed(&text[span]))
                 }
                 Extraction::Exceptions => json::exceptions(text).map(Cow::Owned),

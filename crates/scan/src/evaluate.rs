@@ -188,6 +188,10 @@ impl Compiler {
                     if !extractor.is_slow() {
                         return Ok(extractor.apply(values));
                     }
+                    if !extractor.can_read(values.as_string_view()) {
+                        let message = "a text is too long for this `parse`: make its pattern shorter, or write * or + in place of large counts";
+                        return Err(QueryError::TooLarge(message.to_owned()));
+                    }
                     let mut found = StringViewBuilder::with_capacity(values.len());
                     for start in (0..values.len()).step_by(SLOW_ROWS) {
                         interrupt.check()?;
