@@ -414,8 +414,10 @@ impl Engine {
                 pool.start(Statement {
                     sql: sql.to_owned(),
                     now,
-                    // A preview reads what this node has kept.
-                    is_shareable: !matches!(session.scans, Scans::Replay(_)),
+                    // A preview reads what this node has kept. And only this node can leave files
+                    // out of the answer, and say so.
+                    is_shareable: !matches!(session.scans, Scans::Replay(_))
+                        && query.partial_at.is_none(),
                     person: self.1.person.clone(),
                     query,
                     host,

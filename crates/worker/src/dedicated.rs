@@ -20,7 +20,7 @@ use crate::{
     process::{Orders, Stopped, Worker},
     protocol::{BATCHES_IN_FLIGHT, Ipc, Order, Report, Settings},
     serve::stack_bytes,
-    statement::{HeldScan, Results, checked},
+    statement::{HeldScan, Results, checked, counts_distinct, is_for_memory},
 };
 
 const THREADS_MAX: usize = 8;
@@ -35,6 +35,8 @@ pub(crate) struct Dedicated {
     feeders: JoinSet<Result<()>>,
     /// For each open scan, how many more batches may be sent.
     room: HashMap<u64, Arc<Semaphore>>,
+    /// Whether any of its scans has counted distinct values.
+    counts_distinct: bool,
     /// After `worker`, so that it is deleted after that is killed.
     dir: Option<TempDir>,
 }
@@ -58,6 +60,7 @@ impl Dedicated {
             worker: Worker::start(&pool.command, limit, &pool.monitor).await?,
             feeders: JoinSet::new(),
             room: HashMap::new(),
+            counts_distinct: false,
             dir,
         };
         let how = Settings {
@@ -90,7 +93,10 @@ impl Dedicated {
         loop {
             let report = tokio::select! {
                 biased;
-                error = first_failure(&mut self.feeders) => return Err(error.into()),
+                error = first_failure(&mut self.feeders) => return Err(match self.counts_distinct && is_for_memory(&error) {
+                    true => Stopped::OutOfMemory,
+                    false => error.into(),
+                }),
                 report = self.worker.report(&memory, row_bytes_max) => report?,
             };
             match report {
@@ -101,6 +107,7 @@ impl Dedicated {
                     return Err(QueryError::Invalid(message).into());
                 }
                 Report::Scan { scan, request } => {
+                    self.counts_distinct |= counts_distinct(&request);
                     let room = room
                         .entry(scan)
                         .or_insert(Semaphore::new(BATCHES_IN_FLIGHT).into());

@@ -18,7 +18,7 @@ use futures::{
     future::{ready, try_join_all},
     stream::{self, BoxStream},
 };
-use stratum_plan::{Output, ScanRequest};
+use stratum_plan::{Measure, Output, ScanRequest};
 use stratum_scan::{
     Batches, Counters, Execution, QueryError, Result, bytes_of, condense, unshared,
 };
@@ -139,7 +139,7 @@ pub(crate) fn out_of_turn(what: &str) -> QueryError {
 
 impl Driver {
     async fn drive(mut self) -> Result<()> {
-        let is_forced_out = self.pool.shuffle_above_rows == 0 && self.may_shuffle();
+        let is_forced_out = self.pool.shuffle_above_rows == 0;
         let is_answered = !is_forced_out && self.in_shared_workers().await?;
         let lane = if is_answered { "shared" } else { "dedicated" };
         metrics::counter!("stratum_sql_statements_total", "worker" => lane).increment(1);
@@ -182,8 +182,14 @@ impl Driver {
                 _ => return Ok(false),
             };
             let room = SHARED_BYTES_MAX.saturating_sub(memory.size()) / requests.len();
-            let scans =
-                try_join_all(requests.iter().map(|request| self.hold(request, room))).await?;
+            let scans = match try_join_all(requests.iter().map(|it| self.hold(it, room))).await {
+                Err(error)
+                    if is_for_memory(&error) && requests.iter().any(|it| counts_distinct(it)) =>
+                {
+                    return Ok(false);
+                }
+                scans => scans?,
+            };
             let bytes = scans
                 .iter()
                 .filter_map(HeldScan::whole)
@@ -282,6 +288,16 @@ impl Driver {
         }
         Ok(())
     }
+}
+
+/// Such a scan holds its sets of values in the node's memory. The frugal plan asks for rows instead.
+pub(crate) fn counts_distinct(request: &[u8]) -> bool {
+    let is_one = |measure: &Measure| matches!(measure, Measure::CountDistinct(_));
+    ScanRequest::decode(request).is_ok_and(|it| it.output.parts().1.iter().any(is_one))
+}
+
+pub(crate) fn is_for_memory(error: &QueryError) -> bool {
+    matches!(error, QueryError::Overloaded(_) | QueryError::TooLarge(_))
 }
 
 /// A worker's request, if it is within what the node will run.
