@@ -35,6 +35,7 @@ pub use request::{InvalidRequest, Measure, Output, ScanRequest, SortKey};
 pub use scalar::Scalar;
 pub use slices::TimeCuts;
 pub use sources::{Counter, RollupPlan, Share, Sources};
+pub use sql_text::has_wildcard;
 pub use stratum_extract::{
     CompiledRegex, Extraction, Extractor, RegexBudget, RegexError, RegexUse, as_number,
 };

@@ -21,6 +21,26 @@ impl Display for Quoted<'_> {
     }
 }
 
+/// Whether a regular expression has a `.` that is not escaped.
+pub fn has_wildcard(regex: &str) -> bool {
+    let mut is_escaped = false;
+    regex.chars().any(|letter| {
+        let is_plain = !is_escaped;
+        is_escaped = is_plain && letter == '\\';
+        is_plain && letter == '.'
+    })
+}
+
+/// In SQL a `.` matches a line break unless the expression says otherwise. In a request it does not.
+fn regex(text: &str) -> String {
+    let text = match text.strip_prefix("(?s)") {
+        Some(across_lines) => across_lines.to_owned(),
+        None if has_wildcard(text) => format!("(?-s){text}"),
+        None => text.to_owned(),
+    };
+    Quoted(&text).to_string()
+}
+
 fn time(time: Nanos) -> String {
     let time = DateTime::from_timestamp_nanos(time);
     format!("'{}'", time.to_rfc3339_opts(SecondsFormat::Nanos, true))
@@ -69,18 +89,16 @@ impl Display for Scalar {
                 write!(out, "CASE {} END", cases.format(" "))
             }
             Self::Test(predicate) => write!(out, "({predicate})"),
+            Self::Extract(of, extraction @ Extraction::Regex(text)) => {
+                write!(out, "{}({of}, {})[1]", extraction.name(), regex(text))
+            }
             Self::Extract(of, extraction) => {
                 let arguments = extraction
                     .arguments()
                     .into_iter()
                     .map(|it| format!(", {}", Quoted(it)))
                     .join("");
-                let group = if matches!(extraction, Extraction::Regex(_)) {
-                    "[1]"
-                } else {
-                    ""
-                };
-                write!(out, "{}({of}{arguments}){group}", extraction.name())
+                write!(out, "{}({of}{arguments})", extraction.name())
             }
             Self::Concat(first, second) => write!(out, "({first} || {second})"),
         }
@@ -113,7 +131,7 @@ impl Display for Predicate {
                 Pattern::Tokens(text) => write!(out, "has_token({value}, {})", Quoted(text)),
                 Pattern::Like(text) => write!(out, "{value} LIKE {}", Quoted(text)),
                 Pattern::LikeInAnyCase(text) => write!(out, "{value} ILIKE {}", Quoted(text)),
-                Pattern::Regex(text) => write!(out, "regexp_like({value}, {})", Quoted(text)),
+                Pattern::Regex(text) => write!(out, "regexp_like({value}, {})", regex(text)),
             },
             Self::Sampled { by, below } => {
                 let part = |value: &Scalar| match value.data_type().is_temporal() {

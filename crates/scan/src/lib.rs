@@ -56,8 +56,8 @@ mod waves;
 
 pub use self::{
     aggregate::{
-        AggregateCache, WIDE_INTEGER, average_function, count_function, percentile_function,
-        state_schema, sum_function,
+        AggregateCache, WIDE_INTEGER, average_function, count_function, max_function, min_function,
+        percentile_function, state_schema, sum_function,
     },
     batch_size::{bytes_of, slices, unshared},
     counters::Counters,

@@ -2,7 +2,10 @@
 
 use std::{
     fmt,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
@@ -10,7 +13,7 @@ use async_trait::async_trait;
 use datafusion::{
     catalog::{Session, TableProvider},
     common::{
-        Result, Statistics,
+        Result, Statistics, internal_err,
         stats::Precision,
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
@@ -57,6 +60,8 @@ pub(crate) struct Leaf {
     pub slicing: Option<Slicing>,
     /// The batches that the partitions of a sliced leaf take in turns.
     shared: Arc<OnceLock<Mutex<Fuse<BatchStream>>>>,
+    /// How many of those partitions have been run.
+    runs: Arc<AtomicUsize>,
     counters: Arc<Counters>,
     properties: Arc<PlanProperties>,
 }
@@ -94,6 +99,7 @@ impl Leaf {
             rows,
             slicing: None,
             shared: Arc::default(),
+            runs: Arc::default(),
             counters: Arc::default(),
             properties,
         }
@@ -108,6 +114,7 @@ impl Leaf {
                 .into(),
             slicing,
             shared: Arc::default(),
+            runs: Arc::default(),
             ..self
         }
     }
@@ -280,7 +287,11 @@ impl ExecutionPlan for Leaf {
 
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let batches = match &self.slicing {
-            Some(Slicing { cuts, .. }) => {
+            Some(Slicing { cuts, partitions }) => {
+                // It would get only what the others have left.
+                if self.runs.fetch_add(1, Relaxed) >= *partitions {
+                    return internal_err!("a partition of a sliced scan was run twice");
+                }
                 self.batches_of_slice(cuts, &DistributedTaskContext::from_ctx(&context))
             }
             None => self.batches(),

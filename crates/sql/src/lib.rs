@@ -34,7 +34,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 use chrono::{DateTime, Utc};
 use datafusion::{
     execution::{
-        FunctionRegistry, SessionState, SessionStateBuilder,
+        FunctionRegistry, SessionState, SessionStateBuilder, SessionStateDefaults,
         context::{SessionConfig, SessionContext},
         runtime_env::RuntimeEnv,
     },
@@ -44,7 +44,8 @@ use datafusion::{
 use futures::{StreamExt, TryStreamExt};
 use stratum_model::Signal;
 use stratum_scan::{
-    Batches, Result, average_function, count_function, percentile_function, sum_function,
+    Batches, Result, average_function, count_function, max_function, min_function,
+    percentile_function, sum_function,
 };
 
 pub use self::{
@@ -73,6 +74,11 @@ impl Planner {
     pub fn new(runtime: Arc<RuntimeEnv>, cores: usize) -> Self {
         let mut config = SessionConfig::new().with_information_schema(true);
         config.options_mut().execution.time_zone = Some("UTC".into());
+        // See `dialect::ordered_input`.
+        config
+            .options_mut()
+            .sql_parser
+            .enable_subquery_sort_elimination = false;
         // It fails a query if the logical and physical plans differ on whether a value can be NULL.
         config
             .options_mut()
@@ -90,10 +96,17 @@ impl Planner {
 
         let mut rules = dialect::physical_rules();
         rules.insert(0, Arc::new(AggregateInLeaf));
+        let mut planners = SessionStateDefaults::default_expr_planners();
+        planners.insert(0, Arc::new(dialect::Operators));
         let state = SessionStateBuilder::new_with_default_features()
+            .with_expr_planners(planners)
+            .with_relation_planners(vec![Arc::new(dialect::Relations {
+                keeps_true_dependencies: false,
+            })])
+            .with_query_planner(Arc::new(dialect::PlanOnce))
             .with_config(config)
             .with_runtime_env(runtime)
-            .with_analyzer_rule(Arc::new(dialect::CheckOverflow))
+            .with_analyzer_rule(Arc::new(dialect::TypedCorrections))
             .with_optimizer_rules(dialect::optimizer_rules())
             .with_physical_optimizer_rules(rules);
         let mut context = SessionContext::new_with_state(state.build());
@@ -207,6 +220,9 @@ impl Plan {
 /// Ours, some of which take the place of DataFusion's.
 fn register_functions(registry: &mut dyn FunctionRegistry) -> datafusion::common::Result<()> {
     json::register(registry)?;
+    for function in dialect::named_functions() {
+        registry.register_udf(function.into())?;
+    }
     for function in extract::functions().chain([ScalarUDF::from(HasToken::default())]) {
         registry.register_udf(function.into())?;
     }
@@ -215,6 +231,8 @@ fn register_functions(registry: &mut dyn FunctionRegistry) -> datafusion::common
         count_function(),
         percentile_function(),
         sum_function(),
+        min_function(),
+        max_function(),
         average_function().into(),
     ] {
         registry.register_udaf(function)?;

@@ -47,6 +47,7 @@ pub(super) fn lower(
         // Each is a round trip to the node, and on one core only a join has a choice to make.
         wants_estimates: cores > 1 || may_shuffle || has_join(&plan)?,
         expected: Expected::default(),
+        leaves: 0,
     };
     let lowered = plan.transform_down_with_subqueries(|node| {
         Ok(match lowering.node(&node)? {
@@ -71,6 +72,8 @@ struct Lowering<'a> {
     props: &'a ExecutionProps,
     wants_estimates: bool,
     expected: Expected,
+    /// How many it has made.
+    leaves: usize,
 }
 
 /// A part of the plan that a leaf is to replace.
@@ -257,7 +260,10 @@ impl<'a> Lowering<'a> {
             rows,
         );
         let source = provider_as_source(Arc::new(leaf));
-        let scan = TableScanBuilder::new(pipeline.signal.name(), source).build()?;
+        // Scans are compared by name and not by source, and equal subqueries are run only once.
+        self.leaves += 1;
+        let name = format!("{}_{}", pipeline.signal.name(), self.leaves);
+        let scan = TableScanBuilder::new(name, source).build()?;
         Ok(LogicalPlan::TableScan(TableScan {
             projected_schema: schema.clone(),
             ..scan

@@ -1,7 +1,9 @@
 //! From text to a plan that only reads, and that means what the text says.
 
+use std::sync::Arc;
+
 use datafusion::{
-    execution::{SessionState, context::SQLOptions},
+    execution::{SessionState, SessionStateBuilder, context::SQLOptions},
     logical_expr::LogicalPlan,
     sql::{
         parser::{DFParserBuilder, Statement},
@@ -11,7 +13,7 @@ use datafusion::{
 use itertools::Itertools;
 use stratum_scan::{QueryError, Result};
 
-use crate::{dialect, json::TightArrows};
+use crate::dialect;
 
 /// Room for 25,000 trace ids.
 const SQL_BYTES_MAX: usize = 1 << 20;
@@ -23,22 +25,46 @@ pub(super) async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan>
         )));
     }
     let statements = DFParserBuilder::new(sql)
-        .with_dialect(&TightArrows)
+        .with_dialect(&dialect::Grammar)
         .build()?
         .parse_statements()?;
     let statement = statements.into_iter().exactly_one();
     let mut statement =
         statement.map_err(|_| QueryError::Invalid("send exactly one statement".to_owned()))?;
-    let query = query_of(&mut statement)?;
-    dialect::check_clauses(query, state)?;
-    dialect::hide_namesakes(query);
-    let plan = state.statement_to_plan(statement).await?;
+    dialect::check_clauses(query_of(&mut statement)?, state)?;
+    let plan = match as_planned(state, statement.clone(), true).await {
+        Ok(plan) => plan,
+        // PostgreSQL would refuse it too, but DataFusion may know what is meant: an output inside an
+        // expression of `ORDER BY`, or a column that `GROUP BY` determines and does not name.
+        Err(error) => {
+            let relations = dialect::Relations {
+                keeps_true_dependencies: true,
+            };
+            let lenient = SessionStateBuilder::from(state.clone())
+                .with_relation_planners(vec![Arc::new(relations)])
+                .build();
+            let plan = as_planned(&lenient, statement, false).await;
+            plan.map_err(|_| error)?
+        }
+    };
     let read_only = SQLOptions::new()
         .with_allow_ddl(false)
         .with_allow_dml(false)
         .with_allow_statements(false);
     read_only.verify_plan(&plan).map_err(|_| not_a_read())?;
     Ok(dialect::correct(plan)?)
+}
+
+async fn as_planned(
+    state: &SessionState,
+    mut statement: Statement,
+    is_strict: bool,
+) -> Result<LogicalPlan> {
+    let query = query_of(&mut statement)?;
+    dialect::name_outputs(query, state, is_strict);
+    dialect::hide_namesakes(query);
+    dialect::restate(query);
+    Ok(state.statement_to_plan(statement).await?)
 }
 
 fn query_of(statement: &mut Statement) -> Result<&mut ast::Statement> {

@@ -6,6 +6,8 @@
 //! - [`Inputs`] cuts the expression at its largest parts that are on the lists. The scan supplies
 //!   those, and the leaf works out the rest. Of `upper(service)` the scan supplies `service`.
 
+use std::sync::Arc;
+
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::{
     common::{
@@ -25,14 +27,14 @@ const PATTERN_BYTES_MAX: usize = 4096;
 /// or has more classes, each of which can take milliseconds if case is ignored.
 const CLASSES_MAX: usize = 16;
 
-/// A scalar of the same value. Its type may be another kind of text, or in another time zone.
+/// A scalar of the same value. Its type may be another kind of text, or lack the time zone.
 pub(crate) fn scalar(signal: Signal, expr: &Expr) -> Option<Scalar> {
     use DataType::{Float64, Int64, Timestamp, Utf8View};
     let converted = |from: &Expr, to: &DataType, may_fail: bool| {
         let from = scalar(signal, from)?;
         match (from.data_type(), to) {
             (Utf8View, to) if to.is_string() => Some(from),
-            (Timestamp(..), Timestamp(TimeUnit::Nanosecond, _)) => Some(from),
+            (Timestamp(..), Timestamp(TimeUnit::Nanosecond, zone)) if is_utc(zone) => Some(from),
             (Int64, Float64) => Some(Scalar::Float(from.into())),
             (Utf8View, Float64) if may_fail => Some(Scalar::Float(from.into())),
             (Utf8View, Int64) if may_fail => Some(Scalar::Integer(from.into())),
@@ -317,15 +319,15 @@ fn coalesced(signal: Signal, case: &Case) -> Option<Scalar> {
     is_alike.then_some(Scalar::Coalesce(choices))
 }
 
-/// Bounds on `time`, from a comparison of a cast of it that may round.
+/// Bounds on `time`, from a comparison of a cast of it that may round, or of it in another zone.
 fn near_in_time(signal: Signal, value: &Expr, op: Operator, constant: &Expr) -> Option<Predicate> {
-    let Expr::Cast(cast) = value else { return None };
-    scalar(signal, &cast.expr).filter(|it| it.is(Fixed::Time))?;
-    let (bound, slack) = match *constant.as_literal()? {
-        ScalarValue::Int64(nanos) => (nanos?, 0),
-        ScalarValue::TimestampMicrosecond(micros, _) => (micros?.checked_mul(1_000)?, SECOND),
-        ScalarValue::TimestampMillisecond(millis, _) => (millis?.checked_mul(1_000_000)?, SECOND),
-        ScalarValue::TimestampSecond(seconds, _) => (seconds?.checked_mul(SECOND)?, SECOND),
+    let slack = distance_from_time(signal, value)?;
+    let bound = match *constant.as_literal()? {
+        ScalarValue::TimestampNanosecond(nanos, _) => nanos?,
+        ScalarValue::TimestampMicrosecond(micros, _) => micros?.checked_mul(1_000)?,
+        ScalarValue::TimestampMillisecond(millis, _) => millis?.checked_mul(1_000_000)?,
+        ScalarValue::TimestampSecond(seconds, _) => seconds?.checked_mul(SECOND)?,
+        ScalarValue::Int64(nanos) => nanos?,
         _ => return None,
     };
     let is =
@@ -336,6 +338,36 @@ fn near_in_time(signal: Signal, value: &Expr, op: Operator, constant: &Expr) -> 
         Operator::Eq => Some(Predicate::all([since, until])),
         Operator::Gt | Operator::GtEq => Some(since),
         Operator::Lt | Operator::LtEq => Some(until),
+        _ => None,
+    }
+}
+
+/// How far from `time` it can be, if it is a timestamp, or `time` itself as nanoseconds.
+fn distance_from_time(signal: Signal, expr: &Expr) -> Option<Nanos> {
+    let of = |part: &Expr, more: Nanos| distance_from_time(signal, part)?.checked_add(more);
+    let is_integer_cast =
+        |part: &Expr| matches!(part, Expr::Cast(it) if it.field.data_type().is_integer());
+    match expr {
+        _ if scalar(signal, expr).is_some_and(|it| it.is(Fixed::Time)) => Some(0),
+        Expr::Cast(cast) => match cast.field.data_type() {
+            DataType::Int64 => is_time_in_utc(signal, &cast.expr).then_some(0),
+            DataType::Timestamp(..) if is_integer_cast(&cast.expr) => None,
+            DataType::Timestamp(_, zone) => of(&cast.expr, if is_utc(zone) { SECOND } else { DAY }),
+            _ => None,
+        },
+        Expr::ScalarFunction(call) if call.name() == "timezone" => {
+            text_of(&call.args[0]).and_then(|_| of(&call.args[1], DAY))
+        }
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: Operator::Plus,
+            right,
+        }) => match right.as_literal()? {
+            ScalarValue::IntervalMonthDayNano(Some(it)) if it.months == 0 && it.days == 0 => {
+                of(left, it.nanoseconds.checked_abs()?)
+            }
+            _ => None,
+        },
         _ => None,
     }
 }
@@ -389,6 +421,10 @@ fn date_bin(signal: Signal, arguments: &[Expr]) -> Option<(i32, Nanos, Nanos)> {
     is_time_in_utc(signal, time).then_some((stride.months, width, origin))
 }
 
+fn is_utc(zone: &Option<Arc<str>>) -> bool {
+    matches!(zone.as_deref(), None | Some("UTC" | "+00:00"))
+}
+
 /// Some time zones are half an hour off, so their days are not whole hours of ours.
 fn is_time_in_utc(signal: Signal, expr: &Expr) -> bool {
     match expr {
@@ -396,8 +432,7 @@ fn is_time_in_utc(signal: Signal, expr: &Expr) -> bool {
             let DataType::Timestamp(TimeUnit::Nanosecond, zone) = cast.field.data_type() else {
                 return false;
             };
-            matches!(zone.as_deref(), None | Some("UTC" | "+00:00"))
-                && is_time_in_utc(signal, &cast.expr)
+            is_utc(zone) && is_time_in_utc(signal, &cast.expr)
         }
         Expr::Column(_) => scalar(signal, expr).is_some_and(|it| it.is(Fixed::Time)),
         _ => false,

@@ -12,6 +12,7 @@
 mod cache;
 mod deduplicate;
 mod distinct;
+mod extremes;
 mod operators;
 mod partial;
 mod percentile;
@@ -23,6 +24,7 @@ mod widened;
 pub use self::{
     cache::AggregateCache,
     distinct::count_function,
+    extremes::{max_function, min_function},
     operators::state_schema,
     percentile::percentile_function,
     widened::{WIDE_INTEGER, average_function, sum_function},

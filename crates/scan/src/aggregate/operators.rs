@@ -10,7 +10,7 @@ use arrow::{
     datatypes::{Field, Fields, Schema, SchemaRef},
 };
 use datafusion::{
-    functions_aggregate::{average, count, min_max},
+    functions_aggregate::{average, count},
     physical_expr::{
         PhysicalExpr,
         aggregate::{AggregateExprBuilder, AggregateFunctionExpr},
@@ -120,8 +120,8 @@ fn call(measure: &Measure, argument: Arc<dyn PhysicalExpr>) -> AggregateExprBuil
         Measure::CountRows | Measure::Count(_) => of(count::count_udaf()),
         Measure::CountDistinct(_) => of(super::count_function()).distinct(),
         Measure::Sum(_) => of(super::sum_function()),
-        Measure::Min(_) => of(min_max::min_udaf()),
-        Measure::Max(_) => of(min_max::max_udaf()),
+        Measure::Min(_) => of(super::min_function()),
+        Measure::Max(_) => of(super::max_function()),
         Measure::Average(_) => of(average::avg_udaf()),
         Measure::Percentile(_, rank) => AggregateExprBuilder::new(
             super::percentile_function(),

@@ -180,6 +180,13 @@ impl AggregateUDFImpl for Percentile {
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if call.is_distinct {
+            return Err(crate::QueryError::Invalid(format!(
+                "DISTINCT in {}, beside other aggregates, is not supported: select the distinct values in a subquery",
+                self.name()
+            ))
+            .into());
+        }
         let no_rows = RecordBatch::new_empty(Schema::empty().into());
         let Ok(ColumnarValue::Scalar(ScalarValue::Float64(Some(rank @ 0.0..=1.0)))) =
             call.exprs[1].evaluate(&no_rows)

@@ -9,9 +9,10 @@ use datafusion::{
     common::{DataFusionError, Result},
     execution::SessionState,
     sql::sqlparser::ast::{
-        Expr, Function, FunctionArguments, GroupByExpr, JoinConstraint, JoinOperator,
-        NamedWindowExpr, ObjectName, OrderBy, Query, Select, SelectItem, SetExpr, Statement,
-        TableFactor, TableWithJoins, Visit, Visitor, WindowType,
+        Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr,
+        JoinConstraint, JoinOperator, NamedWindowExpr, ObjectName, OrderBy, Query, Select,
+        SelectItem, SetExpr, Statement, TableFactor, TableWithJoins, Visit, Visitor, WindowType,
+        visit_expressions,
     },
 };
 
@@ -71,6 +72,7 @@ fn check_using(from: &[TableWithJoins], select: &Select, order: &Option<OrderBy>
                 check_using(std::slice::from_ref(table_with_joins), select, order)?;
             }
         }
+        let mut may_lack_key = false;
         for join in &table.joins {
             let (constraint, pads_left, pads_either) = match &join.join_operator {
                 Join(it) | Inner(it) => (it, false, false),
@@ -82,6 +84,12 @@ fn check_using(from: &[TableWithJoins], select: &Select, order: &Option<OrderBy>
                 constraint,
                 JoinConstraint::Using(_) | JoinConstraint::Natural
             );
+            refuse(
+                merges && may_lack_key,
+                "USING or NATURAL after a RIGHT or FULL join with USING",
+                "use ON, with coalesce of the earlier keys",
+            )?;
+            may_lack_key |= merges && pads_left;
             refuse(
                 merges && pads_either && has_star,
                 "* over an outer join with USING or NATURAL",
@@ -104,6 +112,33 @@ fn check_using(from: &[TableWithJoins], select: &Select, order: &Option<OrderBy>
         }
     }
     Flow::Continue(())
+}
+
+/// The planner takes `count(t.*)` for `count(*)`, and so counts rows in which `t` has no partner.
+fn check_counted_rows(select: &Select) -> Flow {
+    use JoinOperator::{CrossJoin, Inner, Join};
+    let mut joins = select.from.iter().flat_map(|table| &table.joins);
+    let is_nested = |table: &TableFactor| matches!(table, TableFactor::NestedJoin { .. });
+    let may_pad = select.from.iter().any(|table| is_nested(&table.relation))
+        || joins.any(|it| {
+            is_nested(&it.relation)
+                || !matches!(it.join_operator, Join(_) | Inner(_) | CrossJoin(_))
+        });
+    let is_of_table = |it: &FunctionArg| {
+        matches!(
+            it,
+            FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_))
+        )
+    };
+    visit_expressions(select, |expr| {
+        refuse(
+            may_pad
+                && matches!(expr, Expr::Function(Function { args: FunctionArguments::List(list), .. })
+                    if list.args.iter().any(is_of_table)),
+            "count(t.*) over an outer join",
+            "count a column of t that is never NULL, such as its key",
+        )
+    })
 }
 
 /// Refuses these names without a table's, except in a subquery.
@@ -214,6 +249,7 @@ impl Visitor for Clauses<'_> {
             }
         }
         check_using(from, select, &None)?;
+        check_counted_rows(select)?;
         named_window.iter().try_for_each(|window| {
             refuse_extended_window(
                 matches!(&window.1, NamedWindowExpr::WindowSpec(spec) if spec.window_name.is_some()),

@@ -22,8 +22,9 @@ use datafusion::{
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     logical_expr::{
-        BinaryExpr, Distinct, Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
-        ident,
+        BinaryExpr, Distinct, Expr, ExprSchemable, Join, JoinType, LogicalPlan, LogicalPlanBuilder,
+        Operator, ident,
+        type_coercion::binary::comparison_coercion,
         utils::{conjunction, split_conjunction_owned},
     },
 };
@@ -252,6 +253,13 @@ impl Decorrelated {
                 let construct =
                     "an aggregate or DISTINCT in a subquery that is correlated other than by =";
                 return Err(unsupported(construct, USE_A_JOIN));
+            };
+            // Keys that differ can be equal once they are coerced, as '5' and '5.0' are to 5.0.
+            let schema = self.rows.schema();
+            let types = (inner.get_type(schema)?, outer.get_type(schema)?);
+            let inner = match comparison_coercion(&types.0, &types.1) {
+                Some(common) if !common.is_string() => inner.cast_to(&common, schema)?,
+                _ => inner,
             };
             let name = names.next("__key");
             inputs.push(inner.alias(&name));

@@ -14,22 +14,65 @@
 //! | `table_arguments` | folds them unchecked | what could overflow is refused |
 //! | `distinct_on` | filters before it picks | it becomes a window |
 //! | `equivalences` | leaves out sorts of columns that were constant before an outer join | it is made to forget them |
+//! | `times` | has Arrow's intervals, zones and formats | PostgreSQL's |
+//! | `casts` | has Arrow's casts | PostgreSQL's |
+//! | `cast_names` | takes a cast for its operand, since they have one name | the name shows the cast |
+//! | `dependencies` | believes a key unique after its rows were repeated | it is made to forget that |
+//! | `nested_loops` | miscounts when a join without an equality spills | it spills only where that is right |
+//! | `grammar` | reads `^` as XOR, and binds some operators too tightly | PostgreSQL's operators |
+//! | `numbers` | has inexact literals, and cuts quotients off | they are exact, and rounded |
+//! | `calls`, `regexes`, `aggregates` | has functions of PostgreSQL's names with other results | they are corrected or replaced |
+//! | `rows` | lets NULL equal NULL in `(a, b) = (c, d)` | they are compared field by field |
+//! | `outputs` | takes an input for the output of its name in `ORDER BY` | that output is hidden |
+//! | `ordered_input` | drops a subquery's `ORDER BY` | it is kept where it can matter |
+//! | `samples` | moves `random() < 0.1` below groups and windows | it stays |
+//! | `with_queries` | works out a `WITH` query anew for each use | one that may vary is recorded |
+//! | `recursion` | cuts each round's values down to the first's types, and misses a recursion in a subquery | they are refused |
+//! | `frugal` | has faults in merge joins, and cannot spill some sorts and counts | they are planned otherwise |
 //! | `rules` | moves filters and joins where they mean something else | those rules skip such plans |
 //!
-//! `crates/stratum/tests/e2e/python/differential.py` checks the result against DuckDB.
+//! They act at five stages: on the syntax tree (`syntax`), while the statement is planned
+//! (`operators`, `relations`), on the first plan ([`correct`]), once its types are coerced (`typed`),
+//! and in the optimiser (`rules`).
+//!
+//! In `crates/stratum/tests/e2e/python`, `differential.py` checks the result against DuckDB, and
+//! `postgres.py` against PostgreSQL.
 
+mod aggregates;
+mod calls;
+mod cast_names;
+mod casts;
 mod clauses;
 mod correlation;
+mod dependencies;
 mod distinct_on;
 mod equivalences;
+mod frugal;
+mod function;
+mod grammar;
+mod nested_loops;
+mod numbers;
 mod opaque;
+mod operators;
 mod order_by;
+mod ordered_input;
+mod outputs;
 mod overflow;
+mod recursion;
+mod regexes;
+mod relations;
+mod replay;
+mod rows;
 mod rules;
+mod samples;
 mod set_operations;
 mod simplifier;
 mod subqueries;
+mod syntax;
 mod table_arguments;
+mod times;
+mod typed;
+mod with_queries;
 
 use std::fmt::Display;
 
@@ -42,16 +85,26 @@ use stratum_scan::QueryError;
 pub(super) use self::{
     clauses::check_clauses,
     equivalences::ForgetExec,
+    grammar::Grammar,
+    operators::Operators,
     order_by::hide_namesakes,
-    overflow::CheckOverflow,
+    outputs::name_outputs,
+    relations::Relations,
+    replay::{Replay, ReplayExec},
     rules::{cautious_rules, optimizer_rules, physical_rules},
+    syntax::restate,
+    typed::TypedCorrections,
+    with_queries::PlanOnce,
 };
 
 /// Corrects a plan as it comes from the SQL planner, before its types are coerced.
 pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
     let names = &AliasGenerator::new();
+    recursion::check(&plan)?;
+    let plan = with_queries::share(outputs::reveal(plan)?)?;
     let plan = plan.transform_up_with_subqueries(|node| {
         distinct_on::by_row_number(node, names)?
+            .transform_data(|node| ordered_input::inherit(node, names))?
             .transform_data(|node| set_operations::count_copies(node, names))
     })?;
     // Upwards, so that a subquery has none of its own left when it is reached.
@@ -60,7 +113,9 @@ pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
         .transform_up_with_subqueries(|node| subqueries::into_joins(node, names))?;
     Ok(plan
         .data
-        .transform_up_with_subqueries(subqueries::make_nullable)?
+        .transform_up_with_subqueries(|node| {
+            subqueries::make_nullable(node)?.transform_data(typed::before_coercion)
+        })?
         .data)
 }
 
@@ -81,7 +136,33 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
     use self::{opaque::Opaque, overflow::Checked};
     let checked = [Checked::Add, Checked::Subtract, Checked::Multiply].map(ScalarUDF::from);
     let opaque = [Opaque::Nullable, Opaque::Repeated].map(ScalarUDF::from);
-    checked.into_iter().chain(opaque)
+    let kernels = [
+        calls::IF_JSON,
+        calls::REMOVE_ALL,
+        casts::FLOAT_TO_TEXT,
+        casts::ROUND_TO_EVEN,
+        regexes::MATCH,
+        regexes::REPLACE,
+        times::arithmetic::DIVIDE,
+        times::arithmetic::MULTIPLY,
+        times::intervals::LENGTH,
+        times::text::TO_INTERVAL,
+        times::text::TO_TEXT,
+    ];
+    let all = checked.into_iter().chain(opaque);
+    all.chain(kernels.map(ScalarUDF::from))
+}
+
+/// Those that a statement can name. Some take the place of DataFusion's.
+pub(super) fn named_functions() -> impl Iterator<Item = ScalarUDF> {
+    [
+        cast_names::NamedCast.into(),
+        times::fields::DatePart.into(),
+        times::intervals::JUSTIFY_HOURS.into(),
+        times::templates::ToChar.into(),
+        times::zones::TIMEZONE.into(),
+    ]
+    .into_iter()
 }
 
 fn unsupported(construct: impl Display, advice: &str) -> DataFusionError {

@@ -11,51 +11,16 @@ use arrow::{
     datatypes::{DataType, Field, FieldRef},
 };
 use datafusion::{
-    common::{
-        DFSchema, Result, ScalarValue,
-        tree_node::{Transformed, TreeNode, TreeNodeRecursion},
-    },
-    config::ConfigOptions,
+    common::{DFSchema, Result, ScalarValue, tree_node::Transformed},
     logical_expr::{
-        BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ReturnFieldArgs,
+        BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs,
         ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
-        utils::merge_schema,
     },
-    optimizer::AnalyzerRule,
     physical_expr_common::datum::apply,
 };
 
-use super::simplifier::rewrite_keeping_names;
-
-/// It must run after type coercion.
-#[derive(Debug)]
-pub(crate) struct CheckOverflow;
-
-impl AnalyzerRule for CheckOverflow {
-    fn name(&self) -> &str {
-        "check_overflow"
-    }
-
-    fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let checked = plan.transform_up_with_subqueries(|node| {
-            let mut has_arithmetic = false;
-            node.apply_expressions(|expr| {
-                has_arithmetic |= expr.exists(|it| Ok(Checked::of(it).is_some()))?;
-                Ok(TreeNodeRecursion::Continue)
-            })?;
-            if !has_arithmetic {
-                return Ok(Transformed::no(node));
-            }
-            let schema = merge_schema(&node.inputs());
-            rewrite_keeping_names(node, |expr| {
-                Ok(expr.transform_up(|it| checked(it, &schema))?.data)
-            })
-        });
-        Ok(checked?.data)
-    }
-}
-
-fn checked(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+/// Corrects the top of `expr`, whose types are coerced.
+pub(super) fn checked(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let Some(function) = Checked::of(&expr) else {
         return Ok(Transformed::no(expr));
     };

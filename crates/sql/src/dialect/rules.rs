@@ -8,14 +8,30 @@ use datafusion::{
         tree_node::{Transformed, TreeNode},
     },
     config::ConfigOptions,
-    logical_expr::{BinaryExpr, Expr, JoinType, LogicalPlan, expr_rewriter::normalize_col},
+    logical_expr::{
+        BinaryExpr, Expr, JoinType, LogicalPlan, WindowFrameBound, WindowFrameUnits,
+        expr_rewriter::normalize_col,
+    },
     optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule},
     physical_optimizer::{PhysicalOptimizerRule, optimizer::PhysicalOptimizer},
-    physical_plan::{ExecutionPlan, limit::GlobalLimitExec, sorts::sort::SortExec},
+    physical_plan::{
+        ExecutionPlan,
+        limit::GlobalLimitExec,
+        sorts::sort::SortExec,
+        windows::{BoundedWindowAggExec, WindowAggExec},
+    },
 };
 
-use super::{equivalences::ForgetEquivalences, simplifier::Simplifier};
+use super::{
+    dependencies::{self, ForgetDependencies},
+    equivalences::ForgetEquivalences,
+    frugal::{self, DistinctBySorting},
+    nested_loops::GuardNestedLoops,
+    samples,
+    simplifier::Simplifier,
+};
 
+type Step = Arc<dyn ExecutionPlan>;
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 
 pub(crate) fn optimizer_rules() -> Vec<Rule> {
@@ -38,7 +54,17 @@ pub(crate) fn optimizer_rules() -> Vec<Rule> {
         Some(Arc::new(Restricted { rule, is_wrong_for }))
     };
     let rules = Optimizer::new().rules.into_iter().filter_map(corrected);
-    rules.chain([Arc::new(QualifyJoinKeys) as Rule]).collect()
+    let rules = rules.flat_map(|rule| {
+        let is_misled = dependencies::USERS.contains(&rule.name());
+        let forget = is_misled.then(|| Arc::new(ForgetDependencies) as Rule);
+        forget.into_iter().chain([rule])
+    });
+    rules
+        .chain([
+            Arc::new(DistinctBySorting) as Rule,
+            Arc::new(QualifyJoinKeys),
+        ])
+        .collect()
 }
 
 /// For a valid plan that [`optimizer_rules`] have spoilt. It leaves out those that make up columns,
@@ -60,7 +86,22 @@ pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Syn
     // It answers from exact statistics, which our tables do not have, and can misplace columns.
     rules.retain(|rule| rule.name() != "aggregate_statistics");
     rules.insert(0, Arc::new(ForgetEquivalences));
-    rules.insert(0, Arc::new(LimitAfterSort));
+    rules.insert(
+        0,
+        Arc::new(EachOperator::always("limit_after_sort", limit_after_sort)),
+    );
+    rules.insert(
+        0,
+        Arc::new(EachOperator::if_frugal("merge_join", frugal::merge_join)),
+    );
+    let check = rules.pop();
+    rules.push(Arc::new(GuardNestedLoops));
+    rules.push(Arc::new(EachOperator::always("whole_window", whole_window)));
+    rules.push(Arc::new(EachOperator::if_frugal(
+        "long_top",
+        frugal::long_top,
+    )));
+    rules.extend(check);
     rules
 }
 
@@ -75,6 +116,8 @@ fn filters_what_it_cannot_pass(plan: &LogicalPlan) -> bool {
     };
     match &*filter.input {
         LogicalPlan::Aggregate(it) => matches!(it.group_expr[..], [] | [Expr::GroupingSet(_), ..]),
+        // Each use of a `WITH` query that is worked out once must ask for the same rows.
+        LogicalPlan::Extension(_) => true,
         other => filters_what_it_cannot_pass(other),
     }
 }
@@ -120,32 +163,74 @@ impl OptimizerRule for QualifyJoinKeys {
 
 /// A sort that is found needless is removed, and its limit may go with it. So the limit gets an
 /// operator of its own, which a later rule merges with the sort if that is still there.
-#[derive(Debug)]
-struct LimitAfterSort;
+fn limit_after_sort(step: &Step) -> Result<Option<Step>> {
+    let rows = step.downcast_ref().and_then(SortExec::fetch);
+    Ok(rows.map(|rows| Arc::new(GlobalLimitExec::new(step.clone(), 0, Some(rows))) as _))
+}
 
-impl PhysicalOptimizerRule for LimitAfterSort {
+/// The frame of a row whose key is NULL has all such rows. If the frame ends before the current row,
+/// the operator that streams does not wait for them. The one that reads all its input first does.
+fn whole_window(step: &Step) -> Result<Option<Step>> {
+    let Some(window) = step.downcast_ref::<BoundedWindowAggExec>() else {
+        return Ok(None);
+    };
+    let (calls, input) = (window.window_expr(), window.input());
+    let is_misread = calls.iter().any(|call| {
+        let (frame, mut keys) = (call.get_window_frame(), call.order_by().iter());
+        frame.units == WindowFrameUnits::Range
+            && matches!(frame.end_bound, WindowFrameBound::Preceding(_))
+            && keys.any(|key| !matches!(key.expr.nullable(&input.schema()), Ok(false)))
+    });
+    if !is_misread {
+        return Ok(None);
+    }
+    let is_partitioned = !window.partition_keys().is_empty();
+    let whole = WindowAggExec::try_new(calls.to_vec(), input.clone(), is_partitioned)?;
+    Ok(Some(Arc::new(whole)))
+}
+
+/// Replaces each operator for which a function gives another.
+#[derive(Debug)]
+struct EachOperator {
+    name: &'static str,
+    replacement: fn(&Step) -> Result<Option<Step>>,
+    only_if_frugal: bool,
+}
+
+impl EachOperator {
+    fn always(name: &'static str, replacement: fn(&Step) -> Result<Option<Step>>) -> Self {
+        Self {
+            name,
+            replacement,
+            only_if_frugal: false,
+        }
+    }
+
+    fn if_frugal(name: &'static str, replacement: fn(&Step) -> Result<Option<Step>>) -> Self {
+        Self {
+            only_if_frugal: true,
+            ..Self::always(name, replacement)
+        }
+    }
+}
+
+impl PhysicalOptimizerRule for EachOperator {
     fn name(&self) -> &str {
-        "limit_after_sort"
+        self.name
     }
 
     fn schema_check(&self) -> bool {
         true
     }
 
-    fn optimize(
-        &self,
-        plan: Arc<dyn ExecutionPlan>,
-        _: &ConfigOptions,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        let limited = plan.transform_up(|step| {
-            Ok(match step.downcast_ref().and_then(SortExec::fetch) {
-                Some(rows) => {
-                    Transformed::yes(Arc::new(GlobalLimitExec::new(step, 0, Some(rows))) as _)
-                }
-                None => Transformed::no(step),
-            })
+    fn optimize(&self, plan: Step, options: &ConfigOptions) -> Result<Step> {
+        if self.only_if_frugal && !frugal::is_frugal(options) {
+            return Ok(plan);
+        }
+        let replaced = plan.transform_up(|step| {
+            Ok((self.replacement)(&step)?.map_or(Transformed::no(step), Transformed::yes))
         });
-        Ok(limited?.data)
+        Ok(replaced?.data)
     }
 }
 
@@ -193,7 +278,11 @@ impl OptimizerRule for Restricted {
         plan: LogicalPlan,
         config: &dyn OptimizerConfig,
     ) -> Result<Transformed<LogicalPlan>> {
-        if (self.is_wrong_for)(&plan) {
+        if self.name() == "push_down_filter"
+            && let Some(apart) = samples::set_apart(&plan)?
+        {
+            Ok(Transformed::yes(apart))
+        } else if (self.is_wrong_for)(&plan) {
             Ok(Transformed::no(plan))
         } else {
             self.rule

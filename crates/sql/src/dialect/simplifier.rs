@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use datafusion::{
     common::{
-        DFSchema, Result,
+        DFSchema, Result, ScalarValue,
         tree_node::{Transformed, TreeNode},
     },
     logical_expr::{
@@ -21,7 +21,7 @@ use datafusion::{
 };
 use itertools::Itertools;
 
-use super::opaque::Opaque;
+use super::{opaque::Opaque, unsupported};
 
 #[derive(Debug)]
 pub(super) struct Simplifier;
@@ -84,6 +84,14 @@ fn hide_operands(mut expr: Expr) -> Result<Transformed<Expr>> {
         *pattern = Opaque::Volatile.around(std::mem::take(pattern));
         return Ok(Transformed::yes(expr));
     }
+    // It turns a search of a list into `IN`, which is NULL and not false if the list has a NULL.
+    if let Expr::ScalarFunction(call) = &mut expr
+        && call.name() == "array_has"
+        && may_have_null(&call.args[0])
+    {
+        call.args[0] = Opaque::Volatile.around(std::mem::take(&mut call.args[0]));
+        return Ok(Transformed::yes(expr));
+    }
     match &expr {
         Expr::BinaryExpr(BinaryExpr { op: And | Or, .. }) => {
             expr.map_children(|operand| match operand {
@@ -97,12 +105,25 @@ fn hide_operands(mut expr: Expr) -> Result<Transformed<Expr>> {
             op: BitwiseAnd | BitwiseOr | BitwiseXor,
             ..
         }) => hide(expr.map_children(hide)?.data),
+        // Comparing the items one by one would draw the operand again for each.
+        Expr::InList(test) if draws(&test.expr) => {
+            if test.list.iter().any(Expr::any_column_refs) {
+                let construct = "random() IN a list that is not constant";
+                return Err(unsupported(
+                    construct,
+                    "select the random value in a subquery",
+                ));
+            }
+            hide(expr)
+        }
         // A list is searched by its items' bits, in which -0.0 is not 0.0.
         Expr::InList(test) if test.list.iter().any(is_float) => {
             as_equalities(test.clone(), |_| true).transform_up(hide_operands)
         }
         // A `CASE` of booleans is turned into ANDs and ORs, so a list is hidden wherever it is.
         Expr::InList(_) => hide(expr),
+        // It turns `floor(x) = 1` into two tests of `x`, which would be drawn for each.
+        Expr::ScalarFunction(call) if call.name() == "floor" && draws(&expr) => hide(expr),
         // It would compare what is cast instead, even if the cast gives NULL.
         Expr::TryCast(_) => hide(expr),
         // It drops their NULL arguments, even if none is left.
@@ -111,6 +132,28 @@ fn hide_operands(mut expr: Expr) -> Result<Transformed<Expr>> {
         }
         _ => Ok(Transformed::no(expr)),
     }
+}
+
+/// Whether it calls a function such as `random`.
+fn draws(expr: &Expr) -> bool {
+    let is_one = |node: &Expr| {
+        Ok(node.is_volatile_node()
+            && matches!(node, Expr::ScalarFunction(call) if !Opaque::Volatile.is(call) && !Opaque::Repeated.is(call)))
+    };
+    matches!(expr.exists(is_one), Ok(true))
+}
+
+fn may_have_null(list: &Expr) -> bool {
+    let may_be_null = |node: &Expr| {
+        Ok(match node {
+            Expr::Literal(ScalarValue::List(items), _) => items.values().null_count() > 0,
+            Expr::Literal(value, _) => value.is_null(),
+            Expr::ScalarFunction(call) => call.name() != "make_array",
+            Expr::Cast(_) => false,
+            _ => true,
+        })
+    };
+    !matches!(list.exists(may_be_null), Ok(false))
 }
 
 fn pattern_of(expr: &mut Expr) -> Option<&mut Expr> {

@@ -1,4 +1,4 @@
-//! Our own two operators as protobuf. `datafusion-proto` encodes the rest of a plan.
+//! Our own operators as protobuf. `datafusion-proto` encodes the rest of a plan.
 
 use std::{fmt, sync::Arc};
 
@@ -22,7 +22,7 @@ use stratum_wire::message;
 
 use crate::{
     Host,
-    dialect::ForgetExec,
+    dialect::{ForgetExec, Replay, ReplayExec},
     leaf::{Leaf, Slicing},
     split::{Remainder, Split},
 };
@@ -58,8 +58,9 @@ impl PhysicalExtensionCodec for Codec {
         bytes: &mut Vec<u8>,
         converter: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
-        // It is all in its input.
-        if step.is::<ForgetExec>() {
+        // These are all in their input and their name.
+        if step.is::<ForgetExec>() || step.name() == "RunOnceExec" {
+            bytes.extend(step.name().bytes());
             return Ok(());
         }
         let Some(leaf) = step.downcast_ref::<Leaf>() else {
@@ -96,7 +97,10 @@ impl PhysicalExtensionCodec for Codec {
         converter: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         if let [input] = inputs {
-            return Ok(ForgetExec::over(input.clone()));
+            return Ok(match bytes {
+                b"RunOnceExec" => ReplayExec::over(input.clone(), Replay::Never),
+                _ => ForgetExec::over(input.clone()),
+            });
         }
         let leaf: EncodedLeaf = stratum_wire::decode(bytes).map_err(unreadable)?;
         let schema = |bytes: Bytes| -> Result<SchemaRef> {

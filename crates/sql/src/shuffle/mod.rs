@@ -48,9 +48,9 @@ pub type Channels = Arc<dyn ChannelResolver + Send + Sync>;
 const OPERATORS: &[&str] = &[
     "AggregateExec", "BoundedWindowAggExec", "CoalescePartitionsExec", "CooperativeExec",
     "CrossJoinExec", "FilterExec", "ForgetExec", "GlobalLimitExec", "HashJoinExec",
-    "LocalLimitExec", "NestedLoopJoinExec", "ProjectionExec", "RepartitionExec", "Scan",
-    "SortExec", "SortExec(TopK)", "SortMergeJoinExec", "SortPreservingMergeExec", "UnionExec",
-    "WindowAggExec",
+    "LocalLimitExec", "NestedLoopJoinExec", "ProjectionExec", "RepartitionExec", "RunOnceExec",
+    "Scan", "SortExec", "SortExec(TopK)", "SortMergeJoinExec", "SortPreservingMergeExec",
+    "UnionExec", "WindowAggExec",
 ];
 /// What a task may have received from one partition of another, and not yet read.
 const BUFFERED_BYTES_MAX: usize = 1 << 20;

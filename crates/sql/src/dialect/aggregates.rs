@@ -1,0 +1,189 @@
+//! Aggregates that DataFusion works out wrongly in some uses.
+//!
+//! - As a window slides, it subtracts the floats that leave. What rounding has lost does not come
+//!   back, and a NaN stays for good. Here the window is a queue of two stacks, which only adds.
+//! - To share a sort among aggregates, it turns one's `ORDER BY` round and reverses the result. With
+//!   `DISTINCT` it forgets the second step. So such an aggregate cannot be turned.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::ArrayRef,
+    datatypes::{DataType, FieldRef},
+};
+use datafusion::{
+    common::{DFSchema, Result, ScalarValue, internal_err, tree_node::Transformed},
+    logical_expr::{
+        Accumulator, AggregateUDF, AggregateUDFImpl, Expr, ExprSchemable, Signature,
+        WindowFunctionDefinition,
+        function::{AccumulatorArgs, StateFieldsArgs},
+        utils::AggregateOrderSensitivity,
+    },
+    physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr},
+};
+
+#[rustfmt::skip]
+const SUBTRACTING: &[&str] = &[
+    "avg", "corr", "covar_pop", "covar_samp", "stddev", "stddev_pop", "sum", "var", "var_pop",
+];
+
+/// Corrects the top of `expr`, whose types are coerced.
+pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let function = match &mut expr {
+        Expr::AggregateFunction(call)
+            if call.params.distinct
+                && !call.params.order_by.is_empty()
+                && matches!(call.func.name(), "array_agg" | "string_agg") =>
+        {
+            &mut call.func
+        }
+        Expr::WindowFunction(call) => match &mut call.fun {
+            WindowFunctionDefinition::AggregateUDF(function)
+                if SUBTRACTING.contains(&function.name())
+                    && !call.params.distinct
+                    && !call.params.window_frame.is_ever_expanding()
+                    && call.params.args[0].get_type(schema)?.is_floating() =>
+            {
+                function
+            }
+            _ => return Ok(Transformed::no(expr)),
+        },
+        _ => return Ok(Transformed::no(expr)),
+    };
+    *function = Arc::new(AggregateUDF::from(Forward {
+        name: format!("forward_{}", function.name()),
+        stock: function.clone(),
+    }));
+    Ok(Transformed::yes(expr))
+}
+
+/// DataFusion's function, which is never reversed and never subtracts. Other nodes do not know its
+/// name, so its statement is not shuffled.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Forward {
+    name: String,
+    stock: Arc<AggregateUDF>,
+}
+
+impl AggregateUDFImpl for Forward {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        self.stock.signature()
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        self.stock.return_type(types)
+    }
+
+    fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        self.stock.state_fields(call)
+    }
+
+    /// Distinct values are sorted at the end, whatever order they came in.
+    fn order_sensitivity(&self) -> AggregateOrderSensitivity {
+        AggregateOrderSensitivity::SoftRequirement
+    }
+
+    fn with_beneficial_ordering(
+        self: Arc<Self>,
+        _: bool,
+    ) -> Result<Option<Arc<dyn AggregateUDFImpl>>> {
+        Ok(Some(self))
+    }
+
+    fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        self.stock.accumulator(call)
+    }
+
+    fn create_sliding_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let stock = AggregateExprBuilder::new(self.stock.clone(), call.exprs.to_vec())
+            .schema(call.schema.clone().into())
+            .alias(call.name)
+            .build()?;
+        Ok(Box::new(Queue {
+            older: Vec::new(),
+            newer: Vec::new(),
+            of_newer: stock.create_accumulator()?,
+            stock,
+        }))
+    }
+}
+
+/// The rows of a window. When the older ones have all left, the newer ones become those.
+#[derive(Debug)]
+struct Queue {
+    stock: AggregateFunctionExpr,
+    /// For each row, the state of it and of the older rows after it. The first to leave is last.
+    older: Vec<Vec<ScalarValue>>,
+    newer: Vec<Vec<ArrayRef>>,
+    of_newer: Box<dyn Accumulator>,
+}
+
+impl Queue {
+    fn turn_over(&mut self) -> Result<()> {
+        let mut suffix = self.stock.create_accumulator()?;
+        for columns in self.newer.drain(..).rev() {
+            for row in (0..columns[0].len()).rev() {
+                let values: Vec<_> = columns.iter().map(|it| it.slice(row, 1)).collect();
+                suffix.update_batch(&values)?;
+                self.older.push(suffix.state()?);
+            }
+        }
+        self.of_newer = self.stock.create_accumulator()?;
+        Ok(())
+    }
+
+    fn whole(&mut self) -> Result<Box<dyn Accumulator>> {
+        let mut whole = self.stock.create_accumulator()?;
+        for state in self
+            .older
+            .last()
+            .into_iter()
+            .chain([&self.of_newer.state()?])
+        {
+            let state: Result<Vec<_>> = state.iter().map(ScalarValue::to_array).collect();
+            whole.merge_batch(&state?)?;
+        }
+        Ok(whole)
+    }
+}
+
+impl Accumulator for Queue {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.newer.push(values.to_vec());
+        self.of_newer.update_batch(values)
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        for _ in 0..values[0].len() {
+            if self.older.is_empty() {
+                self.turn_over()?;
+            }
+            self.older.pop();
+        }
+        Ok(())
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        self.whole()?.evaluate()
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        self.whole()?.state()
+    }
+
+    fn merge_batch(&mut self, _: &[ArrayRef]) -> Result<()> {
+        internal_err!("a window has no partial states")
+    }
+
+    fn size(&self) -> usize {
+        (self.older.len() + self.newer.len()) * 4 * size_of::<ScalarValue>()
+    }
+}

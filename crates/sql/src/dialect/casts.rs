@@ -1,0 +1,189 @@
+//! Casts that give other values in Arrow than in PostgreSQL, whether they were written or implied.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{AsArray, Float64Array, StringViewArray},
+    datatypes::{DataType, Float64Type, IntervalMonthDayNano, TimeUnit},
+};
+use datafusion::{
+    common::{
+        DFSchema, Result, ScalarValue,
+        tree_node::{Transformed, TreeNode},
+    },
+    functions::math::expr_fn::round,
+    logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast, cast, lit},
+};
+
+use super::times::{
+    converted,
+    intervals::JUSTIFY_HOURS,
+    is_interval,
+    text::{self, TO_INTERVAL, TO_TEXT},
+};
+use super::{cast_names::NAMED_CAST, function::Function};
+use crate::pushdown::text_of;
+
+/// Corrects the top of `expr`, whose types are coerced.
+pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    use DataType::{
+        Decimal128, Decimal256, Duration, Float32, Float64, Interval, Time64, Timestamp,
+    };
+    let may_fail = matches!(expr, Expr::TryCast(_));
+    let (Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })) =
+        &mut expr
+    else {
+        return Ok(compare_with_far_times(expr));
+    };
+    let (from, to) = (value.get_type(schema)?, field.data_type());
+    let old = || (**value).clone();
+    // The cast stays, and is left nothing to get wrong.
+    **value = match (&from, to) {
+        (Timestamp(..), _) if to.is_string() => TO_TEXT.call([old()]),
+        _ if is_interval(&from) && to.is_string() => TO_TEXT.call([old()]),
+        (Time64(_), _) if to.is_string() => TO_TEXT.call([old()]),
+        (Float64, _) if to.is_string() && value.as_literal().is_none() => {
+            FLOAT_TO_TEXT.call([old()])
+        }
+        // Arrow would cut the fraction off.
+        (Float32 | Float64, _) if to.is_integer() => match is_written_as_float(value, schema) {
+            true => ROUND_TO_EVEN.call([old()]),
+            false => round(vec![old()]),
+        },
+        (Decimal128(_, 1..) | Decimal256(_, 1..), _) if to.is_integer() => round(vec![old()]),
+        (Duration(_), Interval(_)) => JUSTIFY_HOURS.call([old()]),
+        (_, Interval(_)) if from.is_string() && may_fail => {
+            TO_INTERVAL.call([old(), lit(ScalarValue::Boolean(None))])
+        }
+        (_, Interval(_)) if from.is_string() => TO_INTERVAL.call([old()]),
+        (_, Timestamp(..)) if let Some(time) = text_of(value).and_then(text::with_seconds) => {
+            lit(time)
+        }
+        (Timestamp(TimeUnit::Nanosecond, _), Timestamp(unit, _)) => {
+            let half = match unit {
+                TimeUnit::Second => 500_000_000,
+                TimeUnit::Millisecond => 500_000,
+                TimeUnit::Microsecond => 500,
+                TimeUnit::Nanosecond => return Ok(Transformed::no(expr)),
+            };
+            let half = IntervalMonthDayNano::new(0, 0, half);
+            old() + lit(ScalarValue::IntervalMonthDayNano(Some(half)))
+        }
+        _ => return Ok(Transformed::no(expr)),
+    };
+    Ok(Transformed::yes(expr))
+}
+
+pub(super) const ROUND_TO_EVEN: Function = Function {
+    name: "round_to_even",
+    returns: |_| Ok(DataType::Float64),
+    kernel: |arguments| {
+        let floats = converted(&arguments[0], &DataType::Float64)?;
+        let rounded: Float64Array = floats
+            .as_primitive::<Float64Type>()
+            .unary(f64::round_ties_even);
+        Ok(Arc::new(rounded))
+    },
+};
+
+/// `100`, `1e+20` and `Infinity`, where Arrow has `100.0`, `1e20` and `inf`.
+pub(super) const FLOAT_TO_TEXT: Function = Function {
+    name: "float_to_text",
+    returns: |_| Ok(DataType::Utf8View),
+    kernel: |arguments| {
+        let text = |float: f64| match format!("{float:e}").split_once('e') {
+            None => float.to_string().replace("inf", "Infinity"),
+            Some((digits, power)) => match power.parse().unwrap_or(0) {
+                -4..15 => float.to_string(),
+                power => format!("{digits}e{power:+03}"),
+            },
+        };
+        let floats = arguments[0].as_primitive::<Float64Type>().iter();
+        Ok(Arc::new(
+            floats.map(|it| it.map(text)).collect::<StringViewArray>(),
+        ))
+    },
+};
+
+/// A half is rounded to even if it is a float, and away from zero if it is a decimal. What is made of
+/// integers and of literals such as `1e6` is a decimal in PostgreSQL.
+fn is_written_as_float(value: &Expr, schema: &DFSchema) -> bool {
+    let is_cast = |node: &Expr| {
+        Ok(match node {
+            Expr::ScalarFunction(call) if call.name() == NAMED_CAST => {
+                matches!(&call.args[0], Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. })
+                    if field.data_type().is_floating())
+            }
+            Expr::Cast(it) if it.field.data_type().is_floating() => {
+                !it.expr.get_type(schema)?.is_integer()
+            }
+            _ => false,
+        })
+    };
+    matches!(value.exists(is_cast), Ok(true))
+}
+
+/// A quoted literal has the type of the other results of its `CASE`, if it can be read as that.
+/// DataFusion would turn those into text.
+pub(super) fn quoted_results(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let Expr::Case(case) = &mut expr else {
+        return Ok(Transformed::no(expr));
+    };
+    let results = case.when_then_expr.iter_mut().map(|(_, then)| then);
+    let (quoted, others): (Vec<_>, Vec<_>) =
+        (results.chain(&mut case.else_expr)).partition(|it| text_of(it).is_some());
+    if quoted.is_empty() {
+        return Ok(Transformed::no(expr));
+    }
+    let types = others.iter().filter_map(|it| it.get_type(schema).ok());
+    let types: Vec<_> = types.filter(|it| !it.is_null()).collect();
+    let fits = |to: &&DataType| {
+        let mut literals = quoted.iter().filter_map(|it| it.as_literal());
+        literals.all(|it| it.cast_to(to).is_ok())
+    };
+    let to = types.iter().find(fits);
+    let Some(to) = to.filter(|_| !types.iter().any(DataType::is_string)) else {
+        return Ok(Transformed::no(expr));
+    };
+    for result in quoted {
+        **result = cast(std::mem::take(result), to.clone());
+    }
+    Ok(Transformed::yes(expr))
+}
+
+/// Timestamps end in 2262. In `time < DATE '9999-12-31'`, the last of them does as well.
+fn compare_with_far_times(mut expr: Expr) -> Transformed<Expr> {
+    use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    fn literal(expr: &Expr) -> Option<&str> {
+        match expr {
+            Expr::Cast(cast) => literal(&cast.expr),
+            other => text_of(other),
+        }
+    }
+    let far = |operand: &Expr| {
+        let Expr::Cast(Cast { expr, field }) = operand else {
+            return None;
+        };
+        let DataType::Timestamp(TimeUnit::Nanosecond, zone) = field.data_type() else {
+            return None;
+        };
+        let nearest = Some(text::beyond_range(literal(expr)?)?);
+        Some(lit(ScalarValue::TimestampNanosecond(nearest, zone.clone())))
+    };
+    let operands = match &mut expr {
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: Eq | NotEq | Lt | LtEq | Gt | GtEq,
+            right,
+        }) if far(left).is_none() || far(right).is_none() => [left, right],
+        Expr::Between(test) => [&mut test.low, &mut test.high],
+        _ => return Transformed::no(expr),
+    };
+    let mut is_changed = false;
+    for operand in operands {
+        if let Some(nearest) = far(operand) {
+            (**operand, is_changed) = (nearest, true);
+        }
+    }
+    Transformed::new_transformed(expr, is_changed)
+}

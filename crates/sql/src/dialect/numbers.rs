@@ -1,0 +1,160 @@
+//! Arithmetic whose results in Arrow are not PostgreSQL's.
+
+use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, DecimalType};
+use datafusion::{
+    common::{DFSchema, Result, ScalarValue, tree_node::Transformed},
+    logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast, lit, planner::RawBinaryExpr},
+    sql::sqlparser::ast::BinaryOperator,
+};
+
+/// A float holds every integer of so many digits.
+const EXACT_DIGITS: i32 = 15;
+
+/// Returns the whole operation, or else gives its operands the types that they need.
+pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<Expr> {
+    use BinaryOperator::{Divide, PGExp};
+    let RawBinaryExpr { op, left, right } = operation;
+    if *op == PGExp {
+        for operand in [&mut *left, &mut *right] {
+            *operand = cast(std::mem::take(operand), DataType::Float64);
+        }
+    }
+    if *op != Divide {
+        return None;
+    }
+    let types = (left.get_type(schema).ok()?, right.get_type(schema).ok()?);
+    // The fields of a time are integers here, and decimals in PostgreSQL.
+    if types.0.is_integer() && types.1.is_integer() && (has_field(left) || has_field(right)) {
+        *left = cast(std::mem::take(left), DataType::Float64);
+    }
+    divide_decimals(left, right, types)
+}
+
+fn has_field(expr: &Expr) -> bool {
+    match expr {
+        Expr::ScalarFunction(call) => call.name() == "date_part",
+        Expr::BinaryExpr(it) => has_field(&it.left) || has_field(&it.right),
+        _ => false,
+    }
+}
+
+/// Arrow cuts a quotient off at four more places than the dividend has. This rounds it, at 16 places
+/// if there is room for them, and at least at 10.
+fn divide_decimals(left: &Expr, right: &Expr, types: (DataType, DataType)) -> Option<Expr> {
+    const DIGITS: u8 = Decimal128Type::MAX_PRECISION;
+    const WIDE_DIGITS: u8 = Decimal256Type::MAX_PRECISION;
+    let shape = |data_type: &DataType| match *data_type {
+        DataType::Decimal128(precision, scale @ 0..=16) => Some((precision as i8, scale)),
+        _ => data_type.is_integer().then_some((19, 0)),
+    };
+    let ((precision, scale), (_, divisor_scale)) = (shape(&types.0)?, shape(&types.1)?);
+    let room = DIGITS as i8 - (precision - scale + divisor_scale);
+    let places = room.clamp(10, 16).max(scale + 4);
+    (types.0.is_decimal() || types.1.is_decimal()).then(|| {
+        let wide = |it: &Expr, scale| cast(it.clone(), DataType::Decimal256(WIDE_DIGITS, scale));
+        let quotient = wide(left, places) / wide(right, divisor_scale);
+        cast(quotient, DataType::Decimal128(DIGITS, places))
+    })
+}
+
+/// An average of decimals is cut off in the same way. It gets 16 places, if there is room for them.
+pub(super) fn widen_averages(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let values = match &mut expr {
+        Expr::AggregateFunction(call) if call.func.name() == "avg" => &mut call.params.args[..],
+        Expr::WindowFunction(call) if call.fun.name() == "avg" => &mut call.params.args,
+        _ => &mut [],
+    };
+    let [value] = values else {
+        return Ok(Transformed::no(expr));
+    };
+    let Ok(DataType::Decimal128(precision @ ..=22, scale @ 0..12)) = value.get_type(schema) else {
+        return Ok(Transformed::no(expr));
+    };
+    let wider = DataType::Decimal128(precision - scale as u8 + 12, 12);
+    *value = cast(std::mem::take(value), wider);
+    Ok(Transformed::yes(expr))
+}
+
+/// `0.1` is a decimal in SQL, and a float in DataFusion. So that `0.1 + 0.2` is still `0.3`, and
+/// `100 * 0.07` is 7, such literals and integers are added and multiplied as whole numbers of
+/// hundredths, say. The result is then divided once, which gives the float nearest to it.
+pub(super) fn exactly(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let restated = || {
+        let Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: op @ (Operator::Plus | Operator::Minus | Operator::Multiply | Operator::Divide),
+            right,
+        }) = &expr
+        else {
+            return None;
+        };
+        let ((right, right_places), (left, left_places)) =
+            (scaled(right, schema)?, scaled(left, schema)?);
+        let most = left_places.max(right_places);
+        let aligned = |units: &Expr, places| match most - places {
+            0 => units.clone(),
+            more => units.clone() * lit(10_f64.powi(more)),
+        };
+        let (units, places) = match op {
+            _ if most == 0 => return None,
+            Operator::Multiply => (left * right, left_places + right_places),
+            Operator::Divide => {
+                return Some(aligned(&left, left_places) / aligned(&right, right_places));
+            }
+            Operator::Plus => (
+                aligned(&left, left_places) + aligned(&right, right_places),
+                most,
+            ),
+            _ => (
+                aligned(&left, left_places) - aligned(&right, right_places),
+                most,
+            ),
+        };
+        (places <= EXACT_DIGITS).then(|| units / lit(10_f64.powi(places)))
+    };
+    Ok(restated().map_or(Transformed::no(expr), Transformed::yes))
+}
+
+/// A float as a whole number, and the decimal places that it is then to be shifted by.
+fn scaled(expr: &Expr, schema: &DFSchema) -> Option<(Expr, i32)> {
+    let float = |it: &Expr| match it.as_literal()? {
+        ScalarValue::Float64(number) => *number,
+        _ => None,
+    };
+    match expr {
+        Expr::Literal(..) => {
+            let text = float(expr)?.to_string();
+            let (whole, places) = text.split_once('.').unwrap_or((&text, ""));
+            let units: f64 = format!("{whole}{places}").parse().ok()?;
+            let is_exact = units.abs() < 10_f64.powi(EXACT_DIGITS);
+            (is_exact && places.len() <= EXACT_DIGITS as usize)
+                .then(|| (lit(units), places.len() as i32))
+        }
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: Operator::Divide,
+            right,
+        }) => {
+            let divisor = float(right)?;
+            let places = (1..=EXACT_DIGITS).find(|it| 10_f64.powi(*it) == divisor)?;
+            is_whole(left, schema).then(|| ((**left).clone(), places))
+        }
+        _ => is_whole(expr, schema).then(|| (expr.clone(), 0)),
+    }
+}
+
+/// Whether it is a float that was made of integers, by coercion, `+`, `-` and `*`.
+fn is_whole(expr: &Expr, schema: &DFSchema) -> bool {
+    match expr {
+        Expr::Literal(ScalarValue::Float64(Some(number)), _) => number.fract() == 0.0,
+        Expr::Cast(it) if *it.field.data_type() == DataType::Float64 => {
+            it.expr.get_type(schema).is_ok_and(|it| it.is_integer())
+        }
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: Operator::Plus | Operator::Minus | Operator::Multiply,
+            right,
+        }) => is_whole(right, schema) && is_whole(left, schema),
+        _ => false,
+    }
+}

@@ -1,0 +1,56 @@
+//! Refuses the recursions that DataFusion would get wrong.
+
+use datafusion::{
+    catalog::cte_worktable::CteWorkTable,
+    common::{Result, tree_node::TreeNodeRecursion},
+    datasource::source_as_provider,
+    logical_expr::{Expr, ExprSchemable, LogicalPlan, RecursiveQuery},
+};
+
+use super::unsupported;
+
+pub(super) fn check(plan: &LogicalPlan) -> Result<()> {
+    // The planner does not look into subqueries, and so takes it for a plain union.
+    plan.apply_with_subqueries(|node| match node {
+        LogicalPlan::RecursiveQuery(_) => Ok(TreeNodeRecursion::Jump),
+        _ if reads_last_round(node) => Err(unsupported(
+            "a recursive query that names itself only inside a subquery",
+            "join it instead",
+        )),
+        _ => Ok(TreeNodeRecursion::Continue),
+    })?;
+    let each = plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::RecursiveQuery(recursion) = node {
+            check_types(recursion)?;
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    each.map(drop)
+}
+
+pub(super) fn reads_last_round(node: &LogicalPlan) -> bool {
+    matches!(node, LogicalPlan::TableScan(scan)
+        if source_as_provider(&scan.source).is_ok_and(|it| it.is::<CteWorkTable>()))
+}
+
+/// Each round is cast to the types of the first, whatever that loses.
+fn check_types(recursion: &RecursiveQuery) -> Result<()> {
+    let LogicalPlan::Projection(round) = &*recursion.recursive_term else {
+        return Ok(());
+    };
+    // A cast that was written is inside a function, and so not at the top.
+    let loses_fraction = |output: &Expr| match output.clone().unalias_nested().data {
+        Expr::Cast(cast) if cast.field.data_type().is_integer() && cast.expr.any_column_refs() => {
+            let from = cast.expr.get_type(round.input.schema());
+            from.is_ok_and(|it| it.is_floating() || it.is_decimal())
+        }
+        _ => false,
+    };
+    match round.expr.iter().any(loses_fraction) {
+        true => Err(unsupported(
+            "a recursion that starts a column with an integer and goes on with fractions",
+            "cast the first value to DOUBLE",
+        )),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,68 @@
+//! Corrects each table in `FROM` as soon as it is planned, and so before the query around it is.
+
+use datafusion::{
+    common::{Result, TableReference},
+    logical_expr::{
+        LogicalPlan, LogicalPlanBuilder,
+        planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning},
+    },
+    sql::sqlparser::ast::{Ident, TableAlias, TableFactor},
+};
+use itertools::Itertools;
+
+use super::{dependencies, outputs, with_queries};
+
+#[derive(Debug)]
+pub(crate) struct Relations {
+    /// Lets a query select a column that its `GROUP BY` does not name, but determines.
+    pub keeps_true_dependencies: bool,
+}
+
+impl RelationPlanner for Relations {
+    fn plan_relation(
+        &self,
+        mut table: TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        // DataFusion offers us the table again when we ask it for the plan. It then has this alias.
+        let second_time = Some(TableAlias {
+            explicit: false,
+            name: Ident::new(""),
+            columns: Vec::new(),
+            at: None,
+        });
+        let (TableFactor::Table { alias, .. } | TableFactor::Derived { alias, .. }) = &mut table
+        else {
+            return Ok(RelationPlanning::Original(table.into()));
+        };
+        if *alias == second_time {
+            *alias = None;
+            return Ok(RelationPlanning::Original(table.into()));
+        }
+        let alias = std::mem::replace(alias, second_time);
+        let is_named = matches!(table, TableFactor::Table { .. });
+        let call = match &table {
+            TableFactor::Table {
+                name,
+                args: Some(it),
+                ..
+            } => Some(format!("{name}({})", it.args.iter().format(", "))),
+            _ => None,
+        };
+        let mut plan = context.plan(table)?;
+        // Scans are compared by name and not by source, so `range(3)` would equal `range(5)`.
+        if let (Some(call), LogicalPlan::TableScan(scan)) = (call, &plan) {
+            let name = TableReference::bare(call);
+            plan = LogicalPlanBuilder::scan(name, scan.source.clone(), None)?.build()?;
+        }
+        let is_with_query = is_named && matches!(plan, LogicalPlan::SubqueryAlias(_));
+        if !(self.keeps_true_dependencies && dependencies::hold_in(&plan)?) {
+            plan = dependencies::forget(plan)?.data;
+        }
+        if is_with_query {
+            plan = with_queries::mark(plan)?;
+        }
+        let planned = PlannedRelation::new(outputs::reveal(plan)?, alias);
+        Ok(RelationPlanning::Planned(planned.into()))
+    }
+}

@@ -1,0 +1,233 @@
+//! Restates the expressions that DataFusion's planner would misread, before it sees them.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    AccessExpr, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr,
+    Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
+    Interval, ObjectName, Statement, Subscript, UnaryOperator, Value, visit_expressions,
+    visit_expressions_mut,
+};
+
+use super::{
+    cast_names::NAMED_CAST,
+    rows,
+    times::{templates, text},
+};
+
+/// Their results are unsigned, and with a signed integer would make a decimal.
+#[rustfmt::skip]
+const UNSIGNED: &[&str] = &[
+    "approx_distinct", "array_length", "array_ndims", "array_position", "cardinality", "json_length",
+    "regr_count",
+];
+
+pub(crate) fn restate(statement: &mut Statement) {
+    let _ = visit_expressions_mut(statement, |expr| {
+        rows::compare_by_fields(expr);
+        restate_top(expr);
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+fn restate_top(expr: &mut Expr) {
+    match expr {
+        Expr::AtTimeZone {
+            timestamp,
+            time_zone,
+        } => *expr = call("timezone", [take(time_zone), take(timestamp)]),
+        Expr::Cast { .. } => restate_cast(expr),
+        Expr::TypedString(typed) => {
+            if let (DataType::Timestamp(..), Value::SingleQuotedString(written)) =
+                (&typed.data_type, &mut typed.value.value)
+                && let Some(whole) = text::with_seconds(written)
+            {
+                *written = whole;
+            }
+        }
+        Expr::Interval(Interval {
+            value,
+            leading_field: None,
+            ..
+        }) => edit_text(value, text::with_units),
+        // The planner would put the sign before the interval's first part alone.
+        Expr::UnaryOp {
+            op: UnaryOperator::Minus,
+            expr: operand,
+        } if matches!(**operand, Expr::Interval(_)) => {
+            **operand = Expr::Nested(take(operand).into())
+        }
+        // The planner's own test is false where the list has a NULL, and should be NULL.
+        Expr::AnyOp {
+            left,
+            compare_op,
+            right,
+            ..
+        } if let Some(opposite) = opposite(compare_op) => match &mut **right {
+            Expr::Subquery(_) => {}
+            Expr::Array(list) if *compare_op == BinaryOperator::Eq && !list.elem.is_empty() => {
+                *expr = Expr::InList {
+                    expr: take(left).into(),
+                    list: std::mem::take(&mut list.elem),
+                    negated: false,
+                };
+            }
+            _ => {
+                *expr = not(Expr::AllOp {
+                    left: take(left).into(),
+                    compare_op: opposite,
+                    right: take(right).into(),
+                });
+            }
+        },
+        Expr::Substring {
+            expr: text,
+            substring_from: Some(pattern),
+            substring_for: None,
+            ..
+        } if text_of(pattern).is_some_and(|it| it.parse::<i64>().is_err()) => {
+            *expr = Expr::CompoundFieldAccess {
+                root: call("regexp_match", [take(text), take(pattern)]).into(),
+                access_chain: vec![AccessExpr::Subscript(Subscript::Index { index: number(1) })],
+            };
+        }
+        Expr::Function(function) => {
+            let name = function.name.to_string().to_lowercase();
+            match (&*name, &mut arguments(function)[..]) {
+                ("date_trunc", [unit, time, rest @ ..]) => {
+                    edit_text(unit, |it| it.trim_end_matches(['s', 'S']).to_owned());
+                    if let [zone] = rest {
+                        let local = call("timezone", [zone.clone(), take(time)]);
+                        *expr = call("timezone", [take(zone), call(&name, [take(unit), local])]);
+                    }
+                }
+                // An empty list has no dimensions.
+                ("array_length", [_, _]) => *expr = call("nullif", [signed(take(expr)), number(0)]),
+                (name, _) if UNSIGNED.contains(&name) => *expr = signed(take(expr)),
+                ("to_timestamp" | "to_date", [_, format]) => {
+                    edit_text(format, templates::for_parsing)
+                }
+                _ => {}
+            }
+        }
+        _ => {}
+    }
+}
+
+fn opposite(comparison: &BinaryOperator) -> Option<BinaryOperator> {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let pairs = [(Eq, NotEq), (Lt, GtEq), (Gt, LtEq)];
+    pairs.into_iter().find_map(|(one, other)| match comparison {
+        _ if *comparison == one => Some(other),
+        _ => (*comparison == other).then_some(one),
+    })
+}
+
+fn restate_cast(cast: &mut Expr) {
+    let Expr::Cast {
+        expr, data_type, ..
+    } = cast
+    else {
+        return;
+    };
+    let (mut length_max, is_named) = (None, names_a_column(expr));
+    match *data_type {
+        DataType::Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..)) => {
+            *data_type = DataType::DoublePrecision;
+        }
+        DataType::Char(None) => length_max = Some(1),
+        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::Char(Some(CharacterLength::IntegerLength { length, .. })) => {
+            length_max = Some(length);
+        }
+        DataType::Timestamp(..) => {
+            edit_text(expr, |it| text::with_seconds(it).unwrap_or(it.to_owned()));
+        }
+        _ => {}
+    }
+    if is_named {
+        *cast = call(NAMED_CAST, [take(cast)]);
+    }
+    if let Some(length) = length_max {
+        *cast = call("left", [take(cast), number(length)]);
+    }
+}
+
+fn names_a_column(expr: &Expr) -> bool {
+    let stop_at_one = |it: &Expr| match it {
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Function(_) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    visit_expressions(expr, stop_at_one).is_break()
+}
+
+fn text_of(expr: &Expr) -> Option<&str> {
+    match expr {
+        Expr::Value(literal) if let Value::SingleQuotedString(text) = &literal.value => Some(text),
+        _ => None,
+    }
+}
+
+/// Does nothing unless it is a literal text.
+fn edit_text(expr: &mut Expr, edit: impl FnOnce(&str) -> String) {
+    if let Some(edited) = text_of(expr).map(edit) {
+        *expr = Expr::value(Value::SingleQuotedString(edited));
+    }
+}
+
+fn signed(count: Expr) -> Expr {
+    Expr::Cast {
+        kind: CastKind::Cast,
+        expr: count.into(),
+        data_type: DataType::BigInt(None),
+        array: false,
+        format: None,
+    }
+}
+
+fn number(number: u64) -> Expr {
+    Expr::value(Value::Number(number.to_string(), false))
+}
+
+pub(super) fn not(expr: Expr) -> Expr {
+    Expr::UnaryOp {
+        op: UnaryOperator::Not,
+        expr: expr.into(),
+    }
+}
+
+pub(super) fn take(expr: &mut Expr) -> Expr {
+    std::mem::replace(expr, Expr::value(Value::Null))
+}
+
+/// Those that are plain expressions.
+fn arguments(function: &mut Function) -> Vec<&mut Expr> {
+    let FunctionArguments::List(list) = &mut function.args else {
+        return Vec::new();
+    };
+    let plain = list.args.iter_mut().filter_map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    });
+    plain.collect()
+}
+
+pub(super) fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
+    let plain = |expr| FunctionArg::Unnamed(FunctionArgExpr::Expr(expr));
+    Expr::Function(Function {
+        name: ObjectName::from(vec![Ident::new(name)]),
+        uses_odbc_syntax: false,
+        parameters: FunctionArguments::None,
+        args: FunctionArguments::List(FunctionArgumentList {
+            duplicate_treatment: None,
+            args: arguments.into_iter().map(plain).collect(),
+            clauses: Vec::new(),
+        }),
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group: Vec::new(),
+    })
+}

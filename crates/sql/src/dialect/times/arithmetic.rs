@@ -1,0 +1,113 @@
+//! Arithmetic on dates and intervals. It is planned with the statement, since it decides types.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray},
+    datatypes::{DataType, Float64Type, Int64Type, IntervalMonthDayNano},
+    error::ArrowError,
+};
+use datafusion::{
+    common::{DFSchema, Result},
+    logical_expr::{Expr, ExprSchemable, cast, planner::RawBinaryExpr},
+    sql::sqlparser::ast::BinaryOperator,
+};
+use stratum_model::DAY;
+
+use super::{
+    INTERVAL, WALL_CLOCK, converted,
+    intervals::{self, DAYS_PER_MONTH},
+    is_interval,
+};
+use crate::dialect::function::Function;
+
+pub(in crate::dialect) const MULTIPLY: Function = Function {
+    name: "interval_multiply",
+    returns: |_| Ok(INTERVAL),
+    kernel: |arguments| scale(arguments, false),
+};
+
+pub(in crate::dialect) const DIVIDE: Function = Function {
+    name: "interval_divide",
+    returns: |_| Ok(INTERVAL),
+    kernel: |arguments| scale(arguments, true),
+};
+
+/// Returns the whole operation, or else gives its operands the types that they need.
+pub(in crate::dialect) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<Expr> {
+    use BinaryOperator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
+    use DataType::{Date32, Date64, Duration, Timestamp};
+    let RawBinaryExpr { op, left, right } = operation;
+    // The type of a long chain of operators is slow to find, and its last operand's is not.
+    let right_type = right.get_type(schema).ok()?;
+    if !right_type.is_temporal() && !matches!(op, Multiply | Divide) && right.as_literal().is_none()
+    {
+        return None;
+    }
+    let left_type = left.get_type(schema).ok()?;
+    let convert = |expr: &mut Expr, to| *expr = cast(std::mem::take(expr), to);
+    match (&*op, &left_type, &right_type) {
+        (Multiply | Divide, of, by) if is_interval(of) && by.is_numeric() => {
+            let function = if *op == Divide { DIVIDE } else { MULTIPLY };
+            return Some(function.call([left.clone(), right.clone()]));
+        }
+        (Multiply, by, of) if is_interval(of) && by.is_numeric() => {
+            return Some(MULTIPLY.call([right.clone(), left.clone()]));
+        }
+        (Plus | Minus, Date32 | Date64, it) if is_interval(it) => convert(left, WALL_CLOCK),
+        (Plus, it, Date32 | Date64) if is_interval(it) => convert(right, WALL_CLOCK),
+        (Plus, Timestamp(..), text) if text.is_string() => convert(right, INTERVAL),
+        (Eq | NotEq | Lt | LtEq | Gt | GtEq, Duration(_), text) if text.is_string() => {
+            convert(right, INTERVAL);
+        }
+        _ => {}
+    }
+    None
+}
+
+fn scale(arguments: &[ArrayRef], is_division: bool) -> Result<ArrayRef> {
+    let (intervals, numbers) = (intervals::of(&arguments[0])?, &arguments[1]);
+    let overflow = || ArrowError::ArithmeticOverflow("an interval is too long".to_owned());
+    let products: IntervalMonthDayNanoArray = if numbers.data_type().is_integer() && !is_division {
+        let factors = converted(numbers, &DataType::Int64)?;
+        let factors = factors.as_primitive::<Int64Type>();
+        arrow::compute::try_binary(&intervals, factors, |interval, factor| {
+            times(interval, factor).ok_or_else(overflow)
+        })?
+    } else {
+        let numbers = converted(numbers, &DataType::Float64)?;
+        let numbers = numbers.as_primitive::<Float64Type>();
+        arrow::compute::try_binary(&intervals, numbers, |interval, number| {
+            let scaled = match is_division {
+                true if number == 0.0 => return Err(ArrowError::DivideByZero),
+                true => with_fractions(interval, |part| part / number),
+                false => with_fractions(interval, |part| part * number),
+            };
+            scaled.ok_or_else(overflow)
+        })?
+    };
+    Ok(Arc::new(products))
+}
+
+fn times(interval: IntervalMonthDayNano, factor: i64) -> Option<IntervalMonthDayNano> {
+    let part = |it: i32| i32::try_from(factor.checked_mul(it.into())?).ok();
+    Some(IntervalMonthDayNano::new(
+        part(interval.months)?,
+        part(interval.days)?,
+        interval.nanoseconds.checked_mul(factor)?,
+    ))
+}
+
+/// A fraction of a month goes to the days, and one of a day to the nanoseconds.
+fn with_fractions(
+    interval: IntervalMonthDayNano,
+    scaled: impl Fn(f64) -> f64,
+) -> Option<IntervalMonthDayNano> {
+    let months = scaled(interval.months.into());
+    // Or a third of a month would be just short of ten days.
+    let days_of_months = (months.fract() * f64::from(DAYS_PER_MONTH) * 1e9).round() / 1e9;
+    let days = scaled(interval.days.into()) + days_of_months;
+    let nanos = scaled(interval.nanoseconds as f64) + (days.fract() * DAY as f64).round();
+    let fits = months.abs().max(days.abs()) < f64::from(i32::MAX) && nanos.abs() < i64::MAX as f64;
+    fits.then(|| IntervalMonthDayNano::new(months as i32, days as i32, nanos.round() as i64))
+}

@@ -1,0 +1,49 @@
+//! Times, dates and intervals, as PostgreSQL has them when its time zone is UTC.
+//!
+//! A timestamp is either an instant, which Arrow labels `UTC`, or the reading of a wall clock, which
+//! has no label. An interval has months, days and nanoseconds. A difference of two timestamps is
+//! Arrow's `Duration`, which stands for the interval of its whole days and the rest.
+//!
+//! | module | DataFusion alone | here |
+//! |---|---|---|
+//! | `zones` | `AT TIME ZONE` changes the label and not the value | it goes between instants and wall clocks |
+//! | `intervals` | compares months, then days, then nanoseconds | by length |
+//! | `arithmetic` | adds only whole days to a date, and cannot multiply an interval | the sum is a timestamp |
+//! | `fields` | `extract` drops fractions, and gives totals of a difference | PostgreSQL's fields |
+//! | `text` | writes ISO 8601, and reads a bare number as months | PostgreSQL's forms |
+//! | `templates` | `to_char` knows only `%Y` and the like | `YYYY` and the like too |
+
+pub(super) mod arithmetic;
+pub(super) mod fields;
+pub(super) mod intervals;
+pub(super) mod templates;
+pub(super) mod text;
+pub(super) mod zones;
+
+use arrow::{
+    array::{ArrayRef, AsArray, TimestampNanosecondArray},
+    compute::{CastOptions, cast_with_options},
+    datatypes::{DataType, IntervalUnit, TimeUnit},
+};
+use datafusion::common::Result;
+
+pub(super) const WALL_CLOCK: DataType = DataType::Timestamp(TimeUnit::Nanosecond, None);
+pub(super) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+
+pub(super) fn is_interval(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Interval(_) | DataType::Duration(_))
+}
+
+/// Fails on a value that does not fit, where Arrow's own `cast` gives NULL.
+pub(super) fn converted(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let strictly = CastOptions {
+        safe: false,
+        ..Default::default()
+    };
+    Ok(cast_with_options(array, to, &strictly)?)
+}
+
+/// Nanoseconds since 1970, in UTC or on the wall clock.
+fn nanoseconds(times: &ArrayRef) -> Result<TimestampNanosecondArray> {
+    Ok(converted(times, &WALL_CLOCK)?.as_primitive().clone())
+}

@@ -1,0 +1,199 @@
+//! Works out a `WITH` query once, if it is used twice and could give other rows the second time.
+//!
+//! DataFusion copies its plan into each place that names it. A sample, a top ten with ties or a sum
+//! of floats would then differ from itself. The copies stay, but each gets an operator above it that
+//! no filter passes, and those share one recording: the first to be run makes it.
+
+use std::{
+    cmp::Ordering,
+    collections::HashMap,
+    fmt,
+    hash::{Hash, Hasher},
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use datafusion::{
+    catalog::Session,
+    common::{
+        DFSchemaRef, Result,
+        tree_node::{Transformed, TreeNode, TreeNodeRecursion},
+    },
+    execution::context::QueryPlanner,
+    logical_expr::{
+        Distinct, Expr, Extension, LogicalPlan, UserDefinedLogicalNode, UserDefinedLogicalNodeCore,
+        physical_planning_context::PhysicalPlanningContext,
+    },
+    physical_plan::ExecutionPlan,
+    physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner},
+};
+
+use super::{
+    correlation::is_correlated,
+    ordered_input::SEQUENTIAL,
+    recursion::reads_last_round,
+    replay::{Recording, Replay, ReplayExec},
+};
+
+/// Marks one use of a `WITH` query, if it may vary.
+pub(super) fn mark(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let is_of_a_round = |node: &LogicalPlan| Ok(reads_last_round(node));
+    let stop_if_varying = |node: &LogicalPlan| match may_vary(node) {
+        true => Ok(TreeNodeRecursion::Stop),
+        false => Ok(TreeNodeRecursion::Continue),
+    };
+    let varies = plan.apply_with_subqueries(stop_if_varying)? == TreeNodeRecursion::Stop;
+    Ok(
+        match varies && !is_correlated(&plan) && !plan.exists(is_of_a_round)? {
+            true => Once::over(plan, Arc::default()),
+            false => plan,
+        },
+    )
+}
+
+fn may_vary(node: &LogicalPlan) -> bool {
+    let is_unsettled = |expr: &Expr| {
+        Ok(match expr {
+            Expr::AggregateFunction(call) => SEQUENTIAL.contains(&call.func.name()),
+            Expr::WindowFunction(call) => !call.fun.name().ends_with("rank"),
+            other => other.is_volatile_node(),
+        })
+    };
+    let mut calls = node.expressions().into_iter();
+    calls.any(|it| matches!(it.exists(is_unsettled), Ok(true)))
+        || match node {
+            LogicalPlan::Limit(_) | LogicalPlan::Distinct(Distinct::On(_)) => true,
+            LogicalPlan::Aggregate(groups) => {
+                let results = groups.schema.fields().iter().rev();
+                (results.take(groups.aggr_expr.len())).any(|it| it.data_type().is_floating())
+            }
+            _ => false,
+        }
+}
+
+/// Gives the marked uses of each query one recording, and unmarks a query that has only one use.
+pub(super) fn share(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let marked = |node: &LogicalPlan| match node {
+        LogicalPlan::Extension(it) => it.node.as_any().downcast_ref::<Once>().cloned(),
+        _ => None,
+    };
+    let mut uses = HashMap::new();
+    plan.apply_with_subqueries(|node| {
+        if let Some(Once { input, recording }) = marked(node) {
+            uses.entry(input).or_insert((0, recording)).0 += 1;
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let shared = plan.transform_down_with_subqueries(|node| {
+        let Some(Once { input, .. }) = marked(&node) else {
+            return Ok(Transformed::no(node));
+        };
+        Ok(Transformed::yes(match uses.get(&input) {
+            Some((2.., recording)) => Once::over(input, recording.clone()),
+            _ => input,
+        }))
+    });
+    Ok(shared?.data)
+}
+
+/// It is known by its input alone.
+#[derive(Clone)]
+struct Once {
+    input: LogicalPlan,
+    recording: Arc<Recording>,
+}
+
+impl Once {
+    fn over(input: LogicalPlan, recording: Arc<Recording>) -> LogicalPlan {
+        let node = Arc::new(Self { input, recording });
+        LogicalPlan::Extension(Extension { node })
+    }
+}
+
+impl UserDefinedLogicalNodeCore for Once {
+    fn name(&self) -> &str {
+        "Once"
+    }
+
+    fn inputs(&self) -> Vec<&LogicalPlan> {
+        vec![&self.input]
+    }
+
+    fn schema(&self) -> &DFSchemaRef {
+        self.input.schema()
+    }
+
+    fn expressions(&self) -> Vec<Expr> {
+        Vec::new()
+    }
+
+    fn fmt_for_explain(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("Once")
+    }
+
+    fn with_exprs_and_inputs(&self, _: Vec<Expr>, mut inputs: Vec<LogicalPlan>) -> Result<Self> {
+        Ok(Self {
+            input: inputs.remove(0),
+            recording: self.recording.clone(),
+        })
+    }
+}
+
+impl fmt::Debug for Once {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.input.fmt(formatter)
+    }
+}
+
+impl PartialEq for Once {
+    fn eq(&self, other: &Self) -> bool {
+        self.input == other.input
+    }
+}
+
+impl Eq for Once {}
+
+impl PartialOrd for Once {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        self.input.partial_cmp(&other.input)
+    }
+}
+
+impl Hash for Once {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.input.hash(state);
+    }
+}
+
+/// DataFusion's physical planner, which also knows our operator.
+#[derive(Debug)]
+pub(crate) struct PlanOnce;
+
+#[async_trait]
+impl QueryPlanner for PlanOnce {
+    async fn create_physical_plan(
+        &self,
+        plan: &LogicalPlan,
+        session: &dyn Session,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Self)]);
+        planner.create_physical_plan(plan, session).await
+    }
+}
+
+#[async_trait]
+impl ExtensionPlanner for PlanOnce {
+    async fn plan_extension(
+        &self,
+        _: &dyn PhysicalPlanner,
+        node: &dyn UserDefinedLogicalNode,
+        _: &[&LogicalPlan],
+        inputs: &[Arc<dyn ExecutionPlan>],
+        _: &dyn Session,
+        _: &PhysicalPlanningContext,
+    ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
+        let once = node.as_any().downcast_ref::<Once>();
+        let replay = once.map(|it| Replay::Shared(it.recording.clone()));
+        Ok(replay.map(|replay| ReplayExec::over(inputs[0].clone(), replay)))
+    }
+}
