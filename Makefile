@@ -45,11 +45,11 @@ fuzz: toolchain
 	STRATUM_FUZZ_SECONDS=$(FUZZ_SECONDS) STRATUM_FUZZ_SEED=$$(date +%s)000000 \
 		cargo test --release --locked --workspace --lib --no-fail-fast fuzz_ -- --show-output
 
-# Random SQL, with DuckDB as the reference.
+# Random SQL, with DuckDB and PostgreSQL as the references.
 FUZZ_QUERIES ?= 100000
 fuzz-sql: toolchain .venv/installed
 	STRATUM_FUZZ_QUERIES=$(FUZZ_QUERIES) STRATUM_FUZZ_SEED=$$(date +%s)000000 \
-		cargo test --release --locked --workspace --test e2e agree_with_duckdb -- --show-output
+		cargo test --release --locked --workspace --test e2e _agree_with_ -- --show-output
 
 # Random searches and counts, with summaries, without them and in DuckDB.
 fuzz-everyday: toolchain .venv/installed

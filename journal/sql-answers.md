@@ -84,8 +84,13 @@ first 1,500 were answered wrongly before the cure. Where DuckDB overflows and we
 `SELECT INTERVAL INTERVAL ...` overflowed the stack because the parser recurses there without its own check. That now ends only a
 [worker process](sql-workers.md), and a test repeats every keyword 4,000 times in five places.
 
+## PostgreSQL as a reference
+
+DuckDB's generator has no lists, decimals, time zones or intervals, and most wrong answers that were found later lay there ([W3](bugs/W03-sql-times-and-intervals.md),
+[W9](bugs/W09-sql-misread.md)). `postgres.py` starts a real PostgreSQL. It puts some 200 forms of expression to both, over edge values, once as constants and once as
+columns, and some 90 whole queries, each also by the plan for little memory. It found [one more class](bugs/N-equal-scalar-subqueries.md) by itself.
+
 ## Not covered
 
-The generator has some 40 scalar functions of DataFusion's 250, and no lists, structs, decimals, time zones or recursion. Arithmetic in the arguments
-of `range` and `generate_series` is refused unless it plainly fits, since DataFusion folds those before we see them. Its tables are small, so plans have one partition; one run of 25,000 was made with a build
-that used up to eight, and found no wrong answer.
+Between them the two have about 100 of DataFusion's 250 scalar functions, and no structs or maps. Arithmetic in the arguments of `range` and `generate_series` is refused
+unless it plainly fits, since DataFusion folds those before we see them. Their tables are small, so nothing spills: `sql::spills` has a few statements that do.

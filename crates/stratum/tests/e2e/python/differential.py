@@ -34,6 +34,8 @@ REFUSAL = re.compile(
 OVERFLOW = re.compile(r"overflow: |.*overflow on abs|.*Can't cast value .* to type Int64")
 BATCHES, ROWS_PER_BATCH = 4, 6
 FAILURES_SHOWN = int(os.environ.get("FAILURES_SHOWN", 10))
+# One query in so many is put to the plan for little memory too.
+FRUGAL_EVERY = int(os.environ.get("FRUGAL_EVERY", 23))
 
 databases = {}
 
@@ -146,10 +148,15 @@ class Judge:
 
     def verdict(self, query):
         """What became of it, and for a failure, the details."""
+        first = self.verdict_by(query, str)
+        second = self.verdict_by(query, random_sql.frugally) if self.tries_frugal and first[0].startswith("agreed") else first
+        return second if second[0].startswith("failed") else first
+
+    def verdict_by(self, query, restated):
         sql, is_ordered = str(query), query.template.startswith("@ ORDER BY ")
         if (expected := self.expected(sql, is_ordered)) is None:
             return "DuckDB refuses it", None
-        response = self.session.post(f"{self.url}/api/v1/sql", json={"sql": sql, "timeout_ms": 300_000})
+        response = self.session.post(f"{self.url}/api/v1/sql", json={"sql": restated(sql), "timeout_ms": 300_000})
         if response.status_code != 200:
             message = response.json()["error"]
             if response.status_code == 400 and (refusal := REFUSAL.match(message)):
@@ -173,6 +180,7 @@ class Judge:
         return "failed: wrong", f"{len(answer)} rows for {len(expected)}; extra {only(answer, expected)}, missing {only(expected, answer)}"
 
     def query(self, seed):
+        self.tries_frugal = seed % FRUGAL_EVERY == 0
         return random_sql.Generator(seed, self.times).statement()
 
     def shrink(self, query, verdict):

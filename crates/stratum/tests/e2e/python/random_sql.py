@@ -387,10 +387,7 @@ class Generator:
         if self.chance(0.05) and " OVER " not in str(outputs):
             # By columns that are not selected.
             order = self.order(self.random.sample([column.sql for column in visible.columns], len(visible.columns)))
-            # DataFusion cannot order by `t.c0` while another output is called `c0`.
-            renamed = listed([node("part", f"@ AS x{at}", *output.children) for at, output in enumerate(outputs.children)])
-            names = ", ".join(f"x{at} AS c{at}" for at in range(len(shape)))
-            return node("query", f"SELECT {names} FROM (SELECT @ FROM @@@ ORDER BY @ LIMIT {self.pick([1, 3, 10])}) AS top", renamed, source, where, grouping, order)
+            return node("query", f"SELECT * FROM (SELECT @ FROM @@@ ORDER BY @ LIMIT {self.pick([1, 3, 10])}) AS top", outputs, source, where, grouping, order)
         return node("query", "SELECT @@ FROM @@@", self.optional(0.12, "DISTINCT @", lambda: NOTHING), outputs, source, where, grouping)
 
     def query(self, shape, depth, outer=()):
@@ -412,6 +409,12 @@ class Generator:
         definition = self.query(shape, 1)
         self.with_tables["w"] = named(shape)
         return node("query", "WITH w AS (@) @", definition, self.query(self.shape(), depth))
+
+
+def frugally(sql):
+    """For Stratum: the same answer, by the plan for little memory. The plan for speed allocates room for as many groups as this limit says."""
+    too_large = "SELECT count(*) FROM (SELECT value % 2, max(value) FROM range(3) GROUP BY 1 ORDER BY 2 DESC LIMIT 1000000000)"
+    return f"SELECT * FROM ({sql}) AS whole WHERE ({too_large}) > 0"
 
 
 def named(shape):

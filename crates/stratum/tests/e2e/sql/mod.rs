@@ -2,6 +2,7 @@
 
 mod scripts;
 mod shuffles;
+mod spills;
 mod workers;
 
 use std::collections::BTreeMap;
@@ -104,6 +105,30 @@ async fn a_span_that_ends_at_the_end_of_time_is_not_negative() {
 #[tokio::test]
 async fn random_queries_agree_with_duckdb_or_are_refused_by_name() {
     agree_with_duckdb(&Bed::single().await, 3000);
+}
+
+/// `make fuzz-sql` tries many more values, from a new seed.
+#[tokio::test]
+async fn expressions_and_queries_agree_with_postgresql_or_are_refused_by_name() {
+    let bed = Bed::single().await;
+    let seed = std::env::var("STRATUM_FUZZ_SEED").ok();
+    let choices = if seed.is_some() { "400" } else { "5" };
+    let report = python_with(
+        &[("PYTHONDONTWRITEBYTECODE", "1")],
+        "postgres.py",
+        &[bed.client(0).url(), seed.as_deref().unwrap_or("0"), choices],
+    );
+    println!("{report}");
+    let tally: BTreeMap<String, u64> =
+        serde_json::from_str(report.lines().last().unwrap()).unwrap();
+    if tally.is_empty() {
+        // Straight to the terminal, since a test that passes shows nothing that it printed.
+        let skipped = b"PostgreSQL is not installed, so SQL was not compared with it.\n";
+        return std::io::Write::write_all(&mut std::io::stderr(), skipped).unwrap();
+    }
+    assert!(!tally.keys().any(|verdict| verdict.starts_with("failed")));
+    // Or refusing everything would pass.
+    assert!(tally["agreed"] * 10 > tally.values().sum::<u64>() * 9);
 }
 
 /// Returns how many it asked. `make fuzz-sql` asks many times `count`, from a new seed.

@@ -150,5 +150,19 @@ macro_rules! scripts {
 }
 
 scripts!(
-    attributes, ids, json, levels, nulls, optimizer, overflow, refusals, subqueries, tokens
+    attributes,
+    clauses,
+    expressions,
+    ids,
+    json,
+    levels,
+    nulls,
+    optimizer,
+    overflow,
+    refusals,
+    regrouping,
+    samples,
+    subqueries,
+    times,
+    tokens
 );

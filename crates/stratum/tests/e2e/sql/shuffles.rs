@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use nix::sys::signal::{Signal, kill};
 use serde_json::json;
-use stratum_lab::client::Query;
+use stratum_lab::{client::Query, s3::Family};
 
 use super::{
     agree_with_duckdb,
@@ -115,4 +115,50 @@ async fn an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses() {
         (Signal::SIGSTOP, true),
     ];
     join_all(harms.map(check)).await;
+}
+
+/// Else it would keep an idle shared worker for good, from a statement that came before it knew of
+/// its peers.
+#[tokio::test]
+async fn a_node_that_shuffles_everything_starts_no_shared_worker_while_it_is_alone() {
+    let bed = Bed::start([node("ingest,query,catalog").flag("shuffle-above", 0)]).await;
+    assert_eq!(bed.rows("SELECT 1").await, json!([[1]]));
+    let node = &bed.cluster.nodes[0];
+    eventually("the workers end", async || workers_of(node), Vec::is_empty).await;
+}
+
+/// Another node would wait for the file, and then fail. Two such attempts use up the statement's time.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_statement_that_may_be_partial_spends_no_attempt_on_a_shuffle() {
+    let roles = ["ingest,query,catalog", "query", "query"];
+    let nodes = roles.map(|it| node(it).flag("shuffle-above", 0).flag("cache-size", 0));
+    let bed = Bed::start(nodes).await;
+    for start in [0, 100] {
+        bed.store(&numbered(now(), start..start + 100)).await;
+    }
+    let grouped = "SELECT count(*) FROM (SELECT upper(body) FROM logs GROUP BY 1)";
+    let plan = async || {
+        bed.rows(&format!("EXPLAIN ANALYZE {grouped}"))
+            .await
+            .to_string()
+    };
+    eventually("three nodes share it", plan, |it| it.contains("tasks=3")).await;
+    let shuffles = async || {
+        let metrics = bed.client(0).metrics().await.unwrap();
+        let lines = metrics.lines().filter(|it| it.contains("shuffles_total{"));
+        lines
+            .map(str::to_owned)
+            .collect::<std::collections::BTreeSet<_>>()
+    };
+    let before = shuffles().await;
+    let lost = &bed.objects(&[Family::Data]).await[0];
+    bed.bucket.lose(&lost.path).await.unwrap();
+
+    let query = Query {
+        allow_partial: true,
+        ..Query::new(grouped)
+    };
+    let answer = bed.client(0).query(&query).await.unwrap();
+    assert_eq!((answer.partial, answer.number()), (true, Some(100)));
+    assert_eq!(shuffles().await, before);
 }

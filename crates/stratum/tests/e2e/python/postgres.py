@@ -1,0 +1,130 @@
+"""Puts the statements of `postgres_cases` to Stratum and to a PostgreSQL of its own, over the same rows, and compares the answers.
+
+    postgres.py URL SEED COUNT
+
+The store must be empty. Each form of expression is tried with about COUNT choices of edge values. A statement passes if both give the
+same rows, or if Stratum refuses it with a 400 that names what it does not support. Any other is printed. The last line is a tally, in
+JSON, which is empty if PostgreSQL is not installed.
+"""
+
+import collections
+import contextlib
+import datetime
+import glob
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import requests
+
+import postgres_cases
+import random_sql
+from differential import make_rows, store, timestamp
+
+REFUSAL = re.compile(r"(.+) is not supported: ")
+TIME = re.compile(r"(\d{4}-\d\d-\d\d)T(\d\d:\d\d:\d\d)(\.\d+)?(Z|\+00:00)?")
+FAILURES_SHOWN = int(os.environ.get("FAILURES_SHOWN", 2))
+# Gives the rows as JSON, or NULL for an error.
+ASK = """CREATE FUNCTION ask(sql text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE found record; rows text[] := '{}';
+BEGIN
+    FOR found IN EXECUTE sql LOOP rows := rows || to_json(found)::text; END LOOP;
+    RETURN '[' || array_to_string(rows, ',') || ']';
+EXCEPTION WHEN OTHERS THEN RETURN NULL;
+END $$;"""
+
+
+def quoted(value):
+    return "NULL" if value is None else "'" + str(value).replace("'", "''") + "'"
+
+
+@contextlib.contextmanager
+def postgres(programs):
+    """Yields a function that runs a script. The server listens only on a socket in its own folder."""
+    # It refuses to run as root.
+    user = "nobody" if os.geteuid() == 0 else None
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder:
+        if user:
+            shutil.chown(folder, user)
+        quietly = {"user": user, "cwd": folder, "stdout": subprocess.DEVNULL}
+        subprocess.run([f"{programs}/initdb", "-D", "data", "-U", "test", "-A", "trust", "--locale=C.UTF-8", "--no-sync"], check=True, **quietly)
+        settings = ["listen_addresses=", "timezone=UTC", "fsync=off", "jit=off", "shared_buffers=16MB", "dynamic_shared_memory_type=mmap"]
+        server = subprocess.Popen([f"{programs}/postgres", "-D", "data", "-k", folder, *(f"--{it}" for it in settings)], stderr=subprocess.DEVNULL, **quietly)
+        try:
+            address = ["-h", folder, "-U", "test", "-d", "postgres"]
+            while subprocess.run([f"{programs}/pg_isready", "-q", *address]).returncode:
+                assert server.poll() is None, "PostgreSQL did not start"
+                time.sleep(0.1)
+            psql = [f"{programs}/psql", "-XqAt", "-v", "ON_ERROR_STOP=1", *address]
+            yield lambda script: subprocess.run(psql, input=script, stdout=subprocess.PIPE, encoding="utf-8", check=True).stdout
+        finally:
+            server.send_signal(signal.SIGQUIT)
+            server.wait()
+
+
+def definitions(tables):
+    yield "SET client_encoding = 'UTF8'; CREATE EXTENSION hstore;" + ASK
+    for table, rows in tables.items():
+        stored = [column for column in random_sql.TABLES[table] if "[" not in column.sql]
+        types = {random_sql.TIME: "TIMESTAMPTZ", random_sql.TEXT: "TEXT"}
+        yield f"CREATE TABLE {table} ({', '.join(f'{column.sql} {types.get(column.type, column.type)}' for column in stored)}, attributes hstore);"
+        for row in rows:
+            values = [timestamp(row["time"]), *(row[column.sql] for column in stored[1:])]
+            yield f"INSERT INTO {table} VALUES ({', '.join(map(quoted, values))}, hstore('k', {quoted(row['k'])}));"
+
+
+def comparable(value):
+    """PostgreSQL counts microseconds, and its decimals have more digits."""
+    if isinstance(value, list):
+        return [comparable(item) for item in value]
+    if isinstance(value, str) and (parts := TIME.fullmatch(value)):
+        return str(datetime.datetime.fromisoformat(f"{parts[1]}T{parts[2]}") + datetime.timedelta(microseconds=round(float(parts[3] or 0) * 1e6)))
+    if value is None or isinstance(value, bool | str) or isinstance(value, int) and abs(value) > 2**53:
+        return value
+    return float(f"{value:.11g}") + 0.0
+
+
+def verdict(session, url, sql, expected):
+    """What became of it, and for a failure, the details."""
+    if expected is None:
+        return "PostgreSQL refuses it", None
+    response = session.post(f"{url}/api/v1/sql", json={"sql": sql, "timeout_ms": 300_000})
+    if response.status_code != 200:
+        message = response.json()["error"]
+        if response.status_code == 400 and (refusal := REFUSAL.match(message)):
+            return f"refused: {refusal[1]}", None
+        return "failed: error", message[:200]
+    answer, expected = comparable(response.json()["rows"]), comparable(expected)
+    return ("agreed", None) if answer == expected else ("failed: wrong", f"{answer} for {expected}"[:400])
+
+
+def main(url, seed, count):
+    if not (programs := glob.glob("/usr/lib/postgresql/*/bin/initdb") or list(filter(None, [shutil.which("initdb")]))):
+        return print("{}")
+    tables = make_rows((int(time.time()) // 86400 - 3) * 86400 + 3600)
+    store(url, tables)
+    cases = list(postgres_cases.cases(seed, count))
+    with postgres(os.path.dirname(os.path.realpath(max(programs)))) as run:
+        lines = run("\n".join([*definitions(tables), *(f"SELECT coalesce(ask({quoted(case.sql)}), 'null');" for case in cases)]))
+    answers = [json.loads(line, object_pairs_hook=lambda pairs: [value for _, value in pairs]) for line in lines.split("\n")[:-1]]
+    session = requests.Session()
+    session.trust_env = False
+    with ThreadPoolExecutor(3) as pool:
+        verdicts = list(pool.map(lambda pair: verdict(session, url, pair[0].for_stratum, pair[1]), zip(cases, answers, strict=True)))
+    shown = collections.Counter()
+    for case, (outcome, details) in zip(cases, verdicts):
+        if details and shown[case.form] < FAILURES_SHOWN:
+            shown[case.form] += 1
+            print(f"{case.for_stratum}\n    {outcome}: {details}")
+    print(json.dumps(dict(collections.Counter(outcome for outcome, _ in verdicts).most_common())))
+
+
+if __name__ == "__main__":
+    main(sys.argv[1], int(sys.argv[2]), int(sys.argv[3]))

@@ -1,0 +1,71 @@
+//! Statements that do not fit in memory, and the plan that they then get.
+
+use serde_json::{Value, json};
+use stratum_lab::client::Query;
+
+use crate::bed::{Bed, node};
+use crate::records::{now, numbered};
+
+const ROWS: u64 = 40_000;
+/// Some 170 MB, which is more than a statement's operators may hold.
+const WIDE: &str = "(SELECT CAST(body AS BIGINT) AS n, time, rpad(body, 4200, 'x') AS text FROM logs WHERE length(body) > 0)";
+/// The plan for speed allocates room for as many groups as this limit says, and so fails.
+const FORCES_FRUGAL: &str = "(SELECT count(*) FROM (SELECT value % 2, max(value) FROM range(3) GROUP BY 1 ORDER BY 2 DESC LIMIT 1000000000))";
+
+/// With `--shuffle-above 0`, even so few rows are planned as several partitions and slices.
+async fn with_rows() -> Bed {
+    let roles = ["ingest,query,catalog", "query"];
+    let nodes = roles.map(|it| node(it).flag("memory", "512MiB").flag("shuffle-above", 0));
+    let bed = Bed::start(nodes).await;
+    for start in (0..ROWS).step_by(10_000) {
+        bed.store(&numbered(now(), start..start + 10_000)).await;
+    }
+    bed
+}
+
+async fn rows(bed: &Bed, sql: &str) -> Value {
+    let query = Query {
+        timeout_ms: Some(300_000),
+        ..Query::new(sql)
+    };
+    json!(bed.client(0).query(&query).await.expect(sql).rows)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_join_without_an_equality_counts_each_row_once_when_it_spills() {
+    let bed = with_rows().await;
+    // Of these four, the last is near to no row.
+    let few = "(SELECT CAST(body AS BIGINT) * 10000 AS n FROM logs WHERE CAST(body AS BIGINT) BETWEEN 1 AND 4)";
+    for (kind, count) in [("INNER", 300), ("LEFT", ROWS), ("RIGHT", 301)] {
+        let sql = format!(
+            "SELECT count(*), length(max(text)) FROM {WIDE} AS w {kind} JOIN {few} AS f ON w.n BETWEEN f.n AND f.n + 99"
+        );
+        assert_eq!(rows(&bed, &sql).await, json!([[count, 4200]]), "{kind}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn distinct_counts_and_a_long_offset_spill() {
+    let bed = with_rows().await;
+    let counts = format!("SELECT count(DISTINCT text), count(DISTINCT n % 7) FROM {WIDE}");
+    assert_eq!(rows(&bed, &counts).await, json!([[ROWS, 7]]));
+    let last = format!(
+        "SELECT n FROM {WIDE} ORDER BY text LIMIT 1 OFFSET {}",
+        ROWS - 1
+    );
+    assert_eq!(rows(&bed, &last).await, json!([[9]]));
+}
+
+#[tokio::test]
+async fn the_joins_of_the_frugal_plan_are_right() {
+    let bed = Bed::single().await;
+    bed.store(&numbered(now(), 0..3)).await;
+    let full = format!(
+        "SELECT count(*) FROM range(3) x FULL JOIN range(3) y ON x.value = y.value AND {FORCES_FRUGAL} = 0"
+    );
+    assert_eq!(rows(&bed, &full).await, json!([[6]]));
+    let on_time = format!(
+        "SELECT count(*), {FORCES_FRUGAL} FROM logs a WHERE NOT EXISTS (SELECT 1 FROM logs b WHERE a.time = b.time AND a.body = b.body)"
+    );
+    assert_eq!(rows(&bed, &on_time).await, json!([[0, 2]]));
+}

@@ -1,0 +1,20 @@
+# W09: Clauses and expressions are misread
+
+- **State:** fixed
+- **Test:** `sql::scripts::clauses`, `sql::scripts::expressions`
+
+## How it showed
+`10^9` was XOR, a subquery's `ORDER BY` was dropped, `IS DISTINCT FROM` swallowed an `AND`, a cast to an integer cut the fraction off: 35 cases.
+
+## Cause
+DataFusion's grammar, planner, casts and functions differ from PostgreSQL's, and our only reference was DuckDB, on the few forms that we generated.
+
+## Fix
+Each class has a module in `sql::dialect`, whose table lists them. Four rare constructs are refused by name: `count(t.*)` over an outer join, a second `USING` after a `FULL JOIN`,
+a recursion that would lose fractions, and `approx_percentile_cont(DISTINCT ...)` beside other aggregates. `min` and `max` by group order NaN as sorts do, in scans too.
+`sql::expressions_and_queries_agree_with_postgresql_or_are_refused_by_name` compares with a real PostgreSQL.
+
+## Cost
+JSON functions read the whole text once more, to see that it is JSON. A sliding sum or deviation of floats takes longer, and its statement is not shuffled, nor is one with an ordered
+`DISTINCT` aggregate. `$1` in a replacement is now plain text: write `\1`. `FLOAT` has 64 bits, and ranks and lengths are signed. A search's SQL starts a regular expression
+that has a `.` with `(?-s)`.
