@@ -133,7 +133,7 @@ fn steps_fold_into_one_scan() {
     );
     check(
         r#"| parse "a.* *" as x, y | where x:b | stats distinct(y)"#,
-        r"SELECT count(DISTINCT regexp_match(name, 'a\..*? (.*)')[1]) FROM spans WHERE regexp_match(name, 'a\.(.*?) .*')[1] = 'b' LIMIT 100001",
+        r"SELECT count(DISTINCT regexp_match(name, '(?-s)a\..*? (.*)')[1]) FROM spans WHERE regexp_match(name, '(?-s)a\.(.*?) .*')[1] = 'b' LIMIT 100001",
     );
     check(
         r"| parse /(a)(?<x>b(?P<y>c))/ | stats count by x",

@@ -52,6 +52,7 @@ pub use self::{
     extract::functions as extraction_functions,
     has_token::HasToken,
     host::Host,
+    parse::plan as logical_plan,
     shuffle::{Channels, Shuffler},
 };
 use self::{leaf::AggregateInLeaf, pipeline::SignalTable, shuffle::MayShuffle};
@@ -96,17 +97,9 @@ impl Planner {
 
         let mut rules = dialect::physical_rules();
         rules.insert(0, Arc::new(AggregateInLeaf));
-        let mut planners = SessionStateDefaults::default_expr_planners();
-        planners.insert(0, Arc::new(dialect::Operators));
-        let state = SessionStateBuilder::new_with_default_features()
-            .with_expr_planners(planners)
-            .with_relation_planners(vec![Arc::new(dialect::Relations {
-                keeps_true_dependencies: false,
-            })])
-            .with_query_planner(Arc::new(dialect::PlanOnce))
+        let state = with_dialect(SessionStateBuilder::new_with_default_features())
             .with_config(config)
             .with_runtime_env(runtime)
-            .with_analyzer_rule(Arc::new(dialect::TypedCorrections))
             .with_optimizer_rules(dialect::optimizer_rules())
             .with_physical_optimizer_rules(rules);
         let mut context = SessionContext::new_with_state(state.build());
@@ -217,8 +210,22 @@ impl Plan {
     }
 }
 
+/// Has a session plan what a statement means in our dialect. Its optimiser is left as it is.
+pub fn with_dialect(session: SessionStateBuilder) -> SessionStateBuilder {
+    let mut planners = SessionStateDefaults::default_expr_planners();
+    planners.insert(0, Arc::new(dialect::Operators));
+    let relations = dialect::Relations {
+        keeps_true_dependencies: false,
+    };
+    session
+        .with_expr_planners(planners)
+        .with_relation_planners(vec![Arc::new(relations)])
+        .with_analyzer_rule(Arc::new(dialect::TypedCorrections))
+        .with_query_planner(Arc::new(dialect::PlanOnce))
+}
+
 /// Ours, some of which take the place of DataFusion's.
-fn register_functions(registry: &mut dyn FunctionRegistry) -> datafusion::common::Result<()> {
+pub fn register_functions(registry: &mut dyn FunctionRegistry) -> datafusion::common::Result<()> {
     json::register(registry)?;
     for function in dialect::named_functions() {
         registry.register_udf(function.into())?;

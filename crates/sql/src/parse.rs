@@ -18,21 +18,16 @@ use crate::dialect;
 /// Room for 25,000 trace ids.
 const SQL_BYTES_MAX: usize = 1 << 20;
 
-pub(super) async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
+/// `state` must have been given [`crate::with_dialect`].
+pub async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
     if sql.len() > SQL_BYTES_MAX {
         return Err(QueryError::Invalid(format!(
             "the SQL is longer than {SQL_BYTES_MAX} bytes"
         )));
     }
-    let statements = DFParserBuilder::new(sql)
-        .with_dialect(&dialect::Grammar)
-        .build()?
-        .parse_statements()?;
-    let statement = statements.into_iter().exactly_one();
-    let mut statement =
-        statement.map_err(|_| QueryError::Invalid("send exactly one statement".to_owned()))?;
+    let mut statement = parsed(sql)?;
     dialect::check_clauses(query_of(&mut statement)?, state)?;
-    let plan = match as_planned(state, statement.clone(), true).await {
+    let plan = match as_planned(state, statement, true).await {
         Ok(plan) => plan,
         // PostgreSQL would refuse it too, but DataFusion may know what is meant: an output inside an
         // expression of `ORDER BY`, or a column that `GROUP BY` determines and does not name.
@@ -43,7 +38,7 @@ pub(super) async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan>
             let lenient = SessionStateBuilder::from(state.clone())
                 .with_relation_planners(vec![Arc::new(relations)])
                 .build();
-            let plan = as_planned(&lenient, statement, false).await;
+            let plan = as_planned(&lenient, parsed(sql)?, false).await;
             plan.map_err(|_| error)?
         }
     };
@@ -53,6 +48,15 @@ pub(super) async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan>
         .with_allow_statements(false);
     read_only.verify_plan(&plan).map_err(|_| not_a_read())?;
     Ok(dialect::correct(plan)?)
+}
+
+fn parsed(sql: &str) -> Result<Statement> {
+    let statements = DFParserBuilder::new(sql)
+        .with_dialect(&dialect::Grammar)
+        .build()?
+        .parse_statements()?;
+    let statement = statements.into_iter().exactly_one();
+    statement.map_err(|_| QueryError::Invalid("send exactly one statement".to_owned()))
 }
 
 async fn as_planned(

@@ -347,6 +347,7 @@ fn fuzz_sql() {
                         .filter_map(|it| target.expected(it, &sql));
                     if let Some(expected) = references.next().filter(|expected| *expected != given)
                         && references.all(|other| other != given)
+                        && !target.differs_by_dialect(&plain, &sql, batches)
                     {
                         let first = expected
                             .iter()

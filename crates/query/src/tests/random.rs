@@ -272,7 +272,15 @@ async fn disturb(fixture: &mut Fixture) {
 
 /// Returns whether the query matched anything.
 async fn compare(fixture: &Fixture, plain: &SessionContext, sql: &str) -> bool {
-    let expected = lines(&plain.sql(sql).await.unwrap().collect().await.unwrap());
+    // What these two mean in PostgreSQL, in DataFusion's own words.
+    let zoned = "time AT TIME ZONE 'Asia/Kolkata'";
+    let restated = sql
+        .replace(zoned, &format!("to_local_time({zoned})"))
+        .replace(
+            "date_part('second', time)",
+            "date_part('nanosecond', time) / 1e9",
+        );
+    let expected = lines(&plain.sql(&restated).await.unwrap().collect().await.unwrap());
     let found = fixture.lines(sql).await;
     let difference = found
         .iter()

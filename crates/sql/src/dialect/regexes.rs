@@ -154,15 +154,13 @@ impl<'t> Compiler<'t> {
     fn regex(&mut self, pattern: &'t str, flags: &'t str) -> Result<&Regex> {
         let kept = self.0.take().filter(|(key, _)| *key == [pattern, flags]);
         let compile = || {
-            let mut modes = String::from("(?s)");
-            for flag in flags.chars() {
-                match flag {
-                    'g' => {}
-                    'c' => modes += "(?-i)",
-                    'm' | 'n' => modes += "(?m-s)",
-                    other => modes += &format!("(?{other})"),
-                }
-            }
+            // With `m` or `n`, a line break ends a line and is no match for a `.`.
+            let flags = flags.replace(['c', 'g'], "").replace('n', "m");
+            let modes = match &*flags {
+                "" => "(?s)".to_owned(),
+                by_lines if by_lines.contains('m') => format!("(?{flags})"),
+                _ => format!("(?s)(?{flags})"),
+            };
             Regex::new(&format!("{modes}{pattern}"))
                 .map_err(|error| exec_datafusion_err!("{error}"))
         };

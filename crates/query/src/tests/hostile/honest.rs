@@ -114,14 +114,16 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
     Target::with(|target| {
         let plain = target.fixture.plain();
         for sql in queries {
-            let answer = target
-                .ask(&sql, AMPLE)
-                .map(|batches| with_heading(&batches));
+            let batches = target.ask(&sql, AMPLE);
+            let answer = batches.as_deref().map(with_heading);
             let expected = target
                 .expected(&plain, &sql)
                 .unwrap_or_else(|| panic!("{sql:.200} is not valid"));
             assert!(
-                answer.as_ref() == Ok(&expected),
+                answer.as_ref() == Ok(&expected)
+                    || batches
+                        .as_ref()
+                        .is_ok_and(|it| target.differs_by_dialect(&plain, &sql, it)),
                 "{sql:.200}: {:.300}",
                 format!("{answer:?}")
             );

@@ -3,7 +3,10 @@
 use std::{panic::AssertUnwindSafe, time::Duration};
 
 use arrow::{array::RecordBatch, util::display::ArrayFormatter};
-use datafusion::{execution::SessionState, prelude::SessionContext};
+use datafusion::{
+    execution::SessionState,
+    prelude::{DataFrame, SessionContext},
+};
 use futures::FutureExt;
 use stratum_model::{Signal, Tenant};
 use tokio::runtime::Runtime;
@@ -91,6 +94,41 @@ impl Target {
     ) -> Option<datafusion::error::Result<Vec<RecordBatch>>> {
         let answer = AssertUnwindSafe(async { plain.sql(sql).await?.collect().await });
         stratum_fuzz::uncounted(|| self.runtime.block_on(answer.catch_unwind()).ok())
+    }
+
+    /// Whether `given` is not what DataFusion alone answers only because our dialect means something
+    /// else. It must then be what DataFusion makes of that meaning, without our optimiser or scans. And
+    /// unless the statement has a construct that the dialect corrects, only names may differ.
+    pub fn differs_by_dialect(
+        &self,
+        plain: &SessionContext,
+        sql: &str,
+        given: &[RecordBatch],
+    ) -> bool {
+        #[rustfmt::skip]
+        const CORRECTED: &[&str] = &[
+            "ANY(", "AT TIME ZONE", "array_has", "array_length", "array_ndims", "array_position",
+            "array_remove", "array_replace", "cardinality", "date_part", "regexp_match", "regexp_replace",
+            "to_char",
+        ];
+        let mut state = stratum_sql::with_dialect(plain.state().into()).build();
+        stratum_sql::register_functions(&mut state).unwrap();
+        let meant = stratum_fuzz::uncounted(|| {
+            self.runtime.block_on(async {
+                let plan = stratum_sql::logical_plan(&state, sql).await.ok()?;
+                DataFrame::new(state, plan).collect().await.ok()
+            })
+        });
+        let columns = given.first().map_or(0, RecordBatch::num_columns);
+        let (given, alone) = (
+            with_heading(given),
+            self.expected(plain, sql).unwrap_or_default(),
+        );
+        let is_alike =
+            |at: usize| given[at] == alone[at] || at < 2 * columns && at.is_multiple_of(2);
+        meant.is_some_and(|meant| with_heading(&meant) == given)
+            && (CORRECTED.iter().any(|it| sql.contains(it))
+                || given.len() == alone.len() && (0..given.len()).all(is_alike))
     }
 
     /// What DataFusion alone answers, as `with_heading` writes it.

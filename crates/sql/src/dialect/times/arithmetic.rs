@@ -40,8 +40,7 @@ pub(in crate::dialect) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema)
     let RawBinaryExpr { op, left, right } = operation;
     // The type of a long chain of operators is slow to find, and its last operand's is not.
     let right_type = right.get_type(schema).ok()?;
-    if !right_type.is_temporal() && !matches!(op, Multiply | Divide) && right.as_literal().is_none()
-    {
+    if !right_type.is_temporal() && !matches!(op, Multiply | Divide) && !right_type.is_string() {
         return None;
     }
     let left_type = left.get_type(schema).ok()?;

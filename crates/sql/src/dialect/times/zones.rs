@@ -31,12 +31,8 @@ pub(in crate::dialect) const TIMEZONE: Function = Function {
             TimeUnit::Nanosecond,
             Some("UTC".into()),
         )),
-        [
-            _,
-            DataType::Timestamp(..) | DataType::Date32 | DataType::Null,
-        ] => Ok(WALL_CLOCK),
-        [_, text] if text.is_string() => Ok(WALL_CLOCK),
-        _ => plan_err!("AT TIME ZONE takes a timestamp and a zone"),
+        [_, _] => Ok(WALL_CLOCK),
+        _ => plan_err!("timezone takes a zone and a timestamp"),
     },
     kernel: |arguments| {
         let is_wall_clock = matches!(arguments[1].data_type(), DataType::Timestamp(_, None));
