@@ -40,8 +40,9 @@ const TIME_MAX: Duration = Duration::from_secs(10);
 
 /// Takes the extensions of the body's request.
 pub async fn discard(extensions: &Extensions, mut body: BodyDataStream) {
-    // HTTP/2 can reset one stream and still deliver its reply, so nothing is held for just anyone.
-    if (extensions.get::<Arc<Standing>>()).is_some_and(|it| it.is_anonymous_http2()) {
+    // Just anyone has one body at a time read to its end. HTTP/2 resets the other streams after their
+    // replies, which most clients still take, though not curl.
+    if (extensions.get::<Arc<Standing>>()).is_some_and(|it| it.is_anonymous_crowd()) {
         return;
     }
     let unwanted = ClearedOnDrop(extensions.get().cloned().unwrap_or_default());

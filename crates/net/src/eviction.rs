@@ -9,6 +9,9 @@ use std::{
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
+/// Between looks for a connection to evict, while none can be.
+pub const EVICTION_PAUSE: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
 pub struct Evictable {
     arrivals: AtomicU64,

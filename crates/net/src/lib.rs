@@ -6,6 +6,7 @@ mod discard;
 mod eviction;
 mod exchange;
 mod listen;
+mod lobby;
 mod peers;
 mod request_budget;
 mod standing;

@@ -26,8 +26,9 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     discard::{BareSocket, Unwanted},
-    eviction::Evictable,
+    eviction::{EVICTION_PAUSE, Evictable},
     exchange::Exchanges,
+    lobby::Lobby,
     request_budget::{self, RequestBudget},
     standing::{Paced, Standing},
 };
@@ -36,10 +37,10 @@ use crate::{
 const OPENING_TIME_MAX: Duration = Duration::from_secs(20);
 /// For a client to take note of a GOAWAY, or to get a request in that it had already sent.
 const CLOSING_TIME_MAX: Duration = Duration::from_secs(1);
+/// The same for an anonymous client that is asked to leave while its replies are on their way.
+const LEAVING_TIME_MAX: Duration = Duration::from_secs(5);
 /// How long a new connection is taken to be on its way to authenticating, while few others are.
 const NEW_TIME_MAX: Duration = Duration::from_secs(1);
-/// Between looks for a connection to evict, while none can be.
-const EVICTION_PAUSE: Duration = Duration::from_millis(100);
 /// Bytes that a connection buffers before any handler has asked for them, outside every budget.
 const HTTP1_BUFFER_BYTES: usize = 64 << 10;
 const HTTP2_WINDOW_BYTES: u32 = 2 << 20;
@@ -57,8 +58,8 @@ pub struct Listening {
     /// If all of them are authenticated and have a request under way, newcomers wait in the kernel's
     /// queue.
     pub connections_max: usize,
-    /// Of the anonymous connections that have sent anything, and so hold buffers. Each newcomer
-    /// beyond it closes the oldest.
+    /// Of the anonymous connections that have sent anything, and so hold buffers. A newcomer beyond
+    /// it waits briefly, and then closes the oldest.
     pub anonymous_max: usize,
     pub requests: Arc<RequestBudget>,
 }
@@ -85,10 +86,10 @@ impl Listening {
             TaskTracker::new(),
         );
         let port = Arc::new(Port {
+            buffering: Lobby::new(self.anonymous_max),
             listening: self,
             routes,
             anonymous: Evictable::default(),
-            buffering: Evictable::default(),
             idle: Evictable::default(),
             stop: stop.clone(),
         });
@@ -129,7 +130,7 @@ struct Port {
     routes: Router,
     anonymous: Evictable,
     /// Those of the anonymous that have sent anything.
-    buffering: Evictable,
+    buffering: Lobby,
     idle: Evictable,
     stop: CancellationToken,
 }
@@ -160,16 +161,13 @@ impl Port {
                 () = sleep(self.opening_time_max()) => return count_closed(IDLE),
                 () = self.stop.cancelled() => return,
             }
-            let buffer = async {
-                if self.buffering.len() >= self.listening.anonymous_max {
-                    self.buffering.evict_oldest();
-                }
-                self.buffering.eviction().await;
+            let Some(place) = self.stop.run_until_cancelled(self.buffering.enter()).await else {
+                return;
             };
             select! {
                 biased;
                 () = self.shake_hands(stream, &standing) => {}
-                Some(()) = standing.while_anonymous(buffer) => count_closed(CROWDED),
+                Some(()) = standing.while_anonymous(place.eviction()) => count_closed(CROWDED),
             }
         };
         select! {
@@ -222,7 +220,7 @@ impl Port {
         let routes = TowerToHyperService::new(self.routes.clone());
         let service = service_fn(|request| {
             let mut request = unwanted.attach_to(request);
-            standing.count_request(request.version());
+            let unanswered = standing.count_request(request.version());
             request.extensions_mut().insert(standing.clone());
             if let Some(address) = client {
                 request.extensions_mut().insert(address);
@@ -230,6 +228,7 @@ impl Port {
             let charge = (self.listening.requests).admit(&request, exchanges.under_way());
             let admitted = charge.map(|charge| (charge, routes.call(request)));
             exchanges.watch(async move {
+                let _unanswered = unanswered;
                 match admitted {
                     Some((_charge, answer)) => answer.await,
                     None => Ok(request_budget::refusal()),
@@ -254,27 +253,23 @@ impl Port {
                 () = self.idle.eviction(), if !is_new || !standing.is_anonymous() => CROWDED,
             }
         };
-        // One of its requests may still turn out to have a key.
-        let asked_in_vain = async {
-            standing.has_asked_much().await;
-            timeout(NEW_TIME_MAX * 5, exchanges.while_idle(|_| async {}))
-                .await
-                .ok();
-        };
         let mut grace = CLOSING_TIME_MAX;
         select! {
-            biased;
-            _ = paced(&standing, connection.as_mut()) => return,
-            () = exchanges.overdue() => return count_closed("slow_reader"),
-            Some(()) = standing.while_anonymous(asked_in_vain) => count_closed("anonymous"),
-            reason = exchanges.while_idle(outstayed) => {
-                count_closed(reason);
-                if reason == CROWDED {
-                    grace = Duration::ZERO;
-                }
-            }
-            () = self.stop.cancelled() => {}
+                    biased;
+                    _ = paced(&standing, connection.as_mut()) => return,
+                    () = exchanges.overdue() => return count_closed("slow_reader"),
+                    Some(()) = standing.while_anonymous(standing.has_asked_much()) => {
+        count_closed("anonymous");
+        grace = LEAVING_TIME_MAX;
         }
+                    reason = exchanges.while_idle(outstayed) => {
+                        count_closed(reason);
+                        if reason == CROWDED {
+                            grace = Duration::ZERO;
+                        }
+                    }
+                    () = self.stop.cancelled() => {}
+                }
         connection.as_mut().graceful_shutdown();
         select! {
             biased;

@@ -60,3 +60,40 @@ pub fn accept_tunnel<F: Future + Send>(
         .body(Body::empty())
         .expect("these headers are valid")
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use axum::{Router, routing::post};
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt, copy, sink},
+        net::TcpListener,
+        time::timeout,
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_tunnel_carries_more_than_a_connection_may_read_at_once() {
+        const BYTES: u64 = 2 << 20;
+        let count = async |request: Request| {
+            accept_tunnel(request, &Handle::current(), async |mut tunnel| {
+                let read = copy(&mut (&mut tunnel).take(BYTES), &mut sink()).await?;
+                tunnel.write_u64(read).await?;
+                tunnel.flush().await
+            })
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(Peers::new("secret").serve(listener, Router::new().route("/", post(count))));
+        let mut tunnel = Peers::new("secret").tunnel(&address, "/").await.unwrap();
+        let send = async {
+            tunnel.write_all(&vec![7; BYTES as usize]).await?;
+            tunnel.flush().await?;
+            tunnel.read_u64().await
+        };
+        let counted = timeout(Duration::from_secs(100), send).await;
+        assert_eq!(counted.expect("it is read to its end").unwrap(), BYTES);
+    }
+}

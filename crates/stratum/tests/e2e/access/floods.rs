@@ -71,6 +71,53 @@ async fn until_closed(stream: &mut TcpStream) {
     assert!(closed.await.is_ok(), "it is still open");
 }
 
+/// Its kind and its flags. `None` once the connection has ended.
+async fn next_frame(stream: &mut TcpStream) -> Option<(u8, u8)> {
+    let mut head = [0; 9];
+    stream.read_exact(&mut head).await.ok()?;
+    let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+    stream.read_exact(&mut payload).await.ok()?;
+    Some((head[3], head[4]))
+}
+
+const PLAIN_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+
+/// As from a browser, or from a proxy's health checks.
+#[tokio::test]
+async fn requests_that_were_sent_before_the_goaway_are_answered() {
+    let bed = Bed::single().await;
+    let ask = |stream| frame(1, 5, stream, &head("GET", "/ready"));
+    let requests = Vec::from_iter((1..200).step_by(2).flat_map(ask));
+    let address = bed.cluster.nodes[0].http();
+    let mut stream = open(address, &[PLAIN_PREFACE, &requests].concat()).await;
+    let mut kinds = Vec::new();
+    while let Some((kind, _)) = next_frame(&mut stream).await {
+        kinds.push(kind);
+    }
+    let count = |kind| kinds.iter().filter(|it| **it == kind).count();
+    assert_eq!((count(1), count(7) > 0), (100, true), "replies, and GOAWAY");
+}
+
+/// curl reports the reset of a stream in place of its reply.
+#[tokio::test]
+async fn a_lone_upload_without_a_key_is_refused_without_a_reset() {
+    let keys = KeyFile::new();
+    keys.add("acme", "write");
+    let bed = Bed::start([keys.node("all")]).await;
+    let start = [PLAIN_PREFACE, &frame(1, 4, 1, &head("POST", "/v1/logs"))].concat();
+    let mut stream = open(bed.cluster.nodes[0].http(), &start).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    stream.write_all(&frame(0, 1, 1, b"{}")).await.unwrap();
+    // To the end of the reply, and on to the answer to a ping.
+    loop {
+        match next_frame(&mut stream).await.unwrap() {
+            (0, 1) => stream.write_all(&frame(6, 0, 0, &[0; 8])).await.unwrap(),
+            (6, 1) => break,
+            (kind, _) => assert_ne!(kind, 3, "the stream is reset"),
+        }
+    }
+}
+
 #[tokio::test]
 async fn streams_that_never_end_stay_within_the_memory_with_or_without_a_key() {
     let keys = KeyFile::new();

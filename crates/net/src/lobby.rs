@@ -1,0 +1,110 @@
+//! The places for connections that hold buffers before they have shown a credential.
+//!
+//! Honest clients can come all at once, as after a restart, but each needs its place only for a few
+//! round trips. So a newcomer waits for one, while its bytes stay in the kernel. If none comes free,
+//! the others are not honest: it evicts the oldest, and for a while no newcomer waits.
+
+use std::{pin::pin, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::{Instant, timeout},
+};
+
+use crate::eviction::{EVICTION_PAUSE, Evictable};
+
+/// How long a newcomer waits, and how long a connection may keep its place from one.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A flood is over once no connection has had to go before its time for so long.
+const FLOOD_MEMORY: Duration = Duration::from_secs(10);
+
+pub struct Lobby {
+    places: Semaphore,
+    inside: Evictable,
+    flooded_at: Mutex<Option<Instant>>,
+}
+
+pub struct Place<'l> {
+    lobby: &'l Lobby,
+    _permit: Option<SemaphorePermit<'l>>,
+}
+
+impl Lobby {
+    pub fn new(places: usize) -> Self {
+        Self {
+            places: Semaphore::new(places),
+            inside: Evictable::default(),
+            flooded_at: Mutex::default(),
+        }
+    }
+
+    pub async fn enter(&self) -> Place<'_> {
+        let (arrived, mut in_line) = (Instant::now(), pin!(self.places.acquire()));
+        let mut permit = self.places.try_acquire().ok();
+        while permit.is_none() {
+            if self.inside.age_max() >= PATIENCE || self.is_flooded(arrived) {
+                self.inside.evict_oldest();
+            }
+            let got = timeout(EVICTION_PAUSE, &mut in_line).await;
+            permit = got.ok().and_then(Result::ok);
+        }
+        Place {
+            lobby: self,
+            _permit: permit,
+        }
+    }
+
+    fn is_flooded(&self, waiting_since: Instant) -> bool {
+        let mut flooded_at = self.flooded_at.lock();
+        let is_flooded = waiting_since.elapsed() >= PATIENCE
+            || flooded_at.is_some_and(|it| it.elapsed() < FLOOD_MEMORY);
+        *flooded_at = is_flooded.then(Instant::now);
+        is_flooded
+    }
+}
+
+impl Place<'_> {
+    /// Keeps the place until this is dropped. It ends if the connection has to go.
+    pub async fn eviction(self) {
+        self.lobby.inside.eviction().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// How long it waited, or `None` if it was evicted within `stay`.
+    async fn visit(lobby: &Lobby, stay: Duration) -> Option<Duration> {
+        let arrived = Instant::now();
+        let place = lobby.enter().await;
+        let waited = arrived.elapsed();
+        timeout(stay, place.eviction()).await.err().map(|_| waited)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_storm_of_honest_clients_all_get_in() {
+        let lobby = Lobby::new(10);
+        let storm = (0..80).map(|_| visit(&lobby, Duration::from_millis(300)));
+        assert!(join_all(storm).await.iter().all(Option::is_some));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nobody_waits_for_a_flood_that_has_been_noticed() {
+        let lobby = Lobby::new(10);
+        let squat = async |tick: u64| {
+            sleep(Duration::from_millis(50 * tick)).await;
+            visit(&lobby, Duration::from_secs(20)).await
+        };
+        let honest = async {
+            sleep(Duration::from_millis(8010)).await;
+            visit(&lobby, Duration::from_millis(300)).await
+        };
+        let (_, waited) = tokio::join!(join_all((0..200).map(squat)), honest);
+        assert!(waited.is_some_and(|it| it <= EVICTION_PAUSE), "{waited:?}");
+    }
+}
