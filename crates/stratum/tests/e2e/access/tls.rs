@@ -215,7 +215,7 @@ async fn the_peer_port_answers_only_the_nodes_of_its_store() {
     assert_eq!(bed.count("logs").await, 10);
 
     let address = bed.cluster.nodes[0].peer().to_string();
-    let call = |peers: stratum_net::Peers| peers.post(&address, "/peer/catalog/v2");
+    let call = |peers: stratum_net::Peers| peers.post(&address, "/peer/catalog/v3");
     assert_eq!(
         status(call(stratum_net::Peers::new(&bed.secret().await))).await,
         400
@@ -233,7 +233,7 @@ async fn the_peer_port_answers_only_the_nodes_of_its_store() {
         .unwrap();
     for scheme in ["http", "https"] {
         let call = outsider
-            .post(format!("{scheme}://{address}/peer/catalog/v2"))
+            .post(format!("{scheme}://{address}/peer/catalog/v3"))
             .bearer_auth(bed.secret().await);
         assert!(call.send().await.is_err(), "{scheme}");
     }
