@@ -178,6 +178,9 @@ impl From<DataFusionError> for QueryError {
                 ))
             }
             DataFusionError::ExecutionJoin(_) => Self::Internal(root.to_string()),
+            _ if is_of_the_disk(root) && root.to_string().contains("max_temp_directory_size") => {
+                Self::TooLarge("the query spills over half of the free space in --cache-dir, or over 100 GiB: narrow it, or give that folder more room".to_owned())
+            }
             _ if is_of_the_disk(root) => {
                 Self::Unavailable(format!("could not spill to --cache-dir: {root}"))
             }

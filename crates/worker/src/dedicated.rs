@@ -56,8 +56,12 @@ impl Dedicated {
         let pool_bytes = pool.monitor.available_bytes() / 2;
         let threads = (pool_bytes / POOL_BYTES_PER_THREAD).clamp(1, pool.cores.min(THREADS_MAX));
         let limit = pool.monitor.budget_bytes_max() + stack_bytes(2 * threads);
+        let path = dir
+            .as_ref()
+            .and_then(|it| it.path().to_str())
+            .map(str::to_owned);
         let dedicated = Self {
-            worker: Worker::start(&pool.command, limit, &pool.monitor).await?,
+            worker: Worker::start(&pool.command, limit, path.clone(), &pool.monitor).await?,
             feeders: JoinSet::new(),
             room: HashMap::new(),
             counts_distinct: false,
@@ -66,7 +70,7 @@ impl Dedicated {
         let how = Settings {
             threads,
             pool_bytes,
-            dir: dedicated.dir().and_then(Path::to_str).map(str::to_owned),
+            dir: path,
             is_frugal,
         };
         Ok((dedicated, how))

@@ -115,6 +115,7 @@ impl Pool {
                 Worker::start(
                     &self.command,
                     SHARED_LIMIT_BYTES + stack_bytes(0),
+                    None,
                     &self.monitor,
                 )
                 .await?

@@ -70,13 +70,17 @@ impl Worker {
     pub async fn start(
         command: &[OsString],
         memory_bytes: usize,
+        dir: Option<String>,
         monitor: &Monitor,
     ) -> Result<Self, QueryError> {
         let worker = Self::spawn(command, monitor);
         let worker = worker.map_err(|error| {
             QueryError::Unavailable(format!("cannot start a process for SQL: {error}"))
         })?;
-        worker.orders.send(&Order::Limit { memory_bytes }).await;
+        worker
+            .orders
+            .send(&Order::Limit { memory_bytes, dir })
+            .await;
         Ok(worker)
     }
 

@@ -26,6 +26,8 @@ pub(crate) enum Order {
     /// The first message. The worker limits itself before it reads another.
     Limit {
         memory_bytes: usize,
+        /// The one folder that it may use.
+        dir: Option<String>,
     },
     /// To a shared worker: go as far as these results allow.
     Step {
@@ -54,7 +56,7 @@ pub(crate) enum Order {
     },
 }
 oneof!(Order {
-    1 Limit { 1 memory_bytes },
+    1 Limit { 1 memory_bytes, 2 dir },
     2 Step { 1 statement, 2 results },
     3 Run { 1 statement, 2 how, 3 shuffle_above_rows },
     4 Numbers(numbers),

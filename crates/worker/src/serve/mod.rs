@@ -3,6 +3,7 @@
 //! One thread reads the socket, and ends the process when the node closes it or dies. Another
 //! carries out the orders: `step` in a shared worker, `run` in a dedicated one.
 
+mod confine;
 mod links;
 mod memory;
 mod run;
@@ -13,6 +14,7 @@ use std::{
     io::{self, BufReader, Read, Write},
     os::{fd::AsFd, unix::net::UnixStream},
     panic::{AssertUnwindSafe, catch_unwind},
+    path::Path,
     sync::{Arc, mpsc},
 };
 
@@ -29,7 +31,13 @@ const STACK_BYTES: usize = 16 << 20;
 /// Serves the node at the other end of standard input. `lower_priority` is called for the threads
 /// of a dedicated worker.
 pub fn serve(lower_priority: fn()) -> io::Result<()> {
-    let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    // Before there is a second thread, which would stay unconfined.
+    let Ok(Order::Limit { memory_bytes, dir }) = read(&mut socket) else {
+        return Ok(());
+    };
+    limit(memory_bytes)?;
+    confine::confine(dir.as_deref().map(Path::new)).ok();
     let (answered, answers) = mpsc::channel();
     let (ordered, orders) = mpsc::channel();
     let node = Arc::new(Node {
@@ -78,7 +86,6 @@ pub fn serve(lower_priority: fn()) -> io::Result<()> {
     let mut socket = BufReader::with_capacity(64 << 10, socket);
     while let Ok(order) = read(&mut socket) {
         match order {
-            Order::Limit { memory_bytes } => limit(memory_bytes)?,
             Order::Numbers(numbers) => drop(answered.send(numbers)),
             Order::Rows { scan, rows } => scans.deliver(scan, Ok(rows)),
             Order::End { scan, counters } => scans.deliver(scan, Err(counters)),

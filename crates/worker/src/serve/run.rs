@@ -18,6 +18,7 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use nix::sys::statvfs::statvfs;
 use parking_lot::Mutex;
 use stratum_plan::{ScanRequest, TimeCuts};
 use stratum_scan::{Counters, QueryError, Result};
@@ -31,6 +32,8 @@ use crate::{
     pieces::pieces,
     protocol::{Ipc, Report, Settings, Text},
 };
+
+const SPILL_BYTES_MAX: u64 = 100 << 30;
 
 pub(super) fn run(
     node: &Arc<Node>,
@@ -80,18 +83,29 @@ pub(super) fn take_part(node: &Arc<Node>, how: &Settings) -> Result<Report> {
 }
 
 fn planner(how: &Settings) -> Result<Planner> {
-    let disk = how.dir.as_ref().map_or(DiskManagerMode::Disabled, |dir| {
-        DiskManagerMode::Directories(vec![dir.into()])
-    });
     let operators = RuntimeEnvBuilder::new()
         .with_memory_pool(Arc::new(SpillPool::new(how.pool_bytes, how.is_frugal)))
-        .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(disk));
+        .with_disk_manager_builder(disk(how.dir.as_deref()));
     let planner = Planner::new(operators.build_arc()?, how.threads);
     Ok(if how.is_frugal {
         planner.frugal()
     } else {
         planner
     })
+}
+
+/// A statement may spill half of what is free as it starts. The rest is for the cache, for other
+/// statements, and for a store that shares the disk.
+fn disk(dir: Option<&str>) -> DiskManagerBuilder {
+    let Some(dir) = dir else {
+        return DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
+    };
+    let free_bytes = statvfs(dir).map_or(f64::MAX, |it| {
+        it.blocks_available() as f64 * it.fragment_size() as f64
+    });
+    DiskManagerBuilder::default()
+        .with_mode(DiskManagerMode::Directories(vec![dir.into()]))
+        .with_max_temp_directory_size(SPILL_BYTES_MAX.min((free_bytes / 2.0) as u64))
 }
 
 fn on_threads(how: &Settings, work: impl Future<Output = Result<Report>>) -> Result<Report> {
@@ -201,5 +215,19 @@ impl Host for Streams {
 
     fn time_cuts(&self, request: &ScanRequest) -> TimeCuts {
         TimeCuts(self.0.ask(&Report::Cut(request.encode().into())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_statement_cannot_fill_the_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let allowed = disk(dir.path().to_str()).build().unwrap();
+        let whole = statvfs(dir.path()).unwrap();
+        let half = whole.blocks() as f64 * whole.fragment_size() as f64 / 2.0;
+        assert!(allowed.max_temp_directory_size() as f64 <= half);
     }
 }
