@@ -14,3 +14,7 @@ Every message from a node is made inert where it is read. The scratch folder and
 
 ## Cost
 None.
+
+## Review
+A second engineer stored ESC, BEL, DEL and U+009B in every field, and printed them with `search`, `trace`, `patterns` and `sql`. `--json` passed on the last two, which JSON allows in a string, and some terminals take U+009B for ESC `[`.
+They are now escaped: `cli::answers::stored_text_in_json_cannot_command_the_terminal`.

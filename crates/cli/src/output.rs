@@ -32,6 +32,18 @@ pub fn inert(text: &str) -> String {
     shown
 }
 
+/// The same JSON, with the control characters escaped that JSON allows in a string as they are.
+pub fn inert_json(json: &str) -> String {
+    let mut shown = String::with_capacity(json.len());
+    for character in json.chars() {
+        match character {
+            '\u{7f}'..='\u{9f}' => shown.push_str(&format!("\\u{:04x}", u32::from(character))),
+            _ => shown.push(character),
+        }
+    }
+    shown
+}
+
 pub fn warn(message: impl std::fmt::Display) {
     eprintln!(
         "{}",

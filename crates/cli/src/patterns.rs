@@ -62,7 +62,7 @@ pub async fn run(Args { limit, scope }: Args) -> Result<()> {
             change,
         } = serde_json::from_str(raw.get()).map_err(std::io::Error::from)?;
         if scope.json {
-            writeln!(out, "{raw}")?;
+            writeln!(out, "{}", output::inert_json(raw.get()))?;
         } else if output::is_terminal() {
             let line = if errors * 2 > count {
                 style(sparkline(&counts)).red()

@@ -260,7 +260,7 @@ impl Args {
         let is_terminal = output::is_terminal();
         for row in rows {
             if self.scope.json {
-                writeln!(out, "{row}")?;
+                writeln!(out, "{}", output::inert_json(row.get()))?;
             } else {
                 writeln!(
                     out,

@@ -72,10 +72,15 @@ pub fn print(answer: &Answer, as_json: bool) -> Result<()> {
     } else {
         for row in &answer.rows {
             if as_json {
-                let mut object = serde_json::Serializer::new(&mut out);
-                object
+                let mut object = Vec::new();
+                serde_json::Serializer::new(&mut object)
                     .collect_map(answer.columns.iter().zip(row))
                     .map_err(io::Error::from)?;
+                write!(
+                    out,
+                    "{}",
+                    output::inert_json(&String::from_utf8_lossy(&object))
+                )?;
             } else {
                 write!(
                     out,

@@ -72,7 +72,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut out = output::stdout();
     for (rank, raw) in (1..).zip(&answer.suspects) {
         if args.scope.json {
-            writeln!(out, "{raw}")?;
+            writeln!(out, "{}", output::inert_json(raw.get()))?;
             continue;
         }
         let suspect: Suspect = serde_json::from_str(raw.get()).map_err(std::io::Error::from)?;

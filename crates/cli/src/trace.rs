@@ -74,7 +74,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let trace: OtlpTrace = client.get(&format!("/api/v3/traces/{}", args.id)).await?;
     let mut out = output::stdout();
-    writeln!(out, "{}", trace.result)?;
+    writeln!(out, "{}", output::inert_json(&trace.result.to_string()))?;
     Ok(out.flush()?)
 }
 

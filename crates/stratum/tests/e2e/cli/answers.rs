@@ -105,3 +105,15 @@ async fn stored_text_in_an_error_cannot_command_the_terminal() {
         "{outcome:?}"
     );
 }
+
+#[tokio::test]
+async fn stored_text_in_json_cannot_command_the_terminal() {
+    let (shell, body) = (Shell::new().await, "\u{9b}2J\u{7f}");
+    shell.bed.store(&logs_of("web", [log(now(), body)])).await;
+    for (command, query) in [("search", ""), ("sql", "SELECT body FROM logs")] {
+        let outcome = shell.run(&[command, "--json", query]).await;
+        assert!(!outcome.out.contains(['\u{9b}', '\u{7f}']), "{outcome:?}");
+        let row: serde_json::Value = serde_json::from_str(&outcome.out).unwrap();
+        assert_eq!(row["body"], body);
+    }
+}
