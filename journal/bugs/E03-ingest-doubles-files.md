@@ -20,3 +20,8 @@ One case of that guess is left, [which doubles single lines](N-year-guessed-twic
 - Each line of a named file has one more attribute, of 16 hex digits, and an id under `ids/`.
 - A file that e3ae1b8 loaded is not recognised. docs/cli.md says what to do before upgrading. `--state-dir` is ignored.
 - Opening lines that two generations of one file share to the byte are stored once. A half-written last line is stored as it was and again whole, where it used to be stored in two parts.
+
+## Review
+A second engineer loaded 70,000 equal lines without times, again once the file had grown, and again rotated with a date and compressed; then 60,000 syslog lines and stack frames by four runs at once, and both files after a `kill -9`.
+No line was doubled. The new generation's first line, equal to the old one's, was stored once, as the cost above says: a daily file that holds only `backup failed`, without a time, has to be piped.
+The changed test, `ingest_keeps_equal_lines`, still loads its file twice.

@@ -15,3 +15,7 @@ An object stays JSON once its key would be repeated for over 256 KiB, a line who
 
 ## Cost
 A number such as `1.10` or `1e3` is now stored as that text, not as a double. Trailing spaces are kept.
+
+## Review
+A second engineer loaded lines with an empty key, `-0`, 2⁶⁴ − 1, a lone surrogate, lists 100,000 deep, a service of 200 KB and 15,000 keys each. All were stored, and none stopped the load.
+`1.0` is stored as a double and shown as `1`, and a first line behind a byte order mark is stored whole, as text.

@@ -16,3 +16,7 @@ three levels around the records: a field inside one can only be an addition of a
 
 ## Cost
 One more pass over the lengths of a request's records. Replies change as above; an empty request is still a plain 200.
+
+## Review
+A second engineer sent spans and metrics in protobuf to the route for logs, logs to that for spans, OTLP's old field 1000, plain text, Loki's JSON, a bare list, and misspelt names at three depths.
+Each was refused, or named in `partial_success`. Only requests with nothing in them got a plain 200.

@@ -17,3 +17,7 @@ Each scope sorted and stored its resource again, and decoding had no limit. A bo
 
 ## Cost
 The reserve is an eighth on top of the memory for writes. With many tenants at once a pool can run twice its threads.
+
+## Review
+A second engineer sent 200 gzip and zstd bombs, 40 at a time, and 2.25M different attribute keys ([U11](U11-floods-and-unfinished-bodies.md), [U12](U12-zstd-bombs-and-forged-addresses.md)), and read the lanes and the reserve for deadlocks and for honest
+requests that they would refuse. Only zstd's window was uncharged. The changed tests are as strict as they were.

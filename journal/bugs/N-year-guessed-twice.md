@@ -11,7 +11,7 @@ The year is guessed for each line, from the file's time of modification, and a l
 
 ## Fix
 Not fixed. Counting the turns of the year along the file was worked through and dropped: one boot with the clock at 1 January looks like such a turn, and would then move, and so double, every line before it.
-What is left to try is to note the first guess for each file, or to have the node leave the time out of the identity of such logs.
+What is left to try is to note the first guess for each file, or to have the node leave the time out of the identity of such logs. The node does that for a time sent as the observed time, but then the opening lines of two years' files, if equal, would be stored once.
 
 ## Cost
 None.

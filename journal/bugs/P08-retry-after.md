@@ -14,3 +14,6 @@ Every refusal said `Retry-After: 1`. That SDK obeys it, and tries six times.
 
 ## Cost
 A client that obeys the header resumes up to a second later after a refusal.
+
+## Review
+A second engineer checked that HTTP, gRPC and the refusal of a stream take the 2 s from one constant. The changed assertion is as strict as it was.

@@ -15,3 +15,6 @@ for any reply that has the header or the field, a 404 too. The web UI's `request
 
 ## Cost
 The command line parses each answer twice.
+
+## Review
+A second engineer read the command line's client and the web UI's `request` for a way round the warning, and found none. No node was cut off for this.

@@ -16,3 +16,6 @@ that their counts are partial. A trace's logs are sought a day each way, which t
 
 ## Cost
 A service's page asks for up to 1,000 endpoints, and a trace looks its id up in two days of index rather than ten minutes.
+
+## Review
+A second engineer read the changes and the guard for CSV, and found no fault. They were not run in a browser again.

@@ -14,3 +14,6 @@ Cuts and samples are warnings, on stderr. The node says what a query's steps do 
 
 ## Cost
 A search with a `|` takes one more request, which reads nothing, and needs a node that has that route.
+
+## Review
+A second engineer piped 12,000 lines with `limit`, `sort` and `fields`, 1,500 lines of 250 KB with and without `-n` and `--json`, and 2,000,000 rows of SQL. Each was whole, or warned on stderr.

@@ -1,9 +1,11 @@
-//! Reads the JSON body of a request, within a bound.
+//! Reads the body of a query, within a bound.
 
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
+use futures::{StreamExt, stream};
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
 
 use crate::failure::Failure;
 
@@ -27,4 +29,16 @@ pub async fn read_bytes(body: Body) -> Result<Bytes, Failure> {
     bytes.map_err(|error| {
         Failure::invalid(format!("cannot read the body, of at most 2 MiB: {error}"))
     })
+}
+
+/// For a reader that takes the body piece by piece: the same body, which fails if it does not end in
+/// time.
+pub fn with_deadline(body: Body) -> Body {
+    let deadline = Instant::now() + REQUEST_TIME_MAX;
+    let chunks = stream::try_unfold(body.into_data_stream(), move |mut body| async move {
+        let late = |_| tonic::Status::invalid_argument("the body did not arrive in time");
+        let chunk = timeout_at(deadline, body.next()).await.map_err(late)?;
+        Ok::<_, axum::BoxError>(chunk.transpose()?.map(|chunk| (chunk, body)))
+    });
+    Body::from_stream(chunks.fuse())
 }

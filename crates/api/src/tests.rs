@@ -486,3 +486,56 @@ async fn every_route_is_described() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_flight_call_whose_body_never_ends_is_refused() {
+    let node = ready_node().await;
+    tokio::time::pause();
+    let endless = Body::from_stream(futures::stream::pending::<std::io::Result<Bytes>>());
+    let line = "POST /arrow.flight.protocol.FlightService/GetFlightInfo";
+    let call = send(
+        &node,
+        line,
+        &[("content-type", "application/grpc")],
+        endless,
+    );
+    let reply = tokio::time::timeout(Duration::from_secs(31), call).await;
+    let status = tonic::Status::from_header_map(&reply.expect("it ends").headers).unwrap();
+    assert_eq!(status.code(), tonic::Code::InvalidArgument, "{status}");
+}
+
+#[tokio::test]
+async fn dependencies_are_exact_beside_a_burst_that_is_outside_the_range() {
+    let node = ready_node().await;
+    let now_ms = node.catalog().unwrap().clock().unwrap().now as u64 / 1_000_000;
+    let minute_ms = now_ms / 60_000 * 60_000 - 60_000;
+    for trace in 1..=11 {
+        let (count, start_ms) = match trace {
+            11 => (1000, minute_ms + 3000),
+            _ => (50_000, minute_ms),
+        };
+        let span = |id: u64| Span {
+            trace_id: vec![trace; 16],
+            span_id: id.to_be_bytes().into(),
+            parent_span_id: (id - 1).to_be_bytes().into(),
+            start_time_unix_nano: start_ms * 1_000_000,
+            ..Span::default()
+        };
+        let scope_spans = vec![ScopeSpans {
+            spans: (1..=count).map(span).collect(),
+            ..ScopeSpans::default()
+        }];
+        let resource_spans = vec![ResourceSpans {
+            scope_spans,
+            ..ResourceSpans::default()
+        }];
+        let export = TracesData { resource_spans }.encode_to_vec();
+        let reply = send(&node, "POST /v1/traces", &[PROTOBUF], export).await;
+        assert_eq!(reply.status, 200);
+    }
+    let end_ms = minute_ms + 4000;
+    let line = format!("GET /api/dependencies?endTs={end_ms}&lookback=2000");
+    let reply = send(&node, &line, &[], "").await;
+    assert_eq!(reply.headers.get("stratum-sampled"), None);
+    assert_eq!(reply.json()["data"][0]["callCount"], 999);
+}

@@ -116,6 +116,17 @@ pub fn rows_at_most(counts: &[RecordBatch]) -> f64 {
     counts.iter().map(rows).sum::<i64>() as f64
 }
 
+/// Whether [`count`] found over `limit` rows, though the range may have fewer: it has only a part of its
+/// first step, and of its last.
+pub fn is_undecided(counts: &[RecordBatch], limit: f64) -> bool {
+    let steps = (counts.iter()).flat_map(|it| it.column(1).as_primitive::<Int64Type>().values());
+    let (all, fullest) = (
+        rows_at_most(counts),
+        steps.max().map_or(0.0, |&it| it as f64),
+    );
+    all > limit && all - 2.0 * fullest <= limit
+}
+
 /// In order, with those that touch or overlap made one.
 pub fn joined(mut ranges: Vec<TimeRange>) -> Vec<TimeRange> {
     ranges.sort_by_key(|it| it.min);

@@ -33,7 +33,8 @@ use tracing_subscriber::{
 enum Command {
     /// Runs a node. Nodes given the same --store are one cluster.
     Serve(Box<flags::Flags>),
-    /// Changes how long an existing store keeps records. What has expired does not come back.
+    /// Changes how long an existing store keeps records. What has expired can be brought back only
+    /// within the store's --grace.
     Retention(retention::Args),
     /// Checks every live file of a store against the catalog and its checksums.
     Verify(verify::Args),

@@ -35,7 +35,9 @@ impl fmt::Display for Scope {
     }
 }
 
+/// An unknown field is refused: whoever writes `revoked = true` must not think that it worked.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Key {
     sha256: String,
     pub tenant: Tenant,
@@ -175,6 +177,7 @@ mod tests {
         check(good.replace("default", &secret), "line 3");
         check(format!("{good}{secret}"), "line 5");
         check(good.replace("[[key]]", "[[keys]]"), "unknown field `keys`");
+        check(format!("{good}revoked = true"), "unknown field `revoked`");
         check(good.repeat(2), "number 2: an earlier one");
         check(
             format!("{good}[limits.default]\nqueries = 1"),

@@ -16,7 +16,7 @@ use axum::{
 use tower::ServiceExt;
 
 use self::session::Session;
-use crate::{Node, access::Caller};
+use crate::{Node, access::Caller, body};
 
 /// Twice the longest SQL.
 const REQUEST_BYTES_MAX: usize = 512 << 10;
@@ -24,5 +24,6 @@ const REQUEST_BYTES_MAX: usize = 512 << 10;
 pub async fn call(State(node): State<Node>, Caller(tenant): Caller, request: Request) -> Response {
     let service = FlightServiceServer::new(Session { node, tenant })
         .max_decoding_message_size(REQUEST_BYTES_MAX);
+    let request = request.map(body::with_deadline);
     service.oneshot(request).await.into_response()
 }

@@ -51,7 +51,7 @@ pub async fn dependencies(
             max: times.max.min(now).max(times.min),
             ..times
         };
-        let counted = queries
+        let mut counted = queries
             .engine
             .scan(
                 &tenant,
@@ -59,6 +59,19 @@ pub async fn dependencies(
                 QueryOptions::default(),
             )
             .await?;
+        // That count is of whole steps, and a burst may lie just outside the range.
+        if trace_sample::is_undecided(&counted.value.batches, SPANS_MAX) {
+            let mut request = trace_sample::count(Signal::Spans, past);
+            request.times = past;
+            let options = QueryOptions {
+                snapshot: Some(counted.snapshot),
+                ..QueryOptions::default()
+            };
+            let exact = queries.engine.scan(&tenant, request, options).await?;
+            if trace_sample::rows_at_most(&exact.value.batches) <= SPANS_MAX {
+                counted.value = exact.value;
+            }
+        }
         let windows = Windows::new(&[past], past, &counted.value.batches);
         let spans = trace_sample::rows_at_most(&counted.value.batches) * windows.share;
         let of_traces = (SPANS_MAX / spans).min(1.0);

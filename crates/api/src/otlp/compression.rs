@@ -9,6 +9,9 @@ use stratum_ingest::WriteError;
 /// The most that a request may hold after decompression.
 pub const REQUEST_BYTES_MAX: usize = 64 << 20;
 
+/// What RFC 9659 allows over HTTP, 8 MiB, and the most that zstd's decoder takes by default.
+const WINDOW_LOGS: (u32, u32) = (23, 27);
+
 pub fn over_the_limit() -> WriteError {
     WriteError::TooLarge("it is over 64 MiB".into())
 }
@@ -31,11 +34,11 @@ impl Compression {
         }
     }
 
-    /// Calls `hold` with the size that the output is about to reach.
+    /// Calls `hold` with the memory that is about to be in use.
     pub fn undo(
         self,
         input: Bytes,
-        hold: impl FnMut(usize) -> Result<(), WriteError>,
+        mut hold: impl FnMut(usize) -> Result<(), WriteError>,
     ) -> Result<Bytes, WriteError> {
         match self {
             Self::None if input.len() > REQUEST_BYTES_MAX => Err(over_the_limit()),
@@ -45,13 +48,22 @@ impl Compression {
                 input.len(),
                 hold,
             ),
-            Self::Zstd => read_all(
-                zstd::Decoder::with_buffer(&*input).map_err(corrupt)?,
-                input.len(),
-                hold,
-            ),
+            // The decoder keeps a window, which is a second copy of the latest output.
+            Self::Zstd => match read_all(unzstd(&input, WINDOW_LOGS.0)?, input.len(), &mut hold) {
+                Err(WriteError::Malformed(_)) => {
+                    let with_window = |bytes| hold(2 * bytes);
+                    read_all(unzstd(&input, WINDOW_LOGS.1)?, input.len(), with_window)
+                }
+                outcome => outcome,
+            },
         }
     }
+}
+
+fn unzstd(input: &[u8], window_log_max: u32) -> Result<impl Read, WriteError> {
+    let mut decoder = zstd::Decoder::with_buffer(input).map_err(corrupt)?;
+    decoder.window_log_max(window_log_max).map_err(corrupt)?;
+    Ok(decoder)
 }
 
 fn read_all(
@@ -130,5 +142,19 @@ mod tests {
             let cut = compression.undo(whole.slice(..whole.len() - 1), |_| Ok(()));
             assert!(matches!(cut, Err(WriteError::Malformed(_))), "{cut:?}");
         }
+    }
+
+    #[test]
+    fn a_large_window_is_charged() {
+        let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+        encoder.window_log(27).unwrap();
+        std::io::Write::write_all(&mut encoder, &vec![0; 20 << 20]).unwrap();
+        let mut held = 0;
+        let output = Compression::Zstd.undo(encoder.finish().unwrap().into(), |bytes| {
+            held = bytes;
+            Ok(())
+        });
+        assert_eq!(output.unwrap().len(), 20 << 20);
+        assert!(held >= 40 << 20, "{held}");
     }
 }
