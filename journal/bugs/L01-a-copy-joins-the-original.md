@@ -16,7 +16,8 @@ A copy has the original's secret, and its lease names the original's leader. Not
 
 Each process draws a random token that is never stored, and sends it with every call to the catalog. Nodes answer only calls with their own. A node
 adopts the leader's token once the leader has read back an object that the node has just written (`catalog/src/node/place.rs`). Since every call is checked,
-this also covers a leader that is restarted on a copy at its old address. No URL is compared, so other endpoints, mounts and moved stores work.
+this also covers a leader that is restarted on a copy at its old address. Shared scans, shuffles and passed-on queries
+bear the token too. No URL is compared, so other endpoints, mounts and moved stores work.
 
 A node that cannot write compares the lease instead. That is weaker, so it may only read the catalog, and checks again every 5 s.
 

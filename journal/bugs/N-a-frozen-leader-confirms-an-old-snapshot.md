@@ -13,7 +13,7 @@ No clock of the machine shows that time has passed, so the lease looks valid for
 
 ## Fix
 
-Not attempted yet. Only a read of the lease for every query would close it, which adds a round trip to the bucket to each.
+Acks no longer depend on it (L08). For queries, not attempted yet: only a read of the lease for every query would close it, which adds a round trip to the bucket to each.
 
 ## Cost
 

@@ -4,12 +4,22 @@
 //! Every node derives the same Ed25519 key from the secret, presents it as a raw public key (RFC
 //! 7250), and accepts no other. So there is nothing to configure or renew, the secret never
 //! travels, and no clock or host name matters.
+//!
+//! Every copy of a store has that secret. So a call also bears the token of the caller's copy, and a
+//! node with another token refuses it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use axum::{
     Router,
     extract::Request,
+    http::StatusCode,
     middleware::{Next, from_fn},
     response::Response,
 };
@@ -40,6 +50,7 @@ use crate::Listening;
 
 /// What stands before the 32 bytes of an Ed25519 private key in PKCS #8 (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+const PLACE: &str = "stratum-place";
 
 /// Clones share their connections.
 #[derive(Clone)]
@@ -48,6 +59,8 @@ pub struct Peers {
     calling: ClientConfig,
     server: Arc<ServerConfig>,
     handshakes_max: usize,
+    /// Zero, which every node accepts, for callers whose messages carry the token themselves.
+    place: Arc<AtomicU64>,
 }
 
 impl Peers {
@@ -59,7 +72,15 @@ impl Peers {
     /// A connection runs on the threads that opened it, so callers that may be starved must not
     /// lend theirs to others.
     pub fn with_own_connections(&self) -> Self {
-        Self::with(self.calling.clone(), self.server.clone())
+        Self {
+            place: self.place.clone(),
+            ..Self::with(self.calling.clone(), self.server.clone())
+        }
+    }
+
+    /// Sets the token, for all that were made from this one too.
+    pub fn set_place(&self, token: u64) {
+        self.place.store(token, Relaxed);
     }
 
     fn with(calling: ClientConfig, server: Arc<ServerConfig>) -> Self {
@@ -73,6 +94,7 @@ impl Peers {
             calling,
             server,
             handshakes_max: Listening::default().anonymous_max,
+            place: Arc::default(),
         }
     }
 
@@ -88,6 +110,7 @@ impl Peers {
     /// one.
     pub fn post(&self, address: &str, path: &str) -> reqwest::RequestBuilder {
         let post = self.client.post(format!("https://{address}{path}"));
+        let post = post.header(PLACE, self.place.load(Relaxed));
         let traceparent = stratum_telemetry::traceparent(&Span::current());
         traceparent
             .into_iter()
@@ -96,6 +119,17 @@ impl Peers {
 
     /// Never ends. Only nodes of this cluster get as far as `routes`.
     pub async fn serve(self, listener: TcpListener, routes: Router) {
+        let check_place = move |request: Request, next: Next| {
+            let theirs = request.headers().get(PLACE);
+            let theirs = theirs.and_then(|it| it.to_str().ok()?.parse().ok());
+            let fits = theirs == Some(0) || theirs == Some(self.place.load(Relaxed));
+            async move {
+                match fits {
+                    true => Ok(next.run(request).await),
+                    false => Err(StatusCode::SERVICE_UNAVAILABLE),
+                }
+            }
+        };
         let listening = Listening {
             tls: Some(self.server),
             handshake_authenticates: true,
@@ -105,7 +139,9 @@ impl Peers {
         listening
             .serve(
                 listener,
-                routes.layer(from_fn(continue_trace)),
+                routes
+                    .layer(from_fn(check_place))
+                    .layer(from_fn(continue_trace)),
                 CancellationToken::new(),
             )
             .await;

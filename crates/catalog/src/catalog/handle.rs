@@ -84,7 +84,10 @@ impl Catalog {
     }
 
     pub(crate) fn start_in(around: Surroundings, peers: Peers, cancel: &CancellationToken) -> Self {
-        let (host, link) = (around.host.clone(), Arc::new(Link::new(around)));
+        let (host, link) = (
+            around.host.clone(),
+            Arc::new(Link::new(around, peers.clone())),
+        );
         let catalog = Self {
             link,
             peers,

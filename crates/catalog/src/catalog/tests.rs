@@ -569,3 +569,28 @@ async fn a_leader_whose_folder_is_moved_stops_until_it_is_back() {
     commit(&catalog, &second, &[2]).await;
     assert_eq!(live(&catalog).await.len(), 2);
 }
+
+/// A peer would run its part of a query on the same version of another history.
+#[tokio::test]
+async fn nodes_of_two_copies_take_no_calls_from_each_other() {
+    let (original, copy) = (Store::in_memory(), Store::in_memory());
+    let leader = join(&original, Config::default()).await;
+    let member = join(&original, Config::default()).await;
+    let manifest = "cluster/charter.json".into();
+    let bytes = original.raw().get(&manifest).await.unwrap().bytes().await;
+    copy.raw()
+        .put(&manifest, bytes.unwrap().into())
+        .await
+        .unwrap();
+    let stranger = Catalog::start(copy, Config::default(), CancellationToken::new());
+    let stranger = stranger.await.unwrap();
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let routes = axum::Router::new().route("/", axum::routing::post(async || ()));
+    tokio::spawn(leader.peers().serve(listener, routes));
+    for (caller, status) in [(member, 200), (stranger, 503)] {
+        let call = caller.peers().with_own_connections().post(&address, "/");
+        assert_eq!(call.send().await.unwrap().status(), status);
+    }
+}

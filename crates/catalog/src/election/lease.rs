@@ -255,6 +255,7 @@ impl Lease {
             validity: validity(false),
             has_begun: predecessor.is_none(),
             is_read_only: false,
+            demands: 0,
         };
         let mut leadership = Leadership::new(host, self.holder, self.version);
         leadership.opens += predecessor.unwrap_or_default() / 2;

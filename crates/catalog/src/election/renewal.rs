@@ -2,7 +2,7 @@
 //!
 //! Either confirms the leadership. A read costs a twelfth as much, may overlap others when the
 //! bucket is slow, and still works when the bucket is full. Together they cost $12 a month at S3's
-//! list price.
+//! list price. It is also read beside each commit, which adds $15 a month under steady load.
 
 use std::time::Duration;
 
@@ -40,6 +40,7 @@ struct Renewal<'a> {
     sound_serial: u64,
     /// When the latest confirmation was asked for.
     confirmed: Instant,
+    demands_met: u64,
     failed_writes: u32,
     next_write: Instant,
     slow_until: Instant,
@@ -58,17 +59,26 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
         lease,
         leadership,
         confirmed: won,
+        demands_met: 0,
         failed_writes: 0,
         slow_until: won,
         slow_from: None,
     };
     let (mut requests, mut last_sent, mut is_writing) = (FuturesUnordered::new(), won, false);
+    let mut demands_sent = 0;
     loop {
         let now = around.host.now();
         // Only a condition would keep the write of a leader that has lapsed from a rival's lease.
         let age = around.host.age(renewal.confirmed);
         let may_write = !is_writing && age < WRITE_WITHIN;
-        let next_read = (now + READ_AFTER.saturating_sub(age)).max(last_sent + READ_PERIOD);
+        let demands = leadership.demands();
+        let next_read = if demands > demands_sent {
+            now
+        } else if demands > renewal.demands_met {
+            last_sent + READ_PERIOD
+        } else {
+            (now + READ_AFTER.saturating_sub(age)).max(last_sent + READ_PERIOD)
+        };
         let next = if may_write {
             next_read.min(renewal.next_write)
         } else {
@@ -95,15 +105,15 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
             } else {
                 Content::read(around.clone()).boxed()
             };
-            requests.push(request.map(move |reply| (is_write, now, reply)));
-            last_sent = now;
+            requests.push(request.map(move |reply| (is_write, now, demands, reply)));
+            (last_sent, demands_sent) = (now, demands);
             continue;
         }
-        let (is_write, asked, reply) = tokio::select! {
+        let (is_write, asked, demands, reply) = tokio::select! {
             biased;
             Some(done) = requests.next() => done,
             () = sleep(next - now) => continue,
-            () = leadership.woken.notified() => continue,
+            () = leadership.needs_reading.notified() => continue,
         };
         if is_write {
             is_writing = false;
@@ -117,7 +127,7 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
         let is_kept = match reply {
             // It may have been refused because of its own first attempt. The next read tells.
             Ok(None) if is_write => Ok(true),
-            Ok(found) => renewal.judge(found, asked, is_write).await,
+            Ok(found) => renewal.judge(found, asked, demands, is_write).await,
             Err(error) => Err(error),
         };
         match is_kept {
@@ -161,6 +171,7 @@ impl Renewal<'_> {
         &mut self,
         found: Option<(Content, Tag)>,
         asked: Instant,
+        demands: u64,
         is_write: bool,
     ) -> Result<bool> {
         let (now, leadership) = (self.lease.around.host.now(), self.leadership);
@@ -192,13 +203,14 @@ impl Renewal<'_> {
         if now > asked + SLOW_REQUEST {
             self.slow_until = now + SLOW_SPELL;
         }
-        self.confirmed = asked;
+        (self.confirmed, self.demands_met) = (asked, demands.max(self.demands_met));
         self.lease.begins.take_if(|_| content.successor.is_none());
         let confirmation = Confirmation {
             asked,
             validity: validity(self.slow_from.is_some_and(|first| content.serial >= first)),
             round_trip: now - asked,
             has_begun: self.lease.begins.is_none(),
+            demands: self.demands_met,
             is_read_only: self.failed_writes >= FAILED_WRITES_MAX,
         };
         leadership.confirm(confirmation);

@@ -3,7 +3,16 @@
 //! A leader that was paused, suspended or cut off cannot know what has happened since. Until it has
 //! seen its lease again it answers nothing, writes and deletes nothing, and counts no time.
 
-use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
+use std::{
+    future::poll_fn,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    task::Poll,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -34,6 +43,8 @@ pub struct Confirmation {
     pub has_begun: bool,
     /// Whether the lease's latest renewals failed.
     pub is_read_only: bool,
+    /// How many [demands](Leadership::until_seen_afresh) there had been when it was asked for.
+    pub demands: u64,
 }
 
 pub struct Leadership {
@@ -46,8 +57,9 @@ pub struct Leadership {
     won: Instant,
     /// `None` under a lock, which cannot lapse.
     pub confirmation: Watched<Option<Confirmation>>,
-    /// Told when a suspension has put the confirmation out of date, which no timer would notice.
-    pub woken: Notify,
+    /// Told when the lease must be read sooner than was planned: on demand, or after a suspension.
+    pub needs_reading: Notify,
+    demands: AtomicU64,
     /// The time led, and when it was last added to.
     counted: Mutex<(Duration, Instant)>,
     pub ledger_failed: CancellationToken,
@@ -63,7 +75,8 @@ impl Leadership {
         Self {
             opens: host.now(),
             won: host.now(),
-            woken: Notify::new(),
+            needs_reading: Notify::new(),
+            demands: AtomicU64::new(0),
             counted: Mutex::new((Duration::ZERO, host.now())),
             host,
             holder,
@@ -123,6 +136,21 @@ impl Leadership {
         self.until_it_holds(true).await
     }
 
+    /// Returns once a request that left after this call has found the lease to be this node's. That
+    /// rests on no clock, so it holds even in a machine that was frozen with all of them.
+    pub async fn until_seen_afresh(&self) {
+        let demand = self.demands.fetch_add(1, SeqCst) + 1;
+        self.needs_reading.notify_one();
+        let is_met = |it: Confirmation| it.demands >= demand;
+        (self.confirmation)
+            .wait_until(|it| it.is_none_or(is_met))
+            .await;
+    }
+
+    pub fn demands(&self) -> u64 {
+        self.demands.load(SeqCst)
+    }
+
     /// Never returns under a lock.
     pub async fn until_lapsed(&self) {
         while let Some(it) = self.confirmation.read(|it| *it) {
@@ -152,7 +180,7 @@ impl Leadership {
         let is_current = |it: Confirmation| {
             let is_current = self.host.age(it.asked) < it.validity;
             if !is_current && self.host.since(it.asked) < it.validity {
-                self.woken.notify_one();
+                self.needs_reading.notify_one();
             }
             is_current && (it.has_begun || !must_have_begun)
         };

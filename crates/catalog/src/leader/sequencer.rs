@@ -111,7 +111,14 @@ impl Sequencer {
         if let Some((state, mut batch)) = transaction.finish() {
             batch.extend(self.watermark.epochs.rows(state.version()));
             let copy = self.copies.write(state.head(), applied);
-            let write = futures::future::try_join(self.ledger.write(batch), copy);
+            // A recovery does not fence the old ledger, and a frozen machine trusts its old lease.
+            let lease = async {
+                if !group.is_empty() {
+                    self.leadership.until_seen_afresh().await;
+                }
+                Ok(())
+            };
+            let write = futures::future::try_join3(self.ledger.write(batch), copy, lease);
             within(WRITE_TIMEOUT, "writing the catalog", write).await?;
             log_retention(self.state.head(), state.head(), self.settings.grace);
             // If the bucket ignores conditions, a deposed leader's write is not fenced.

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use stratum_net::Peers;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -76,9 +77,9 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(around: Surroundings) -> Self {
+    pub fn new(around: Surroundings, peers: Peers) -> Self {
         Self {
-            place: Place::new(&*around.host),
+            place: Place::new(&*around.host, peers),
             around,
             target: Watched::default(),
             contact: Watched::default(),

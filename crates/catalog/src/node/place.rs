@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::try_join;
+use stratum_net::Peers;
 use tokio::time::{sleep, timeout};
 
 use super::link::Link;
@@ -47,6 +48,8 @@ const RECHECK_PERIOD: Duration = Duration::from_secs(5);
 /// What this node knows of who shares its copy of the store.
 pub struct Place {
     standing: Watched<Standing>,
+    /// By which this node's other parts call its peers, with the same token.
+    peers: Peers,
     /// A leader that has yet to be shown to share it.
     unproven: Watched<Option<Stranger>>,
 }
@@ -73,13 +76,14 @@ impl Standing {
 }
 
 impl Place {
-    pub fn new(host: &dyn Host) -> Self {
-        let standing = Watched::default();
-        standing.update(|it| *it = Standing::alone(host));
-        Self {
-            standing,
+    pub fn new(host: &dyn Host, peers: Peers) -> Self {
+        let place = Self {
+            standing: Watched::default(),
+            peers,
             unproven: Watched::default(),
-        }
+        };
+        place.adopt(Standing::alone(host));
+        place
     }
 
     pub fn standing(&self) -> Standing {
@@ -88,6 +92,7 @@ impl Place {
 
     /// Returns whether the token has changed.
     pub fn adopt(&self, new: Standing) -> bool {
+        self.peers.set_place(new.token);
         self.standing.update(|it| std::mem::replace(it, new)).token != new.token
     }
 

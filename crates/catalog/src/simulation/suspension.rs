@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use stratum_model::{HOUR, SECOND};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -42,6 +42,25 @@ fn a_leader_that_wakes_neither_answers_nor_writes_before_it_has_seen_its_lease()
         };
         let (_, read, ()) = futures::join!(write, sleeper.worker.query(), heal);
         assert_eq!(read, Ok(false));
+    });
+}
+
+/// No fence is left where it writes, as after a recovery.
+#[test]
+fn a_leader_that_was_frozen_with_all_its_clocks_acknowledges_nothing() {
+    check(30, |cluster| async move {
+        let (universe, frozen) = (&cluster.universe, cluster.member(LEADER));
+        sleep(universe.millis(0..1200)).await;
+        frozen.process.pause();
+        sleep(Duration::from_millis(200)).await;
+        let log = universe.stored.lock().log.clone();
+        cluster.expect_service(INGEST, seconds(12)).await;
+        cluster.member(STANDBY).process.kill();
+        universe.garbling.set(0.0).unwrap();
+        universe.stored.lock().log = log;
+        frozen.process.resume(true);
+        let change = frozen.worker.catalog.set_retention(seconds(9000));
+        assert!(!matches!(timeout(seconds(2), change).await, Ok(Ok(()))));
     });
 }
 
