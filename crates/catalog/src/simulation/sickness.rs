@@ -403,3 +403,16 @@ fn known_issue_an_idle_node_that_has_lost_the_bucket_stays_ready() {
         assert!(is_sick, "an idle node without the bucket is still ready");
     });
 }
+
+#[test]
+fn reads_that_take_about_as_long_as_their_timeout_move_no_lead() {
+    check(10, |cluster| async move {
+        for node in cluster.nodes() {
+            slow_down(&cluster, node, Duration::from_millis(940));
+        }
+        sleep(seconds(20)).await;
+        let settled = terms(&cluster);
+        with_slow_queries(&cluster, sleep(seconds(120))).await;
+        assert_eq!((sick_nodes(&cluster), terms(&cluster)), (vec![], settled));
+    });
+}

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::timer::READ_TIMEOUT;
 use crate::protocol::Node;
 
 /// A node whose read takes no longer has nothing to gain from a peer.
@@ -56,7 +57,11 @@ pub struct Health {
 
 impl Round {
     fn is_better_off(&self, peer: &Peer) -> bool {
-        let is_quicker = |theirs| self.read_time.is_none_or(|own| own > 2 * theirs + MARGIN);
+        let is_quicker = |theirs| match self.read_time {
+            Some(own) => own > 2 * theirs + MARGIN,
+            // Where all reads take about as long as their timeout, chance decides which make it.
+            None => !self.reaches_bucket || theirs + 2 * MARGIN < READ_TIMEOUT,
+        };
         let has_leader = self.has_lost_leader && peer.is_in_touch;
         peer.read_time
             .is_some_and(|theirs| is_quicker(theirs) || has_leader)
