@@ -87,20 +87,16 @@ async fn compacts_after_a_leader_whose_clock_was_ahead() {
     expect_compaction(&right.db, Duration::from_secs(30)).await;
 }
 
-/// To SlateDB's collector every manifest then looks old, even one that is yet to be read.
+/// To SlateDB's collector every manifest then looks old, even one that the compactor has yet to read.
 #[tokio::test(start_paused = true)]
-async fn no_reader_loses_track_of_the_manifests_in_a_folder_whose_clock_was_set_back() {
+async fn compacts_in_a_folder_whose_clock_was_set_back() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path().to_str().unwrap()).unwrap();
     let slate = open(&store, store.now().await.unwrap() + DAY).await;
-    let reader = Admin::builder(PATH, store.raw()).build();
-    let latest = async || reader.read_manifest(None).await.unwrap().unwrap().id();
-    for _ in 0..2 {
-        latest().await;
-        flush_tables(&slate.db, 2).await;
-        sleep(Duration::from_mins(11)).await;
-        assert!(latest().await >= slate.db.manifest().id());
-    }
+    // After the compactor's last look before the collector's, which comes every ten minutes.
+    sleep(Duration::from_secs(599)).await;
+    flush_tables(&slate.db, 4).await;
+    expect_compaction(&slate.db, Duration::from_secs(30)).await;
 }
 
 #[tokio::test(start_paused = true)]
