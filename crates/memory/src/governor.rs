@@ -21,6 +21,8 @@ const HARD_PERCENT: usize = 91;
 const LARGE_BYTES: usize = 32 << 20;
 /// Enough for a look-up.
 const SPARED_BYTES_MAX: usize = 4 << 20;
+/// About what a node that does nothing has resident, with its code.
+const IDLE_BYTES: usize = 160 << 20;
 
 type ResidentBytes = Box<dyn Fn() -> Option<usize> + Send + Sync>;
 
@@ -123,7 +125,8 @@ fn victims(usages: &[Usage], resident_bytes: usize, limit_bytes: usize) -> Vec<(
         }
         excess_bytes = excess_bytes.saturating_sub(bytes);
         // An idle node would have had little more room for it.
-        let is_alone = bytes > limit_bytes / 4 && bytes > 3 * (all_bytes - bytes);
+        let is_alone =
+            bytes > limit_bytes.saturating_sub(IDLE_BYTES) / 4 && bytes > 3 * (all_bytes - bytes);
         let verdict = match is_alone {
             true => Stopped::TooLarge,
             false => Stopped::Crowded,

@@ -14,6 +14,7 @@ use arrow::{
     datatypes::{Int64Type, TimestampNanosecondType},
 };
 use axum::response::Response;
+use http::StatusCode;
 use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -104,8 +105,12 @@ impl Route for PatternsRequest {
         if context.search.signal() == Signal::Spans || !has_many_rows(&mut context, steps).await {
             let request =
                 move |it: &Search| it.patterns(times, steps, None).limited_to(GROUPS_MAX + 1);
-            table =
-                Some(context.scan_matches(request).await?).filter(|it| it.num_rows() <= GROUPS_MAX);
+            table = match context.scan_matches(request).await {
+                Ok(table) => Some(table).filter(|it| it.num_rows() <= GROUPS_MAX),
+                // A small node has no room for that many. Any other mistake comes up again.
+                Err(failure) if failure.status == StatusCode::BAD_REQUEST => None,
+                Err(failure) => return Err(failure),
+            };
         }
         let (table, listed) = match table {
             Some(table) => (table, None),

@@ -9,10 +9,14 @@ use super::*;
 
 /// Its pages have room for 1.5 MiB.
 async fn small_node() -> Node {
+    node_of_mebibytes(8).await
+}
+
+async fn node_of_mebibytes(for_queries: usize) -> Node {
     let store = Store::in_memory();
     let catalog = Catalog::for_tests(store.clone()).await;
     node_of(
-        [8 << 20, 2 << 20],
+        [for_queries << 20, for_queries << 18],
         tokio::runtime::Handle::current(),
         catalog,
         store,
@@ -149,4 +153,16 @@ async fn unfinished_bodies_are_bounded_and_keep_out_nobody_else() {
     let other = [("x-forwarded-user", "another")];
     let reply = send(&node, "POST /api/v1/sql", &other, request).await;
     assert_eq!(reply.status, 200);
+}
+
+#[tokio::test]
+async fn patterns_of_more_texts_than_the_node_can_hold_come_from_a_sample() {
+    let node = node_of_mebibytes(32).await;
+    let letter = |digit: u8| char::from(digit - b'0' + b'p');
+    let word = |number: usize| String::from_iter(number.to_string().bytes().map(letter));
+    let line = |at| format!("user {} has left{}", word(at), " at last".repeat(50));
+    store(&node, &Vec::from_iter((0..20_000).map(line))).await;
+    let (status, answer) = post(&node, "search/patterns", json!({})).await;
+    assert_eq!(status, 200, "{answer}");
+    assert_eq!(answer["patterns"][0]["count"], 20_000);
 }
