@@ -20,7 +20,11 @@ process's resident size. Above 82% of `--memory` it stops the largest meters, if
 checkpoint. The end of a request stops its meter too, which reaches the work on blocking threads.
 
 **The sites.** A task of summaries leases memory before each of its three steps. All the groups of a distinct count share one hash table, in scans and in SQL's workers. Each round of merging
-patterns keeps 8 MiB of candidates. An anomaly keeps only its hits.
+patterns keeps 8 MiB of candidates. An anomaly keeps only its hits. If the texts of `/patterns` do not fit in the node, it finds the patterns in a sample.
+
+Asked alone of a 1 GiB node, the percentiles, patterns and distinct traces get the same answers as before, at peaks of 293, 518 and 292 MiB where they were 367, 704 and 427.
+In one run of 200 people on 3.75M records of `wide`, with one node of 1 GiB on a busy machine, the node peaked at 562 MB and 10 everyday queries failed, against 570 MB and 8 before. `dense`,
+nodes of 8 GiB and day thirty were not run.
 
 ## Cost
 
