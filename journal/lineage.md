@@ -93,3 +93,7 @@ The simulation has the rebuild, but not the writing.
 
 Not done: it downloads each file of the last quarter
 of an hour whole and holds all their ids in memory, which at 1.9M records a second would be about 80 GB to read and 20 GB to hold (computed). It has not been run at that size.
+
+## When more than the catalog is lost
+
+All of the above trusts the checkpoint to be the newest, and the files to be there. That is now checked, and a recovery that cannot be sure stops: see [L03](bugs/L03-recover-drops-merged-files.md) and [L07](bugs/L07-recover-without-checkpoints-doubles.md).

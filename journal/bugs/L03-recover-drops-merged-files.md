@@ -17,7 +17,7 @@ The premise is checked, and each breach is a *doubt* (`catalog/src/rebuild/`):
 
 - every input of a merge that is passed over is downloaded, and all its checksums are verified;
 - every data file of the checkpoint must be in the bucket;
-- the files must have at least as many records as the last commit says, which finds a flush that was lost before its merge.
+- the last commit's copy names the newest 512 unmerged flushes, which must be there, and the number of records, which the files must reach.
 
 With any doubt, `recover` changes nothing, names the files and exits with 1. `--keep-all` is the way forward, and exits with 3. It keeps each merged file that has a lost input. The inputs that remain are dropped only if the merge's outputs
 add up to the rows of its inputs, which a merged file's lineage now records. If a file of the checkpoint is lost and others may hold its rows, the checkpoint is not used. Damaged files that are left out are copied to `damaged/`.

@@ -289,6 +289,20 @@ impl Remains {
             .fold(Nanos::MIN, Ord::max)
     }
 
+    /// A flushed file that is lost before its merge leaves no trace but in the last commit. `found`
+    /// may include rows that were never committed, so the count alone could miss it.
+    fn losses(&self, found: u64) -> Vec<Doubt> {
+        let named = self.last_commits.iter().flat_map(|it| &it.unmerged);
+        let missing = named
+            .filter(|it| !self.survey.present.contains(it))
+            .unique();
+        let mut doubts = missing.cloned().map(Doubt::Missing).collect_vec();
+        let expected = self.last_commits.iter().map(|it| it.rows).min();
+        let expected = expected.filter(|it| found < *it);
+        doubts.extend(expected.map(|expected| Doubt::Shortfall { expected, found }));
+        doubts
+    }
+
     /// They never change.
     fn settings(&self) -> Option<Settings> {
         let copied = self.last_commits.first().map(|it| it.settings);
@@ -313,12 +327,8 @@ impl Rebuilt {
     ) -> Result<Self> {
         let (checkpoint, survey) = (remains.checkpoint.as_ref(), &remains.survey);
         let mut plan = rebuild(checkpoint, survey, remains.dropped_before())?;
-        // A flushed file that is lost before its merge leaves no other trace.
-        let expected = remains.last_commits.iter().map(|it| it.rows).min();
-        if let Some(expected) = expected.filter(|_| remains.is_current && plan.doubts.is_empty()) {
-            let found = plan.rows_found();
-            plan.doubts
-                .extend((found < expected).then_some(Doubt::Shortfall { expected, found }));
+        if remains.is_current && plan.doubts.is_empty() {
+            plan.doubts = remains.losses(plan.rows_found());
         }
         if in_doubt == InDoubt::Stop && !plan.doubts.is_empty() {
             return Err(refusal(&plan.doubts));

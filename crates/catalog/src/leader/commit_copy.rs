@@ -12,7 +12,7 @@
 //!
 //! Invariant: every version that anybody has seen has a copy, or a later one has. So the highest copy
 //! is out of date if any object's name holds a later version. Otherwise it tells `stratum recover`
-//! the retention, and how many records there must be.
+//! the retention, and which files and how many records there must be.
 
 use std::{
     sync::{
@@ -23,7 +23,8 @@ use std::{
 };
 
 use futures::future::join_all;
-use stratum_model::{Nanos, Version, checksum};
+use parking_lot::Mutex;
+use stratum_model::{Entry, Kind, Nanos, ObjectName, Version, checksum};
 use stratum_wire::message;
 use tokio::time::sleep;
 
@@ -32,7 +33,7 @@ use crate::{
     error::{CatalogError, Result},
     protocol::Operation,
     settings::Settings,
-    state::Head,
+    state::{Head, Position, State},
     watched::Watched,
     world::{Bucket, Condition, within},
 };
@@ -44,6 +45,8 @@ const WRITES_MAX: u32 = 6;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Bytes can be damaged on their way, too.
 const READS_MAX: usize = 3;
+/// Half a minute of flushes, or 16 kB of a copy. Compaction takes them within ten seconds.
+const UNMERGED_MAX: usize = 512;
 /// Superseded copies that wait for their removal. Any others are left to the next sweep.
 const SUPERSEDED_MAX: usize = 32;
 
@@ -60,11 +63,13 @@ pub struct CommitCopy {
     pub dropped_before: Nanos,
     /// Of the live data files.
     pub rows: u64,
+    /// The newest flushed files that no merge has taken yet, and so no other file names.
+    pub unmerged: Vec<ObjectName>,
 }
-message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows });
+message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 unmerged });
 
 impl CommitCopy {
-    /// With no operations.
+    /// With no operations or files.
     pub fn of(head: &Head, settings: Settings, opened: Nanos) -> Self {
         Self {
             operations: Vec::new(),
@@ -73,6 +78,7 @@ impl CommitCopy {
             retention: head.retention,
             dropped_before: head.timeline.dropped_before(),
             rows: head.totals.rows,
+            unmerged: Vec::new(),
         }
     }
 }
@@ -145,6 +151,8 @@ pub struct CommitCopies {
     stored: Watched<Vec<CopyName>>,
     /// Whether the bucket may hold others, which only a listing will find.
     has_leftovers: AtomicBool,
+    /// Oldest first, as of a version.
+    unmerged: Mutex<(Vec<Arc<Entry>>, Option<Version>)>,
 }
 
 impl CommitCopies {
@@ -157,6 +165,7 @@ impl CommitCopies {
             epoch,
             opened,
             stored,
+            unmerged: Mutex::default(),
             has_leftovers: (found.len() > SUPERSEDED_MAX).into(),
         }
     }
@@ -186,12 +195,28 @@ impl CommitCopies {
         Ok(latest.map(|it| it.operations).unwrap_or_default())
     }
 
-    pub async fn write(&self, head: &Head, operations: Vec<Arc<Operation>>) -> Result<()> {
+    /// `state` is what the `operations` lead to.
+    pub async fn write(&self, state: &State, operations: Vec<Arc<Operation>>) -> Result<()> {
+        let head = state.head();
         let copy = CommitCopy {
             operations,
+            unmerged: self.unmerged_in(state),
             ..CommitCopy::of(head, self.around.settings, self.opened)
         };
         self.name(head).write(&*self.around.bucket, &copy).await
+    }
+
+    fn unmerged_in(&self, state: &State) -> Vec<ObjectName> {
+        let (files, through) = &mut *self.unmerged.lock();
+        let since = through.replace(state.version());
+        let since = since.unwrap_or(state.head().timeline.commit_floor);
+        let added = state.records_from(Position::after(since));
+        let added = added.filter(|it| it.removed.is_none()).map(|it| &it.entry);
+        let is_flushed = |it: &&Arc<Entry>| it.object.kind == Kind::Data && it.merges == 0;
+        files.retain(|it| state.file_index().find(it).is_some());
+        files.extend(added.filter(is_flushed).cloned());
+        files.drain(..files.len().saturating_sub(UNMERGED_MAX));
+        files.iter().map(|it| it.object.clone()).collect()
     }
 
     /// Once the version of `head` is durable too.

@@ -110,7 +110,7 @@ impl Sequencer {
         let refused = std::mem::take(&mut transaction.refused);
         if let Some((state, mut batch)) = transaction.finish() {
             batch.extend(self.watermark.epochs.rows(state.version()));
-            let copy = self.copies.write(state.head(), applied);
+            let copy = self.copies.write(&state, applied);
             // A recovery does not fence the old ledger, and a frozen machine trusts its old lease.
             let lease = async {
                 if !group.is_empty() {

@@ -7,7 +7,7 @@ use stratum_model::ObjectName;
 pub enum Doubt {
     #[error("{0} is damaged")]
     Damaged(ObjectName),
-    #[error("{0} is in the checkpoint, but not in the bucket")]
+    #[error("{0} was committed, but is not in the bucket")]
     Missing(ObjectName),
     #[error("{output} is in no checkpoint, and was merged from {input}, which is gone or damaged")]
     InputLost {

@@ -32,7 +32,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::HashSet, sync::Arc};
+use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 
 use stratum_dedup::{HeldRows, Ids};
 use stratum_model::{Entry, Kind, Nanos, ObjectName};
@@ -197,14 +197,22 @@ fn add_flushes<'a>(
     survey: &'a Survey,
     dropped_before: Nanos,
 ) -> Result<()> {
-    let lineages = survey.uploads.iter().map(|it| &it.lineage);
-    let refused: HashSet<_> = lineages.clone().flat_map(|it| &it.replaces).collect();
-    let merged: HashSet<_> = lineages.flat_map(|it| &it.inputs).collect();
+    let inputs = survey.uploads.iter().flat_map(|it| &it.lineage.inputs);
+    let merged: HashSet<_> = inputs.collect();
+    // No sound file gives way to one whose rows can be read nowhere.
+    let is_readable = |file| survey.is_sound(file) || merged.contains(file);
+    let readable = survey
+        .uploads
+        .iter()
+        .filter(|it| is_readable(&it.entry.object));
+    let refused: HashSet<_> = readable.flat_map(|it| &it.lineage.replaces).collect();
     let (mut held, mut undecided) = (HeldRows::new(dropped_before), Vec::new());
     for upload in survey.uploads.iter().filter(|it| it.is_flushed()) {
         let file = &upload.entry.object;
         if standing.recent.contains(file) {
-            held.add(&upload.ids()?);
+            if is_readable(file) {
+                held.add(&upload.ids()?);
+            }
             plan.flushed.push(upload);
         } else if standing.is_undecided(file) && !refused.contains(file) {
             undecided.push(upload);
@@ -222,12 +230,13 @@ fn add_flushes<'a>(
     plan.doubts
         .extend(gone.map(|it| Doubt::Incomparable((*it).clone())));
 
-    // The first to have a row keeps it: a sound file, one that is known to have been committed, or
-    // else the older, so that retries are what is cut.
+    // The first to have a row keeps it: a readable file, one that is known to have been committed,
+    // or else the newer. A second try is uploaded only if the first had not been committed, and a log
+    // without a time must not expire by the earlier of its two stamps.
     undecided.sort_by_key(|it| {
-        let file = &it.entry.object;
-        let is_unproven = !merged.contains(file);
-        (!survey.is_sound(file), is_unproven, file.began, file.unique)
+        let (file, newest_row) = (&it.entry.object, it.entry.times.hull().max);
+        let age = Reverse((file.began, newest_row, file.unique));
+        (!is_readable(file), !merged.contains(file), age)
     });
     for upload in undecided {
         let (file, ids) = (&upload.entry.object, upload.ids()?);

@@ -3,8 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use itertools::Itertools;
+use stratum_dedup::{Digest, FileIds, IdentityBuilder, Receipt, Selection};
 use stratum_model::{
-    Entry, Extent, Kind, Lineage, Nanos, ObjectName, Part, Signal, Tenant, TimeRange, Version,
+    Entry, Extent, Kind, Lineage, Log, Nanos, ObjectName, Origin, Part, Signal, Tenant, TimeRange,
+    Version,
 };
 
 use super::*;
@@ -151,4 +153,78 @@ fn nothing_derived_outlasts_a_covered_file_that_is_replaced() {
         plan.files.into_iter().map(|it| it.entry).collect_vec()
     });
     assert_eq!(kept, [entry("1:x"), entry("3:ab")]);
+}
+
+/// A flush of one request with a key, whose log has no time and is stamped with `now`.
+fn try_of_a_request(file: &str, now: Nanos) -> Upload {
+    let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"key"), true);
+    builder.add_log(&Origin::default(), &Log::default(), Digest::default(), true);
+    builder.end_block();
+    let identity = builder.finish(Receipt {
+        newest_row: now,
+        ..Receipt::default()
+    });
+    let selection = Selection::of(&[&identity], &Ids::default());
+    let ids = FileIds::of(&[&identity], &selection, None);
+    let mut entry = entry(file);
+    Arc::make_mut(&mut entry).times = TimeRange::at(now).into();
+    let lineage = Lineage {
+        ids: stratum_wire::encode(&ids).into(),
+        ..Lineage::default()
+    };
+    Upload { entry, lineage }
+}
+
+fn survey_of(uploads: impl IntoIterator<Item = Upload>) -> Survey {
+    let uploads = Vec::from_iter(uploads);
+    Survey {
+        present: uploads.iter().map(|it| it.entry.object.clone()).collect(),
+        uploads,
+        ..Survey::default()
+    }
+}
+
+#[test]
+fn of_two_tries_of_a_request_the_later_is_kept_unless_it_is_damaged() {
+    let mut survey = survey_of([try_of_a_request("1:a", 10), try_of_a_request("2:a", 20)]);
+    let times = |survey: &Survey| {
+        let files = rebuild(None, survey, Nanos::MIN).unwrap().files;
+        files
+            .iter()
+            .map(|it| it.entry.times.hull().max)
+            .collect_vec()
+    };
+    assert_eq!(times(&survey), [20]);
+    survey.uploads[1].lineage.replaces = vec![entry("1:a").object.clone()];
+    survey.damaged.insert(entry("2:a").object.clone());
+    assert_eq!(times(&survey), [10]);
+}
+
+#[test]
+#[should_panic(expected = "the earlier stamp is kept")]
+fn known_issue_of_two_tries_that_overlapped_the_earlier_stamp_may_be_kept() {
+    let survey = survey_of([try_of_a_request("2:a", 10), try_of_a_request("1:a", 20)]);
+    let kept = &rebuild(None, &survey, Nanos::MIN).unwrap().files[0].entry;
+    assert!(kept.times.hull().max == 20, "the earlier stamp is kept");
+}
+
+/// Those of a file that has been merged are mostly in segments by then.
+#[test]
+#[should_panic(expected = "the ids of every flush are in memory at once")]
+fn known_issue_the_memory_of_a_recovery_grows_with_the_rate_of_writes() {
+    let flushes = (1..=2000).map(|it| try_of_a_request(&format!("{it}:a"), it));
+    let mut uploads = flushes.collect_vec();
+    uploads.push(Upload {
+        entry: entry("2001:a"),
+        lineage: Lineage::of_merge(uploads.iter().map(|it| &it.entry)),
+    });
+    let survey = survey_of(uploads);
+    let ids = rebuild(None, &survey, Nanos::MIN)
+        .unwrap()
+        .ids(None)
+        .unwrap();
+    assert!(
+        ids.len() < 2000,
+        "the ids of every flush are in memory at once"
+    );
 }

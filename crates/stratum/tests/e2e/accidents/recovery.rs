@@ -97,6 +97,16 @@ async fn records_and_ids_come_back_after_merges_and_deletions_whatever_is_lost()
 /// Its first block is uploaded by a node that never hears of it, and again beside another.
 #[tokio::test]
 async fn a_block_that_was_uploaded_twice_is_kept_once() {
+    check_uploaded_twice(|block, both| [block, both]).await;
+}
+
+/// The older file is the one that gives way, so here it is written again without that block.
+#[tokio::test]
+async fn so_is_one_that_was_first_uploaded_beside_another() {
+    check_uploaded_twice(|block, both| [both, block]).await;
+}
+
+async fn check_uploaded_twice(order: fn(Export, Export) -> [Export; 2]) {
     let mut bed = Bed::start([node("ingest,query,catalog")]).await;
     let mut sent = Sent::default();
     let lost_replies = Faults {
@@ -105,7 +115,11 @@ async fn a_block_that_was_uploaded_twice_is_kept_once() {
         ..Faults::default()
     };
     bed.bucket.set_faults(&lost_replies).await.unwrap();
-    let (client, first) = (bed.client(0).clone(), sent.next().clone());
+    let (client, block) = (bed.client(0).clone(), sent.next().clone());
+    // Messages that are put end to end decode as one.
+    let mut both = sent.next().clone();
+    both.body = [&block.body[..], &both.body].concat().into();
+    let [first, second] = order(block, both);
     let unacked = tokio::spawn(async move { client.send(&first).await });
     eventually(
         "it is uploaded",
@@ -117,10 +131,7 @@ async fn a_block_that_was_uploaded_twice_is_kept_once() {
     assert!(unacked.await.unwrap().is_err());
     bed.bucket.set_faults(&Faults::default()).await.unwrap();
     bed.cluster.start_stopped().await.unwrap();
-    // Messages that are put end to end decode as one.
-    let mut both = sent.next().clone();
-    both.body = [&sent.0[0].body[..], &both.body].concat().into();
-    bed.store(&both).await;
+    bed.store(&second).await;
     stop(&mut bed).await;
 
     let mut damaged = copy_of(&bed, "catalog/manifest/").await;

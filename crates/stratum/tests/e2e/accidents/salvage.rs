@@ -45,6 +45,12 @@ fn without(objects: &Objects, prefixes: &[&str]) -> Objects {
     objects
 }
 
+/// The name of a data file that began at the same version.
+fn renamed(path: &str) -> String {
+    let (start, unique) = path.rsplit_once('-').unwrap();
+    format!("{start}-00000000{}", &unique[8..])
+}
+
 /// Another store, with no node running.
 async fn holding(objects: &Objects) -> Bed {
     let bed = Bed::stopped([node(UNMERGING)]);
@@ -134,7 +140,14 @@ async fn a_merged_file_is_kept_if_one_of_its_inputs_is_lost_or_damaged() {
         let bed = holding(&without(&unmerged, &[&input])).await;
         recover_in_doubt(&bed, "had 20 records, and its files have only 10").await;
     };
+    // An upload that was never committed makes up the number.
+    let masked = async {
+        let mut store = without(&unmerged, &[&input]);
+        store.insert(renamed(&input), unmerged[&input].clone());
+        recover_in_doubt(&holding(&store).await, &input).await;
+    };
     tokio::join!(
+        masked,
         harmed(Vec::clear),
         harmed(|bytes| bytes.fill(7)),
         // Its footer and its lineage stay sound.
@@ -168,8 +181,7 @@ async fn a_merge_that_was_never_committed_is_not_kept_without_a_word() {
     assert!(foreign.keys().all(|path| store.contains_key(path)));
     // What a compactor leaves that dies after its upload.
     let (path, bytes) = copy_of(&bed, "data/").await.pop_first().unwrap();
-    let (folder, name) = path.rsplit_once('-').unwrap();
-    store.insert(format!("{folder}-00000000{}", &name[8..]), bytes);
+    store.insert(renamed(&path), bytes);
 
     let with_one_copy = async |store: Objects| {
         let bed = holding(&store).await;
