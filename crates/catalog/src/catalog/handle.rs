@@ -33,7 +33,7 @@ impl Catalog {
     /// Joins the store's cluster, creating it if need be, and returns before a leader is found.
     /// `cancel` does what [`Catalog::shutdown`] does, so writers must have drained by then.
     pub async fn start(store: Store, config: Config, cancel: CancellationToken) -> Result<Self> {
-        let bucket = Arc::new(StoreBucket { store });
+        let bucket = Arc::new(StoreBucket::new(store));
         let new_store = config.may_create_store.then_some(config.new_store);
         let (manifest, is_new_store) = ClusterManifest::load(&*bucket, new_store).await?;
         let ClusterManifest {
@@ -63,9 +63,7 @@ impl Catalog {
 
     /// Whether the store has a catalog, and can be read just now.
     pub async fn exists(store: &Store) -> bool {
-        let bucket = StoreBucket {
-            store: store.clone(),
-        };
+        let bucket = StoreBucket::new(store.clone());
         within(
             Duration::from_secs(3),
             "looking for a catalog",

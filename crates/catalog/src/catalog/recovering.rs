@@ -118,9 +118,7 @@ pub async fn recover(
     in_doubt: InDoubt,
     progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<Recovery> {
-    let bucket = Arc::new(StoreBucket {
-        store: store.clone(),
-    });
+    let bucket = Arc::new(StoreBucket::new(store.clone()));
     let manifest = ClusterManifest::find(&*bucket).await?;
     let known_settings = manifest.as_ref().map(|it| it.settings);
     let around = Surroundings {

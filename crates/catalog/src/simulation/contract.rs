@@ -127,7 +127,7 @@ async fn check_conditions(bucket: &dyn Bucket) {
 }
 
 fn bucket_in(store: Store) -> StoreBucket {
-    StoreBucket { store }
+    StoreBucket::new(store)
 }
 
 #[tokio::test(start_paused = true)]

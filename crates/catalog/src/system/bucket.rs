@@ -13,7 +13,7 @@ use stratum_dedup::{SegmentName, SegmentStore};
 use stratum_model::{Kind, Nanos, ObjectName};
 use stratum_store::Store;
 
-use super::{generation, id_segments::IdSegments, replay::Replay, slate::Slate};
+use super::{damage::Damage, generation, id_segments::IdSegments, replay::Replay, slate::Slate};
 use crate::{
     error::{CatalogError, Result},
     leader::{CopyName, Mark, UNKNOWN_PATH},
@@ -36,6 +36,14 @@ const FIXED_PATHS: [&str; 2] = [UNKNOWN_PATH, "ids/manifest"];
 
 pub struct StoreBucket {
     pub store: Store,
+    damage: Arc<Damage>,
+}
+
+impl StoreBucket {
+    pub fn new(store: Store) -> Self {
+        let damage = Arc::default();
+        Self { store, damage }
+    }
 }
 
 #[async_trait]
@@ -145,10 +153,17 @@ impl Bucket for StoreBucket {
     }
 
     async fn open_ledger(&self, now: Nanos, permit: Arc<dyn Permit>) -> Result<Arc<dyn Ledger>> {
+        self.damage.check()?;
         // A half-built database would leak its tasks, so the opening runs to its end even if the
         // caller gives up.
         let replay = Arc::new(Replay::default());
-        let opening = tokio::spawn(Slate::open(self.store.clone(), permit, now, replay.clone()));
+        let opening = tokio::spawn(Slate::open(
+            self.store.clone(),
+            permit,
+            now,
+            replay.clone(),
+            self.damage.clone(),
+        ));
         tokio::select! {
             biased;
             opened = opening => Ok(Arc::new(opened.map_err(CatalogError::unavailable)??)),

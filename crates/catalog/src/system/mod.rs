@@ -5,6 +5,7 @@
 )]
 
 mod bucket;
+mod damage;
 mod gated_store;
 mod generation;
 mod host;

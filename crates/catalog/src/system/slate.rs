@@ -25,7 +25,7 @@ use tokio::{runtime::Handle, task::JoinHandle, time::Instant};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
-    gated_store::GatedStore, generation, prefetch::Prefetch, replay::Replay,
+    damage::Damage, gated_store::GatedStore, generation, prefetch::Prefetch, replay::Replay,
     slate_clock::SlateClock, slate_compactor::SlateCompactor, table_cache, table_scan,
 };
 use crate::{
@@ -45,6 +45,7 @@ const PREFETCH_LIFETIME: Duration = Duration::from_secs(5);
 
 pub struct Slate {
     db: Db,
+    damage: Arc<Damage>,
     obsolete: ObsoleteRows,
     unflushed: Mutex<Unflushed>,
     runtime: Handle,
@@ -74,6 +75,7 @@ impl Slate {
         permit: Arc<dyn Permit>,
         now: Nanos,
         replay: Arc<Replay>,
+        damage: Arc<Damage>,
     ) -> Result<Self> {
         let (clock, clock_is_set) = (
             Arc::new(SlateClock::starting_at(now)),
@@ -106,6 +108,7 @@ impl Slate {
             filter: Arc::new(obsolete.clone()),
             permit,
             db: opened.clone(),
+            damage: damage.clone(),
         };
         let closing = CancellationToken::new();
         tokio::spawn(compactor.keep_running(replay.clone(), closing.clone()));
@@ -126,7 +129,7 @@ impl Slate {
             .with_block_cache_policy(table_cache::policy())
             .with_db_cache(table_cache::new(), 0);
         let (db, ()) = tokio::join!(db.build(), set_clock);
-        let db = db.map_err(CatalogError::unavailable)?;
+        let db = db.map_err(|it| damage.note(it))?;
         clock.pass_tables(&db.manifest());
         opened.set(db.clone()).ok();
         unless_opened.disarm();
@@ -142,6 +145,7 @@ impl Slate {
         let _evicting = AbortOnDropHandle::new(tokio::spawn(table_cache::evict_merged(db.clone())));
         let slate = Self {
             db,
+            damage,
             obsolete,
             unflushed,
             runtime: Handle::current(),
@@ -155,7 +159,7 @@ impl Slate {
             .db
             .get_key_value(rows::HEAD_KEY)
             .await
-            .map_err(CatalogError::unavailable)?
+            .map_err(|it| slate.damage.note(it))?
         {
             clock.pass(head.create_ts);
         }
@@ -201,12 +205,16 @@ impl Ledger for Slate {
         self.db
             .get_with_options(key, &options)
             .await
-            .map_err(CatalogError::unavailable)
+            .map_err(|it| self.damage.note(it))
     }
 
     async fn scan(&self, first: Bytes) -> Result<BoxStream<'static, Result<Bytes>>> {
         let end = Bytes::from(vec![first[0] + 1]);
-        Ok(table_scan::values(self.db.clone(), first..end))
+        Ok(table_scan::values(
+            self.db.clone(),
+            first..end,
+            self.damage.clone(),
+        ))
     }
 
     async fn write(&self, batch: Batch) -> Result<()> {
@@ -222,7 +230,7 @@ impl Ledger for Slate {
             self.db.flush().await?;
             written.await_durable().await
         };
-        durably.await.map_err(CatalogError::unavailable)?;
+        durably.await.map_err(|it| self.damage.note(it))?;
         self.flush_if_due();
         Ok(())
     }

@@ -26,7 +26,12 @@ use slatedb::{
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::{replay::Replay, slate::STORE_RETRIES_MAX, slate_clock::SlateClock};
+use super::{
+    damage::{CURE, Damage},
+    replay::Replay,
+    slate::STORE_RETRIES_MAX,
+    slate_clock::SlateClock,
+};
 use crate::world::Permit;
 
 /// Since the last read of the log, by when the first commits are through. Also between restarts.
@@ -36,6 +41,8 @@ const LOOK_PERIOD: Duration = Duration::from_secs(5);
 const TABLES_OVERDUE: usize = 8;
 /// Under half the time in which level 0 fills up. A job that is cut short keeps what it has done.
 const STALL_MAX: Duration = Duration::from_secs(90);
+/// In a row. Fewer may have met bytes that were damaged on their way.
+const DAMAGED_RUNS_MAX: u32 = 3;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct SlateCompactor {
@@ -46,6 +53,7 @@ pub struct SlateCompactor {
     pub permit: Arc<dyn Permit>,
     /// Set once it is open.
     pub db: Arc<OnceLock<Db>>,
+    pub damage: Arc<Damage>,
 }
 
 impl SlateCompactor {
@@ -53,18 +61,29 @@ impl SlateCompactor {
     pub async fn keep_running(self, replay: Arc<Replay>, closing: CancellationToken) {
         let restarts = async {
             replay.until_stalled(PAUSE).await;
+            let mut damaged_runs = 0;
             while self.permit.wait().await.is_ok() {
                 self.pass_stored_times().await;
                 let compactor = StopOnDrop(self.build());
                 let error = tokio::select! {
                     biased;
-                    ended = compactor.0.run() => ended.err().map(|error| error.to_string()),
+                    ended = compactor.0.run() => {
+                        let is_damaged = ended.as_ref().is_err_and(Damage::is_shown_by);
+                        damaged_runs = if is_damaged { damaged_runs + 1 } else { 0 };
+                        ended.err().map(|error| self.damage.note(error).to_string())
+                    }
                     () = self.until_stalled() => Some("it has made no progress".to_owned()),
                 };
                 tracing::warn!(
                     error,
                     "the catalog's compactor has stopped; starting it again"
                 );
+                if damaged_runs >= DAMAGED_RUNS_MAX {
+                    tracing::error!(
+                        "an object under catalog/ is damaged or missing, so the catalog is not \
+                         compacted, and will soon take no more writes. {CURE}"
+                    );
+                }
                 drop(compactor);
                 sleep(PAUSE).await;
             }

@@ -3,7 +3,7 @@
 //! Its iterators cost as much as all that we do with a row, and a leader that starts from nothing
 //! reads over a million. The pieces share no snapshot, so nobody may write to the range meanwhile.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{
@@ -17,6 +17,7 @@ use slatedb::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
+use super::damage::Damage;
 use crate::error::{CatalogError, Result};
 
 /// Each is held in memory, and is at most one large table of each sorted run.
@@ -25,13 +26,18 @@ const PIECES_AT_ONCE_MAX: usize = 4;
 const LARGE_TABLE_BYTES: u64 = 2 << 20;
 
 /// The durable values, in the order of their keys.
-pub fn values(db: Db, keys: Range<Bytes>) -> BoxStream<'static, Result<Bytes>> {
+pub fn values(
+    db: Db,
+    keys: Range<Bytes>,
+    damage: Arc<Damage>,
+) -> BoxStream<'static, Result<Bytes>> {
     let pieces = stream::iter(pieces(&db, keys));
     let reads =
         pieces.map(move |piece| AbortOnDropHandle::new(tokio::spawn(read(db.clone(), piece))));
-    let pieces = reads
-        .buffered(PIECES_AT_ONCE_MAX)
-        .map(|read| read.map_err(CatalogError::unavailable)?);
+    let pieces = reads.buffered(PIECES_AT_ONCE_MAX).map(move |read| {
+        read.map_err(CatalogError::unavailable)?
+            .map_err(|it| damage.note(it))
+    });
     pieces
         .map_ok(|values| stream::iter(values).map(Ok))
         .try_flatten()
@@ -57,17 +63,14 @@ fn pieces(db: &Db, keys: Range<Bytes>) -> Vec<Range<Bytes>> {
         .collect()
 }
 
-async fn read(db: Db, keys: Range<Bytes>) -> Result<Vec<Bytes>> {
+async fn read(db: Db, keys: Range<Bytes>) -> Result<Vec<Bytes>, slatedb::Error> {
     let options = ScanOptions::default()
         .with_durability_filter(DurabilityLevel::Remote)
         .with_read_ahead_bytes(4 << 20)
         .with_max_fetch_tasks(8);
-    let mut rows = db
-        .scan_with_options(keys, &options)
-        .await
-        .map_err(CatalogError::unavailable)?;
+    let mut rows = db.scan_with_options(keys, &options).await?;
     let mut values = Vec::new();
-    while let Some(row) = rows.next().await.map_err(CatalogError::unavailable)? {
+    while let Some(row) = rows.next().await? {
         values.push(row.value);
         // The lease is renewed on these threads.
         tokio::task::consume_budget().await;
@@ -121,7 +124,10 @@ mod tests {
         ] {
             let keys = key(numbers.start)..key(numbers.end);
             assert_eq!(pieces(&db, keys.clone()).len(), piece_count);
-            let found: Vec<_> = values(db.clone(), keys).try_collect().await.unwrap();
+            let found: Vec<_> = values(db.clone(), keys, Arc::default())
+                .try_collect()
+                .await
+                .unwrap();
             assert!(found.iter().eq(live.range(numbers).map(|(_, value)| value)));
         }
     }

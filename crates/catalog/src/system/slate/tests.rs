@@ -24,7 +24,13 @@ async fn without_compactor(store: &Store, now: Nanos) -> Db {
 }
 
 async fn open(store: &Store, now: Nanos) -> Slate {
-    let slate = Slate::open(store.clone(), Arc::new(true), now, Arc::default());
+    let slate = Slate::open(
+        store.clone(),
+        Arc::new(true),
+        now,
+        Arc::default(),
+        Arc::default(),
+    );
     slate.await.unwrap()
 }
 
@@ -64,7 +70,7 @@ async fn opens_again_after_the_compactor_stalled_until_writes_stopped() {
     }
     close(db).await;
 
-    let ledger = StoreBucket { store };
+    let ledger = StoreBucket::new(store);
     let ledger = ledger.open_ledger(NOW, Arc::new(true)).await.unwrap();
     assert_eq!(ledger.get(&key(written - 1)).await, Ok(Some(value)));
     let batch = [(rows::HEAD_KEY, Some("row".into()))].into();
@@ -124,7 +130,7 @@ async fn a_log_that_takes_minutes_to_read_is_read_to_its_end() {
     let delay = Fault::Delay(Duration::from_secs(4));
     objects.fail_under(Some(("catalog/wal", delay)));
 
-    let (began, catalog) = (Instant::now(), StoreBucket { store });
+    let (began, catalog) = (Instant::now(), StoreBucket::new(store));
     catalog.open_ledger(NOW, Arc::new(true)).await.unwrap();
     assert!(began.elapsed() >= Duration::from_mins(1));
 }

@@ -7,8 +7,11 @@ use stratum_lab::{
     s3::Faults,
 };
 
-use super::{Objects, copy_of, data_files, node_with_grace, put_all, stop, store_batch};
+use super::{
+    Objects, copy_of, data_files, node_with_grace, put_all, stop, store_batch, until_logged,
+};
 use crate::bed::{BINARY, Bed, eventually, node};
+use crate::operation::starting::check_refusal;
 use crate::records::{CENSUS, DAY, SECOND, census_of, log, logs_of, now};
 
 const UNMERGING: &str = "ingest,query,catalog";
@@ -296,4 +299,39 @@ async fn in_a_folder_strays_are_left_alone_and_half_written_files_are_deleted() 
     };
     eventually("they are deleted", async || count(&halves), |it| *it == 0).await;
     assert_eq!(count(&strays), strays.len());
+}
+
+#[tokio::test]
+async fn a_damaged_object_of_the_catalog_is_named_with_its_cure() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    store_batch(&bed, 0).await;
+    for folder in ["catalog/compacted/", "catalog/compactions/"] {
+        let is_empty = async || copy_of(&bed, folder).await.is_empty();
+        eventually("the catalog writes there", is_empty, |it| !it).await;
+    }
+    stop(&mut bed).await;
+    let store = copy_of(&bed, "").await;
+    let with_damage = async |folder: &str| {
+        let mut store = store.clone();
+        let objects = store.iter_mut().filter(|it| it.0.starts_with(folder));
+        objects.for_each(|(_, bytes)| bytes.fill(7));
+        holding(&store).await
+    };
+    let words = "an object under catalog/ is damaged or missing";
+    let is_refused = async |folder| {
+        let mut bed = with_damage(folder).await;
+        check_refusal(&mut bed, &[words, "stratum recover"]).await;
+        recover(&bed).await;
+        assert_eq!(census(bed).await, census_of(10));
+    };
+    let is_served_meanwhile = async {
+        let mut bed = with_damage("catalog/compactions/").await;
+        bed.cluster.nodes[0].start().unwrap();
+        until_logged(&bed, words).await;
+    };
+    tokio::join!(
+        is_refused("catalog/compacted/"),
+        is_refused("catalog/manifest/"),
+        is_served_meanwhile
+    );
 }

@@ -1,0 +1,89 @@
+//! Tells a ledger that is damaged from one that is only out of reach.
+//!
+//! SlateDB says when what it has read is wrong or missing. Once, that proves nothing: bytes are damaged
+//! on their way too, and a deposed leader's tables get collected under it. So the error is retryable,
+//! and the ledger is opened again. But if several openings in a row meet one, the next fails for good,
+//! and names the cure. A node that is starting then exits, and one that is running rests.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use slatedb::ErrorKind;
+use tokio::time::Instant;
+
+use crate::error::{CatalogError, Result};
+
+const OPENINGS_MAX: u32 = 4;
+/// Longer than a node rests, and than writes take to stall once the ledger is not compacted.
+const SUSPICION_LIFETIME: Duration = Duration::from_mins(10);
+pub const CURE: &str = "Nothing has been deleted. Stop every node, and run `stratum recover`";
+
+/// What one node has seen, over all its openings of the ledger.
+#[derive(Default)]
+pub struct Damage(Mutex<Seen>);
+
+#[derive(Default)]
+struct Seen {
+    /// How many openings in a row met damage, before the latest.
+    openings: u32,
+    /// What the latest has met, and when.
+    latest: Option<(String, Instant)>,
+}
+
+impl Damage {
+    pub fn is_shown_by(error: &slatedb::Error) -> bool {
+        error.kind() == ErrorKind::Data
+    }
+
+    /// Every error of SlateDB's passes through here.
+    pub fn note(&self, error: slatedb::Error) -> CatalogError {
+        if Self::is_shown_by(&error) {
+            let cause = stratum_store::without_echo(&error.to_string());
+            self.0.lock().latest = Some((cause, Instant::now()));
+        }
+        CatalogError::unavailable(error)
+    }
+
+    /// Before each opening. After a failure it allows one more, in case the objects were put back.
+    pub fn check(&self) -> Result<()> {
+        let seen = &mut *self.0.lock();
+        let latest = seen.latest.take();
+        let Some((cause, _)) = latest.filter(|it| it.1.elapsed() < SUSPICION_LIFETIME) else {
+            let was_refused = seen.openings == OPENINGS_MAX;
+            seen.openings = if was_refused { OPENINGS_MAX - 1 } else { 0 };
+            return Ok(());
+        };
+        seen.openings += 1;
+        if seen.openings < OPENINGS_MAX {
+            return Ok(());
+        }
+        Err(CatalogError::Unusable(format!(
+            "an object under catalog/ is damaged or missing ({cause}). {CURE}"
+        )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each opening meets damage (`d`), an outage (`o`) or nothing (`-`). One that is refused is `!`.
+    fn check(openings: &str) {
+        let damage = Damage::default();
+        for opening in openings.chars() {
+            assert_eq!(damage.check().is_err(), opening == '!', "{openings}");
+            match opening {
+                'd' => drop(damage.note(slatedb::Error::data(String::new()))),
+                'o' => drop(damage.note(slatedb::Error::unavailable(String::new()))),
+                _ => {}
+            }
+        }
+    }
+
+    #[test]
+    fn only_damage_that_lasts_stops_a_node() {
+        check("oooooooo");
+        check("ddd-ddd-");
+        check("dddd!d!d!-ddd-");
+    }
+}

@@ -1,0 +1,21 @@
+# L14: One damaged object under `catalog/` makes a node loop for ever
+
+- **State:** fixed
+- **Test:** `accidents::salvage::a_damaged_object_of_the_catalog_is_named_with_its_cure`, `system::damage::tests::only_damage_that_lasts_stops_a_node`
+
+## How it showed
+
+With a table, log object or manifest damaged or missing, a node neither started nor exited, and nothing named `stratum recover`. With the state of the catalog's compactor damaged it served, and stopped taking writes minutes later.
+
+## Cause
+
+Every error of SlateDB's counted as retryable.
+
+## Fix
+
+Errors that SlateDB attributes to its data are counted (`catalog/src/system/damage.rs`). One may be a damaged reply. But after four openings in a row have met one, the next fails for good, and names `stratum recover`:
+a starting node exits with 1, and a running one says so in its 503s and tries again after a minute. A compactor that fails so three times in a row logs the same as an error, while the node goes on serving for as long as it can.
+
+## Cost
+
+A network that damages replies in four openings in a row stops a starting node, and rests a running one for a minute.
