@@ -32,7 +32,12 @@ struct Seen {
 
 impl Damage {
     pub fn is_shown_by(error: &slatedb::Error) -> bool {
-        error.kind() == ErrorKind::Data
+        match error.kind() {
+            ErrorKind::Data => true,
+            // It has no other way to say that a manifest does not decode.
+            ErrorKind::Internal => error.to_string().contains("CallbackError"),
+            _ => false,
+        }
     }
 
     /// Every error of SlateDB's passes through here.

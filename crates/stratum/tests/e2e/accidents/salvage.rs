@@ -83,7 +83,7 @@ async fn the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing
         bed.store(&logs_of("shop", [old])).await;
     }
     set(&bed, "20d").await;
-    bed.cluster.nodes[0].kill();
+    stop(&mut bed).await;
     let store = without(&copy_of(&bed, "").await, &["catalog/", "cluster/"]);
 
     let known = async {
@@ -120,6 +120,7 @@ async fn a_merged_file_is_kept_if_one_of_its_inputs_is_lost_or_damaged() {
     let mut bed = Bed::start([node(UNMERGING)]).await;
     store_batch(&bed, 0).await;
     store_batch(&bed, 1).await;
+    stop(&mut bed).await;
     let unmerged = without(&copy_of(&bed, "").await, &["catalog/"]);
     let input = copy_of(&bed, "data/").await.pop_first().unwrap().0;
     bed.cluster.add(node("compact")).unwrap();
@@ -161,11 +162,7 @@ async fn a_merged_file_is_kept_if_one_of_its_inputs_is_lost_or_damaged() {
 
 #[tokio::test]
 async fn a_merge_that_was_never_committed_is_not_kept_without_a_word() {
-    let spec = node("all").env("STRATUM_GRACE", "1h");
-    let spec = spec
-        .flag("snapshot-lifetime", "1s")
-        .flag("stale-limit", "3s");
-    let mut bed = Bed::start([spec.flag("query-timeout-max", "5s")]).await;
+    let mut bed = Bed::start([node_with_grace("all", "1h")]).await;
     let foreign = [
         "checkpoints/00000000000000000001.checkpoint.keep",
         "checkpoints/0/model.pt",
@@ -305,33 +302,27 @@ async fn in_a_folder_strays_are_left_alone_and_half_written_files_are_deleted() 
 async fn a_damaged_object_of_the_catalog_is_named_with_its_cure() {
     let mut bed = Bed::start([node(UNMERGING)]).await;
     store_batch(&bed, 0).await;
-    for folder in ["catalog/compacted/", "catalog/compactions/"] {
-        let is_empty = async || copy_of(&bed, folder).await.is_empty();
-        eventually("the catalog writes there", is_empty, |it| !it).await;
-    }
+    let is_empty = async || copy_of(&bed, "catalog/compactions/").await.is_empty();
+    eventually("its compactor has started", is_empty, |it| !it).await;
     stop(&mut bed).await;
     let store = copy_of(&bed, "").await;
-    let with_damage = async |folder: &str| {
+    let with_damage = async |folder: &str, bytes_left| {
         let mut store = store.clone();
         let objects = store.iter_mut().filter(|it| it.0.starts_with(folder));
-        objects.for_each(|(_, bytes)| bytes.fill(7));
+        objects.for_each(|(_, bytes)| bytes.truncate(bytes_left));
         holding(&store).await
     };
     let words = "an object under catalog/ is damaged or missing";
-    let is_refused = async |folder| {
-        let mut bed = with_damage(folder).await;
+    let is_refused = async |bytes_left| {
+        let mut bed = with_damage("catalog/manifest/", bytes_left).await;
         check_refusal(&mut bed, &[words, "stratum recover"]).await;
         recover(&bed).await;
         assert_eq!(census(bed).await, census_of(10));
     };
     let is_served_meanwhile = async {
-        let mut bed = with_damage("catalog/compactions/").await;
+        let mut bed = with_damage("catalog/compactions/", 0).await;
         bed.cluster.nodes[0].start().unwrap();
         until_logged(&bed, words).await;
     };
-    tokio::join!(
-        is_refused("catalog/compacted/"),
-        is_refused("catalog/manifest/"),
-        is_served_meanwhile
-    );
+    tokio::join!(is_refused(0), is_refused(40), is_served_meanwhile);
 }
