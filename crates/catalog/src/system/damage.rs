@@ -34,8 +34,9 @@ impl Damage {
     pub fn is_shown_by(error: &slatedb::Error) -> bool {
         match error.kind() {
             ErrorKind::Data => true,
-            // It has no other way to say that a manifest does not decode.
+            // It has no other way to say that a manifest, or the compactor's state, does not decode.
             ErrorKind::Internal => error.to_string().contains("CallbackError"),
+            ErrorKind::Invalid => error.to_string().contains("invalid compaction"),
             _ => false,
         }
     }
