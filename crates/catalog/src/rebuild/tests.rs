@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use itertools::Itertools;
-use stratum_dedup::{Digest, FileIds, IdentityBuilder, Receipt, Selection};
+use stratum_dedup::{FileIds, IdentityBuilder, LegacyDigest, Selection};
 use stratum_model::{
     Entry, Extent, Kind, Lineage, Log, Nanos, ObjectName, Origin, Part, Signal, Tenant, TimeRange,
     Version,
@@ -157,13 +157,10 @@ fn nothing_derived_outlasts_a_covered_file_that_is_replaced() {
 
 /// A flush of one request with a key, whose log has no time and is stamped with `now`.
 fn try_of_a_request(file: &str, now: Nanos) -> Upload {
-    let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"key"), true);
-    builder.add_log(&Origin::default(), &Log::default(), Digest::default(), true);
-    builder.end_block();
-    let identity = builder.finish(Receipt {
-        newest_row: now,
-        ..Receipt::default()
-    });
+    let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"key"));
+    let (origin, legacy) = (Origin::default(), LegacyDigest::default());
+    builder.add_log(&origin, &Log::default(), legacy, now, Ok(()));
+    let identity = builder.finish().unwrap();
     let selection = Selection::of(&[&identity], &Ids::default());
     let ids = FileIds::of(&[&identity], &selection, None);
     let mut entry = entry(file);
