@@ -111,8 +111,10 @@ impl Named {
         match (self.is_text, descending) {
             (false, false) => name.clone(),
             (false, true) => format!("{name} DESC NULLS LAST"),
-            (true, false) => format!("as_number({name}), {name}"),
-            (true, true) => format!("{name} IS NULL, as_number({name}) DESC, {name} DESC"),
+            (true, false) => format!("as_number({name}), TRY_CAST({name} AS BIGINT), {name}"),
+            (true, true) => format!(
+                "{name} IS NULL, as_number({name}) DESC, TRY_CAST({name} AS BIGINT) DESC, {name} DESC"
+            ),
         }
     }
 
