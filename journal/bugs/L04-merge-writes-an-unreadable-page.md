@@ -22,3 +22,7 @@ Merged data files are not decoded again before the swap. That would repeat a goo
 
 ## Cost
 `verify` now needs processor time, on all cores. Row groups of records with hundreds of attributes end a little sooner.
+
+## Review
+A second engineer reran the first case, and served a store that e3ae1b8 had spoilt this way: its rows were read again. Exports of 1 MB span names, 100,000-element arrays,
+8,800 resource keys and millions of distinct keys or ids were flushed and compacted, and `verify` decoded all that was written. The test in `compact` fails with the old weight and limit.

@@ -16,3 +16,7 @@ Blocks were cut by their cells alone, while readers decode at most 64 MiB of nam
 
 ## Cost
 Each derived object is decoded once more when it is written. A query whose partial counts pass 2 MiB decodes its remaining blocks twice.
+
+## Review
+A second engineer reran the first case, and served a store with such a rollup from e3ae1b8: counts were right at once, and the rollup was derived again.
+Names of 900 kB were counted rightly too. `long_span_names` fails without the limit on a block's names.

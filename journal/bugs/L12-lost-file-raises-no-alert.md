@@ -15,3 +15,6 @@ Every read by a query or a merge that finds an object missing, damaged or undeco
 
 ## Cost
 None.
+
+## Review
+A second engineer reran the first case, which held. But one reply to a merge that was spoilt on its way raised the same counter, for a sound file: see U04.

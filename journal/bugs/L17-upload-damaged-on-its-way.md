@@ -15,3 +15,6 @@ Unsigned requests carry it as `x-amz-checksum-sha256`. A CRC would be cheaper, b
 
 ## Cost
 One SHA-256 over every byte that is uploaded.
+
+## Review
+A second engineer reran the first case, which held for a flush, a merge and the catalog. The bucket was a stand-in that checks digests; no real one was tried.

@@ -27,7 +27,23 @@ Stores that e3ae1b8 filled with each of these exports settled within `--memory`,
 
 ## Cost
 - Each allocation adds to a thread-local counter.
-- Entries, footers and segments gain fields, which older releases skip. While an older node leads or answers, a tail may show twice the rows of a flushed file that gets a setback.
+- Entries, footers and segments gain fields, which older releases skip.
 - After a compactor starts, each job on older files makes one more commit.
 - A file of random words is not summarized unless the compactor is large, so searches scan it.
 - Compactors with a budget under 70 MiB make smaller files: 6 MiB at most up to 60 MiB. One with under 60 MiB may borrow up to that.
+
+## Review
+A second engineer reran the four first cases, which held, and tried these:
+- Nine more kinds of export, against a compactor of 384 MiB. It peaked at 338 MiB, and counts were right. Three kinds had objects set aside: a million distinct keys,
+  span names of 900 kB, and 800,000 distinct span names in one request.
+- Random words beside four people's large queries, on a node of 512 MiB. It peaked at 464 MiB.
+- Eight kills in a row between a merge's upload and its swap, beside a tail, and then `recover`. No row was lost or repeated. By the code, five kills in a row during
+  one file's summary set that sound file aside for a week, which costs only speed.
+- Ordinary wide rows on nodes of 128 and 256 MiB. No data file was set aside, but two summaries of 2 kB lines of prose stayed unmerged, and
+  [the smallest node passed its memory](N-smallest-node-passes-its-memory.md).
+- Requests of 60 MiB. Five ordinary shapes were stored. One with three million distinct keys was refused with 413, as was one of 800 resources with 8 kB of random text each.
+  The refusal blamed resources alone, and now names keys too.
+
+Four of the fix's parts were taken out, and a test failed for each. None failed when a summary's estimate stopped counting services.
+The simulation's check of memory is as strict as it first was. Its bounds on the work of merging history, which 5a83761 widened, stay wide: the first case rewrites a row 2.48 times and
+settles in 40 s, against 2.4 and 35 s before, and it still takes 40 s with that commit's changes to the policy undone.

@@ -14,3 +14,6 @@ A job reports which inputs it could not fetch. One that fails a second time is l
 
 ## Cost
 After an outage of data objects alone, in which the catalog went on working, the files that were tried twice wait 10 s, or a quarter of the outage if that is longer.
+
+## Review
+A second engineer read the code for ways round the wait and found none. The test fails if the second failure does not set the file aside.

@@ -16,3 +16,9 @@ that are spoilt in exactly the same way cannot be told from damage. A partial tr
 
 ## Cost
 One more GET before real damage is reported.
+
+## Review
+A second engineer flipped one bit of one reply to `stratum verify`, and of one to a merge. Both download whole objects, past the code that was fixed, and both
+called a sound file damaged: `verify` exited with 1, and the compactor said to restore the file and counted it as lost. Both now download it twice more, and blame
+it only if the bytes are the same (`Store::confirms_damage`). The tests are `verify::tests::replies_that_were_spoilt_on_their_way_are_not_damage` and
+`tests::poison::a_merge_calls_no_file_damaged_for_replies_that_were_spoilt_on_their_way`. The changed test of reads is as strict as it was.

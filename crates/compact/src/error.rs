@@ -1,5 +1,6 @@
 //! Why a job failed, and whose fault it was.
 
+use bytes::Bytes;
 use stratum_catalog::CatalogError;
 use stratum_format::FormatError;
 use stratum_memory::job::Exceeded;
@@ -14,6 +15,13 @@ pub(crate) enum JobError {
     Catalog(#[from] CatalogError),
     #[error(transparent)]
     Format(#[from] FormatError),
+    /// An input seems damaged, but that may be only this `reply` of the bucket.
+    #[error("{error}")]
+    Unconfirmed {
+        error: Box<FormatError>,
+        object: ObjectName,
+        reply: Bytes,
+    },
     /// The bucket may be out, or may fail for these objects alone.
     #[error("could not read {} of its inputs: {error}", objects.len())]
     Unfetched {

@@ -10,7 +10,7 @@ use std::sync::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use stratum_catalog::{Catalog, CatalogError, SwapOutcome};
 use stratum_format::FormatError;
 use stratum_memory::job::{Account, Pool};
@@ -129,9 +129,8 @@ impl Worker {
             {
                 return Ok(());
             }
-            outputs = self
-                .compute(job, inputs, keep_since, memory.clone(), wants_core)
-                .await?;
+            let computing = self.compute(job, inputs, keep_since, memory.clone(), wants_core);
+            outputs = computing.or_else(|error| self.confirm(error)).await?;
         }
         let mut entries = self.put(job, outputs).await?;
         let (files, bytes) = (entries.len(), entries.iter().map(|it| it.bytes).sum());
@@ -181,7 +180,8 @@ impl Worker {
             let outputs = match rate {
                 Some(rows_per_second) => derive(&job, &inputs, keep_since, rows_per_second),
                 None => merge(&job, &inputs, keep_since, &rules, limits),
-            }?;
+            };
+            let outputs = outputs.map_err(|error| with_reply(error, &inputs))?;
             drop(inputs);
             outputs
                 .iter()
@@ -194,6 +194,24 @@ impl Worker {
         metrics::histogram!("stratum_compact_job_seconds", "step" => step)
             .record(started.elapsed());
         Ok(outputs)
+    }
+
+    /// Always fails, but blames an input only once the bucket has confirmed its damage.
+    async fn confirm<T>(&self, error: JobError) -> Result<T, JobError> {
+        let JobError::Unconfirmed {
+            error,
+            object,
+            reply,
+        } = error
+        else {
+            return Err(error);
+        };
+        if self.store.confirms_damage(&object, reply).await? {
+            return Err(JobError::Format(*error));
+        }
+        let error = StoreError::Unavailable(format!("a reply for {object} was damaged on its way"));
+        let objects = vec![object];
+        Err(JobError::Unfetched { objects, error })
     }
 
     /// How fast the store has taken rows on the job's day. A job of late rows could not tell from its
@@ -251,6 +269,19 @@ impl Worker {
             .buffer_unordered(in_flight)
             .try_collect()
             .await
+    }
+}
+
+/// Keeps the bytes of the input that an `error` calls damaged, to compare them with the bucket's.
+fn with_reply(error: FormatError, inputs: &[(Arc<Entry>, Bytes)]) -> JobError {
+    let is_blamed = |input: &Entry| matches!(&error, FormatError::Damaged { object, .. } if *object == input.object);
+    match inputs.iter().find(|(input, _)| is_blamed(input)) {
+        Some((input, reply)) => JobError::Unconfirmed {
+            error: error.into(),
+            object: input.object.clone(),
+            reply: reply.clone(),
+        },
+        None => error.into(),
     }
 }
 

@@ -314,7 +314,7 @@ fn encode_metered(
         .run(|| encode_flush(rows, lineage, is_degraded));
     let too_large = |exceeded| {
         WriteError::TooLarge(format!(
-            "with its resources repeated in each row group, {exceeded}"
+            "with its resources and attribute keys repeated in each row group, {exceeded}"
         ))
     };
     encoded.map_err(too_large)?.map_err(WriteError::unavailable)

@@ -32,6 +32,8 @@ pub enum Fault {
     Flip,
     /// The same, but another way each time.
     Garble,
+    /// All of a GET's bytes are zero.
+    Blank,
     /// A PUT is applied whatever its condition.
     IgnoreCondition,
 }
@@ -208,6 +210,7 @@ impl ObjectStore for FaultyStore {
                 let first = body[0] ^ (self.faults_left() % 255 + 1) as u8;
                 stream::iter([Ok(Bytes::from(vec![first])), Ok(body.slice(1..))]).boxed()
             }
+            Some(Fault::Blank) => stream::iter([Ok(vec![0; body.len()].into())]).boxed(),
             _ => return Ok(reply),
         };
         Ok(GetResult {

@@ -208,6 +208,20 @@ impl Store {
         self.bucket.get_whole(object, bytes).await
     }
 
+    /// For a `reply` of [`Store::get`] that seems damaged: whether the bucket keeps giving the same
+    /// bytes. If not, they were spoilt on their way, and the object may be sound.
+    pub async fn confirms_damage(&self, object: &ObjectName, reply: Bytes) -> Result<bool> {
+        metrics::counter!("stratum_store_checksum_mismatches_total").increment(1);
+        let (bytes, sum) = (reply.len() as u64, stratum_model::checksum(&reply));
+        drop(reply);
+        for _ in 1..reader::SAME_REPLIES_FOR_DAMAGE {
+            if stratum_model::checksum(&self.get(object, bytes).await?) != sum {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Objects that are already gone count as deleted.
     pub async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
         self.bucket.delete(objects).await

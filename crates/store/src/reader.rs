@@ -29,7 +29,7 @@ use crate::{
 /// So that the throttle bounds the number of small GETs too.
 const GET_LOAD_BYTES_MIN: u64 = 32 << 10;
 /// An object is called damaged once so many replies in a row have the same wrong bytes.
-const SAME_REPLIES_FOR_DAMAGE: usize = 3;
+pub(crate) const SAME_REPLIES_FOR_DAMAGE: usize = 3;
 const WRONG_REPLIES_MAX: usize = 5;
 
 /// The outcome for each extent of one GET. One damaged extent does not fail a reader who wants only

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use stratum_catalog::Snapshot;
@@ -26,6 +26,7 @@ use crate::{direct, flags::STORE_DEFAULT};
 
 const FILES_AT_ONCE_MAX: usize = 32;
 const BYTES_AT_ONCE_MAX: u32 = 512 << 20;
+const SPOILT_REPLIES_MAX: usize = 3;
 const ROUND: Duration = Duration::from_secs(300);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(10);
 
@@ -194,19 +195,14 @@ async fn check_round(
         let _held = memory
             .acquire_many(file.bytes.min(BYTES_AT_ONCE_MAX.into()) as u32)
             .await?;
-        let whole = store.get(&file.object, file.bytes).await;
-        let (file, _core) = (file.clone(), cores.acquire().await?);
-        let decode = move || whole.map(|bytes| check_object(&file, &bytes));
-        match tokio::task::spawn_blocking(decode).await? {
-            Ok(Ok(())) => anyhow::Ok(None),
-            Ok(Err(FormatError::Damaged { object, reason })) => {
-                Ok(Some(format!("{object} is damaged: {reason}")))
-            }
-            Err(error @ (StoreError::Missing(_) | StoreError::Damaged(_))) => {
-                Ok(Some(error.to_string()))
-            }
-            Ok(Err(error)) => Err(error.into()),
-            Err(error) => Err(error.into()),
+        match problem_of(store, file, &cores).await {
+            Err(error) => match error.downcast_ref() {
+                Some(StoreError::Missing(_) | StoreError::Damaged(_)) => {
+                    Ok(Some(error.to_string()))
+                }
+                _ => Err(error),
+            },
+            problem => problem,
         }
     };
     let mut outcomes = stream::iter(files).map(check).buffered(FILES_AT_ONCE_MAX);
@@ -233,4 +229,64 @@ async fn check_round(
         }
     }
     (checked, damages, Ok(()))
+}
+
+/// What is wrong with the bytes that the bucket holds, whatever happens to them on their way here.
+async fn problem_of(
+    store: &Store,
+    file: &Arc<Entry>,
+    cores: &Semaphore,
+) -> anyhow::Result<Option<String>> {
+    for _ in 0..SPOILT_REPLIES_MAX {
+        let whole = store.get(&file.object, file.bytes).await?;
+        let (entry, reply, core) = (file.clone(), whole.clone(), cores.acquire().await?);
+        let checked = tokio::task::spawn_blocking(move || check_object(&entry, &whole)).await?;
+        drop(core);
+        match checked {
+            Ok(()) => return Ok(None),
+            Err(FormatError::Damaged { object, reason }) => {
+                if store.confirms_damage(&file.object, reply).await? {
+                    return Ok(Some(format!("{object} is damaged: {reason}")));
+                }
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    bail!(
+        "replies for {} keep being damaged on their way",
+        file.object
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::repeat_n;
+
+    use stratum_format::{RowsBuilder, encode_file};
+    use stratum_model::{Log, Origin, Tenant, Version};
+    use stratum_store::faulty::{Fault, FaultyStore};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn replies_that_were_spoilt_on_their_way_are_not_damage() {
+        let bucket = Arc::new(FaultyStore::default());
+        let (store, cores) = (Store::from_object_store(bucket.clone()), Semaphore::new(1));
+        let mut rows = RowsBuilder::new(Signal::Logs);
+        rows.set_origin(&Origin::default());
+        rows.push_log(&Log::default());
+        let file = encode_file(&[rows.finish()]).unwrap();
+        let entry = Arc::new(file.entry(ObjectName {
+            tenant: Tenant::default(),
+            kind: Kind::Data,
+            began: Version(1),
+            unique: 1,
+        }));
+        store.put(&entry.object, file.bytes).await.unwrap();
+        for (spoilt, is_damaged) in [(1, false), (2, false), (3, true)] {
+            bucket.inject(repeat_n(Fault::Blank, spoilt));
+            let problem = problem_of(&store, &entry, &cores).await.unwrap();
+            assert_eq!(problem.is_some(), is_damaged, "{problem:?}");
+        }
+    }
 }

@@ -173,6 +173,18 @@ async fn a_file_of_very_many_days_is_merged_some_days_at_a_time() {
     assert_eq!(counts(&cluster.snapshot().await), [300; 3]);
 }
 
+/// That is what a node with every role and `--memory 128MiB` can spare for merges.
+#[tokio::test]
+#[should_panic(expected = "a job may hold more than its node can spare")]
+async fn known_issue_the_smallest_compactor_keeps_within_its_share() {
+    let memory = Cluster::start().await.worker(34 << 20).memory;
+    let outcome = memory.open(0).charge(50 << 20);
+    assert!(
+        outcome.is_err(),
+        "a job may hold more than its node can spare"
+    );
+}
+
 /// Each compactor ends in the middle of its job, as one does that is killed.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_job_that_may_have_killed_compactors_gets_smaller() {
@@ -202,6 +214,28 @@ async fn a_job_that_may_have_killed_compactors_gets_smaller() {
         Vec::from_iter(jobs.iter().map(|job| job.inputs.len())),
         [2, 1]
     );
+}
+
+#[tokio::test]
+async fn a_merge_calls_no_file_damaged_for_replies_that_were_spoilt_on_their_way() {
+    let bucket = Arc::new(FaultyStore::default());
+    let cluster = Cluster {
+        store: Store::from_object_store(bucket.clone()),
+        ..Cluster::start().await
+    };
+    let worker = cluster.worker(MEMORY_BYTES);
+    for (spoilt, is_blamed) in [(1, false), (2, false), (3, true)] {
+        let object = cluster.flush(&[0]).await;
+        let file = entries(&cluster.snapshot().await, Kind::Data).find(|it| it.object == object);
+        let job = Job::new(Step::First, &[&file.unwrap()]);
+        bucket.inject(repeat_n(Fault::Blank, spoilt));
+        let error = worker
+            .run(&job, 0, false, &Default::default())
+            .await
+            .unwrap_err();
+        assert_eq!(error.damaged(), is_blamed.then_some(&object));
+        assert_eq!(error.is_passing(), !is_blamed);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
