@@ -90,6 +90,9 @@ DuckDB's generator has no lists, decimals, time zones or intervals, and most wro
 [W9](bugs/W09-sql-misread.md)). `postgres.py` starts a real PostgreSQL. It puts some 200 forms of expression to both, over edge values, once as constants and once as
 columns, and some 90 whole queries, each also by the plan for little memory. It found [one more class](bugs/N-equal-scalar-subqueries.md) by itself.
 
+With 400 choices of values for each form, 48,177 of 49,303 statements agree and none is wrong. PostgreSQL refuses 650, and 476 are refused by name, 472 of them for a zone that is an
+offset in text. Of 24,000 random queries from seed 5,000,000, one in 11 also by the plan for little memory, none differs from DuckDB's answer, and 2,015 are refused by name.
+
 ## Not covered
 
 Between them the two have about 100 of DataFusion's 250 scalar functions, and no structs or maps. Arithmetic in the arguments of `range` and `generate_series` is refused

@@ -12,7 +12,8 @@ unmatched rows of the first for itself.
 
 ## Fix
 In the plan for speed, a second run of that input fails for want of memory, and the statement gets the frugal plan. There the input is recorded and replayed, the second input has one
-partition, and a right join is turned into a left one (`sql::dialect::nested_loops`). A second run of a sliced scan is an error.
+partition, and a right join is turned into a left one (`sql::dialect::nested_loops`). Blocks are a quarter of the pool, since the join copies each.
+A second run of a sliced scan is an error.
 
 ## Cost
 Such a join starts again when it does not fit, and then runs on one core of one node. A `FULL JOIN` without an equality, which PostgreSQL refuses, has to fit in memory.

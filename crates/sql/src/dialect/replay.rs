@@ -84,6 +84,7 @@ async fn record(input: Arc<dyn ExecutionPlan>, context: Arc<TaskContext>) -> Res
     let files = SpillManager::new(context.runtime_env(), metrics, input.schema());
     let memory = MemoryConsumer::new("Replay").register(context.memory_pool());
     let (mut first, mut file) = (Vec::new(), None);
+    let rows_max = context.session_config().batch_size();
     let mut batches = execute_stream(input, context)?;
     while let Some(batch) = batches.try_next().await? {
         let bytes = batch.get_array_memory_size();
@@ -96,7 +97,10 @@ async fn record(input: Arc<dyn ExecutionPlan>, context: Arc<TaskContext>) -> Res
             }
             None => file.insert(files.create_in_progress_file("a replay")?),
         };
-        file.append_batch(&batch)?;
+        // Whoever reads it holds a few batches at once, and a scan's can be very large.
+        for start in (0..batch.num_rows()).step_by(rows_max) {
+            file.append_batch(&batch.slice(start, rows_max.min(batch.num_rows() - start)))?;
+        }
     }
     Ok(Arc::new(Rows {
         first,

@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr,
     Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
-    Interval, ObjectName, Statement, Subscript, UnaryOperator, Value, visit_expressions,
-    visit_expressions_mut,
+    Interval, ObjectName, Statement, Subscript, TableFactor, UnaryOperator, Value, VisitMut,
+    VisitorMut, visit_expressions,
 };
 
 use super::{
@@ -23,11 +23,63 @@ const UNSIGNED: &[&str] = &[
 ];
 
 pub(crate) fn restate(statement: &mut Statement) {
-    let _ = visit_expressions_mut(statement, |expr| {
+    let _ = statement.visit(&mut Restate);
+}
+
+struct Restate;
+
+impl VisitorMut for Restate {
+    type Break = ();
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         rows::compare_by_fields(expr);
         restate_top(expr);
-        ControlFlow::<()>::Continue(())
-    });
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<()> {
+        if let TableFactor::Table {
+            args: Some(call), ..
+        } = table
+            && let [start, end, _] = &mut plain(&mut call.args)[..]
+        {
+            match_bounds([start, end]);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// The bounds of a series must be of one type, and a date plus an interval is a timestamp. So if one
+/// bound is such a sum, the other gets an interval of no length.
+fn match_bounds(mut bounds: [&mut Expr; 2]) {
+    fn adds_interval(expr: &Expr) -> bool {
+        match expr {
+            Expr::Interval(_)
+            | Expr::Cast {
+                data_type: DataType::Interval { .. },
+                ..
+            } => true,
+            Expr::Nested(inner) => adds_interval(inner),
+            Expr::BinaryOp { left, right, .. } => adds_interval(right) || adds_interval(left),
+            _ => false,
+        }
+    }
+    bounds.sort_by_key(|it| adds_interval(it));
+    let [other, sum] = bounds;
+    if adds_interval(sum) && !adds_interval(other) && !matches!(other, Expr::Value(_)) {
+        let nothing = Expr::Interval(Interval {
+            value: number(0).into(),
+            leading_field: None,
+            leading_precision: None,
+            last_field: None,
+            fractional_seconds_precision: None,
+        });
+        *other = Expr::BinaryOp {
+            left: take(other).into(),
+            op: BinaryOperator::Plus,
+            right: nothing.into(),
+        };
+    }
 }
 
 fn restate_top(expr: &mut Expr) {
@@ -101,6 +153,7 @@ fn restate_top(expr: &mut Expr) {
                         *expr = call("timezone", [take(zone), call(&name, [take(unit), local])]);
                     }
                 }
+                ("generate_series" | "range", [start, end, _]) => match_bounds([start, end]),
                 // An empty list has no dimensions.
                 ("array_length", [_, _]) => *expr = call("nullif", [signed(take(expr)), number(0)]),
                 (name, _) if UNSIGNED.contains(&name) => *expr = signed(take(expr)),
@@ -202,12 +255,16 @@ pub(super) fn take(expr: &mut Expr) -> Expr {
     std::mem::replace(expr, Expr::value(Value::Null))
 }
 
-/// Those that are plain expressions.
 fn arguments(function: &mut Function) -> Vec<&mut Expr> {
-    let FunctionArguments::List(list) = &mut function.args else {
-        return Vec::new();
-    };
-    let plain = list.args.iter_mut().filter_map(|argument| match argument {
+    match &mut function.args {
+        FunctionArguments::List(list) => plain(&mut list.args),
+        _ => Vec::new(),
+    }
+}
+
+/// Those that are plain expressions.
+fn plain(arguments: &mut [FunctionArg]) -> Vec<&mut Expr> {
+    let plain = arguments.iter_mut().filter_map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
         _ => None,
     });

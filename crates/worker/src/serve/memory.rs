@@ -19,6 +19,9 @@ use datafusion::{
 
 /// Any operator may hold so large a part of the pool, however much the others have taken.
 const PARTS: usize = 16;
+/// A join without an equality copies each block of its first input, and does not count the copy. In
+/// the last plan, a block is at most so large a part of the pool.
+const BLOCKS: usize = 4;
 
 #[derive(Debug)]
 pub(super) struct SpillPool {
@@ -54,7 +57,10 @@ impl MemoryPool for SpillPool {
 
     fn try_grow(&self, reservation: &MemoryReservation, more: usize) -> Result<()> {
         let operator = reservation.consumer();
-        if !self.grants(reservation.size(), more, operator.can_spill()) {
+        let is_long_block = self.is_frugal
+            && operator.name().starts_with("NestedLoopJoinLoad")
+            && reservation.size().saturating_add(more) > self.bytes_max / BLOCKS;
+        if is_long_block || !self.grants(reservation.size(), more, operator.can_spill()) {
             return resources_err!("{} cannot have {more} more bytes", operator.name());
         }
         self.grow(reservation, more);

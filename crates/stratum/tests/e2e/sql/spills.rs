@@ -6,9 +6,10 @@ use stratum_lab::client::Query;
 use crate::bed::{Bed, node};
 use crate::records::{now, numbered};
 
-const ROWS: u64 = 40_000;
-/// Some 170 MB, which is more than a statement's operators may hold.
-const WIDE: &str = "(SELECT CAST(body AS BIGINT) AS n, time, rpad(body, 4200, 'x') AS text FROM logs WHERE length(body) > 0)";
+const ROWS: u64 = 160_000;
+/// Some 170 MB, which is more than a statement's operators may hold. With its two conditions it is
+/// taken for a small table, which a join reads first.
+const WIDE: &str = "(SELECT CAST(body AS BIGINT) AS n, rpad(body, 1100, 'x') AS text FROM logs WHERE length(body) > 0 AND length(body) < 9)";
 /// The plan for speed allocates room for as many groups as this limit says, and so fails.
 const FORCES_FRUGAL: &str = "(SELECT count(*) FROM (SELECT value % 2, max(value) FROM range(3) GROUP BY 1 ORDER BY 2 DESC LIMIT 1000000000))";
 
@@ -35,12 +36,12 @@ async fn rows(bed: &Bed, sql: &str) -> Value {
 async fn a_join_without_an_equality_counts_each_row_once_when_it_spills() {
     let bed = with_rows().await;
     // Of these four, the last is near to no row.
-    let few = "(SELECT CAST(body AS BIGINT) * 10000 AS n FROM logs WHERE CAST(body AS BIGINT) BETWEEN 1 AND 4)";
-    for (kind, count) in [("INNER", 300), ("LEFT", ROWS), ("RIGHT", 301)] {
+    let few = "(SELECT CAST(body AS BIGINT) * 10000 AS n FROM logs WHERE CAST(body AS BIGINT) IN (1, 2, 3, 40))";
+    for (kind, count) in [("LEFT", ROWS), ("INNER", 300), ("RIGHT", 301)] {
         let sql = format!(
             "SELECT count(*), length(max(text)) FROM {WIDE} AS w {kind} JOIN {few} AS f ON w.n BETWEEN f.n AND f.n + 99"
         );
-        assert_eq!(rows(&bed, &sql).await, json!([[count, 4200]]), "{kind}");
+        assert_eq!(rows(&bed, &sql).await, json!([[count, 1100]]), "{kind}");
     }
 }
 
