@@ -8,7 +8,7 @@
 
 ## Cause
 With `--shuffle-above 0` every statement is to count as large, but one did so only once its node knew of a peer. If the test's first statement came sooner, it started a shared worker,
-and an idle node keeps one of those for good. This was found by reading, and the new test shows it every time. The failed run's logs were not kept.
+and an idle node keeps one of those for good. This was found by reading. Without the fix, the new test is left waiting for such a worker. The failed run's logs were not kept.
 
 ## Fix
 With that flag, a statement gets a dedicated worker whether or not there are peers. The old test is unchanged.
