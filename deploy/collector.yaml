@@ -19,12 +19,25 @@ receivers:
   file_log:
     include: [/var/log/apps/*.log]
     start_at: beginning
+    # Longer lines are split. A request has 100, and must stay under 64 MiB even if every byte is
+    # invalid and is replaced with three.
+    max_log_size: 200KiB
     storage: file_storage
     resource:
       service.name: files
     retry_on_failure:
       enabled: true
       max_elapsed_time: 0
+
+processors:
+  # Ahead of the queue, so that a log has the same uid in every try.
+  transform/uid:
+    log_statements:
+      - conditions: ['log.attributes["log.record.uid"] == nil']
+        statements:
+          # Stratum would store this time anyway. Stated, it makes the uid much quicker to look up.
+          - set(log.time_unix_nano, log.observed_time_unix_nano) where log.time_unix_nano == 0
+          - set(log.attributes["log.record.uid"], UUID())
 
 exporters:
   otlp_grpc: &stratum
@@ -63,6 +76,7 @@ service:
   pipelines:
     logs:
       receivers: [otlp, file_log]
+      processors: [transform/uid]
       exporters: [otlp_grpc]
     traces:
       receivers: [otlp]

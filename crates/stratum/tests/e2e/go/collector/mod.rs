@@ -11,7 +11,7 @@ use stratum_lab::s3;
 pub use self::program::Collector;
 use crate::balancer::Balancer;
 use crate::bed::{Bed, eventually, metric};
-use crate::records::{CENSUS, census_of, now, span, spans_of};
+use crate::records::{CENSUS, SECOND, census_of, log, logs_of, now, span, spans_of};
 
 /// Lines that are written at once, over all files. The Collector makes a request of each hundred.
 const WAVE: u64 = 6000;
@@ -215,4 +215,29 @@ async fn batching_in_the_queue_doubles_nothing_after_a_restart() {
     .await;
     restart_with_a_full_queue(&mut rig).await;
     rig.assert_each_line_once().await;
+}
+
+#[tokio::test]
+async fn a_line_without_an_identity_is_stored_once_though_its_reply_is_lost() {
+    let mut rig = Rig::start("otlp_http", Collector::new("otlp_http", json!({}))).await;
+    rig.balancer.lose_replies();
+    let line = logs_of("shop", [log(now() / SECOND * SECOND, "marker")]);
+    rig.collector.receiver().send(&line).await.unwrap();
+    let markers = async || rig.bed.count("logs WHERE body = 'marker'").await;
+    eventually("the line is stored", markers, |count| *count > 0).await;
+    rig.balancer.heal();
+    rig.drain().await;
+    assert_eq!(rig.bed.count("logs WHERE body = 'marker'").await, 1);
+}
+
+/// As logrotate's `copytruncate` can leave at the start of a file.
+#[tokio::test]
+async fn a_long_hole_in_a_file_costs_none_of_its_lines() {
+    let bed = Bed::single().await;
+    let mut collector = Collector::new("otlp_http", json!({}));
+    let lines: String = (0..1000).map(|number| format!("\n{number}")).collect();
+    collector.append("app", &format!("{}{lines}\n", "\0".repeat(70 << 20)));
+    collector.start(&format!("http://{}", bed.cluster.nodes[0].http()), &[]);
+    let short_lines = async || bed.count("logs WHERE length(body) < 4").await;
+    eventually("the lines are stored", short_lines, |count| *count == 1000).await;
 }
