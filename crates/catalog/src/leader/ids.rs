@@ -95,6 +95,10 @@ impl StoredIds {
         self.index.unarchived(through)
     }
 
+    pub async fn needs_write(&self) {
+        self.index.needs_write().await;
+    }
+
     pub fn is_backlogged(&self) -> bool {
         self.index.is_backlogged()
     }

@@ -53,12 +53,12 @@ impl Sequencer {
     pub async fn run(mut self, mut queue: mpsc::Receiver<Prepared>) -> Result<()> {
         loop {
             let mut group = Vec::new();
-            timeout(
-                self.idle_time(),
-                queue.recv_many(&mut group, GROUP_OPERATIONS_MAX),
-            )
-            .await
-            .ok();
+            let operations = queue.recv_many(&mut group, GROUP_OPERATIONS_MAX);
+            tokio::select! {
+                biased;
+                _ = timeout(self.idle_time(), operations) => {}
+                () = self.ids.needs_write() => {}
+            }
             self.step(group).await?;
         }
     }

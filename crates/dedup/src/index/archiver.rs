@@ -60,7 +60,7 @@ impl Archiver {
     }
 
     /// Does what is due, and returns whether anything was. Each change waits for the ledger's next
-    /// write, and causes none itself.
+    /// write, and asks for one only if commits are being refused.
     pub async fn step(&mut self, now: Now) -> Result<bool> {
         self.mender.step(&self.index, now).await;
         let frozen = self.freeze_if_due(now);
@@ -91,7 +91,8 @@ impl Archiver {
     async fn merge_what_is_due(&mut self, now: Now) -> Result<bool> {
         let mut manifest = self.index.manifest();
         let (mut has_changed, mut has_rewritten) = (false, false);
-        while !has_rewritten && let Some(merge) = manifest.next_merge(self.segment_ids()) {
+        while !has_rewritten && let Some(merge) = manifest.next_merge(|kind| self.segment_ids(kind))
+        {
             let added = if let ([only], []) = (&merge.newer[..], &merge.older[..]) {
                 vec![Segment {
                     level: merge.into,
@@ -159,6 +160,9 @@ impl Archiver {
 
         let (durable, is_durable) = oneshot::channel();
         *self.index.proposal.lock() = Some(Proposal { manifest, durable });
+        if self.index.is_backlogged() {
+            self.index.urgent_proposal.notify_one();
+        }
         is_durable
             .await
             .map_err(|_| Unavailable("the catalog could not be written".into()))?;
@@ -189,8 +193,10 @@ impl Archiver {
         Ok(())
     }
 
-    fn segment_ids(&self) -> usize {
-        (self.index.memory_bytes / MEMORY_BYTES_PER_SEGMENT_ID).clamp(1, SEGMENT_IDS_MAX)
+    fn segment_ids(&self, kind: IdKind) -> usize {
+        // An id with a receipt takes three times the memory.
+        let bytes_per_id = MEMORY_BYTES_PER_SEGMENT_ID * if kind.has_receipts() { 3 } else { 1 };
+        (self.index.memory_bytes / bytes_per_id).clamp(1, SEGMENT_IDS_MAX)
     }
 
     fn new_name(&mut self) -> SegmentName {
@@ -256,7 +262,7 @@ impl<'a> Output<'a> {
     }
 
     async fn extend(&mut self, items: Items<'_>) -> Result<()> {
-        let segment_ids = self.archiver.segment_ids();
+        let segment_ids = self.archiver.segment_ids(self.kind);
         // A memtable of the usual size makes one segment of each kind.
         let ids_max = segment_ids
             * if self.level == 0 {

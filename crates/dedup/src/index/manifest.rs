@@ -70,8 +70,8 @@ impl Manifest {
 
     /// The merge for the level that is furthest over its size, if any is. A full segment has
     /// `segment_ids`.
-    pub(super) fn next_merge(&self, segment_ids: usize) -> Option<Merge> {
-        let merges = IdKind::ALL.map(|kind| self.next_merge_of(kind, segment_ids));
+    pub(super) fn next_merge(&self, segment_ids: impl Fn(IdKind) -> usize) -> Option<Merge> {
+        let merges = IdKind::ALL.map(|kind| self.next_merge_of(kind, segment_ids(kind)));
         let fullest = merges
             .into_iter()
             .flatten()
@@ -177,7 +177,7 @@ mod tests {
                 .collect_vec()
         };
         let merge = manifest
-            .next_merge(10)
+            .next_merge(|_| 10)
             .map(|merge| (numbers(merge.newer), numbers(merge.older)));
         assert_eq!(
             merge,

@@ -38,7 +38,7 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use stratum_model::{Nanos, Version};
 use stratum_wire::message;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 pub use self::{
     archiver::Archiver,
@@ -49,9 +49,9 @@ pub use self::{
 use self::{memtable::Memtable, objects::Result, reader::Reader, validation::PackList};
 use crate::{IdKind, Ids, Item, set::newest_row};
 
-/// Of ids that wait to be written to segments. Within this range, it is half of the index's memory.
+/// Of ids that wait to be written to segments. Within this range, it is a quarter of the index's memory.
 /// The most is seven seconds of the busiest cluster that we design for.
-const UNARCHIVED_BYTES: RangeInclusive<usize> = 16 << 20..=256 << 20;
+const UNARCHIVED_BYTES: RangeInclusive<usize> = 8 << 20..=256 << 20;
 /// A few minutes of that cluster's.
 const WARMED_SEGMENTS_MAX: usize = 512;
 
@@ -87,6 +87,7 @@ pub struct IdIndex {
     memory_bytes: usize,
     tables: Mutex<Tables>,
     proposal: Mutex<Option<Proposal>>,
+    urgent_proposal: Notify,
     reader: Reader,
 }
 
@@ -106,11 +107,12 @@ impl IdIndex {
     /// It is empty until [`IdIndex::restore`].
     pub fn new(store: Arc<dyn SegmentStore>, memory_bytes: usize) -> Self {
         // The rest is for the memtables, and for segments as they are written and merged.
-        let cache_bytes = memory_bytes - (memory_bytes / 2).min(256 << 20);
+        let cache_bytes = memory_bytes - (memory_bytes / 3 * 2).min(640 << 20);
         Self {
             memory_bytes,
             tables: Mutex::default(),
             proposal: Mutex::default(),
+            urgent_proposal: Notify::new(),
             reader: Reader::new(store, cache_bytes),
         }
     }
@@ -131,6 +133,12 @@ impl IdIndex {
     /// Adds a pack that was read from the ledger. They must come in order.
     pub fn replay(&self, pack: Pack) {
         self.tables.lock().active.add(pack.version, pack.ids);
+    }
+
+    /// Ends when a manifest must be written without waiting for a commit, since commits are refused
+    /// until more ids have been archived.
+    pub async fn needs_write(&self) {
+        self.urgent_proposal.notified().await;
     }
 
     /// What to write with `version`.
@@ -187,7 +195,7 @@ impl IdIndex {
     /// Whether so many ids wait to be archived that no more should be added.
     pub fn is_backlogged(&self) -> bool {
         let (least, most) = UNARCHIVED_BYTES.into_inner();
-        self.tables.lock().active.memory_bytes() > (self.memory_bytes / 2).clamp(least, most)
+        self.tables.lock().active.memory_bytes() > (self.memory_bytes / 4).clamp(least, most)
     }
 
     /// Those of `wanted` that were published before this call, with their receipts. An id whose

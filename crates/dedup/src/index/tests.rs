@@ -334,6 +334,27 @@ async fn a_segment_that_stays_unreadable_is_passed_over_unless_the_whole_bucket_
     assert_eq!(leader.find(&ids(0..100)).await.0, [100; 3]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_archiver_that_commits_wait_for_does_not_wait_for_a_commit() {
+    let mut leader = Leader::new(32 << 20);
+    let records = |time| {
+        let mut ids = Ids::default();
+        ids[IdKind::Record] = IdSet::from_ids((0..600_000).map(|hash| Id { time, hash }));
+        ids
+    };
+    leader
+        .ledger
+        .write(&leader.index, &[&records(0)], leader.now);
+    let mut step = Box::pin(leader.archiver.step(leader.now));
+    assert!(futures::poll!(&mut step).is_pending());
+    leader
+        .ledger
+        .write(&leader.index, &[&records(1)], leader.now);
+    assert!(leader.index.is_backlogged());
+    let asks = tokio::time::timeout(Duration::from_secs(1), leader.index.needs_write());
+    tokio::select! { asked = asks => asked.unwrap(), _ = step => panic!("nothing was written") }
+}
+
 #[tokio::test]
 async fn a_commit_may_revise_only_the_receipt_that_it_has_seen() {
     let mut leader = Leader::new(1 << 30);
