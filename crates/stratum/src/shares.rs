@@ -28,6 +28,9 @@ pub fn affordable_idle_connections(memory_bytes: u64) -> usize {
     (memory_bytes.saturating_sub(TIGHT_BYTES) / BYTES_PER_IDLE_CONNECTION).max(64) as usize
 }
 
+/// What a busy leader holds of ids that are on their way into the ledger, and in its buffers.
+const LEDGER_BYTES: u64 = 256 << 20;
+
 /// In bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shares {
@@ -60,7 +63,7 @@ impl Shares {
         let unit = budgeted / weights.iter().sum::<u64>().max(1);
         let [ingest, query, replies, cache, compact] = weights.map(|weight| weight * unit);
         let ids = if weights == [0; 5] {
-            budgeted
+            budgeted - (budgeted / 2).min(LEDGER_BYTES)
         } else {
             memory_bytes / 8
         };
