@@ -117,9 +117,11 @@ async fn a_cut_retry_is_known_on_a_busy_cluster() {
         &b"\x12\x00".repeat(1_000_000),
     ];
     let export = Export::protobuf(Signal::Logs, million_empty_logs.concat());
-    for _ in 0..9 {
+    for _ in 0..12 {
         bed.store(&export).await;
     }
+    // For the ingester to hear of the load from the leader.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     let start = now();
     for ids in [1..101, 1..61, 61..101] {
         bed.store(&spans_of("shop", ids.map(|id| span(1, id, "pay", start))))
