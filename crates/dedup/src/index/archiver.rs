@@ -160,9 +160,7 @@ impl Archiver {
 
         let (durable, is_durable) = oneshot::channel();
         *self.index.proposal.lock() = Some(Proposal { manifest, durable });
-        if self.index.is_backlogged() {
-            self.index.urgent_proposal.notify_one();
-        }
+        self.index.ask_for_write_if_urgent();
         is_durable
             .await
             .map_err(|_| Unavailable("the catalog could not be written".into()))?;

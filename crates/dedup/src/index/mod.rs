@@ -169,6 +169,15 @@ impl IdIndex {
             tables.manifest = Arc::new(manifest);
             durable.send(()).ok();
         }
+        drop(tables);
+        self.ask_for_write_if_urgent();
+    }
+
+    /// Follows each proposal, and each version, which may have left before the proposal was made.
+    fn ask_for_write_if_urgent(&self) {
+        if self.is_backlogged() && self.proposal.lock().is_some() {
+            self.urgent_proposal.notify_one();
+        }
     }
 
     /// The newest that is durable.
