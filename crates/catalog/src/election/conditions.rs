@@ -22,6 +22,8 @@ const NO_SUCH_TAG: &str = "\"00000000000000000000000000000000\"";
 pub const TIMEOUT: Duration = Duration::from_secs(2);
 /// Costs $5 a month at S3's list price.
 const PERIOD: Duration = Duration::from_secs(5);
+/// After a probe that had no answer, as one has not if the leader was paused meanwhile.
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// A leader that has written nothing skips this many probes in a row.
 const IDLE_SKIPS: u32 = 2;
 
@@ -64,10 +66,12 @@ pub async fn until_ignored(around: &Surroundings) -> CatalogError {
             skips += 1;
             continue;
         }
-        match probe(&*around.bucket).await {
-            Ok(()) => (probed_at, skips) = (around.replica.version(), 0),
-            Err(error) if error.is_retryable() => {}
-            Err(error) => return error,
+        while let Err(error) = probe(&*around.bucket).await {
+            if !error.is_retryable() {
+                return error;
+            }
+            sleep(RETRY_PAUSE).await;
         }
+        (probed_at, skips) = (around.replica.version(), 0);
     }
 }

@@ -138,6 +138,21 @@ fn a_leader_whose_lease_has_lapsed_deletes_nothing() {
     });
 }
 
+#[test]
+fn a_probe_of_the_conditions_that_had_no_answer_is_soon_sent_again() {
+    check(10, |cluster| async move {
+        let universe = &cluster.universe;
+        universe.stored.lock().unreachable = Some("probe/conditions");
+        universe.stored.lock().ignores_conditions_since = Some(Instant::now());
+        sleep(universe.millis(16_000..21_000)).await;
+        universe.stored.lock().unreachable = None;
+        sleep(seconds(1)).await;
+        let catalog = cluster.member(LEADER).worker.catalog;
+        let change = catalog.set_retention(cluster.settings.retention);
+        assert!(!matches!(timeout(seconds(1), change).await, Ok(Ok(()))));
+    });
+}
+
 /// Every node's clock is weeks behind, and then the bucket's jumps ahead.
 #[test]
 fn now_is_right_though_no_two_clocks_agree() {
