@@ -13,7 +13,7 @@ A flush asked about its ids for up to 30 s, and then tried to commit for up to 2
 
 ## Fix
 
-A write gets a 503 once it has spent 8 s in all without a leader that answers.
+A write gets a 503 once it has spent 8 s in all without a leader that answers. The run that showed it was repeated once, and no write went without a reply for 20 s.
 
 ## Cost
 
