@@ -23,6 +23,18 @@ pub(crate) enum Tag {
     Request = 10,
 }
 
+/// Whether a sender has left `value` unset, whichever type it gave it.
+pub(crate) fn is_blank(value: &Value) -> bool {
+    match value {
+        Value::Empty => true,
+        Value::Text(text) => text.is_empty(),
+        Value::Bytes(bytes) => bytes.is_empty(),
+        Value::Array(items) => items.is_empty(),
+        Value::Map(entries) => entries.is_empty(),
+        Value::Bool(_) | Value::Int(_) | Value::Double(_) => false,
+    }
+}
+
 /// Hashes the records of one request.
 pub(crate) struct Hasher {
     /// A hash of the tenant, the signal and the idempotency key.
@@ -131,8 +143,12 @@ impl Hasher {
             .word(service)
             .value(uid)
             .number(log.time)
-            .value(&log.body)
-            .finish()
+            .value(&log.body);
+        // An event often has no body, and says with its name what happened.
+        if is_blank(&log.body) {
+            self.text(&log.event_name);
+        }
+        self.finish()
     }
 
     /// As for a log with a uid.

@@ -24,7 +24,7 @@ use stratum_model::{
 
 use crate::{
     Id, IdKind, Item, LegacyDigest, Receipt,
-    digest::{Hasher, Tag},
+    digest::{Hasher, Tag, is_blank},
     evidence::{Row, has_identity, is_certain},
     legacy::LegacyId,
 };
@@ -459,8 +459,7 @@ fn first_bytes(uid: &Value) -> u64 {
 }
 
 fn value_of<'v, 'a>(attributes: &'v Attributes<'a>, key: &str) -> Option<&'v Value<'a>> {
-    attribute(attributes, key)
-        .filter(|value| !matches!(value, Value::Empty) && **value != Value::from(""))
+    attribute(attributes, key).filter(|value| !is_blank(value))
 }
 
 fn capacity_bytes<T>(list: &Vec<T>) -> usize {

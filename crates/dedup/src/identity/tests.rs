@@ -245,6 +245,42 @@ fn a_log_with_a_uid_keeps_its_id_whatever_a_collector_adds() {
 }
 
 #[test]
+fn events_without_a_body_that_share_a_uid_are_told_apart_by_their_names() {
+    let log = Log {
+        attributes: vec![pair(UID_KEY, "order-7")],
+        event_name: "order.placed".into(),
+        ..Log::default()
+    };
+    check_changes(
+        &log,
+        add_log,
+        &[
+            (false, &|_, log| log.attributes.push(pair("gateway", "a"))),
+            (true, &|_, log| log.event_name = "order.paid".into()),
+        ],
+    );
+}
+
+#[test]
+fn a_uid_that_was_left_empty_names_nothing() {
+    for uid in [
+        Value::Empty,
+        "".into(),
+        Value::Bytes(b"".into()),
+        Value::Array(Vec::new()),
+        Value::Map(Vec::new()),
+    ] {
+        let log = Log {
+            attributes: vec![(UID_KEY.into(), uid)],
+            ..Log::default()
+        };
+        let mut builder = builder();
+        add_log(&mut builder, &Origin::default(), &log);
+        assert_eq!(builder.finish().unwrap().request, None, "{log:?}");
+    }
+}
+
+#[test]
 fn any_other_log_is_known_by_all_that_it_says() {
     let log = Log {
         time: 1001,

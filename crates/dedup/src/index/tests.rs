@@ -4,10 +4,11 @@ use std::{collections::BTreeMap, ops::Range};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use stratum_model::{Log, Origin, Signal, Tenant, Value};
 use stratum_wire::{decode, encode};
 
 use super::*;
-use crate::{Id, IdSet, Receipt};
+use crate::{Id, IdSet, IdentityBuilder, Receipt, Selection};
 
 #[derive(Default)]
 struct Bucket {
@@ -509,4 +510,53 @@ async fn a_lost_manifest_is_rebuilt_from_the_segments_that_are_sound() {
     // Merges assert that no two segments of a level overlap.
     leader.commit(&ids(3000..3100), 400).await;
     assert_eq!(leader.find(&wanted).await.0[0], 3100);
+}
+
+/// The GETs that it takes to look up 200 new logs with random uids, after 20,000 such.
+async fn reads_for_random_uids(state_time: bool) -> usize {
+    let ids_of = |numbers: Range<i64>| {
+        let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+        for number in numbers {
+            let (time, uid) = ((number + 1) << 26, blake3::hash(&number.to_le_bytes()));
+            let log = Log {
+                time: if state_time { time } else { 0 },
+                observed_time: Some(time),
+                attributes: vec![("log.record.uid".into(), Value::Text(uid.to_string().into()))],
+                ..Log::default()
+            };
+            builder.add_log(&Origin::default(), &log, Default::default(), time, Ok(()));
+        }
+        Selection::of(&[&builder.finish().unwrap()], &Ids::default()).ids
+    };
+    let mut leader = Leader::new(256 << 10);
+    for first in (0..20_000).step_by(200) {
+        leader.commit(&ids_of(first..first + 200), 0).await;
+    }
+    leader.find(&ids_of(20_000..20_200)).await.1
+}
+
+#[tokio::test]
+async fn random_uids_of_logs_that_state_a_time_are_looked_up_in_one_place() {
+    assert!(reads_for_random_uids(true).await < 20);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a look-up reads a few pages")]
+async fn known_issue_random_uids_of_logs_that_state_no_time_cost_a_read_each() {
+    let reads = reads_for_random_uids(false).await;
+    assert!(reads < 20, "a look-up reads a few pages, not {reads}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the manifest grows far slower than the ids")]
+async fn known_issue_the_manifest_grows_with_every_record() {
+    let (mut leader, mut bytes) = (Leader::new(64 << 10), Vec::new());
+    for round in 0..80 {
+        leader.commit(&ids(round * 100..(round + 1) * 100), 0).await;
+        bytes.push(leader.ledger.manifest.len());
+    }
+    assert!(
+        bytes[79] < 2 * bytes[19],
+        "the manifest grows far slower than the ids"
+    );
 }

@@ -196,3 +196,21 @@ fn a_request_that_an_earlier_release_stored_is_known_but_for_what_it_refused() {
     check("span@3 !span@1 span@2", 2, 3, "-+");
     check("span@3 !span@1 !span@2", 1, 3, "-");
 }
+
+#[test]
+#[should_panic(expected = "a piece of what an earlier release stored is left out")]
+fn known_issue_a_retry_that_is_cut_across_the_upgrade_is_doubled() {
+    let receipt = Receipt {
+        oldest_row: 3,
+        newest_row: 3,
+        ..Receipt::default()
+    };
+    let whole = identity("span@1 span@2 span@3").legacy_request.unwrap();
+    let mut stored = Ids::default();
+    stored[IdKind::Request] = IdSet::from_iter([(whole, Some(receipt))]);
+    assert_eq!(
+        store(&mut stored, &[identity("span@1 span@2")]),
+        ["--"],
+        "a piece of what an earlier release stored is left out"
+    );
+}

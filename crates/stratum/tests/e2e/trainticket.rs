@@ -3,7 +3,9 @@
 //! They are a day of TrainTicket, from the data set of the Nezha paper; CONTRIBUTING.md says where
 //! the tests look for it.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use futures::{StreamExt, stream};
 use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
@@ -211,30 +213,48 @@ fn log_exports(logs: &[LogRow]) -> impl Iterator<Item = Export> {
     })
 }
 
-/// Returns how many records were rejected.
-async fn send_all(bed: &Bed, exports: impl Iterator<Item = Export>) -> usize {
+/// Returns the fewest and the most records that can have been left out. The two differ only if a
+/// request was retried, since its records may then equal those of its own first try.
+async fn send_all(bed: &Bed, exports: impl Iterator<Item = Export>) -> RangeInclusive<usize> {
     let fleet = bed.cluster.fleet("ingest");
-    let acks = stream::iter(exports).map(async |export| fleet.send(&export).await.unwrap());
-    let rejected = acks.buffer_unordered(4).map(|ack| ack.rejected as usize);
-    rejected.fold(0, async |sum, count| sum + count).await
+    let send = async |export: Export| {
+        let attempts = Cell::new(0);
+        let sending = fleet.retry(|client| {
+            attempts.set(attempts.get() + 1);
+            client.send(&export)
+        });
+        let ack = sending.await.unwrap();
+        let most = ack.rejected as usize;
+        (ack.after(attempts.get()).rejected as usize, most)
+    };
+    let rejected = stream::iter(exports).map(send).buffer_unordered(4);
+    let rejected: Vec<(usize, usize)> = rejected.collect().await;
+    rejected.iter().map(|it| it.0).sum()..=rejected.iter().map(|it| it.1).sum()
 }
 
 /// The data set has collected some lines twice, to the nanosecond. Without a key, and each in a block
-/// of its own, the second cannot be told from a retry.
+/// of its own, the second cannot be told from a retry. A repeated span is taken for one.
 #[tokio::test]
 async fn without_keys_each_line_is_either_stored_or_counted_as_rejected() {
-    let Some(logs) = read("logs.csv.zst", |log: &LogRow| &log.trace_id) else {
+    let logs = read("logs.csv.zst", |log: &LogRow| &log.trace_id);
+    let Some((logs, spans)) = logs.zip(read_spans()) else {
         return;
     };
     let bed = Bed::start([node("all").flag("retention", "36500d")]).await;
     let rejected = send_all(&bed, log_exports(&logs)).await;
-    assert_eq!(bed.count("logs").await as usize + rejected, logs.len());
+    let left_out = logs.len() - bed.count("logs").await as usize;
+    assert!(rejected.contains(&left_out), "{left_out}, {rejected:?}");
     let mut seen = BTreeSet::new();
     let storable = logs.iter().filter(|log| log.time_unix_nano > 0);
     let different = storable
         .map(LogRow::expected)
         .filter(|row| seen.insert(row.to_string()));
     assert_rows(&bed, LogRow::SELECT, different).await;
+
+    assert_eq!(send_all(&bed, span_exports(&spans)).await, 0..=0);
+    let different = spans.iter().map(SpanRow::expected);
+    let different = different.filter(|row| seen.insert(row.to_string()));
+    assert_rows(&bed, SpanRow::SELECT, different).await;
 }
 
 /// Each request has a key, which says that all of it is meant.
@@ -251,7 +271,7 @@ async fn trainticket_comes_back_exactly() {
     let exports = exports.map(|(number, export)| export.with_key(number.to_string()));
     let rejected = send_all(&bed, exports).await;
     let unstorable = logs.extract_if(.., |log| log.time_unix_nano <= 0).count();
-    assert_eq!(rejected, unstorable);
+    assert_eq!(rejected, unstorable..=unstorable);
 
     let mut span_counts = BTreeMap::<&str, usize>::new();
     spans
