@@ -16,3 +16,7 @@ The test on real data expects every repeated row again, when it sends keys.
 
 ## Cost
 A change of protocol: a true retry of a few logs, or of logs with coarse times, now gets a `partial_success`, which clients log. `stratum_ingest_rejected_records_total` counts those under a reason of their own.
+
+## Review
+A second engineer compared the code with the rule, and the replaced tests with the old ones. The checker, the simulation and `retries::` are as strict as they were. The test on TrainTicket had stopped sending spans without a key,
+which it does again, and its count of rejected lines would have been wrong after any retry.

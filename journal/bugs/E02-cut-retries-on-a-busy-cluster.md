@@ -15,3 +15,7 @@ and no segment or merge is larger than that share allows. The archiver then has 
 
 ## Cost
 See [record-ids.md](../record-ids.md#what-it-costs).
+
+## Review
+A second engineer sent 9 million logs in 75 s to a node with 256 MiB. Every request got a 200, the count was exact, and the node peaked at 176 MiB. With times scattered over a day, on a node with 512 MiB, acks slowed from 0.2 s to over 2 s within 3 million logs,
+since their ids lie in many pages.

@@ -15,3 +15,7 @@ Every pair of neighbours in a block with an identity has an id. Stored pairs are
 
 ## Cost
 Logs with coarse times now have an id each, as others had. A flushed file's lineage holds the times of its rows.
+
+## Review
+A second engineer sent 1,250 requests of blocks that were cut and regrouped at random to three nodes: spans with one id, and logs with fine, coarse or no times and with reused uids. Clients hung up, the leader was killed,
+`ids/` was deleted, and the catalog was recovered with and without `ids/`. None of 18,864 records was lost or doubled.

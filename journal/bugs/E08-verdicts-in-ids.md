@@ -14,3 +14,6 @@ No id covers a verdict. The receipt of a request or a block holds the range of t
 
 ## Cost
 A retry's `partial_success` is now its own verdict, and not that of the first try. Blocks have receipts, of about 10 stored bytes.
+
+## Review
+A second engineer had e3ae1b8 refuse half of a request as too old, then upgraded, raised the retention, and sent it twice more, and again after a recovery. Each record was stored once.

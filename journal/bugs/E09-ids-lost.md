@@ -15,3 +15,6 @@ and when a listing shows it missing, which it checks on taking the lead and ever
 
 ## Cost
 Twice the bytes and the PUTs for ids, and two more listings an hour.
+
+## Review
+In the run of [E06](E06-cut-block-with-coarse-times.md#review), `ids/` was deleted twice, once with the catalog. Nothing was doubled. A segment of e3ae1b8 got its second copy.

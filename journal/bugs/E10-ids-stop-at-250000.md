@@ -14,3 +14,6 @@ A request has all its ids, or gets a 413 that says to send smaller batches. The 
 
 ## Cost
 A request of more records than that, with an identity, used to be taken. A call to the leader may have 96 MiB, not 32.
+
+## Review
+A second engineer read the code, and found no record that is stored without its ids. No other case was run.

@@ -14,3 +14,6 @@ What is hashed is the decoded record (`dedup/src/digest.rs`). So the encoding, t
 
 ## Cost
 See [record-ids.md](../record-ids.md#what-it-costs).
+
+## Review
+A second engineer checked that the hash covers every decoded field of a log without a uid, each with its length. No other case was run.

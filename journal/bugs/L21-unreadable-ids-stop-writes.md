@@ -15,3 +15,6 @@ It is tried again every 10 s. A merge waits an hour before it gives up those ids
 
 ## Cost
 While both copies are unreadable, the retries that they knew are stored twice. A failed read costs one more GET, to see whether the bucket answers.
+
+## Review
+A second engineer read the code for a way to pass over a segment while the whole bucket fails, and found none. No other case was run.
