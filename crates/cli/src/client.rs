@@ -1,7 +1,7 @@
 //! Requests to a node, and its refusals as [`Failure`]s.
 //!
 //! Invariant: every answer passes through [`Client::read`] or [`Client::query`], which warn on stderr
-//! if it is stale. No command has to remember to.
+//! if it is stale, or rests on the spans of only some times. No command has to remember to.
 
 use std::{
     error::Error,
@@ -52,6 +52,7 @@ pub struct Client {
     key: Option<String>,
     /// Whether the last answer was stale, so that a run of them gets one warning.
     was_stale: Arc<AtomicBool>,
+    has_told_reach: Arc<AtomicBool>,
 }
 
 /// What every answer to a query says of itself.
@@ -67,9 +68,17 @@ pub struct Stats {
 struct Line {
     #[serde(default)]
     stale: bool,
+    related: Option<Reach>,
     progress: Option<f64>,
     /// Of a failure.
     status: Option<u16>,
+}
+
+/// The times of the spans that `in_trace:` and `under:` looked at.
+#[derive(Deserialize)]
+struct Reach {
+    from: String,
+    to: Option<String>,
 }
 
 impl Connection {
@@ -90,6 +99,7 @@ impl Connection {
             url: format!("{scheme}{}", self.url.trim_end_matches('/')),
             key: self.key.clone(),
             was_stale: Arc::default(),
+            has_told_reach: Arc::default(),
         })
     }
 }
@@ -167,9 +177,10 @@ impl Client {
                         draw(&self.decode(&line)?, &mut text)?;
                         preview.show(&String::from_utf8_lossy(&text), progress)?;
                     }
-                    Line { stale, .. } => {
+                    Line { stale, related, .. } => {
                         drop(preview);
                         self.note_staleness(stale);
+                        self.note_reach(related);
                         return self.decode(&line);
                     }
                 }
@@ -222,6 +233,7 @@ impl Client {
         if status.is_success() || has_stale_header {
             let line: Line = serde_json::from_slice(&body).unwrap_or_default();
             self.note_staleness(has_stale_header || line.stale);
+            self.note_reach(line.related);
         }
         match status.is_success() {
             true => Ok(body),
@@ -232,6 +244,17 @@ impl Client {
     fn note_staleness(&self, is_stale: bool) {
         if !self.was_stale.swap(is_stale, Relaxed) && is_stale {
             warn("STALE: this node cannot reach the catalog, so the newest records may be missing");
+        }
+    }
+
+    fn note_reach(&self, reach: Option<Reach>) {
+        if let Some(Reach { from, to }) = reach
+            && !self.has_told_reach.swap(true, Relaxed)
+        {
+            let end = to.map_or("on".to_owned(), |to| format!("to {to}"));
+            warn(inert(&format!(
+                "in_trace: and under: saw only the spans from {from} {end}; widen the range for longer traces"
+            )));
         }
     }
 

@@ -221,6 +221,32 @@ fn what_has_two_readings_is_told_by_its_surroundings() {
 }
 
 #[test]
+fn a_regular_expression_that_has_pairs_or_keywords_stays_one() {
+    for regex in [
+        "a OR b",
+        "WHERE a=1 AND b=2",
+        "SELECT .* AND b",
+        "SELECT .* AND id=",
+        r"SELECT .* AND b=\d+",
+        "failed with status:.*",
+        r"failed for user_id=\d+",
+        "failed for user_id=55",
+        "failed state=open",
+        "connect to db.example.com:5432",
+        "unknown host:.*",
+        "run --port=80",
+    ] {
+        for (field, column) in [("", "body"), ("host:", "host")] {
+            let flags = if regex.contains('.') { "(?-s)" } else { "" };
+            let expected = format!("regexp_like({column}, '{flags}{regex}')");
+            check(Logs, &format!("{field}/{regex}/"), &expected);
+        }
+    }
+    check_mistake(Logs, "message:«/failed for user_id=/»", "in quotes");
+    check_mistake(Logs, "error:«/connection error:/»", "in quotes");
+}
+
+#[test]
 fn narrowing_keeps_the_steps_that_choose_rows() {
     let check = |query, expected| {
         assert_eq!(

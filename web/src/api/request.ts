@@ -31,6 +31,8 @@ export interface Answer {
   snapshot: number;
   partial: boolean;
   stale: boolean;
+  /** Of a search with `in_trace:` or `under:`: the times of the spans that they looked at. */
+  related?: { from: string; to: string | null };
   stats: { elapsed_ms: number; bytes_read: number; requests: number; bytes_total?: number };
 }
 

@@ -59,11 +59,12 @@ export function useResults(asked: api.Scope, isLive: boolean) {
     isLive ? pinned : undefined,
     counted?.step_ms ?? (histogram.error ? UNDRAWN_STEP_MS : undefined),
   );
-  // The browser's clock may be wrong, so it is trusted only for how much time has passed.
-  const nowMs = Date.parse(counted?.to ?? "") + Date.now() - histogram.dataUpdatedAt;
+  // The browser's clock may be wrong, so it is trusted only for how much time has passed. The counts end now, or as far
+  // ahead as a sender's fast clock has stamped a match, and both ends then move on at the same pace.
+  const endMs = Date.parse(counted?.to ?? "") + Date.now() - histogram.dataUpdatedAt;
   const preview = histogram.isFetching ? soFar : undefined;
   const counts = useMemo(
-    () => (counted && tail.last ? advance(counted, tail.arrivals, nowMs) : (preview ?? histogram.data)),
+    () => (counted && tail.last ? advance(counted, tail.arrivals, endMs) : (preview ?? histogram.data)),
     [histogram.data, preview, tail.arrivals],
   );
 

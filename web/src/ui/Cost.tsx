@@ -2,7 +2,7 @@
 
 import type { Answer } from "../api/request";
 import { useStatus } from "../api/status";
-import { duration } from "../time/format";
+import { clock, day, duration, period, timeZone } from "../time/format";
 import { Icon } from "./Icon";
 import { bytes, plural } from "./numbers";
 
@@ -21,8 +21,19 @@ export function Cost({ answers }: Props) {
     <span className="cost" title={detail}>
       {known.some((answer) => answer.partial) && <b className="flag partial">Partial</b>}
       {known.some((answer) => answer.stale) && <b className="flag stale">Stale</b>}
+      {known[0].related && <Reach {...known[0].related} />}
       {duration(Math.max(1, Math.round(sum("elapsed_ms"))) * 1e6)} · read {bytes(sum("bytes_read"))} of{" "}
       {bytes(totalBytes)}
+    </span>
+  );
+}
+
+function Reach({ from, to }: NonNullable<Answer["related"]>) {
+  const [zone, fromMs] = [timeZone.use(), Date.parse(from)];
+  return (
+    <span title="in_trace: and under: saw no span outside these times. Widen the range for longer traces.">
+      related spans{" "}
+      {to ? period(fromMs, Date.parse(to), zone) : `since ${day(fromMs, zone)} ${clock(fromMs, zone, 1000)}`} ·{" "}
     </span>
   );
 }

@@ -41,8 +41,8 @@ impl Parser<'_> {
         let Some(pattern) = self.between_slashes() else {
             return Ok(None);
         };
-        let is_assigned = self.text[..start].last() == Some(&'=');
-        match is_two_terms(&pattern, scope.field, is_assigned) {
+        let before = self.text[..start].last().copied();
+        match is_two_terms(&pattern, scope.field, before) {
             Some(false) => self.checked_regex(start, pattern).map(Some),
             Some(true) => {
                 self.at = start;
@@ -56,35 +56,71 @@ impl Parser<'_> {
     }
 }
 
-/// Of the text between two slashes, the first of which starts a value of `field`. `None` if it could
-/// well be either.
-fn is_two_terms(between: &str, field: Option<&str>, is_assigned: bool) -> Option<bool> {
-    let is_plain = |text: &str| !text.contains(['\\', '^', '$', '[', '(', '|', '+']);
+/// Of the text between two slashes, the first of which starts a value of `field` and follows the
+/// character `before`. `None` if it could well be either.
+///
+/// As terms, it would have to end in a path, such as `route:/` or `dir:tmp/`. What ends in `id=5` or
+/// `id=\d+` is a regular expression, whatever else it has.
+fn is_two_terms(between: &str, field: Option<&str>, before: Option<char>) -> Option<bool> {
     let words = Vec::from_iter(between.split(char::is_whitespace));
     let [first, middle @ .., last] = &words[..] else {
         return Some(false);
     };
-    if !is_plain(first) {
+    let term = last.trim_start_matches('(');
+    let term = term.strip_prefix('-').unwrap_or(term);
+    let term = term.trim_start_matches('(');
+    let (name, separator, value) = split_field(term).unwrap_or(("", "", term));
+    let is_folder = value.starts_with(char::is_alphabetic) && value.chars().all(continues_name);
+    if first.contains(['\\', '^', '$', '[', '(', '|', '+']) || !value.is_empty() && !is_folder {
         return Some(false);
     }
-    let term = last.trim_start_matches(['-', '(']);
-    let (name, rest) = term.split_at(term.find(|it| !continues_name(it)).unwrap_or(term.len()));
-    let has_field =
-        name.starts_with(starts_name) && (rest.starts_with([':', '=']) || rest.starts_with("!="));
-    let field = field.filter(|&it| it != "body");
+
+    let is_operator = |word: &str| ["OR", "AND", "NOT"].contains(&word);
     let has_operator = middle.iter().any(|it| ["OR", "AND"].contains(it));
     let is_negated = last.starts_with('-') || middle.last() == Some(&"NOT");
     let has_step = middle.contains(&"where") && between.contains('|');
-    if has_operator && (has_field || term.is_empty() || field.is_some())
-        || has_field && (is_negated || has_step)
-    {
+    let is_joined = has_operator || is_negated;
+    let is_in_brackets = field.is_some() && !matches!(before, Some(':' | '='));
+    if field == Some(name) && is_joined || has_operator && is_in_brackets {
         return Some(true);
     }
-    match field.filter(|_| has_field) {
-        Some(own) if is_assigned || own == name || name.contains(['.', '_']) => Some(true),
-        // As in `message:/failed with code=5/`.
-        Some(_) if rest.starts_with('=') && rest != "=" => Some(false),
-        Some(_) if is_plain(between) => None,
-        _ => Some(false),
+
+    let is_bare = |word: &str| {
+        let word = word.trim_start_matches(['-', '(']);
+        !is_operator(word) && !word.contains('"') && split_field(word).is_none()
+    };
+    let is_regex = |word: &&str| is_bare(word) && (word.contains(".*") || word.contains('\\'));
+    let is_prose = (words[..words.len() - 1].windows(2))
+        .any(|pair| !is_operator(pair[0]) && is_bare(pair[1]) && !has_step);
+    if is_regex(first) || middle.iter().any(is_regex) || is_prose && is_folder {
+        return Some(false);
     }
+    if name.is_empty() {
+        let follows_operator = middle.last().is_some_and(|it| is_operator(it));
+        return Some(value.is_empty() && has_operator && follows_operator);
+    }
+    // As in `message:/failed state=open/`.
+    let is_assigned = before == Some('=');
+    if is_folder && separator == "=" && !is_assigned {
+        return Some(false);
+    }
+    let is_of_field = field.is_some_and(|it| it != "body");
+    let is_plainly_field = match separator {
+        "=" => is_assigned && field != Some(name),
+        _ => name.contains('.'),
+    };
+    match (is_joined || has_step, is_of_field) {
+        (true, _) => (!is_prose).then_some(true),
+        (false, true) => (is_plainly_field && !is_prose && !is_folder).then_some(true),
+        (false, false) => Some(false),
+    }
+}
+
+/// The name, the comparison and the value of a word such as `host:web-1`.
+fn split_field(word: &str) -> Option<(&str, &str, &str)> {
+    let (name, rest) = word.split_at(word.find(|it| !continues_name(it))?);
+    let separators = ["!=", ":", "=", "<", ">"];
+    let separator = separators.into_iter().find(|it| rest.starts_with(it))?;
+    name.starts_with(starts_name)
+        .then(|| (name, separator, &rest[separator.len()..]))
 }

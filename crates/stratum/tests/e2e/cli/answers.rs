@@ -58,6 +58,19 @@ async fn every_command_and_route_says_that_it_is_stale() {
 }
 
 #[tokio::test]
+async fn a_search_says_once_how_far_its_relations_looked() {
+    let shell = Shell::new().await;
+    shell.store_bodies(["paid".into()]).await;
+    for steps in ["", " | stats count()"] {
+        let query = format!("paid -in_trace:(status:error){steps}");
+        let outcome = shell.run(&["search", &query]).await;
+        let told = outcome.err.matches("saw only the spans from").count();
+        assert_eq!(told, 1, "{outcome:?}");
+    }
+    assert_eq!(shell.run(&["search", "paid"]).await.err, "");
+}
+
+#[tokio::test]
 async fn patterns_say_that_they_are_cut() {
     let shell = Shell::new().await;
     shell
