@@ -242,7 +242,12 @@ fn a_regular_expression_that_has_pairs_or_keywords_stays_one() {
             check(Logs, &format!("{field}/{regex}/"), &expected);
         }
     }
-    check_mistake(Logs, "message:«/failed for user_id=/»", "in quotes");
+    check(
+        Logs,
+        "attributes.message:/request error:/",
+        "regexp_like(attributes['message'], 'request error:')",
+    );
+    check_mistake(Logs, "r:«/failed for user_id=/»", "in quotes");
     check_mistake(Logs, "error:«/connection error:/»", "in quotes");
 }
 

@@ -104,7 +104,7 @@ fn is_two_terms(between: &str, field: Option<&str>, before: Option<char>) -> Opt
     if is_folder && separator == "=" && !is_assigned {
         return Some(false);
     }
-    let is_of_field = field.is_some_and(|it| it != "body");
+    let is_of_field = field.is_some_and(|it| !holds_prose(it));
     let is_plainly_field = match separator {
         "=" => is_assigned && field != Some(name),
         _ => name.contains('.'),
@@ -114,6 +114,12 @@ fn is_two_terms(between: &str, field: Option<&str>, before: Option<char>) -> Opt
         (false, true) => (is_plainly_field && !is_prose && !is_folder).then_some(true),
         (false, false) => Some(false),
     }
+}
+
+/// Whether the field's name says that its values are sentences, and so seldom paths.
+fn holds_prose(field: &str) -> bool {
+    let last = field.rsplit(['.', '_']).next().unwrap_or(field);
+    ["body", "message", "msg"].contains(&last)
 }
 
 /// The name, the comparison and the value of a word such as `host:web-1`.
