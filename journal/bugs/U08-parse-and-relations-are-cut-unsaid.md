@@ -16,3 +16,6 @@ An answer that has a relation gives the times of the spans that it looked at, as
 
 ## Cost
 A long line takes longer to parse. A pattern of over 256 positions is refused where it meets a line of 1 MiB. Replies have one more field.
+
+## Review
+A second engineer found that neither the web UI nor the command line showed `related`. The UI now has it beside an answer's cost, and the command line says it once on stderr (`cli::answers::a_search_says_once_how_far_its_relations_looked`).

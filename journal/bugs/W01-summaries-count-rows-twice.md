@@ -18,3 +18,6 @@ The new fuzzer makes days of thin and dense minutes, cuts their summaries, and m
 
 ## Cost
 A few set operations for each service that a tile leaves open. No format changes.
+
+## Review
+A second engineer read the steps against the ledger, ran the fuzzer with 14 seeds, and compared about 3,700 answers with DuckDB's on stores that e3ae1b8 had summarized and this release then merged. None was wrong, and the ledger refused none.

@@ -14,3 +14,6 @@ The reach is fixed once, from the range that was asked, and every piece uses it.
 
 ## Cost
 Where both sides are large, each piece now reads the matching spans of the whole range. A cursor has two more parts, and one from an older release is refused.
+
+## Review
+A second engineer paged through 25,000 traces whose failed span is up to 100 minutes from their logs: `in_trace:`, `under:` and its negation, in both orders and sorted. Each row came once, and the counts agreed.

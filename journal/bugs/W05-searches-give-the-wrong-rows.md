@@ -24,3 +24,14 @@ Numbers were floats, and `inf` was one. `parse json` tried only the first `{`. A
 A pair with punctuation at an end, such as `user="bob"`, reads bodies where summaries used to count it, and `service.name:x` is no longer answered from rollups as `service:x` is.
 A count without a `to` makes one more scan, of the files that reach beyond now. SQL gains `as_number`, and `nanvl` is no longer worked out in scans.
 Groups that tie are in the order of their keys' bytes, as they already were under a `limit`. `Scalar::Number` has a new number on the wire.
+
+## Review
+A second engineer gave e3ae1b8 and the fix about 120 searches, and 1,489 that were cut from real log lines. The fix had broken two kinds, which are mended:
+
+- A regular expression with a pair or a keyword, such as `message:/failed for user_id=\d+/` or `/a=1 AND b=2/`, was read as several terms and found nothing, or was refused. Now only what could end in a path may be terms
+  (`tests::a_regular_expression_that_has_pairs_or_keywords_stays_one`). Both readings of `error:/connection error:/` remain likely, so it is refused.
+- A pasted pair was missed if a colour code lay elsewhere than at its `=`, or if JSON had escaped a tab, a colour code or the `=` (`pasted::tests::a_pair_is_found_however_it_is_coloured_or_escaped`).
+  Beyond 100 characters, the punctuation is now checked in the first and the last 100.
+
+A histogram without a `to` gets longer bars if a match is stamped hours ahead. The web UI's live chart moves both ends on at the same pace, so it loses no rows by that.
+The tests that the fix changed only have the new SQL in their expectations.

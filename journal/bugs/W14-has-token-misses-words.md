@@ -20,3 +20,6 @@ scan. They also ask for such an index or summary to be derived again, as for a d
 ## Cost
 Footers and entries have a new field. After the upgrade, searches for words and ids scan the older data until compactors have derived its indexes and summaries again, which reads each data file once for each kind.
 An older file that is never merged again goes without its filters of words and its templates until it expires. Look-ups by trace, and counts that read no body, are as fast as before.
+
+## Review
+A second engineer had e3ae1b8 write, index and summarize two stores, and then had this release serve them, merge them and add late rows. About 3,700 answers all agreed with DuckDB's, before and while older objects were derived again.

@@ -14,3 +14,6 @@ It is printed from the whole pipeline. The steps after `stats` become a `SELECT`
 
 ## Cost
 The `sql` of a query with steps is longer, and its columns have the search's names.
+
+## Review
+A second engineer ran the SQL of about 120 searches in the present dialect. Each table was the same, and each search for rows had as many.

@@ -15,3 +15,6 @@ Each service's count is then divided among its callers as that sample is.
 
 ## Cost
 Beyond a million spans, a request makes the join twice, and one look-up of up to 1,000 traces.
+
+## Review
+A second engineer read the join and the look-up of parents, and found no fault. No other case was run.

@@ -14,3 +14,6 @@ It tests the field, the attributes and the resource. `w3c.tracestate` is such a 
 
 ## Cost
 `error=true` can no longer pass over every row group that has no failed span, unless footers show that it lacks the attribute too.
+
+## Review
+A second engineer tried `error=true` and `error=false` on spans with a failed status, a boolean attribute, a text attribute, and a status that the attribute contradicts. Each was found by the tags that it shows.

@@ -18,3 +18,6 @@ Unkeyed hashes remain where a collision cannot change a count: the keys of index
 
 ## Cost
 BLAKE3 in place of XXH3, once for each morsel, tile and read. A join's filter has a new variant on the wire.
+
+## Review
+A second engineer went through the uses of unkeyed hashes in all crates. On the query side none stands for an identity.

@@ -14,3 +14,6 @@ The node writes the start into the request before it runs it, so a peer, or a se
 
 ## Cost
 None.
+
+## Review
+A second engineer read the passing on for races, and found none. No other case was run.
