@@ -7,9 +7,12 @@ use std::{
 
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::{Value, value::RawValue};
-use stratum_model::{Level, Nanos, SpanId, TraceId};
+use stratum_model::{Level, SpanId, TraceId};
 
-use super::{source::LINE_BYTES_MAX, text_line::Calendar};
+use super::{
+    source::LINE_BYTES_MAX,
+    text_line::{Calendar, Stamp},
+};
 
 /// Deeper objects stay JSON.
 const DEPTH_MAX: usize = 4;
@@ -20,7 +23,7 @@ const REPEATED_BYTES_MAX: usize = LINE_BYTES_MAX;
 /// What is known of one line.
 #[derive(Debug, Default, PartialEq)]
 pub struct Fields {
-    pub time: Option<Nanos>,
+    pub time: Option<Stamp>,
     pub level: Option<Level>,
     pub message: Option<String>,
     pub service: Option<String>,
@@ -191,7 +194,10 @@ mod tests {
         };
         let line = r#"{"level":50,"time":1798776000250,"msg":"no","service":{"name":"pay"},"traceId":"?","a":{"b":[1]}}"#;
         let expected = Fields {
-            time: Some(1_798_776_000_250_000_000),
+            time: Some(Stamp {
+                time: 1_798_776_000_250_000_000,
+                is_year_guessed: false,
+            }),
             level: Some(Level::Error),
             message: Some("no".into()),
             service: Some("pay".into()),

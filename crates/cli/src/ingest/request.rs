@@ -14,7 +14,7 @@ use stratum_model::Nanos;
 
 use super::{
     json_line::{self, Fields},
-    text_line::{Calendar, find_level},
+    text_line::{Calendar, Stamp, find_level},
     uid::{self, Uids},
 };
 
@@ -30,7 +30,7 @@ pub struct Encoder {
     host: Option<String>,
     calendar: Calendar,
     /// The last time that a line stated, and how many lines have had it since.
-    last_time: Option<(Nanos, Nanos)>,
+    last_time: Option<(Stamp, Nanos)>,
     uids: Option<Uids>,
     /// The last piece did not end its line.
     is_within_line: bool,
@@ -94,7 +94,14 @@ impl Encoder {
         if bytes_of(&origin, &log) > RECORD_BYTES_MAX {
             (origin, log) = (Origin::default(), record(&line, as_text()));
         }
-        log.time_unix_nano = time.unwrap_or(0) as u64;
+        match time {
+            // The row gets this time all the same, but it is no part of the log's identity.
+            Some(it) if it.is_year_guessed && uid.is_some() => {
+                log.observed_time_unix_nano = it.time as u64
+            }
+            Some(it) => log.time_unix_nano = it.time as u64,
+            None => {}
+        }
         if !log.attributes.iter().any(|it| it.key == uid::KEY) {
             log.attributes
                 .extend(uid.map(|uid| attribute(uid::KEY.into(), uid.into())));
@@ -141,15 +148,17 @@ impl Encoder {
     /// A line without a time, such as a stack frame, has that of the line before. Lines of one time
     /// go a nanosecond apart, to keep their order. Before any time is stated the server must
     /// choose: this clock would differ next run.
-    fn time(&mut self, stated: Option<Nanos>) -> Option<Nanos> {
+    fn time(&mut self, stated: Option<Stamp>) -> Option<Stamp> {
         self.last_time = match self.last_time {
             Some((last, repeats)) if stated.is_none_or(|stated| stated == last) => {
                 Some((last, repeats + 1))
             }
             _ => stated.map(|stated| (stated, 0)),
         };
-        self.last_time
-            .map(|(time, repeats)| time.saturating_add(repeats))
+        self.last_time.map(|(last, repeats)| Stamp {
+            time: last.time.saturating_add(repeats),
+            ..last
+        })
     }
 }
 

@@ -65,17 +65,29 @@ pub struct Calendar {
     pub written: Option<DateTime<Utc>>,
 }
 
+/// The time of a line.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Stamp {
+    pub time: Nanos,
+    /// Another run may then guess otherwise.
+    pub is_year_guessed: bool,
+}
+
 impl Calendar {
-    pub fn find_time(self, line: &str) -> Option<Nanos> {
+    pub fn find_time(self, line: &str) -> Option<Stamp> {
         let head = head(line);
         let found = TIMES.iter().filter_map(|pattern| {
             let mut times = pattern.captures_iter(head);
             times.find(|parts| is_header(&head[..parts.get_match().start()]))
         });
         let first = found.min_by_key(|parts| parts.get_match().start());
-        first
-            .and_then(|parts| self.assemble(&parts))
-            .or_else(|| since_epoch(line.split(' ').next()?))
+        let (time, is_year_guessed) = first
+            .and_then(|parts| Some((self.assemble(&parts)?, parts.name("year").is_none())))
+            .or_else(|| Some((since_epoch(line.split(' ').next()?)?, false)))?;
+        Some(Stamp {
+            time,
+            is_year_guessed,
+        })
     }
 
     fn assemble(self, parts: &Captures) -> Option<Nanos> {
@@ -151,9 +163,11 @@ mod tests {
             zone: "+01:00".parse().unwrap(),
             written: "2027-01-02T00:00:00Z".parse().ok(),
         };
-        let found = calendar
-            .find_time(line)
-            .map(|time| DateTime::from_timestamp_nanos(time).naive_utc().to_string());
+        let found = calendar.find_time(line).map(|it| {
+            DateTime::from_timestamp_nanos(it.time)
+                .naive_utc()
+                .to_string()
+        });
         assert_eq!(
             (
                 found.as_deref().unwrap_or(""),

@@ -97,17 +97,27 @@ async fn a_missing_year_is_guessed_from_when_the_file_was_written() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the first line is stored twice")]
-async fn known_issue_a_line_without_a_year_is_doubled_once_its_file_has_grown_for_a_year() {
+async fn a_line_is_stored_once_though_a_later_run_guesses_another_year() {
     let shell = Shell::with_long_retention().await;
     for day in ["2024-06-01T12:00:00Z", "2025-06-02T12:00:00Z"] {
         let time: DateTime<Utc> = day.parse().unwrap();
         shell.append_syslog(time, day, time.into());
         shell.piped(&["ingest", "syslog"]).await;
     }
+    let years = "SELECT CAST(extract(year FROM time) AS INT) FROM logs ORDER BY 1";
+    assert_eq!(shell.bed.rows(years).await, json!([[2024], [2025]]));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the second day's line is left out")]
+async fn known_issue_two_generations_that_begin_with_equal_bytes_share_those_lines() {
+    let shell = Shell::new().await;
+    for name in ["backup-20270101.log", "backup-20270102.log"] {
+        shell.append(name, "backup failed\n");
+        shell.piped(&["ingest", name]).await;
+    }
     let count = shell.bed.count("logs").await;
-    assert!(count >= 2, "a line is lost");
-    assert_eq!(count, 2, "the first line is stored twice");
+    assert_eq!(count, 2, "the second day's line is left out");
 }
 
 #[tokio::test]
