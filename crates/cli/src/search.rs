@@ -190,7 +190,10 @@ async fn table(client: &Client, args: &Args, request: &Value) -> Result<()> {
         return Err(Failure::NothingFound("nothing matches".into()));
     }
     if answer.more {
-        output::warn("more rows match: go on with `| limit N`");
+        output::warn(format!(
+            "more rows match than these {}: go on with a larger `| limit N`. If the rows are too long for one table, leave out `fields`",
+            answer.rows.len()
+        ));
     }
     sql::print(&answer, args.scope.json)
 }

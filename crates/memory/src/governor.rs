@@ -8,6 +8,8 @@
 //!   stopped as it becomes large, and small ones go on.
 //! - Above the *hard limit* it no longer counts on what is about to be freed, and spares only the
 //!   very small.
+//! - In a *small process* the code and the allocator's own pages alone can pass both limits. Stopping
+//!   queries cannot cure that, so there they may always hold a little between them.
 
 use std::{cmp::Reverse, fmt, sync::Arc};
 
@@ -21,8 +23,12 @@ const HARD_PERCENT: usize = 91;
 const LARGE_BYTES: usize = 32 << 20;
 /// Enough for a look-up.
 const SPARED_BYTES_MAX: usize = 4 << 20;
-/// About what a node that does nothing has resident, with its code.
-const IDLE_BYTES: usize = 160 << 20;
+/// About what a node has resident between queries, with its code, once it has answered a few.
+const IDLE_BYTES: usize = 320 << 20;
+/// A process is small if its limit is less.
+pub const SMALL_PROCESS_BYTES: usize = 512 << 20;
+/// What the meters of a small process may always hold between them. Enough for a search's first screen.
+const ALLOWANCE_BYTES: usize = 64 << 20;
 
 type ResidentBytes = Box<dyn Fn() -> Option<usize> + Send + Sync>;
 
@@ -116,6 +122,10 @@ fn victims(usages: &[Usage], resident_bytes: usize, limit_bytes: usize) -> Vec<(
     };
     let mut excess_bytes = resident_bytes.saturating_sub(soft_bytes + freed_bytes);
     let mut order = Vec::from_iter((0..usages.len()).filter(|&at| !usages[at].is_stopped));
+    if limit_bytes < SMALL_PROCESS_BYTES {
+        let running_bytes: usize = order.iter().map(|&at| usages[at].bytes).sum();
+        excess_bytes = excess_bytes.min(running_bytes.saturating_sub(ALLOWANCE_BYTES));
+    }
     order.sort_by_key(|&at| Reverse(usages[at].bytes));
     let mut victims = Vec::new();
     for at in order {
@@ -143,12 +153,17 @@ mod tests {
     /// In MiB, of a limit of 1,000. A meter that is stopped already is negative.
     #[track_caller]
     fn check(resident: usize, meters: &[isize], expected: &[(usize, Stopped)]) {
+        check_under(1000, resident, meters, expected);
+    }
+
+    #[track_caller]
+    fn check_under(limit: usize, resident: usize, meters: &[isize], expected: &[(usize, Stopped)]) {
         let usage = |&size: &isize| Usage {
             bytes: size.unsigned_abs() << 20,
             is_stopped: size < 0,
         };
         let usages = Vec::from_iter(meters.iter().map(usage));
-        assert_eq!(victims(&usages, resident << 20, 1000 << 20), expected);
+        assert_eq!(victims(&usages, resident << 20, limit << 20), expected);
     }
 
     #[test]
@@ -169,5 +184,17 @@ mod tests {
     fn small_work_goes_on_in_a_full_process() {
         check(900, &[10, 3], &[]);
         check(990, &[10, 3], &[(0, Crowded)]);
+    }
+
+    #[test]
+    fn a_small_process_that_is_full_when_idle_still_answers() {
+        check_under(256, 340, &[30, 10], &[]);
+        check_under(256, 340, &[30, 25, 20], &[(0, Crowded)]);
+        check_under(256, 340, &[70], &[(0, TooLarge)]);
+    }
+
+    #[test]
+    fn a_lone_query_that_an_idle_node_has_no_room_for_is_not_to_be_tried_again() {
+        check_under(512, 425, &[70], &[(0, TooLarge)]);
     }
 }

@@ -22,7 +22,7 @@ mod meter;
 
 pub use self::{
     allocator::Metered,
-    governor::Governor,
+    governor::{Governor, SMALL_PROCESS_BYTES},
     meter::{Meter, StopOnDrop, Stopped, checkpoint},
 };
 

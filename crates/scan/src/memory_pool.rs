@@ -6,6 +6,8 @@
 //!   by the bytes that they really hold (`stratum_memory`).
 //! - **A large query is refused when the pool is full.** An operator that can spill then does.
 //! - **A refusal says whether to try again.** It does not if the query alone would pass the pool.
+//!
+//! Between them, the queries may spill half of what the disk would have free without their spills.
 
 use std::{
     fmt,
@@ -19,11 +21,13 @@ use datafusion::{
     common::{DataFusionError, Result},
     execution::{
         TaskContext,
+        disk_manager::DiskManager,
         memory_pool::{MemoryLimit, MemoryPool, MemoryReservation},
         runtime_env::RuntimeEnv,
     },
     prelude::SessionConfig,
 };
+use nix::sys::statvfs::statvfs;
 
 /// In a refusal that no retry can cure. DataFusion spills only on its own kind of error, which holds
 /// nothing but a text.
@@ -34,6 +38,7 @@ const SMALL_PARTS: usize = 8;
 const SMALL_PARTS_IF_SPILLING: usize = 32;
 /// Merging spilled runs takes room for a dozen batches, and a group's key may be a whole stack trace.
 const BATCH_ROWS: usize = 1024;
+const SPILL_BYTES_MAX: u64 = 100 << 30;
 
 /// One node's pool.
 pub struct QueryMemory {
@@ -49,6 +54,7 @@ struct Pool {
     bytes_max: usize,
     by_all: Arc<AtomicUsize>,
     own: AtomicUsize,
+    disk: Arc<DiskManager>,
 }
 
 impl QueryMemory {
@@ -74,6 +80,7 @@ impl QueryMemory {
                 bytes_max: self.bytes_max,
                 by_all: self.reserved.clone(),
                 own: 0.into(),
+                disk: self.runtime.disk_manager.clone(),
             }),
             ..RuntimeEnv::clone(&self.runtime)
         };
@@ -97,7 +104,11 @@ impl MemoryPool for Pool {
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, more: usize) -> Result<()> {
-        let refused = |why: &str| Err(DataFusionError::ResourcesExhausted(why.to_owned()));
+        let refused = |why: &str| {
+            // Every spill follows a refusal.
+            limit_spills(&self.disk)?;
+            Err(DataFusionError::ResourcesExhausted(why.to_owned()))
+        };
         let own = self.own.load(Relaxed);
         let (wanted, by_others) = (
             own.saturating_add(more),
@@ -143,6 +154,16 @@ impl MemoryPool for Pool {
     }
 }
 
+/// Leaves room for the cache, for SQL's workers, and for a store that shares the disk.
+fn limit_spills(disk: &DiskManager) -> Result<()> {
+    let Some(Ok(state)) = disk.temp_dir_paths().first().map(statvfs) else {
+        return Ok(());
+    };
+    let free_bytes = state.blocks_available() as f64 * state.fragment_size() as f64;
+    let bytes_max = (free_bytes as u64).saturating_add(disk.used_disk_space()) / 2;
+    disk.set_max_temp_directory_size(bytes_max.min(SPILL_BYTES_MAX))
+}
+
 impl fmt::Display for Pool {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{self:?}")
@@ -151,7 +172,7 @@ impl fmt::Display for Pool {
 
 #[cfg(test)]
 mod tests {
-    use datafusion::execution::memory_pool::MemoryConsumer;
+    use datafusion::execution::{memory_pool::MemoryConsumer, runtime_env::RuntimeEnvBuilder};
 
     use super::*;
     use crate::QueryError;
@@ -174,6 +195,18 @@ mod tests {
         ));
         drop(large);
         assert!(reserve(&node, 200).is_ok());
+    }
+
+    #[test]
+    fn spills_cannot_fill_the_disk() {
+        let runtime = RuntimeEnvBuilder::new()
+            .with_temp_file_path(std::env::temp_dir())
+            .with_max_temp_directory_size(u64::MAX);
+        let node = QueryMemory::new(800, runtime.build_arc().unwrap());
+        assert!(reserve(&node, 801).is_err());
+        let whole = statvfs(&std::env::temp_dir()).unwrap();
+        let half = whole.blocks() as f64 * whole.fragment_size() as f64 / 2.0;
+        assert!(node.runtime.disk_manager.max_temp_directory_size() as f64 <= half);
     }
 
     #[test]

@@ -18,7 +18,7 @@ use mimalloc::{
     MiMalloc, option_get, option_set,
     sys::{mi_option_arena_purge_min_size, mi_option_purge_delay},
 };
-use stratum_memory::{Governor, Metered};
+use stratum_memory::{Governor, Metered, SMALL_PROCESS_BYTES};
 
 use crate::machine;
 
@@ -72,6 +72,9 @@ impl Keep {
 
 /// On a thread of its own, which no busy runtime can delay. Queries are to run under the governor.
 pub fn keep_under(memory_bytes: u64) -> io::Result<Arc<Governor>> {
+    if memory_bytes <= SMALL_PROCESS_BYTES as u64 {
+        machine::forgo_huge_pages();
+    }
     let resident_bytes = || Some(machine::resident_bytes()? as usize);
     let governor = Governor::new(memory_bytes as usize, resident_bytes);
     let watched = governor.clone();

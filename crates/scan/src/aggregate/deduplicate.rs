@@ -4,7 +4,8 @@
 //! of values would have to fit in memory. Instead:
 //!
 //! 1. Each listed value becomes a row, beside its group's keys. What is left of the state goes on,
-//!    with a count of 0 in place of the list.
+//!    with a count of 0 in place of the list. Long keys are abbreviated in the rows, or a stack trace
+//!    would be held and spilled once for each of its values.
 //! 2. Those rows are grouped by keys and value, which leaves each once, and spills as any grouping.
 //! 3. Each row that is left becomes a state that counts 1, and adds nothing to the other measures.
 //!
@@ -23,9 +24,10 @@ use futures::{
     channel::mpsc,
     stream::{self, BoxStream},
 };
+use parking_lot::Mutex;
 use stratum_plan::{Measure, Output};
 
-use super::Operators;
+use super::{Operators, abbreviate::Abbreviations};
 use crate::{Execution, QueryError, Result};
 
 /// Each has its own copy of the keys.
@@ -40,6 +42,7 @@ struct Layout {
     /// The keys, and a column for each list.
     rows: SchemaRef,
     counted: SchemaRef,
+    long_keys: Mutex<Abbreviations>,
 }
 
 /// Takes the states of `output`. Gives states with the same answer, and the operators to merge them.
@@ -68,6 +71,7 @@ pub(crate) fn deduplicated(
         lists: Vec::from_iter(distinct.iter().map(|&it| counting.places[it].start)),
         rows: grouping.states.clone(),
         counted: counting.states.clone(),
+        long_keys: Mutex::default(),
     });
 
     let (sender, remainders) = mpsc::channel(1);
@@ -98,6 +102,8 @@ impl Layout {
 
     /// A row for each listed value, with NULL in the columns of the other lists.
     fn rows_of(self: Arc<Self>, states: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
+        let shorten = |key| self.long_keys.lock().shorten(key);
+        let keys = Vec::from_iter(states.columns()[..self.key_count].iter().map(shorten));
         let mut chunks = Vec::new();
         for (number, &place) in self.lists.iter().enumerate() {
             let offsets = states.column(place).as_list::<i32>().value_offsets();
@@ -117,7 +123,7 @@ impl Layout {
             }));
             let fields = self.rows.fields().iter().enumerate();
             let columns = fields.map(|(place, field)| match place.checked_sub(self.key_count) {
-                None => take(states.column(place), &groups, None),
+                None => take(&keys[place], &groups, None),
                 Some(own) if own == number => Ok(lists.values().slice(items.start, items.len())),
                 Some(_) => Ok(new_null_array(field.data_type(), items.len())),
             });
@@ -127,7 +133,8 @@ impl Layout {
     }
 
     fn counting_one(&self, rows: &RecordBatch) -> Result<RecordBatch> {
-        let mut columns = rows.columns()[..self.key_count].to_vec();
+        let restore = |key| self.long_keys.lock().restore(key);
+        let mut columns = Vec::from_iter(rows.columns()[..self.key_count].iter().map(restore));
         for (place, field) in (self.counted.fields().iter().enumerate()).skip(self.key_count) {
             columns.push(match self.lists.iter().position(|&it| it == place) {
                 Some(number) => {
@@ -145,4 +152,37 @@ impl Layout {
 
 fn zeros(count: usize) -> ArrayRef {
     Arc::new(Int64Array::from_value(0, count))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::{
+        array::{ListArray, StringViewArray},
+        datatypes::Int64Type,
+    };
+
+    use super::*;
+    use crate::bytes_of;
+
+    #[test]
+    fn a_long_key_is_not_repeated_for_each_value() {
+        let stack = "at Handler.invoke\n".repeat(500);
+        let key: ArrayRef = Arc::new(StringViewArray::from(vec![&*stack]));
+        let list = ListArray::from_iter_primitive::<Int64Type, _, _>([Some((0..1000).map(Some))]);
+        let beside_key = |other| RecordBatch::try_from_iter([("key", key.clone()), ("", other)]);
+        let schema = beside_key(zeros(1)).unwrap().schema();
+        let layout = Arc::new(Layout {
+            key_count: 1,
+            lists: vec![1],
+            rows: schema.clone(),
+            counted: schema,
+            long_keys: Mutex::default(),
+        });
+        let states = beside_key(Arc::new(list)).unwrap();
+        let rows = layout.clone().rows_of(states).next().unwrap().unwrap();
+        assert!(bytes_of(&rows) < 100_000, "{} bytes", bytes_of(&rows));
+        let counted = layout.counting_one(&rows).unwrap();
+        let keys = Vec::from_iter(counted.column(0).as_string_view());
+        assert!(keys == vec![Some(&*stack); 1000]);
+    }
 }

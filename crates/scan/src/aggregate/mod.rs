@@ -9,6 +9,7 @@
 //!
 //! Invariant: each row goes into exactly one state.
 
+mod abbreviate;
 mod cache;
 mod deduplicate;
 mod distinct;

@@ -29,3 +29,15 @@ async fn a_query_that_outgrows_the_node_is_stopped_and_the_node_goes_on() {
     bed.store(&logs_of("cart", [line(200)])).await;
     assert_eq!(bed.count("logs").await, 201);
 }
+
+#[tokio::test]
+async fn the_smallest_node_answers_a_searchs_first_screen() {
+    let small = node("query").env("STRATUM_MEMORY", "128MiB");
+    let bed = Bed::start([node("ingest,catalog"), small]).await;
+    let line = |at: u64| log(now(), &format!("{at} {}", "abc def ".repeat(250)));
+    bed.store(&logs_of("cart", (0..4000).map(line))).await;
+    for route in ["", "/histogram", "/fields"].repeat(3) {
+        let (status, answer) = post(&bed, 1, route, json!({})).await;
+        assert_eq!(status, 200, "{route}: {answer}");
+    }
+}
