@@ -1,7 +1,7 @@
 # M02: Ordinary queries take a node to 2 to 3 times `--memory`
 
 - **State:** fixed
-- **Test:** `tests::memory::an_allocation_that_no_estimate_knows_of_stops_only_the_largest_query`, `tests::memory::distinct_counts_of_many_groups_take_little`, `group::tests::lines_of_many_fields_are_merged_in_bounded_memory`, `tests::hundreds_of_new_errors_take_memory_in_proportion_to_the_lines`, `tests::bounds::work_on_a_thread_of_its_own_ends_with_its_request`
+- **Test:** `tests::memory::an_allocation_that_no_estimate_knows_of_stops_only_the_largest_query`, `tests::memory::distinct_counts_of_many_groups_take_little`, `group::tests::lines_of_many_fields_are_merged_in_bounded_memory`, `tests::hundreds_of_new_errors_take_memory_in_proportion_to_the_lines`, `tests::bounds::work_on_a_thread_of_its_own_ends_with_its_request`, `memory::the_smallest_node_answers_a_searchs_first_screen`, `governor::tests::a_small_process_that_is_full_when_idle_still_answers`
 
 ## How it showed
 
@@ -30,3 +30,17 @@ nodes of 8 GiB and day thirty were not run.
 
 Each allocation adds to a thread-local sum, and one of 4 KiB or more also updates a table of owners. Twenty large queries at once on a 1 GiB node get some 429s: 13, 17 and 2 of 20 in the three cases above.
 Where candidates are cut, lines with a dozen varying fields may fall into more patterns than before. An allocator cannot refuse, so a query overshoots by what it allocates between two checkpoints.
+
+## Review
+
+A second engineer asked 15 kinds of query of a store of 3.6M records that the old build had written, on nodes of 128 MiB to 1 GiB.
+
+**The fix had a new bug on small nodes.** After a few queries an idle node of 256 MiB was resident at over 300 MiB, of which 74 were code and up to 90 huge pages. The governor then refused every query
+over 4 MiB, for good: even `/fields`, which the web UI asks with each search. At 512 MiB a lone query got "try again" each time. Now a node of 512 MiB or less uses no huge pages, and under 512 MiB
+queries may always hold 64 MiB between them. A lone query is told that it is too large from 48 MiB on a node of 512, and from 176 on one of 1 GiB. Nodes of 128 and 256 MiB then answered
+pages, histograms and fields. With their code they peaked at 245 and 270 MiB, and held at most 121 and 160 MiB of anonymous memory between queries. What small pages cost in speed was not measured.
+
+At 1 GiB the answers were the old build's. Alone and on a busy machine, percentiles took as long as before, and patterns 1.1 to 2.8 s against 1.2 to 1.7. Twenty at once got 17, 16 and no 429s.
+Near the limit the verdict varies: the commonest of all bodies, for which the old build reached 906 MiB, got one 400 in six tries. Percentiles of every operation mostly get a 400 at 512 MiB, where the old build answered and reached 491 MiB on a node of 256.
+
+The tests of the governor and of distinct counts failed with their fixes taken out, and that of work on its own thread ran on for its minute.

@@ -23,3 +23,9 @@ A `parse`, or a `where` after `stats`, is refused if its search of one text coul
 ## Cost
 
 A request over its budget gets a 400. That allows about 100 fields of `parse`, or some 3,000 small patterns in SQL. A `parse` may have 4,096 characters and classes with its repetitions written out.
+The search of one text still cannot always be interrupted: one hostile pattern can hold a query thread for about three seconds past its deadline.
+
+## Review
+
+A second engineer ran the four cases again on the merged build, and all held. A `parse` of 20 nested groups over 300 lines of 880 KB got a 400 within about 3 s.
+The two tests were not run with the fix taken out.

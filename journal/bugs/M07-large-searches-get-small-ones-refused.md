@@ -19,3 +19,8 @@ bounded by [the meters](M02-ordinary-queries-exhaust-the-node.md). Places to wai
 ## Cost
 
 With their reserves those pools hold half as much again as before.
+
+## Review
+
+A second engineer ran both cases again on the merged build, and they held. The test of `FairPool` failed without its reserves. That of the memory pool passed without the rule for small queries, since another margin
+covered its one small query. It now holds three, and asks for a fourth.

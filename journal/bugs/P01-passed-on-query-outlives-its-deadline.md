@@ -19,3 +19,7 @@ only until the deadline.
 ## Cost
 
 The envelope has one more field. A peer that does not know it ignores it, and is then cut off at the deadline.
+
+## Review
+
+A second engineer ran the case again on the merged build, and it held. The test failed when the peer ignored the time spent.

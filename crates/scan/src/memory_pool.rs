@@ -187,7 +187,7 @@ mod tests {
     #[test]
     fn large_queries_cannot_get_a_small_one_refused() {
         let node = QueryMemory::new(800, Arc::default());
-        let large = [800, 100].map(|bytes| reserve(&node, bytes).unwrap());
+        let large = [800, 100, 100, 100].map(|bytes| reserve(&node, bytes).unwrap());
         assert!(reserve(&node, 100).is_ok());
         assert!(matches!(
             reserve(&node, 200),

@@ -104,6 +104,15 @@ async fn steps_mean_what_the_node_takes_them_to() {
 }
 
 #[tokio::test]
+async fn a_table_that_is_cut_says_where_and_what_to_do() {
+    let shell = Shell::new().await;
+    shell.store_bodies((0..10).map(|it| it.to_string())).await;
+    let cut = shell.run(&["search", "| fields body", "-n", "4"]).await;
+    let is_told = cut.err.contains("than these 4") && cut.err.contains("leave out `fields`");
+    assert!(is_told, "{cut:?}");
+}
+
+#[tokio::test]
 async fn stored_text_in_an_error_cannot_command_the_terminal() {
     let shell = Shell::new().await;
     let hostile = LogRecord {
