@@ -36,7 +36,7 @@ Where candidates are cut, lines with a dozen varying fields may fall into more p
 A second engineer asked 15 kinds of query of a store of 3.6M records that the old build had written, on nodes of 128 MiB to 1 GiB.
 
 **The fix had a new bug on small nodes.** After a few queries an idle node of 256 MiB was resident at over 300 MiB, of which 74 were code and up to 90 huge pages. The governor then refused every query
-over 4 MiB, for good: even `/fields`, which the web UI asks with each search. At 512 MiB a lone query got "try again" each time. Now a node of 512 MiB or less uses no huge pages, and under 512 MiB
+over 4 MiB, for good: even `/fields`, which the web UI asks with each search. At 512 MiB a lone query got "try again" from an idle node. Now a node of 512 MiB or less uses no huge pages, and under 512 MiB
 queries may always hold 64 MiB between them. A lone query is told that it is too large from 48 MiB on a node of 512, and from 176 on one of 1 GiB. Nodes of 128 and 256 MiB then answered
 pages, histograms and fields. With their code they peaked at 245 and 270 MiB, and held at most 121 and 160 MiB of anonymous memory between queries. What small pages cost in speed was not measured.
 
