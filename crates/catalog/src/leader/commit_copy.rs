@@ -170,9 +170,11 @@ impl CommitCopies {
         }
     }
 
-    /// Whether the last version of the ledger has a copy, and no later one has.
-    pub fn end_at(&self, version: Version) -> bool {
-        self.stored.read(|it| it.last().map(|it| it.version)) == Some(version)
+    /// Whether the copy that tidying spares is that of the ledger's last version, by the leader that
+    /// wrote it. A deposed leader's copy of the same version tells of another retention and other files.
+    pub fn end_at(&self, head: &Head) -> bool {
+        let (version, epoch) = (head.version, head.epoch);
+        self.stored.read(|it| it.last().copied()) == Some(CopyName { version, epoch })
     }
 
     /// The operations of the version after the ledger's `last`, if that has a copy. They were decided

@@ -101,7 +101,7 @@ pub async fn lead(
             reading,
             was_following,
         ));
-        let is_copied = copies.end_at(state.version());
+        let is_copied = copies.end_at(state.head());
         let mut sequencer = Sequencer {
             state,
             ledger: ledger.clone(),

@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     CommitOutcome, Settings,
+    leader::{CommitCopy, CopyName},
     protocol::{Reply, Request},
 };
 
@@ -337,6 +338,7 @@ fn a_catalog_that_lacks_only_its_last_commit_gets_it_back() {
         for node in cluster.nodes() {
             cluster.member(node).process.kill();
         }
+        add_copies_of_deposed_leaders(&cluster).await;
         // The oracle allows no version to be written twice.
         universe.garbling.set(0.0).unwrap();
         {
@@ -350,6 +352,44 @@ fn a_catalog_that_lacks_only_its_last_commit_gets_it_back() {
         catalog.ready_or_unusable().await.unwrap();
         let after = catalog.snapshot(None).await.unwrap().totals_of_all();
         assert_eq!(after.rows, before.rows + 1);
+    });
+}
+
+/// Earlier leaders had proposed the last version too, with no operations and a retention of an hour.
+/// Their copies sort before and after the true one.
+async fn add_copies_of_deposed_leaders(cluster: &Cluster) {
+    let bucket = &*cluster.member(QUERY).worker.bucket;
+    let last = CopyName::list(bucket).await.unwrap().pop().unwrap();
+    let true_copy = last.read(bucket).await.unwrap().unwrap();
+    let copy = CommitCopy {
+        operations: Vec::new(),
+        opened: true_copy.opened - 1,
+        retention: Duration::from_hours(1),
+        ..true_copy
+    };
+    for epoch in [0, u64::MAX] {
+        let name = CopyName { epoch, ..last };
+        name.write(bucket, &copy).await.unwrap();
+    }
+}
+
+/// A recovery would put that copy's retention in force.
+#[test]
+fn a_deposed_leaders_copy_of_a_commit_is_never_the_only_one_left() {
+    check(20, |cluster| async move {
+        while cluster.member(INGEST).worker.ingest().await != Ok(true) {}
+        sleep(Duration::from_millis(200)).await;
+        cluster.member(LEADER).process.kill();
+        add_copies_of_deposed_leaders(&cluster).await;
+        for _ in 0..100 {
+            sleep(Duration::from_millis(100)).await;
+            let control = cluster.universe.stored.lock().control.clone();
+            let names = Vec::from_iter(control.keys().filter_map(|it| CopyName::parse(it)));
+            let last = names.iter().map(|it| it.version).max();
+            let mut of_last = names.iter().filter(|it| Some(it.version) == last);
+            assert!(of_last.any(|it| ![0, u64::MAX].contains(&it.epoch)));
+        }
+        assert!(cluster.leaders().contains(&STANDBY));
     });
 }
 
