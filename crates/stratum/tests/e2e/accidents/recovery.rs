@@ -39,7 +39,10 @@ struct Sent(Vec<Export>);
 impl Sent {
     fn next(&mut self) -> &Export {
         let first = self.records();
-        self.0.push_mut(numbered(now(), first..first + BATCH))
+        // Its times begin at `now()`. Further on they could fall beside a whole millisecond, where a
+        // retry is not certain, and its reply says so.
+        let export = numbered(now() - first, first..first + BATCH);
+        self.0.push_mut(export)
     }
 
     fn records(&self) -> u64 {
