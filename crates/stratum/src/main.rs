@@ -71,15 +71,15 @@ fn main() -> ExitCode {
         }
         Command::Key(command) => key::run(command),
         Command::Retention(args) => {
-            tracing_subscriber::registry().with(logging("error")).init();
+            log_errors();
             retention::run(args)
         }
         Command::Verify(args) => {
-            tracing_subscriber::registry().with(logging("error")).init();
+            log_errors();
             verify::run(args)
         }
         Command::Recover(args) => {
-            tracing_subscriber::registry().with(logging("error")).init();
+            log_errors();
             return recover::run(args).unwrap_or_else(report);
         }
         Command::Client(command) => return command.run(),
@@ -94,6 +94,13 @@ fn main() -> ExitCode {
         }
     };
     done.map_or_else(report, |()| ExitCode::SUCCESS)
+}
+
+/// For a command that opens the catalog itself. SlateDB's errors reach it as results, and those that
+/// SlateDB only logs are of a flush that the command's end cuts short, which loses nothing.
+fn log_errors() {
+    let errors = logging("error,slatedb=off");
+    tracing_subscriber::registry().with(errors).init();
 }
 
 fn logging(default_filter: &str) -> impl Layer<Registry> + use<> {

@@ -86,6 +86,9 @@ fn report(recovery: &Recovery) {
         println!(
             "The retention is {retention}, which hides nothing, because commits/ does not say what it last was. Set it with `stratum retention`."
         );
+        println!(
+            "Nor does it say how many records there were, so the loss of a data file that no checkpoint or merge names would go unnoticed."
+        );
     }
     if recovery.has_new_settings {
         println!(

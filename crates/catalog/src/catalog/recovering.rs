@@ -151,12 +151,13 @@ pub async fn recover(
         drop(remains);
         let (version, epoch) = (state.version(), around.host.random());
         leadership.until_valid().await?;
+        // It fails if the two copies are of different stores, so the old catalog must still work.
+        let manifest = manifest.unwrap_or_else(|| ClusterManifest::new(settings));
+        manifest.restore(bucket).await?;
         let copy = CommitCopy::of(state.head(), settings, now);
         CopyName { version, epoch }.write(bucket, &copy).await?;
         Checkpoint::save(bucket, &state, rebuilt.ids.clone(), settings).await?;
         rebuilt.recovery.set_aside = replace_ledger(&store, version, &*leadership).await?;
-        let manifest = manifest.unwrap_or_else(|| ClusterManifest::new(settings));
-        manifest.restore(bucket).await?;
         // Its times are in the lost catalog's uptime.
         bucket.remove(UNKNOWN_PATH).await?;
         rebuilt.write(&around, &leadership, &state, now).await

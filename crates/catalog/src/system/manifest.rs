@@ -146,17 +146,22 @@ impl ClusterManifest {
         bucket
             .read(path)
             .await?
-            .map(|(bytes, _)| Self::parse(&bytes))
+            .map(|(bytes, _)| Self::parse(path, &bytes))
             .transpose()
     }
 
-    fn parse(bytes: &[u8]) -> Result<Self> {
+    fn parse(path: &str, bytes: &[u8]) -> Result<Self> {
         /// The one field that every format will have.
         #[derive(Deserialize)]
         struct Versioned {
             format: u32,
         }
-        let damaged = |error| CatalogError::damaged(PATH, error);
+        let damaged = |error| {
+            CatalogError::Unusable(format!(
+                "{path} is damaged ({error}): delete it, and try again. It is written anew from \
+                 its other copy, or else by `stratum recover`"
+            ))
+        };
         let Versioned { format } = serde_json::from_slice(bytes).map_err(damaged)?;
         if format > FORMAT {
             let problem = format!(

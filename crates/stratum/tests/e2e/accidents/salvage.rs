@@ -326,3 +326,51 @@ async fn a_damaged_object_of_the_catalog_is_named_with_its_cure() {
     };
     tokio::join!(is_refused(0), is_refused(40), is_served_meanwhile);
 }
+
+#[tokio::test]
+async fn a_manifest_that_is_damaged_or_foreign_stops_a_recovery_before_it_changes_anything() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    store_batch(&bed, 0).await;
+    stop(&mut bed).await;
+    let store = copy_of(&bed, "").await;
+    let charter = "cluster/charter.json";
+    let copy = copy_of(&bed, "catalog/store/").await.pop_first().unwrap().0;
+
+    let refused = async |store: &Objects, words: &str| {
+        let bed = holding(store).await;
+        let (code, said) = run(&bed, "recover", &[]).await;
+        assert!(code == 1 && said.contains(words), "{code} {said}");
+        let lasting = |it: &Objects| without(it, &["cluster/lease", "probe/"]);
+        assert!(lasting(&copy_of(&bed, "").await) == lasting(store));
+    };
+    let damaged = async |path: &str, mut store: Objects| {
+        store.get_mut(path).unwrap().truncate(40);
+        refused(&store, &format!("{path} is damaged")).await;
+        refused(&store, "delete it").await;
+        let bed = holding(&without(&store, &[path])).await;
+        recover(&bed).await;
+        assert_eq!(census(bed).await, census_of(10));
+    };
+    let mut foreign = without(&store, &[&copy]);
+    let path = "catalog/store/0123456789abcdef.json";
+    foreign.insert(path.into(), store[&copy].clone());
+    tokio::join!(
+        damaged(charter, store.clone()),
+        damaged(&copy, without(&store, &[charter])),
+        refused(&foreign, "two stores")
+    );
+}
+
+#[tokio::test]
+async fn commands_on_a_stopped_folder_log_no_errors() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(BINARY, Store::folder(dir.path()), [node(UNMERGING)]).await;
+    let mut cluster = cluster.unwrap();
+    cluster.nodes[0].terminate().await.unwrap();
+    for command in ["verify", "verify", "recover", "verify"] {
+        let mut command = tokio::process::Command::from(cluster.nodes[0].command(command));
+        let output = command.output().await.unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success() && !said.contains("ERROR"), "{said}");
+    }
+}
