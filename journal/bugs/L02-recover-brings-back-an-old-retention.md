@@ -19,3 +19,8 @@ Otherwise it does not guess. It sets ten years, or more if a record needs that, 
 ## Cost
 
 That of L09. After a recovery without a current `commits/`, as of a store that only earlier builds have written, nothing expires until an operator sets the retention.
+
+## Review
+
+A second engineer's runs (see L03) all raised the retention from 7 days to 60 and wrote records of 20 days ago. No recovery hid one.
+Reading the code showed that a deposed leader's copy could be the only one left, with its retention: see [N-deposed-leaders-copy](N-deposed-leaders-copy.md).

@@ -19,3 +19,7 @@ With `--keep-all` it keeps one of two tries of a merge that wrote the same bytes
 ## Cost
 
 A second PUT of each checkpoint, about 110 bytes a file every four minutes, and one more listing in a takeover, beside the others.
+
+## Review
+
+A second engineer lost, damaged or put back either copy of the checkpoint, or both, at random (see L03). No recovery that exited with 0 doubled a record.

@@ -22,3 +22,8 @@ applies its operations again. That is right whether the write was lost or a cras
 
 One more PUT and one DELETE for each version of the catalog, which is about $13 a month on S3 for each version a second (computed). A commit takes the slower of two PUTs, and its ids are uploaded twice, with up to 16 kB of files' names.
 A takeover makes one more listing, beside the others, and if the old leader died in a write, one more read and write. While the bucket refuses deletes, the copies pile up.
+
+## Review
+
+A second engineer put two deposed leaders' copies beside the true one. The right one is applied again, which the test now checks. But tidying could delete the true one: see [N-deposed-leaders-copy](N-deposed-leaders-copy.md).
+The copies' PUTs were missing from [the sizing](../../docs/sizing.md), and come to $100 to $200 a month (computed).

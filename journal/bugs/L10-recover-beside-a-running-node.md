@@ -19,3 +19,7 @@ The collector needs a valid lease before each delete, and so after it has saved 
 ## Cost
 
 A write that was under way across a recovery gets a 503.
+
+## Review
+
+A second engineer ran both original cases again after the later changes to leases and ids. They held.

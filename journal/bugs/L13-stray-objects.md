@@ -19,3 +19,9 @@ Such names never reach the catalog. They are cut out of S3's replies (`store/src
 ## Cost
 
 Each page of a listing is scanned twice more. Not measured.
+
+## Review
+
+A second engineer found one more way in which `recover` failed after it had put the old catalog out of use: the manifest's two copies were of different stores, which it noticed last. It now looks before it changes anything.
+A damaged manifest stopped it with "restore it from a backup", and a damaged copy was blamed on the other. The error now names the right one and says to delete it, after which `recover` works
+(`accidents::salvage::a_manifest_that_is_damaged_or_foreign_stops_a_recovery_before_it_changes_anything`).

@@ -19,3 +19,8 @@ a starting node exits with 1, and a running one says so in its 503s and tries ag
 ## Cost
 
 A network that damages replies in four openings in a row stops a starting node, and rests a running one for a minute.
+
+## Review
+
+A second engineer ran the original case again, and recovered stores whose every object under `catalog/` was damaged (see L03). Both held. Two kinds of damage are known only by the text of SlateDB's errors, and the end-to-end test would show a change of that text.
+`stratum verify` on a stopped folder logged errors of SlateDB's about a flush that its own end had cut short. Commands no longer show SlateDB's log (`accidents::salvage::commands_on_a_stopped_folder_log_no_errors`).

@@ -18,3 +18,7 @@ The bound is the file's own number of rows, so files that are already stored are
 ## Cost
 
 None.
+
+## Review
+
+A second engineer ran the original case again after the later changes to ids. It held.

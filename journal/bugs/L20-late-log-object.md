@@ -18,3 +18,7 @@ A recovered catalog lives in `catalog/recovered-<version>/`, which an empty obje
 ## Cost
 
 One listing before the catalog is opened, so a takeover is a round trip longer. Earlier builds cannot open a store that this one has recovered: they say that it has no catalog.
+
+## Review
+
+A second engineer ran the original case again, and recovered stores twice, also with a `catalog/` from before the first recovery put back (see L03). All held.

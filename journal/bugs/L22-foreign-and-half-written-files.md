@@ -18,3 +18,7 @@ A checkpoint or a mark is deleted only if its path is exactly the one that Strat
 ## Cost
 
 A sweep walks a folder twice.
+
+## Review
+
+A second engineer ran both original cases again. They held.

@@ -18,3 +18,7 @@ They are also in each commit's copy and in each checkpoint, and a recovery takes
 ## Cost
 
 About 50 bytes in each of those objects.
+
+## Review
+
+A second engineer lost `cluster/` together with other folders (see L03), and every such store was recovered. For a damaged manifest, see L13.

@@ -21,6 +21,10 @@ The memory is not attempted yet. The plan: read the files newest first, so that 
 
 None.
 
+## Review
+
+A second engineer read the code, and agrees with both parts. The memory was not measured.
+
 ## Still open
 
 `stratum recover` holds the ids of about the last quarter of an hour's writes in memory, which would be some 20 GB at two million records a second. If it runs out, it has harmed nothing: run it again on a larger machine.
