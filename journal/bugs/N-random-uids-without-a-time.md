@@ -12,10 +12,11 @@ The fix of [E05](E05-retry-changed-on-its-way.md) leaves the observed time out o
 If those are random, each log is looked up in another page of the index, which is a GET once the index has outgrown the leader's cache.
 
 ## Fix
-Not attempted yet. To order these ids by the observed time would double a log that is read again, which is worse. The plan is a Bloom filter for each segment of ids without a time, so that a new id costs no page.
+A look-up now reads at most 32 pages of a segment at once (`a_look_up_that_wants_every_page_reads_a_few_at_a_time`). The node then peaked at 208 MiB, in a run of 1.6 million logs, but acks still took up to 17 s.
+With 8 pages, writes with scattered times were three times slower. To order these ids by the observed time would double a log that is read again, which is worse. The plan is a Bloom filter for each segment of ids without a time, so that a new id costs no page.
 
 ## Cost
-None.
+A look-up that wants every page of a segment takes up to eight rounds of GETs.
 
 ## Still open
 If logs have random uids, such as UUIDs of version 4, and no `time_unix_nano`, their acks get slower as more are stored, and each log can cost a GET. Set that time, as `deploy/collector.yaml` does for the logs to which it gives uids, or use ULIDs or UUIDs of version 7.

@@ -11,7 +11,11 @@
 use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{BoxFuture, try_join_all},
+    stream,
+};
 use itertools::Itertools;
 use stratum_model::Extent;
 use stratum_wire::Error;
@@ -27,12 +31,18 @@ use crate::{IdSet, set::Item};
 
 /// A new leader reads half a dozen sections of each of several hundred segments.
 const GETS_IN_FLIGHT_MAX: usize = 256;
+/// Of one segment, for one look-up. Scattered ids want nearly every page of every segment, and each
+/// read that waits holds memory, and delays the look-ups behind it.
+const PAGES_AT_ONCE_MAX: usize = 32;
 /// Bytes can be damaged on their way, too.
 const ATTEMPTS: u32 = 3;
 /// For the first attempt at a section: five times S3's p99.
 const TIMEOUT: Duration = Duration::from_millis(750);
 const BYTES_PER_SECOND_MIN: f64 = 5e6;
 const WIDE_PAGE_FACTOR: u64 = 32;
+
+/// Boxed, since the compiler cannot prove a future `Send` that holds their closures.
+type Pages<'a> = Box<dyn Iterator<Item = BoxFuture<'a, Result<Vec<Item>>>> + Send + 'a>;
 
 pub struct Reader {
     pub store: Arc<dyn SegmentStore>,
@@ -86,7 +96,9 @@ impl Reader {
                 .await?;
             Ok(page.matching(wanted))
         });
-        Ok(try_join_all(found).await?.concat())
+        let found: Pages = Box::new(found.map(FutureExt::boxed));
+        let found = stream::iter(found).buffer_unordered(PAGES_AT_ONCE_MAX);
+        found.try_concat().await
     }
 
     /// Caches the footer, the last page, and the pages that span far more time than most. Those

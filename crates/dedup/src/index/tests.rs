@@ -14,6 +14,8 @@ use crate::{Id, IdSet, IdentityBuilder, Receipt, Selection};
 struct Bucket {
     objects: Mutex<BTreeMap<SegmentName, Bytes>>,
     gets: Mutex<usize>,
+    gets_open: Mutex<usize>,
+    most_gets_open: Mutex<usize>,
     is_down: Mutex<bool>,
     /// Reads of these fail until they are written again.
     unreadable: Mutex<Vec<SegmentName>>,
@@ -37,7 +39,11 @@ impl SegmentStore for Bucket {
 
     async fn get(&self, name: SegmentName, range: Range<u64>) -> Result<Option<Bytes>> {
         *self.gets.lock() += 1;
+        *self.gets_open.lock() += 1;
+        let most = (*self.most_gets_open.lock()).max(*self.gets_open.lock());
+        *self.most_gets_open.lock() = most;
         tokio::task::yield_now().await;
+        *self.gets_open.lock() -= 1;
         let bytes = self
             .objects
             .lock()
@@ -559,4 +565,17 @@ async fn known_issue_the_manifest_grows_with_every_record() {
         bytes[79] < 2 * bytes[19],
         "the manifest grows far slower than the ids"
     );
+}
+
+#[tokio::test]
+async fn a_look_up_that_wants_every_page_reads_a_few_at_a_time() {
+    let mut leader = Leader::new(16 << 20);
+    let mut records = Ids::default();
+    records[IdKind::Record] = ids(0..20_000)[IdKind::Record].clone();
+    leader.commit(&records, 3600).await;
+    let leader = leader.restart();
+    let (found, gets) = leader.find(&records).await;
+    assert_eq!(found, [0, 0, 20_000]);
+    let at_once = *leader.bucket.most_gets_open.lock();
+    assert!(gets > 100 && at_once < 50, "{at_once} of {gets}");
 }
