@@ -29,3 +29,8 @@ One more GET for each version with operations, about $15 a month under steady lo
 
 A wall clock that is set forward looks the same. The leader then answers nobody for up to three round trips to the bucket, and a node that is cut off from the leader
 may refuse a query that it would have answered as stale.
+
+## Review
+
+A second engineer read the code, and staged no further suspension. Two gaps remain, by that reading. A leader that wakes while the bucket refuses writes cannot read the bucket's clock, and
+goes on with the time at which it slept. And deletes, unlike acks, rest on the clocks: a machine that was frozen with all of them may go on with a sweep until it next reads its lease, within 0.6 s and a round trip.

@@ -19,3 +19,7 @@ second, and a gap counts for 1.5 s at most.
 ## Cost
 
 Expiry and collection come later by the time for which the lease had lapsed.
+
+## Review
+
+A second engineer read the change, and found nothing to add. No further case was run.

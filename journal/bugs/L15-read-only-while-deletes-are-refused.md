@@ -19,3 +19,9 @@ leader has been read-only for 10 s, and takes over if it can write and the leade
 ## Cost
 
 A standby tries one PUT of 64 KiB every 10 s while the bucket is full. Where deletes are refused, each spell leaves a probe or two behind.
+
+## Review
+
+A second engineer slowed every PUT to about 2 s, for three nodes alike. Renewals of the lease then time out but land, and the leader calls itself read-only. The lead moved, and in 130 s
+129 of 765 answers were stale, against none of 762 at e3ae1b8. The heartbeat now says whether renewals land, and a standby does not depose a leader whose renewals do
+(`simulation::sickness::slow_writes_neither_move_the_lead_nor_end_a_write_that_is_under_way`).

@@ -25,3 +25,7 @@ stopped, and so did writes once 128 MiB of its log had piled up. From then on ev
 ## Cost
 
 One more read of SlateDB's manifest beside each opening, and one of its jobs when the compactor starts. A replay that hangs holds the lead for two minutes, not 30 s.
+
+## Review
+
+A second engineer had commit e3ae1b8 wedge two stores: a bucket by a stalled compactor, and a folder by a clock that was set back. This code opened each in about 10 s, and took writes.

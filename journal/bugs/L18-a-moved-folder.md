@@ -20,3 +20,9 @@ of the move may still leave one file at the old path, and is not acknowledged.
 ## Cost
 
 Two `stat` calls for each write, and one for each listed or deleted object. A folder that is mounted again as another device needs a restart of its nodes.
+
+## Review
+
+A second engineer moved the folder's contents instead, with `mv store/* new/`, as one must for a mount point. The node acknowledged twelve more writes, which the moved store lacked.
+Now one of `cluster/`, `catalog/` and `data/` must be the same directory too (`folder::tests::nothing_is_done_in_a_folder_whose_contents_are_elsewhere`). That doubles the `stat` calls,
+and a node that outlives the replacement of all three must be restarted.

@@ -18,3 +18,8 @@ A write that is waiting makes the same check five times a second (`Catalog::unti
 ## Cost
 
 None.
+
+## Review
+
+A second engineer found that the new check also ended writes under way when the bucket was only slow. With PUTs of about 2 s, 5 writes were acknowledged in 130 s, against 48 at e3ae1b8;
+[L15](L15-read-only-while-deletes-are-refused.md) had a part in that. A write under way is now refused only once no renewal of the lease has landed for 3.5 s, which is about a second later at a full bucket.

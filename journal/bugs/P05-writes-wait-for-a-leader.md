@@ -18,3 +18,7 @@ A write gets a 503 once it has spent 8 s in all without a leader that answers. T
 ## Cost
 
 A write that would have outlasted a longer gap between leaders is now refused, and its sender must retry.
+
+## Review
+
+A second engineer read the change, and found nothing to add. No further case was run.

@@ -18,3 +18,7 @@ Opening a folder syncs every directory above it. Before a process first writes b
 ## Cost
 
 One sync for each directory in the life of a process.
+
+## Review
+
+A second engineer read the change, and found nothing to add. No further case was run.

@@ -32,6 +32,10 @@
 
 Of two nodes that cannot reach each other, one now takes no writes for five minutes at a time.
 
+## Review
+
+A second engineer read the change, and found nothing to add. No further case was run.
+
 ## Still open
 
 On a folder, no node takes over from a leader that is paused: resume it or kill it. If the leader dies while the bucket is full, queries are refused until there is room. A node with no requests stays ready though it has lost the bucket, until its next request.

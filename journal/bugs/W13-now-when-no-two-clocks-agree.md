@@ -23,6 +23,10 @@ jump while no node leads cannot be told from time that passed: every clock reads
 
 Two more fields in the catalog's head, and one in the heartbeat.
 
+## Review
+
+A second engineer read the change, and found nothing to add. No further case was run.
+
 ## Still open
 
 If the bucket's clock jumps ahead while no node leads, and the clocks of the next leader and of the node that is asked are wrong too, `now` follows the bucket's. Set any one of the three right, or give absolute times.

@@ -20,3 +20,7 @@ An object that was named at a later version than the leader's is not committed.
 ## Cost
 
 One more field in the catalog's head and in the heartbeat. A node is not ready while it loads the catalog again, which it now also does after `stratum recover`.
+
+## Review
+
+A second engineer read the change, and found nothing to add. No further case was run.

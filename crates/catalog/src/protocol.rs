@@ -173,6 +173,8 @@ pub struct Heartbeat {
     pub holder: u64,
     /// Whether the bucket is refusing the leader's writes.
     pub is_read_only: bool,
+    /// Whether it only seems to, because they time out and then land.
+    pub is_merely_slow: bool,
     /// Changes with the answer to [`Request::Peers`].
     pub peers_digest: u64,
     /// Of the leader that wrote `version`.
@@ -198,6 +200,7 @@ message!(Heartbeat {
     22 peers_digest,
     30 epoch,
     31 jumped,
+    32 is_merely_slow,
 });
 
 #[derive(Clone, Debug)]

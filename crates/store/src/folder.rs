@@ -5,6 +5,9 @@
 //! place, files would be deleted from that. Hence every request but a read that succeeds is made only
 //! while the path leads to the same inode, and counts only if it still does afterwards.
 //!
+//! A folder that is a mount point is moved by moving what it holds. So one of the store's main
+//! directories must be the same too.
+//!
 //! A file is durable only if the entries of all the directories above it are. So each is synced
 //! before this process first writes below it, whoever made it.
 
@@ -15,7 +18,7 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use async_trait::async_trait;
@@ -32,6 +35,9 @@ use parking_lot::Mutex;
 
 use crate::folder_listing::FolderListing;
 
+/// Any one of them may be lost, or be set aside by a recovery.
+const MAIN_DIRECTORIES: [&str; 3] = ["cluster", "catalog", "data"];
+
 #[derive(Debug)]
 pub(crate) struct Folder {
     pub root: Arc<Root>,
@@ -43,22 +49,67 @@ pub(crate) struct Folder {
 #[derive(Debug)]
 pub(crate) struct Root {
     pub path: PathBuf,
-    /// Keeps its inode from being given to another folder.
+    itself: Directory,
+    /// Each as it was first seen.
+    main: [OnceLock<Directory>; MAIN_DIRECTORIES.len()],
+}
+
+#[derive(Debug)]
+struct Directory {
+    path: PathBuf,
+    /// Keeps its inode from being given to another.
     _open: File,
     device_and_inode: (u64, u64),
 }
 
+impl Directory {
+    fn open(path: PathBuf) -> io::Result<Self> {
+        let open = File::open(&path)?;
+        let metadata = open.metadata()?;
+        Ok(Self {
+            path,
+            _open: open,
+            device_and_inode: (metadata.dev(), metadata.ino()),
+        })
+    }
+
+    fn is_in_place(&self) -> io::Result<bool> {
+        match fs::metadata(&self.path) {
+            Ok(now) => Ok((now.dev(), now.ino()) == self.device_and_inode),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+}
+
 impl Root {
     pub fn check(&self) -> io::Result<()> {
-        match fs::metadata(&self.path) {
-            Ok(now) if (now.dev(), now.ino()) == self.device_and_inode => Ok(()),
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Err(io::Error::other(format!(
-                "{} has been moved, replaced or unmounted: put it back, or restart this node with \
-                 --store set to where it is now",
+        if !self.itself.is_in_place()? || self.is_emptied()? {
+            return Err(io::Error::other(format!(
+                "{} has been moved, emptied, replaced or unmounted: put it back, or restart this \
+                 node with --store set to where it is now",
                 self.path.display()
-            ))),
+            )));
         }
+        for (name, seen) in MAIN_DIRECTORIES.iter().zip(&self.main) {
+            if seen.get().is_none()
+                && let Ok(directory) = Directory::open(self.path.join(name))
+            {
+                seen.set(directory).ok();
+            }
+        }
+        Ok(())
+    }
+
+    fn is_emptied(&self) -> io::Result<bool> {
+        let mut gone = 0;
+        for directory in self.main.iter().filter_map(OnceLock::get) {
+            if directory.is_in_place()? {
+                return Ok(false);
+            }
+            gone += 1;
+        }
+        Ok(gone > 1)
     }
 }
 
@@ -74,8 +125,6 @@ impl Folder {
                 _ => {}
             }
         }
-        let open = File::open(&path)?;
-        let metadata = open.metadata()?;
         Ok(Self {
             files: FolderListing {
                 files: Arc::new(LocalFileSystem::new_with_prefix(&path)?.with_fsync(true)),
@@ -83,9 +132,9 @@ impl Folder {
             },
             synced: Mutex::new([path.clone()].into()),
             root: Arc::new(Root {
+                itself: Directory::open(path.clone())?,
+                main: Default::default(),
                 path,
-                _open: open,
-                device_and_inode: (metadata.dev(), metadata.ino()),
             }),
         })
     }
@@ -252,6 +301,32 @@ mod tests {
         fs::remove_dir_all(&path).unwrap();
         fs::rename(&moved, &path).unwrap();
         folder.put(&new, "rows".into()).await.unwrap();
+    }
+
+    /// As `mv store/* moved/` does, which is how a mount point is moved.
+    #[tokio::test]
+    async fn nothing_is_done_in_a_folder_whose_contents_are_elsewhere() {
+        let dir = tempfile::tempdir().unwrap();
+        let [path, moved] = ["store", "moved"].map(|name| dir.path().join(name));
+        let folder = Folder::open(path.to_str().unwrap()).unwrap();
+        let names = ["catalog", "cluster", "data"];
+        let put = async |name| folder.put(&Path::from(name).join("x"), "rows".into()).await;
+        for name in names {
+            put(name).await.unwrap();
+        }
+        fs::create_dir(&moved).unwrap();
+        for name in names {
+            fs::rename(path.join(name), moved.join(name)).unwrap();
+        }
+        put("data").await.unwrap_err();
+        assert!(!path.join("data").exists());
+        // A write that was under way may have made one again.
+        fs::create_dir(path.join("catalog")).unwrap();
+        put("catalog").await.unwrap_err();
+
+        // The loss of some of them is the catalog's to deal with.
+        fs::rename(moved.join("data"), path.join("data")).unwrap();
+        put("data").await.unwrap();
     }
 
     #[tokio::test]

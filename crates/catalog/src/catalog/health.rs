@@ -53,7 +53,10 @@ impl Catalog {
             let mut leaderless = Duration::ZERO;
             sleep(SLOW_REQUEST).await;
             while leaderless < LEADERLESS_MAX {
-                self.check_writable()?;
+                // A slow bucket is no reason to give up a write that has begun.
+                if self.link.is_refused() {
+                    self.check_writable()?;
+                }
                 sleep(LOOK_PERIOD).await;
                 leaderless += LOOK_PERIOD * u32::from(self.link.is_out_of_touch());
             }

@@ -4,7 +4,7 @@
     reason = "these tests run in the real world"
 )]
 
-use std::{sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::join_all};
 use object_store::ObjectStoreExt;
@@ -568,6 +568,39 @@ async fn a_leader_whose_folder_is_moved_stops_until_it_is_back() {
     eventually(async || refusal().is_none()).await;
     commit(&catalog, &second, &[2]).await;
     assert_eq!(live(&catalog).await.len(), 2);
+}
+
+/// As `cp -al` and `rsync --link-dest` do.
+fn link_all(from: &Path, to: &Path) {
+    std::fs::create_dir(to).unwrap();
+    for file in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let (from, to) = (file.path(), to.join(file.file_name()));
+        if from.is_dir() {
+            link_all(&from, &to);
+        } else {
+            // It may be a temporary file, and gone.
+            std::fs::hard_link(from, to).ok();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_copy_that_is_made_of_hard_links_has_a_lock_of_its_own() {
+    let dir = tempfile::tempdir().unwrap();
+    let [original, copy] = ["original", "copy"].map(|name| dir.path().join(name));
+    let open = |path: &Path| Store::open(path.to_str().unwrap()).unwrap();
+    let first = Catalog::for_tests(open(&original)).await;
+    commit(&first, &entry(&first, 0), &[1]).await;
+    first.shutdown().await;
+    link_all(&original, &copy);
+    let lock = || std::fs::read_to_string(original.join("cluster/leader.lock")).unwrap();
+    let before = lock();
+
+    let on_copy = join(&open(&copy), Config::default()).await;
+    commit(&on_copy, &entry(&on_copy, 0), &[2]).await;
+    assert_eq!(lock(), before);
+    let second = Catalog::for_tests(open(&original)).await;
+    assert_eq!(live(&second).await.len(), 1);
 }
 
 /// A peer would run its part of a query on the same version of another history.

@@ -105,6 +105,17 @@ impl Content {
     }
 }
 
+/// Of three readings of the lease or the lock: whether the second is the first, the last, or a
+/// renewal between the two.
+pub fn was_written_between(readings: [&[u8]; 3]) -> bool {
+    match readings.map(serde_json::from_slice::<Content>) {
+        [Ok(first), Ok(it), Ok(last)] if [first.holder, last.holder] == [it.holder; 2] => {
+            (first.serial..=last.serial).contains(&it.serial)
+        }
+        _ => readings[1] == readings[0] || readings[1] == readings[2],
+    }
+}
+
 pub struct Lease {
     pub(super) around: Surroundings,
     pub(super) holder: u64,
@@ -255,6 +266,7 @@ impl Lease {
             validity: validity(false),
             has_begun: predecessor.is_none(),
             is_read_only: false,
+            renewals_land: true,
             demands: 0,
         };
         let mut leadership = Leadership::new(host, self.holder, self.version);

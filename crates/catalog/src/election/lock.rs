@@ -7,11 +7,15 @@
 //!
 //! The lock goes with the folder, so a leader whose folder is moved away gives up the lead.
 //!
+//! The file is the only one of a store that is written in place. A copy that is made of hard links
+//! would share it with the original, so a leader that finds it shared puts a new one in its place.
+//!
 //! Its calls block, but only on a few bytes that need no sync.
 
 use std::{
     fs::{self, File, TryLockError},
     io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -66,8 +70,25 @@ impl Lock {
         File::options().append(true).create(true).open(&self.path)
     }
 
+    /// The new file is locked before it has the name, and the old one until it has lost it.
+    fn unshare(&mut self) -> io::Result<()> {
+        if let Some([_, held]) = &mut self.held
+            && fs::metadata(&self.path).is_ok_and(|file| file.nlink() > 1)
+        {
+            let path = self.path.with_extension("new");
+            fs::remove_file(&path).ok();
+            let mut file = File::create_new(&path)?;
+            file.try_lock()?;
+            io::copy(&mut File::open(&self.path)?, &mut file)?;
+            fs::rename(&path, &self.path)?;
+            *held = file;
+        }
+        Ok(())
+    }
+
     /// Brings the file up to date, if it is not, and returns its version.
-    fn update(&self) -> io::Result<Version> {
+    fn update(&mut self) -> io::Result<Version> {
+        self.unshare()?;
         let (old, own) = (
             self.read(),
             self.around.replica.version().unwrap_or_default(),
@@ -91,9 +112,13 @@ impl Lock {
             Err(TryLockError::WouldBlock) => return Ok(None),
             Err(TryLockError::Error(error)) => return Err(error),
         }
-        let leadership = Leadership::new(self.around.host.clone(), 0, self.update()?);
+        // The leader may have replaced it since it was opened.
+        if files[1].metadata()?.ino() != fs::metadata(&self.path)?.ino() {
+            return Ok(None);
+        }
         self.held = Some(files);
-        Ok(Some(leadership))
+        let version = self.update().inspect_err(|_| self.held = None)?;
+        Ok(Some(Leadership::new(self.around.host.clone(), 0, version)))
     }
 
     fn failed(&self, error: io::Error) -> CatalogError {
@@ -127,8 +152,9 @@ impl Elector for Lock {
     }
 
     async fn leave(&mut self) -> Result<()> {
-        let _held = self.held.take();
-        self.around.bucket.check_in_place()?;
-        self.update().map(drop).map_err(|error| self.failed(error))
+        let updated = (self.around.bucket.check_in_place())
+            .and_then(|()| self.update().map_err(|error| self.failed(error)));
+        self.held = None;
+        updated.map(drop)
     }
 }

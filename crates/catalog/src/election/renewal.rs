@@ -32,12 +32,16 @@ const WRITE_WITHIN: Duration = Duration::from_secs(2);
 const SLOW_REQUEST: Duration = Duration::from_millis(500);
 const SLOW_SPELL: Duration = Duration::from_secs(5);
 const FAILED_WRITES_MAX: u32 = 2;
+/// Writes that are only slow land more often than this.
+const LANDING_GAP_MAX: Duration = Duration::from_millis(3500);
 
 struct Renewal<'a> {
     lease: &'a mut Lease,
     leadership: &'a Leadership,
     /// The last of this node's writes that is known to have overwritten no rival's.
     sound_serial: u64,
+    /// When that was first seen.
+    landed: Instant,
     /// When the latest confirmation was asked for.
     confirmed: Instant,
     demands_met: u64,
@@ -55,6 +59,7 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
     let won = won.expect("a lease is won with a confirmation");
     let mut renewal = Renewal {
         sound_serial: lease.serial,
+        landed: won,
         next_write: lease.begins.unwrap_or(won + WRITE_PERIOD),
         lease,
         leadership,
@@ -196,6 +201,7 @@ impl Renewal<'_> {
                 self.lease.confirm().await?;
             }
             (self.sound_serial, self.lease.seen) = (content.serial, Some((tag, now)));
+            self.landed = now;
         }
         if is_overtaken {
             return Ok(true);
@@ -212,6 +218,7 @@ impl Renewal<'_> {
             has_begun: self.lease.begins.is_none(),
             demands: self.demands_met,
             is_read_only: self.failed_writes >= FAILED_WRITES_MAX,
+            renewals_land: now < self.landed + LANDING_GAP_MAX,
         };
         leadership.confirm(confirmation);
         Ok(true)

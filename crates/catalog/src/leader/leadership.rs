@@ -43,6 +43,8 @@ pub struct Confirmation {
     pub has_begun: bool,
     /// Whether the lease's latest renewals failed.
     pub is_read_only: bool,
+    /// Whether one has lately been seen to land, even if it had timed out.
+    pub renewals_land: bool,
     /// How many [demands](Leadership::until_seen_afresh) there had been when it was asked for.
     pub demands: u64,
 }
@@ -174,6 +176,11 @@ impl Leadership {
     pub fn is_read_only(&self) -> bool {
         self.ledger_failed.is_cancelled()
             || (self.confirmation).read(|it| it.is_some_and(|it| it.is_read_only))
+    }
+
+    pub fn is_merely_slow(&self) -> bool {
+        !self.ledger_failed.is_cancelled()
+            && (self.confirmation).read(|it| it.is_some_and(|it| it.renewals_land))
     }
 
     fn holds(&self, confirmation: Option<Confirmation>, must_have_begun: bool) -> bool {

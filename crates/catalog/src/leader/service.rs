@@ -223,6 +223,7 @@ impl Leader {
             commits_per_second: self.commits.lock().per_second(self.clocks.uptime()),
             holder: self.leadership.holder,
             is_read_only: self.leadership.is_read_only(),
+            is_merely_slow: self.leadership.is_merely_slow(),
             peers_digest: self.membership.lock().peers_digest,
             is_backlogged: transaction::is_backlogged(state),
         }

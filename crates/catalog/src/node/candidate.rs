@@ -153,7 +153,7 @@ async fn may_depose(link: &Link, elector: &mut dyn Elector) -> bool {
 /// was first heard to, or this node last failed to.
 async fn can_write_instead(link: &Link, since: &mut Option<Instant>) -> bool {
     let (around, now) = (&link.around, link.around.host.now());
-    if !link.is_read_only() || around.bucket.folder().is_some() {
+    if !link.is_refused() || around.bucket.folder().is_some() {
         *since = None;
         return false;
     }
@@ -169,7 +169,7 @@ async fn can_write_instead(link: &Link, since: &mut Option<Instant>) -> bool {
     }
     // If room has just been made for all, the leader finds out by itself.
     sleep(2 * room::PROBE_PERIOD).await;
-    link.is_read_only()
+    link.is_refused()
 }
 
 /// Whether the leader that this node last heard answers neither it nor its peers.

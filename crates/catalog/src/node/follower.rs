@@ -31,7 +31,11 @@ pub async fn follow(link: &Link) {
         let asked = link.around.host.now();
         let reply = link.try_call(&request, TIMEOUT).await;
         // Only this task starts afresh, so that it mixes no pages of two histories.
-        if let Ok(Reply::AnotherHistory) = reply {
+        let is_restored = matches!(reply, Ok(Reply::AnotherHistory));
+        if is_restored {
+            tracing::warn!("the store has been restored or recovered: loading its catalog again");
+        }
+        if link.place.was_misled.update(std::mem::take) || is_restored {
             link.forget_history();
             in_touch = false;
             continue;

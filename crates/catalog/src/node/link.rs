@@ -178,7 +178,6 @@ impl Link {
 
     /// Drops all that this node knows of the catalog, unless it has begun to lead.
     pub(super) fn forget_history(&self) {
-        tracing::warn!("the store has been restored or recovered: loading its catalog again");
         // The old state is dropped outside the lock.
         let _old = self.target.read(|(target, _)| {
             (!target.is_own()).then(|| {
@@ -374,6 +373,12 @@ impl Link {
     pub fn is_read_only(&self) -> bool {
         let latest = self.contact.read(|contact| contact.latest);
         latest.is_some_and(|heard| heard.heartbeat.is_read_only) && !self.is_out_of_touch()
+    }
+
+    /// As [`Link::is_read_only`], unless the leader's writes are only slow.
+    pub fn is_refused(&self) -> bool {
+        let latest = self.contact.read(|contact| contact.latest);
+        self.is_read_only() && latest.is_some_and(|heard| !heard.heartbeat.is_merely_slow)
     }
 
     /// A node that may lead also tries to do better than a leader that cannot write.

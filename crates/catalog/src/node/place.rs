@@ -19,12 +19,11 @@
 //! A node that cannot write, as at a quota or with credentials for reading only, has weaker
 //! evidence: that it and the leader read the same lease. A copy that was made a moment ago would
 //! pass too. So such a node is an *observer*: it reads the catalog, changes nothing, is given no
-//! work by its peers, and keeps checking.
+//! work by its peers, and keeps checking. If it turns out to be elsewhere, it forgets what it read.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::try_join;
 use stratum_net::Peers;
 use tokio::time::{sleep, timeout};
 
@@ -39,7 +38,7 @@ use crate::{
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
-/// The lease may be renewed between the two reads of it.
+/// The lease may change hands between the reads of it.
 const LEASE_COMPARISONS_MAX: usize = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// How often an observer checks again, and a node whose leader was found to be elsewhere.
@@ -52,6 +51,8 @@ pub struct Place {
     peers: Peers,
     /// A leader that has yet to be shown to share it.
     unproven: Watched<Option<Stranger>>,
+    /// Whether what this node knows of the catalog has turned out to be of another copy.
+    pub was_misled: Watched<bool>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -81,6 +82,7 @@ impl Place {
             standing: Watched::default(),
             peers,
             unproven: Watched::default(),
+            was_misled: Watched::default(),
         };
         place.adopt(Standing::alone(host));
         place
@@ -134,6 +136,7 @@ pub async fn prove_places(link: &Link) {
                 }
                 Ok(None) => {
                     if token == leader.token {
+                        place.was_misled.update(|it| *it = true);
                         link.adopt(Standing::alone(&*link.around.host));
                     }
                     if logged.replace(leader.token) != Some(leader.token) {
@@ -189,11 +192,17 @@ async fn prove(link: &Link, leader: &Stranger) -> Result<Option<Standing>> {
         }));
         return Ok(found?.map(|_| standing(false)));
     }
+    // One after the other, so that it does not matter how long each takes.
+    let mut before = read_there(None).await?;
     for _ in 0..LEASE_COMPARISONS_MAX {
-        let (here, there) = try_join!(read(&link.around, None), read_there(None))?;
-        if here.is_some() && here == there {
+        let here = read(&link.around, None).await?;
+        let after = read_there(None).await?;
+        if let [Some(before), Some(here), Some(after)] = [&before, &here, &after]
+            && election::was_written_between([before, here, after])
+        {
             return Ok(Some(standing(true)));
         }
+        before = after;
     }
     Ok(None)
 }

@@ -63,14 +63,19 @@ impl SimulatedBucket {
         serve: impl FnOnce(&Universe) -> T + Send + 'static,
     ) -> Result<T> {
         let writer = self.route.0;
-        self.request(move |universe| {
+        let written = self.request(move |universe| {
             let exists =
                 path.is_some_and(|path| universe.stored.lock().control.contains_key(&path));
             universe
                 .check_room(writer, !exists)
                 .map(|()| serve(universe))
-        })
-        .await?
+        });
+        let written = written.await?;
+        let slow_writes = self.universe.stored.lock().slow_writes.clone();
+        if let Some(millis) = slow_writes {
+            tokio::time::sleep(self.universe.millis(millis)).await;
+        }
+        written
     }
 
     async fn request<T: Send + 'static>(

@@ -15,7 +15,7 @@ use super::{
     faults::{self, put_to_work},
     oracle::Row,
     scenarios::{INGEST, LEADER, QUERY, STANDBY, check, check_with, seconds, soon_collected},
-    universe::Universe,
+    universe::{Place, Universe},
 };
 use crate::{CommitOutcome, Result};
 
@@ -34,6 +34,25 @@ fn copy_of(original: &Cluster) -> Cluster {
     let copy = original.on_the_same_network(Universe::new(original.universe.roll(0..u64::MAX)));
     copy_store(&original.universe, &copy.universe);
     copy
+}
+
+async fn while_lease_is_replicated<T>(
+    from: &Cluster,
+    to: &Cluster,
+    work: impl Future<Output = T>,
+) -> T {
+    let replicate = async {
+        loop {
+            let lease = from.universe.stored.lock().control[LEASE].clone();
+            (to.universe.stored.lock().control).insert(LEASE.into(), lease);
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        done = work => done,
+        never = replicate => never,
+    }
 }
 
 /// Commits a file of one row, with no ids.
@@ -106,28 +125,52 @@ fn a_node_on_a_replica_changes_nothing() {
         replica.universe.stored.lock().is_full =
             original.universe.pick(&[None, Some(true)]).unwrap();
         let catalog = replica.start(ON_COPY, Role::All).worker.catalog;
-        let replicate = async {
-            loop {
-                let lease = original.universe.stored.lock().control[LEASE].clone();
-                (replica.universe.stored.lock().control).insert(LEASE.into(), lease);
-                sleep(Duration::from_millis(20)).await;
-            }
-        };
         let shorten = async {
             sleep(seconds(10)).await;
             catalog.set_retention(seconds(1)).await
         };
-        tokio::select! {
-            biased;
-            changed = shorten => assert!(changed.is_err()),
-            never = replicate => never,
-        }
+        let changed = while_lease_is_replicated(&original, &replica, shorten).await;
+        assert!(changed.is_err());
         let settings = original.member(LEADER).worker.catalog.settings();
         assert_eq!(settings, original.settings);
         // Nor does it go on reading once the replica falls behind.
         sleep(seconds(30)).await;
         let leader = catalog.status().await.leader;
         assert_ne!(leader, Some(LEADER.to_string()));
+    });
+}
+
+/// The copy has filled the bucket, and its lease is the original's for a while.
+#[test]
+fn a_node_that_took_a_full_copy_for_the_original_forgets_what_it_read() {
+    check(10, |original| async move {
+        let (before, copy) = (count_files(&original, QUERY).await, copy_of(&original));
+        copy.universe.stored.lock().is_full = Some(true);
+        let catalog = copy.start(ON_COPY, Role::All).worker.catalog;
+        while_lease_is_replicated(&original, &copy, catalog.ready()).await;
+        assert_eq!(commit(&original, INGEST).await, Ok(true));
+        sleep(seconds(15)).await;
+        assert!(catalog.snapshot(None).await.is_err());
+
+        copy.universe.stored.lock().is_full = None;
+        sleep(seconds(10)).await;
+        assert_eq!(count_files(&copy, ON_COPY).await, before);
+    });
+}
+
+/// The lease is renewed between any read of the leader's and this node's.
+#[test]
+fn a_node_that_cannot_write_and_is_far_from_the_bucket_stays_with_its_leader() {
+    check(10, |cluster| async move {
+        cluster.universe.stored.lock().is_full_for = Some(Place::Node(ON_COPY));
+        let route = (Place::Node(ON_COPY), Place::Bucket);
+        (cluster.universe.network.lock().delays).insert(route, Duration::from_millis(1300));
+        let catalog = cluster.start(ON_COPY, Role::Query).worker.catalog;
+        sleep(seconds(20)).await;
+        for _ in 0..60 {
+            assert!(catalog.is_ready(), "it takes its store for another copy");
+            sleep(seconds(1)).await;
+        }
     });
 }
 

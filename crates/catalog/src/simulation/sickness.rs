@@ -335,6 +335,18 @@ fn a_leader_that_alone_cannot_write_is_replaced_though_it_renews_its_lease() {
     });
 }
 
+/// Most renewals of the lease time out, but they land, and no node would do better.
+#[test]
+fn slow_writes_neither_move_the_lead_nor_end_a_write_that_is_under_way() {
+    check(10, |cluster| async move {
+        let (before, catalog) = (terms(&cluster), cluster.member(INGEST).worker.catalog);
+        cluster.universe.stored.lock().slow_writes = Some(1200..3000);
+        let write = timeout(seconds(180), catalog.until_unwritable()).await;
+        assert_eq!(terms(&cluster), before);
+        assert_eq!(write.ok(), None);
+    });
+}
+
 /// What a write that is under way when the `fault` begins is told, and how soon.
 async fn expect_refusal(cluster: &Cluster, limit: Duration, cause: &str, fault: impl FnOnce()) {
     let catalog = cluster.member(INGEST).worker.catalog;

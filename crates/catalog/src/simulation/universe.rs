@@ -65,6 +65,8 @@ pub struct Stored {
     /// It is full for this node alone, as if large requests did not get through from there.
     pub is_full_for: Option<Place>,
     pub refuses_deletes: bool,
+    /// How long the reply to a PUT is held back, in milliseconds.
+    pub slow_writes: Option<Range<u64>>,
     /// A control object for which every request fails.
     pub unreachable: Option<&'static str>,
     /// When each write of the lease arrived.
