@@ -14,3 +14,7 @@ Eight are answered (`sql::dialect::outputs`, `grammar`, `casts`). A recursion th
 
 ## Cost
 An unaliased output that is computed from groups and sorted by its position is named by its SQL. A statement that cannot be planned is planned twice.
+
+## Review
+A second engineer found valid statements that are still refused, as they were before: `(a, b) IN (SELECT ...)`, `INTERVAL '1h30m'`, `date(time)`, and `ORDER BY time::date` after
+`SELECT DISTINCT CAST(time AS DATE)`.

@@ -15,3 +15,6 @@ With that flag, a statement gets a dedicated worker whether or not there are pee
 
 ## Cost
 None.
+
+## Review
+A second engineer ran the test that had failed 20 times, four at once on a busy machine. It passed each time.

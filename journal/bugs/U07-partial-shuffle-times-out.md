@@ -14,3 +14,6 @@ A statement that may be partial is not shuffled.
 
 ## Cost
 Its joins and groups run on one node. Its scans are still spread over all.
+
+## Review
+A second engineer ran the tests of shuffles, which passed, and tried no further case.

@@ -17,3 +17,6 @@ A second run of a sliced scan is an error.
 
 ## Cost
 Such a join starts again when it does not fit, and then runs on one core of one node. A `FULL JOIN` without an equality, which PostgreSQL refuses, has to fit in memory.
+
+## Review
+A second engineer read the fix, and ran a left join on a range of times by both plans. They agreed. Its 300 rows did not spill.

@@ -16,3 +16,6 @@ name of its own (`cast_names`).
 ## Cost
 A needless `DISTINCT` or join over a grouped subquery is now run. Unaliased columns change names: `CAST(time AS DATE)` is `time`, and `sum(CAST(x AS INT))` shows the cast.
 A query may select a column that its `GROUP BY` determines but does not name only if the subquery has no join or `unnest`.
+
+## Review
+A second engineer grouped, regrouped and sorted by casts, and by outputs that have the names of inputs. No answer was wrong.

@@ -15,3 +15,8 @@ and replayed (`with_queries`).
 
 ## Cost
 Such a `WITH` query is worked out whole, without the filters of its uses, as in PostgreSQL. Beyond 8 MiB it goes to disk, and its statement is not shuffled.
+
+## Review
+A second engineer found that the fix gave wrong answers. If two uses of a shared query took different attributes, the optimiser moved each lookup into its own copy, and both then
+read the first one's recording. Those rules now skip such a plan, and any rule that changes how many columns a shared query has is an error. A shared query also lost its `ORDER BY`:
+its recording now holds the sort's keys. `sql::scripts::samples` tests both.

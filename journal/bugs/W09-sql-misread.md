@@ -18,3 +18,9 @@ a recursion that would lose fractions, and `approx_percentile_cont(DISTINCT ...)
 JSON functions read the whole text once more, to see that it is JSON. A sliding sum or deviation of floats takes longer, and its statement is not shuffled, nor is one with an ordered
 `DISTINCT` aggregate. `$1` in a replacement is now plain text: write `\1`. `FLOAT` has 64 bits, and ranks and lengths are signed. A search's SQL starts a regular expression
 that has a `.` with `(?-s)`.
+
+## Review
+A second engineer found that a product of two decimal quotients, with 16 places each, overflowed at a million. A product with over 20 places now has 76 digits.
+A product of two averages of decimals that a subquery supplies can still be refused as an overflow.
+Where a statement has a construct that the dialect corrects, the engine's fuzzer now compares with DataFusion under our own dialect. That still checks the optimiser and the scans,
+but what the construct means is checked only by the scripts and against PostgreSQL.

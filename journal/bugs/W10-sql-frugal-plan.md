@@ -16,3 +16,6 @@ distinct values leads to that plan too. Both differential tests now run it.
 
 ## Cost
 In that plan, each distinct aggregate costs a sort. Distinct aggregates under `ROLLUP` or `CUBE` still have to fit in memory.
+
+## Review
+A second engineer tried only one statement by this plan, a left join on a range, which was right.

@@ -101,7 +101,7 @@ pub(super) use self::{
 pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
     let names = &AliasGenerator::new();
     recursion::check(&plan)?;
-    let plan = with_queries::share(outputs::reveal(plan)?)?;
+    let plan = with_queries::share(outputs::reveal(plan)?, names)?;
     let plan = plan.transform_up_with_subqueries(|node| {
         distinct_on::by_row_number(node, names)?
             .transform_data(|node| ordered_input::inherit(node, names))?

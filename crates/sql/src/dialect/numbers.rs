@@ -12,12 +12,15 @@ const EXACT_DIGITS: i32 = 15;
 
 /// Returns the whole operation, or else gives its operands the types that they need.
 pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<Expr> {
-    use BinaryOperator::{Divide, PGExp};
+    use BinaryOperator::{Divide, Multiply, PGExp};
     let RawBinaryExpr { op, left, right } = operation;
     if *op == PGExp {
         for operand in [&mut *left, &mut *right] {
             *operand = cast(std::mem::take(operand), DataType::Float64);
         }
+    }
+    if *op == Multiply {
+        widen_factors(left, right, schema);
     }
     if *op != Divide {
         return None;
@@ -28,6 +31,28 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<E
         *left = cast(std::mem::take(left), DataType::Float64);
     }
     divide_decimals(left, right, types)
+}
+
+/// A product has the places of both its factors. Those of two quotients would leave room for only
+/// six digits before the point, so such a product gets 76 digits in all.
+fn widen_factors(left: &mut Expr, right: &mut Expr, schema: &DFSchema) {
+    let places = |it: &Expr| match it.get_type(schema) {
+        // It gets its 16 places later.
+        Ok(DataType::Decimal128(_, scale)) if matches!(it, Expr::AggregateFunction(call) if call.func.name() == "avg") => {
+            Some(scale.max(16))
+        }
+        Ok(DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale)) => Some(scale),
+        _ => None,
+    };
+    if let Some(of_right) = places(right)
+        && let Some(of_left) = places(left)
+        && of_left.saturating_add(of_right) > 20
+    {
+        for (factor, scale) in [(left, of_left), (right, of_right)] {
+            let wide = DataType::Decimal256(Decimal256Type::MAX_PRECISION, scale);
+            *factor = cast(std::mem::take(factor), wide);
+        }
+    }
 }
 
 fn has_field(expr: &Expr) -> bool {

@@ -83,7 +83,7 @@ fn missing_order(call: &mut Expr) -> Option<&mut Vec<SortExpr>> {
 }
 
 /// If the rows are sorted: the same, with a further column for each key, and their order by those.
-fn with_keys(
+pub(super) fn with_keys(
     plan: &LogicalPlan,
     names: &AliasGenerator,
 ) -> Result<Option<(LogicalPlan, Vec<SortExpr>)>> {

@@ -29,6 +29,7 @@ use super::{
     nested_loops::GuardNestedLoops,
     samples,
     simplifier::Simplifier,
+    with_queries,
 };
 
 type Step = Arc<dyn ExecutionPlan>;
@@ -46,6 +47,10 @@ pub(crate) fn optimizer_rules() -> Vec<Rule> {
             "propagate_empty_relation" => return None,
             "simplify_expressions" => return Some(Arc::new(Simplifier)),
             "push_down_filter" => filters_what_it_cannot_pass,
+            // They would give each use of a shared `WITH` query columns of its own.
+            "extract_leaf_expressions" | "push_down_leaf_projections" => {
+                with_queries::is_any_shared
+            }
             "eliminate_cross_join" => has_inner_join_of_nulls,
             // It would add `a = b` to the keys, and so let NULL equal NULL there too.
             "extract_equijoin_predicate" => is_join_of_nulls,

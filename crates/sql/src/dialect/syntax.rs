@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr,
     Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
-    Interval, ObjectName, Statement, Subscript, TableFactor, UnaryOperator, Value, VisitMut,
-    VisitorMut, visit_expressions,
+    Interval, ObjectName, Statement, Subscript, TableFactor, TimezoneInfo, UnaryOperator, Value,
+    VisitMut, VisitorMut, visit_expressions,
 };
 
 use super::{
@@ -149,8 +149,7 @@ fn restate_top(expr: &mut Expr) {
                 ("date_trunc", [unit, time, rest @ ..]) => {
                     edit_text(unit, |it| it.trim_end_matches(['s', 'S']).to_owned());
                     if let [zone] = rest {
-                        let local = call("timezone", [zone.clone(), take(time)]);
-                        *expr = call("timezone", [take(zone), call(&name, [take(unit), local])]);
+                        *expr = truncated_in_zone(take(unit), take(time), take(zone));
                     }
                 }
                 ("generate_series" | "range", [start, end, _]) => match_bounds([start, end]),
@@ -165,6 +164,25 @@ fn restate_top(expr: &mut Expr) {
         }
         _ => {}
     }
+}
+
+/// Clocks that are put back show an hour twice. So a unit shorter than a day keeps the time's offset.
+fn truncated_in_zone(unit: Expr, time: Expr, zone: Expr) -> Expr {
+    let is_short = text_of(&unit).is_some_and(|it| {
+        let unit = it.to_lowercase();
+        matches!(&*unit, "hour" | "minute") || unit.ends_with("second")
+    });
+    let instant = cast(time, DataType::Timestamp(None, TimezoneInfo::Tz));
+    let reading = call("timezone", [zone.clone(), instant.clone()]);
+    if !is_short {
+        return call("timezone", [zone, call("date_trunc", [unit, reading])]);
+    }
+    let minus = |left: Expr, right: Expr| {
+        let (left, op, right) = (left.into(), BinaryOperator::Minus, right.into());
+        Expr::Nested(Expr::BinaryOp { left, op, right }.into())
+    };
+    let start = call("date_trunc", [unit, reading.clone()]);
+    minus(instant, minus(reading, start))
 }
 
 fn opposite(comparison: &BinaryOperator) -> Option<BinaryOperator> {
@@ -231,10 +249,14 @@ fn edit_text(expr: &mut Expr, edit: impl FnOnce(&str) -> String) {
 }
 
 fn signed(count: Expr) -> Expr {
+    cast(count, DataType::BigInt(None))
+}
+
+fn cast(value: Expr, data_type: DataType) -> Expr {
     Expr::Cast {
         kind: CastKind::Cast,
-        expr: count.into(),
-        data_type: DataType::BigInt(None),
+        expr: value.into(),
+        data_type,
         array: false,
         format: None,
     }

@@ -17,20 +17,22 @@ use datafusion::{
     catalog::Session,
     common::{
         DFSchemaRef, Result,
+        alias::AliasGenerator,
+        internal_err,
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     execution::context::QueryPlanner,
     logical_expr::{
-        Distinct, Expr, Extension, LogicalPlan, UserDefinedLogicalNode, UserDefinedLogicalNodeCore,
-        physical_planning_context::PhysicalPlanningContext,
+        Distinct, Expr, Extension, LogicalPlan, LogicalPlanBuilder, UserDefinedLogicalNode,
+        UserDefinedLogicalNodeCore, physical_planning_context::PhysicalPlanningContext,
     },
     physical_plan::ExecutionPlan,
     physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner},
 };
 
 use super::{
-    correlation::is_correlated,
-    ordered_input::SEQUENTIAL,
+    correlation::{columns_of, is_correlated},
+    ordered_input::{SEQUENTIAL, with_keys},
     recursion::reads_last_round,
     replay::{Recording, Replay, ReplayExec},
 };
@@ -72,7 +74,7 @@ fn may_vary(node: &LogicalPlan) -> bool {
 }
 
 /// Gives the marked uses of each query one recording, and unmarks a query that has only one use.
-pub(super) fn share(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub(super) fn share(plan: LogicalPlan, names: &AliasGenerator) -> Result<LogicalPlan> {
     let marked = |node: &LogicalPlan| match node {
         LogicalPlan::Extension(it) => it.node.as_any().downcast_ref::<Once>().cloned(),
         _ => None,
@@ -93,7 +95,33 @@ pub(super) fn share(plan: LogicalPlan) -> Result<LogicalPlan> {
             _ => input,
         }))
     });
-    Ok(shared?.data)
+    // A recording has no order. So it holds the keys of the query's sort, and each use sorts it.
+    let mut keyed = HashMap::new();
+    let sorted = shared?.data.transform_up_with_subqueries(|node| {
+        let Some(Once { input, recording }) = marked(&node) else {
+            return Ok(Transformed::no(node));
+        };
+        let fresh = with_keys(&input, names)?;
+        let Some((rows, keys)) = keyed.entry(input).or_insert(fresh).clone() else {
+            return Ok(Transformed::no(node));
+        };
+        let sorted = LogicalPlanBuilder::from(Once::over(rows, recording)).sort(keys)?;
+        Ok(Transformed::yes(
+            sorted.project(columns_of(&node))?.build()?,
+        ))
+    });
+    Ok(sorted?.data)
+}
+
+pub(super) fn is_any_shared(plan: &LogicalPlan) -> bool {
+    let stop_at_one = |node: &LogicalPlan| match node {
+        LogicalPlan::Extension(_) => Ok(TreeNodeRecursion::Stop),
+        _ => Ok(TreeNodeRecursion::Continue),
+    };
+    matches!(
+        plan.apply_with_subqueries(stop_at_one),
+        Ok(TreeNodeRecursion::Stop)
+    )
 }
 
 /// It is known by its input alone.
@@ -132,6 +160,10 @@ impl UserDefinedLogicalNodeCore for Once {
     }
 
     fn with_exprs_and_inputs(&self, _: Vec<Expr>, mut inputs: Vec<LogicalPlan>) -> Result<Self> {
+        // The other uses would read this one's columns for their own.
+        if inputs[0].schema().fields().len() != self.input.schema().fields().len() {
+            return internal_err!("the columns of a shared WITH query were changed");
+        }
         Ok(Self {
             input: inputs.remove(0),
             recording: self.recording.clone(),

@@ -166,3 +166,9 @@ scripts!(
     times,
     tokens
 );
+
+#[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_intervals_of_one_length_can_be_two_groups() {
+    run("interval_keys").await;
+}
