@@ -36,7 +36,9 @@ use tokio::{
 
 use crate::standing::Standing;
 
-const TIME_MAX: Duration = Duration::from_secs(10);
+/// As long as the body of an export that was admitted may take.
+const TIME_MAX: Duration = Duration::from_secs(60);
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 /// Takes the extensions of the body's request.
 pub async fn discard(extensions: &Extensions, mut body: BodyDataStream) {
@@ -47,7 +49,7 @@ pub async fn discard(extensions: &Extensions, mut body: BodyDataStream) {
     }
     let unwanted = ClearedOnDrop(extensions.get().cloned().unwrap_or_default());
     let drain = async {
-        while let Some(Ok(_)) = body.next().await {
+        while let Ok(Some(Ok(_))) = timeout(SILENCE_MAX, body.next()).await {
             unwanted.0.set(
                 Body::size_hint(&body)
                     .exact()
@@ -221,6 +223,24 @@ mod tests {
             .filter_map(|rest| rest.split('>').next())
             .collect();
         assert_eq!(replies, expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_body_is_read_to_its_end_unless_it_stalls() {
+        for (pause_seconds, expected) in [(5, 8), (11, 0)] {
+            let read = Arc::new(AtomicUsize::new(0));
+            let chunks =
+                futures::stream::repeat(read.clone())
+                    .take(8)
+                    .then(move |read| async move {
+                        tokio::time::sleep(Duration::from_secs(pause_seconds)).await;
+                        read.fetch_add(1, Relaxed);
+                        io::Result::Ok("chunk")
+                    });
+            let body = axum::body::Body::from_stream(chunks);
+            discard(&Extensions::new(), body.into_data_stream()).await;
+            assert_eq!(read.load(Relaxed), expected);
+        }
     }
 
     #[cfg(target_os = "linux")]

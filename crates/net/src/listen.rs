@@ -255,21 +255,21 @@ impl Port {
         };
         let mut grace = CLOSING_TIME_MAX;
         select! {
-                    biased;
-                    _ = paced(&standing, connection.as_mut()) => return,
-                    () = exchanges.overdue() => return count_closed("slow_reader"),
-                    Some(()) = standing.while_anonymous(standing.has_asked_much()) => {
-        count_closed("anonymous");
-        grace = LEAVING_TIME_MAX;
-        }
-                    reason = exchanges.while_idle(outstayed) => {
-                        count_closed(reason);
-                        if reason == CROWDED {
-                            grace = Duration::ZERO;
-                        }
-                    }
-                    () = self.stop.cancelled() => {}
+            biased;
+            _ = paced(&standing, connection.as_mut()) => return,
+            () = exchanges.overdue() => return count_closed("slow_reader"),
+            Some(()) = standing.while_anonymous(standing.has_asked_much()) => {
+                count_closed("anonymous");
+                grace = LEAVING_TIME_MAX;
+            }
+            reason = exchanges.while_idle(outstayed) => {
+                count_closed(reason);
+                if reason == CROWDED {
+                    grace = Duration::ZERO;
                 }
+            }
+            () = self.stop.cancelled() => {}
+        }
         connection.as_mut().graceful_shutdown();
         select! {
             biased;
