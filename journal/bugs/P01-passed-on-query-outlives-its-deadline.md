@@ -23,3 +23,6 @@ The envelope has one more field. A peer that does not know it ignores it, and is
 ## Review
 
 A second engineer ran the case again on the merged build, and it held. The test failed when the peer ignored the time spent.
+
+The [outside check](../outside-checks.md) then found that a tail whose peer was paused took 24 s with a `timeout_ms` of 2,000: the node allowed it the longest wait, whatever its `wait_ms`. It now allows its own
+(`forwarding::tests::a_peer_is_awaited_for_a_tails_own_wait_and_timeout`).

@@ -21,4 +21,5 @@ A write that would have outlasted a longer gap between leaders is now refused, a
 
 ## Review
 
-A second engineer read the change, and found nothing to add. No further case was run.
+The [outside check](../outside-checks.md) found another case: behind a leader that answered but could not commit, one write had no reply in 20 s, and 44 had theirs after 12 to 20 s. The timeouts of a flush's steps add up.
+So every write now gets a 503 once 17 s and the flush interval have passed since it was decoded, whatever it waits for (`ingest::tests::a_write_whose_flush_is_stuck_is_refused_within_twenty_seconds`). Its rows may still be stored, as after any timeout.

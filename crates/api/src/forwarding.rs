@@ -39,7 +39,7 @@ use crate::{
         policy::{self, Need},
     },
     body::read_bytes,
-    search::{TAIL_WAIT_MAX, TailFromNow},
+    search::{TailFromNow, tail_wait},
 };
 
 const PATH: &str = "/peer/forward/v1";
@@ -63,6 +63,18 @@ pub fn time_spent() -> Duration {
 #[derive(Default, Deserialize)]
 struct Timing {
     timeout_ms: Option<u64>,
+    wait_ms: Option<u64>,
+}
+
+/// The time that a query with this body has in all.
+fn time_allowed(node: &Node, body: &[u8], is_tail: bool) -> Duration {
+    let timing: Timing = serde_json::from_slice(body).unwrap_or_default();
+    let wait = match is_tail {
+        true => tail_wait(timing.wait_ms),
+        false => Duration::ZERO,
+    };
+    node.timeout_beside(wait, timing.timeout_ms)
+        .unwrap_or_default()
 }
 
 /// A query, as it travels between nodes.
@@ -125,15 +137,7 @@ pub async fn pass_on_if_outdone(
         response = answer_here => return response,
     };
     metrics::counter!("stratum_queries_forwarded_total").increment(1);
-    let timing: Timing = serde_json::from_slice(&body).unwrap_or_default();
-    let wait = if is_tail {
-        TAIL_WAIT_MAX
-    } else {
-        Duration::ZERO
-    };
-    let time = node
-        .timeout_beside(wait, timing.timeout_ms)
-        .unwrap_or_default();
+    let time = time_allowed(&node, &body, is_tail);
     let spent = started.elapsed();
     // A peer that gets a tail at once knows better than a sick node which version is now.
     let body = if has_run { with_start.clone() } else { body };
@@ -233,6 +237,15 @@ fn open(envelope: Envelope) -> Option<Request> {
 mod tests {
     use super::*;
     use crate::{http_routes, tests::ready_node};
+
+    #[tokio::test]
+    async fn a_peer_is_awaited_for_a_tails_own_wait_and_timeout() {
+        let (node, body) = (
+            ready_node().await,
+            br#"{"timeout_ms": 2000, "wait_ms": 500}"#,
+        );
+        assert_eq!(time_allowed(&node, body, true), Duration::from_millis(2500));
+    }
 
     #[tokio::test]
     async fn a_peer_gives_a_query_only_the_time_that_it_has_left() {

@@ -9,7 +9,7 @@ use stratum_dedup::IdentityBuilder;
 use stratum_model::{DAY, Signal, Tenant, nanos};
 use stratum_store::Store;
 use stratum_telemetry::span;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tracing::{Instrument, Span};
 
 use crate::{
@@ -27,6 +27,9 @@ use crate::{
 /// About 80,000 records, which take a tenth of a second to encode. More would lengthen the wait for
 /// an ack.
 const BATCH_BYTES_MAX: usize = 24 << 20;
+/// From decoding to the answer, besides the flush interval. Each step of a flush has a timeout of its
+/// own, but those add up to longer than any client waits.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(17);
 const DECODING_IS_BEHIND: WriteError = WriteError::Overloaded("requests are waiting to be decoded");
 
 #[derive(Clone, Debug)]
@@ -50,7 +53,8 @@ pub struct Envelope {
 pub struct Ingester {
     cores: usize,
     decoding: Arc<CpuPool>,
-    copies: Arc<Copies>,
+    pub(crate) copies: Arc<Copies>,
+    answer_time_max: Duration,
     batcher: Arc<Batcher>,
 }
 
@@ -77,6 +81,7 @@ impl Ingester {
             cores: config.cores,
             decoding,
             copies: Arc::default(),
+            answer_time_max: ANSWER_TIME_MAX.saturating_add(config.flush_interval),
             batcher: Arc::new(batcher),
         }
     }
@@ -132,7 +137,12 @@ impl Ingester {
             .in_current_span(),
         );
         // Awaited here and not in the task, so that the flush can tell when the client has gone.
-        let answer = async { write.await.map_err(WriteError::unavailable)??.await };
+        let answer = async {
+            let pending = write.await.map_err(WriteError::unavailable)??;
+            let late =
+                |_| WriteError::unavailable("the bucket or the catalog's leader took too long");
+            timeout(self.answer_time_max, pending).await.map_err(late)?
+        };
         // A client that is told to retry keeps its data. One that times out first may not.
         let ack = tokio::select! {
             biased;

@@ -727,3 +727,17 @@ async fn decoding_that_would_never_end_is_stopped() {
         .unwrap_err();
     assert!(error.to_string().contains("to decode"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_whose_flush_is_stuck_is_refused_within_twenty_seconds() {
+    let cluster = Cluster::new().await;
+    let (ingester, times) = (cluster.ingester(Duration::ZERO), [cluster.now]);
+    // The write joins this copy of itself, which is never answered.
+    let (stuck, _) = cluster.member_at(cluster.catalog.clock().unwrap(), &times);
+    let _promise = ingester.copies.enter(&stuck.request);
+    let answer = tokio::time::timeout(Duration::from_secs(20), write(&ingester, "a", &times)).await;
+    assert!(
+        matches!(answer, Ok(Err(WriteError::Unavailable(_)))),
+        "{answer:?}"
+    );
+}

@@ -16,7 +16,7 @@ mod tail_start;
 use self::context::add;
 #[cfg(test)]
 pub use self::context::on_own_thread;
-pub use self::rows::TAIL_WAIT_MAX;
+pub use self::rows::tail_wait;
 pub use self::tail_start::TailFromNow;
 use crate::openapi::DescribedRouter;
 

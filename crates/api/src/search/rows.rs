@@ -32,7 +32,7 @@ const SKIPPED_BYTES_MAX: usize = 1 << 20;
 const JSON_BYTES_PER_BYTE: usize = 6;
 const JSON_BYTES_PER_CELL: usize = 64;
 /// Proxies commonly give up on a quiet request after a minute.
-pub const TAIL_WAIT_MAX: Duration = Duration::from_secs(30);
+const TAIL_WAIT_MAX: Duration = Duration::from_secs(30);
 /// Between a tail's looks. A busy catalog has many versions a second, and each look is a query.
 const PAUSE: Duration = Duration::from_millis(200);
 
@@ -99,6 +99,11 @@ impl Route for PageRequest {
     }
 }
 
+/// How long a tail with this `wait_ms` may wait for a row.
+pub fn tail_wait(millis: Option<u64>) -> Duration {
+    Duration::from_millis(millis.unwrap_or(10_000)).min(TAIL_WAIT_MAX)
+}
+
 /// A long poll, not a stream: the node keeps nothing, so a tail goes on through any other node, and
 /// a slow reader holds no memory.
 impl Route for TailRequest {
@@ -110,7 +115,7 @@ impl Route for TailRequest {
     const RESOLVES_ITSELF: bool = true;
 
     fn wait(&self) -> Duration {
-        Duration::from_millis(self.wait_ms.unwrap_or(10_000)).min(TAIL_WAIT_MAX)
+        tail_wait(self.wait_ms)
     }
 
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
