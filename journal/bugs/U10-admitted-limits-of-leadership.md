@@ -1,7 +1,7 @@
 # U10: Limits of leadership that the documents admit
 
 - **State:** partly fixed
-- **Test:** `simulation::sickness::two_nodes_that_cannot_reach_each_other_do_not_keep_taking_turns`; open: `catalog::tests::known_issue_no_node_takes_over_a_folder_from_a_paused_leader`, `simulation::sickness::known_issue_a_leader_that_dies_while_the_bucket_is_full_has_no_successor`, `simulation::sickness::known_issue_an_idle_node_that_has_lost_the_bucket_stays_ready`
+- **Test:** `simulation::sickness::two_nodes_that_cannot_reach_each_other_do_not_keep_taking_turns`; open: `catalog::tests::known_issue_no_node_takes_over_a_folder_from_a_paused_leader`, `simulation::sickness::known_issue_a_leader_that_dies_while_the_bucket_is_full_has_no_successor`, `simulation::sickness::known_issue_an_idle_node_that_has_lost_the_bucket_stays_ready`, `simulation::two_leaders::known_issue_two_leaders_can_write_while_the_bucket_ignores_conditions`
 
 ## How it showed
 
@@ -38,4 +38,4 @@ A second engineer read the change, and found nothing to add. No further case was
 
 ## Still open
 
-On a folder, no node takes over from a leader that is paused: resume it or kill it. If the leader dies while the bucket is full, queries are refused until there is room. A node with no requests stays ready though it has lost the bucket, until its next request.
+On a folder, no node takes over from a leader that is paused: resume it or kill it. If the leader dies while the bucket is full, queries are refused until there is room. A node with no requests stays ready though it has lost the bucket, until its next request. If the bucket stops honouring conditional PUTs while a deposed leader's write is on its way, that write can overwrite its successor's: no acknowledged record is deleted, but the catalog may need `stratum recover`.

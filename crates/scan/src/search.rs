@@ -298,4 +298,19 @@ mod tests {
             Err(QueryError::Deadline)
         );
     }
+
+    #[test]
+    #[should_panic(expected = "a long search cannot be left")]
+    fn known_issue_a_search_for_a_word_boundary_in_a_long_text_cannot_be_left() {
+        let pattern = r"\berror.{0,300}timeout".to_owned();
+        let search = Search::regex(pattern, &RegexBudget::default()).unwrap();
+        let Search::Regex(automata) = &search else {
+            unreachable!()
+        };
+        // One character outside ASCII defeats the DFA, which alone can be left half way.
+        let text = format!("é{}", " ".repeat(TEXT_STEPS_MAX / automata.width - 2));
+        let is_stepped = automata.step_through(&text, &patient()).unwrap().is_some();
+        let is_refused = search.in_each(&vec![text].into(), &patient()).is_err();
+        assert!(is_stepped || is_refused, "a long search cannot be left");
+    }
 }

@@ -428,3 +428,57 @@ fn reads_that_take_about_as_long_as_their_timeout_move_no_lead() {
         assert_eq!((sick_nodes(&cluster), terms(&cluster)), (vec![], settled));
     });
 }
+
+#[test]
+#[should_panic(expected = "a leader without its peers is still ready")]
+fn known_issue_a_leader_that_loses_its_peers_is_ready_for_over_five_seconds() {
+    check(20, |cluster| async move {
+        silence(&cluster, cluster.routes_to_nodes(Place::Node(LEADER)));
+        expect(
+            seconds(5),
+            "a leader without its peers is still ready",
+            || sick_nodes(&cluster) == [LEADER],
+        )
+        .await;
+    });
+}
+
+/// A leader whose renewals were slow asks rivals to wait longer for it.
+#[test]
+#[should_panic(expected = "acks stop for over 4 s")]
+fn known_issue_a_leader_that_loses_a_bucket_that_was_slow_is_not_replaced_in_four() {
+    check(1, |cluster| async move {
+        for node in cluster.nodes() {
+            slow_down(&cluster, node, Duration::from_millis(700));
+        }
+        sleep(seconds(20)).await;
+        cluster.universe.network.lock().delays.clear();
+        sleep(seconds(1)).await;
+        let began = Instant::now();
+        let fault = || silence(&cluster, to_bucket(LEADER));
+        expect_commit(&cluster, seconds(8), fault).await;
+        assert!(began.elapsed() < seconds(4), "acks stop for over 4 s");
+    });
+}
+
+#[test]
+fn an_overloaded_standby_replaces_a_dead_leader_in_six() {
+    check(50, |cluster| async move {
+        let overload = async {
+            loop {
+                cluster.member(STANDBY).worker.catalog.note_overload();
+                sleep(seconds(1)).await;
+            }
+        };
+        let leader = cluster.member(LEADER).process;
+        let fault = || match cluster.universe.chance(0.5) {
+            true => leader.kill(),
+            false => leader.pause(),
+        };
+        tokio::select! {
+            biased;
+            () = overload => {}
+            () = expect_commit(&cluster, seconds(6), fault) => {}
+        }
+    });
+}

@@ -209,3 +209,20 @@ fn known_issue_a_leader_that_was_frozen_with_all_its_clocks_confirms_an_old_snap
         frozen.worker.query().await.ok();
     });
 }
+
+/// As on a folder, whose clock is the machine's.
+#[test]
+#[should_panic(expected = "a new log is stamped after now")]
+fn known_issue_logs_are_stamped_ahead_of_now_once_every_clock_has_stepped_back() {
+    check(1, |cluster| async move {
+        cluster.universe.stored.lock().clock_shift = -HOUR / 2;
+        for node in cluster.nodes() {
+            cluster.member(node).process.set_wall_clock(-HOUR / 2);
+        }
+        sleep(seconds(130)).await;
+        let catalog = cluster.member(LEADER).worker.catalog;
+        let stamp = catalog.current_clock().await.unwrap().now;
+        let now = catalog.now_for_query().await.unwrap();
+        assert!(stamp <= now + 5 * SECOND, "a new log is stamped after now");
+    });
+}

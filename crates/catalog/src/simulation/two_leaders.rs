@@ -133,22 +133,35 @@ async fn until_succeeded(cluster: &Cluster) {
     }
 }
 
+/// The leader dies with a write on its way, which arrives just as the bucket ignores conditions.
+async fn deliver_a_write_late(cluster: &Cluster) {
+    let universe = &cluster.universe;
+    let (route, delay) = (
+        (Place::Node(LEADER), Place::Bucket),
+        universe.millis(6000..9000),
+    );
+    universe.network.lock().delays.insert(route, delay);
+    sleep(Duration::from_millis(400)).await;
+    cluster.member(LEADER).process.kill();
+    universe.network.lock().delays.clear();
+    sleep(delay - seconds(1)).await;
+    universe.stored.lock().ignores_conditions_since = Some(Instant::now());
+    sleep(Duration::from_millis(1500)).await;
+}
+
 #[test]
 fn a_write_that_was_on_its_way_overwrites_the_successors() {
-    check(|cluster| async move {
-        let universe = &cluster.universe;
+    check(|cluster| async move { survive(&cluster, deliver_a_write_late(&cluster)).await });
+}
+
+/// The simulated ledger fails the run.
+#[test]
+#[should_panic(expected = "a deposed leader overwrote the ledger")]
+fn known_issue_two_leaders_can_write_while_the_bucket_ignores_conditions() {
+    check_with(soon_collected(), 20, |cluster| async move {
         let accident = async {
-            let (route, delay) = (
-                (Place::Node(LEADER), Place::Bucket),
-                universe.millis(6000..9000),
-            );
-            universe.network.lock().delays.insert(route, delay);
-            sleep(Duration::from_millis(400)).await;
-            cluster.member(LEADER).process.kill();
-            universe.network.lock().delays.clear();
-            sleep(delay - seconds(1)).await;
-            universe.stored.lock().ignores_conditions_since = Some(Instant::now());
-            sleep(Duration::from_millis(1500)).await;
+            cluster.universe.stored.lock().allows_two_writers = false;
+            deliver_a_write_late(&cluster).await;
         };
         survive(&cluster, accident).await;
     });

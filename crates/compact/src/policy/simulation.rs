@@ -578,9 +578,8 @@ fn six_hours_of_kestrel() {
 }
 
 /// A scale model: with `--memory 160MiB`, files are a 25th of their full size.
-#[test]
-fn a_small_compactor_also_lays_an_hour_out_by_service() {
-    for seed in 0..20 {
+fn small_compactor_leaves_a_service_in(files_max: usize) -> bool {
+    (0..20).all(|seed| {
         let model = Workload {
             seconds: 30 + seed as i64 * 10,
             flushes_per_second: 2.0,
@@ -591,9 +590,23 @@ fn a_small_compactor_also_lays_an_hour_out_by_service() {
             memory_bytes: 62 << 20,
             ..LIVE
         };
-        let report = model.run(seed);
-        assert!(report.settled_files_per_quiet_service <= 4);
-    }
+        model.run(seed).settled_files_per_quiet_service <= files_max
+    })
+}
+
+#[test]
+fn a_small_compactor_also_lays_an_hour_out_by_service() {
+    assert!(small_compactor_leaves_a_service_in(4));
+}
+
+/// Three files take six GETs.
+#[test]
+#[should_panic(expected = "a service is in over three files")]
+fn known_issue_a_small_compactor_leaves_a_service_in_four_files() {
+    assert!(
+        small_compactor_leaves_a_service_in(3),
+        "a service is in over three files"
+    );
 }
 
 #[test]
@@ -659,6 +672,25 @@ fn history_in_any_order() {
             4,
         );
     }
+}
+
+/// The bounds that held before small compactors could merge any two files.
+#[test]
+#[should_panic(expected = "history takes more work than it did")]
+fn known_issue_history_in_order_takes_more_work_than_it_did() {
+    let is_within = |live_rows_per_second| {
+        let workload = Workload {
+            history_order: Order::Oldest,
+            live_rows_per_second,
+            ..HISTORY
+        };
+        let outcome = workload.run(1);
+        outcome.rewrites <= 2.4 && outcome.settle_seconds <= 35
+    };
+    assert!(
+        is_within(HISTORY.live_rows_per_second) && is_within(40_000),
+        "history takes more work than it did"
+    );
 }
 
 #[test]

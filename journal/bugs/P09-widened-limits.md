@@ -1,0 +1,43 @@
+# P09: Limits that were widened after a run had missed them
+
+- **State:** partly fixed
+- **Test:** `simulation::sickness::an_overloaded_standby_replaces_a_dead_leader_in_six`; open: `simulation::sickness::known_issue_a_leader_that_loses_its_peers_is_ready_for_over_five_seconds`, `simulation::sickness::known_issue_a_leader_that_loses_a_bucket_that_was_slow_is_not_replaced_in_four`, `search::tests::known_issue_a_search_for_a_word_boundary_in_a_long_text_cannot_be_left` in `scan`
+
+## How it showed
+
+The guarantees were reworded to fit runs that had missed them. Each is held here to its earlier limit. Simulated times are the range of 100 seeds.
+
+| | earlier limit | where it stands |
+|---|---|---|
+| 1 | A node that is cut off is not ready within 5 s | **Open** for a leader: 5.1 to 6.5 s, simulated |
+| 2 | Acks stop for at most 4 s when the leader loses the bucket | **Open** if the bucket had been slow: 6.2 to 7.0 s, simulated, after round trips of 700 ms. That also passes the widened limit of 6 s |
+| 3 | A full bucket's 503 comes at once | Nearly met since [P02](P02-writes-wait-at-a-full-bucket.md): 0.6 to 0.8 s, simulated. On real nodes, on a busy machine, no write of 12,800 in three rounds waited over 2.1 s, and a refusal took 1.4 s. No test shows the rest, since the simulation is within a second |
+| 4 | Acks resume within 6 s, with no allowance for an overloaded standby | Met: 4.0 to 5.2 s, simulated. The simulation does not starve the standby of processor |
+| 5 | A suspended leader is stale for 0.6 s | Met if its wall clock shows the suspension ([L08](L08-a-suspended-leader.md)). **Open** [if it does not](N-a-frozen-leader-confirms-an-old-snapshot.md) |
+| 6 | Two nodes can lead for 2.3 s | Not measured, and no test. By the code a confirmation lasts 1.2 s, but 3 s if the bucket was slow, so it can be missed then |
+| 7 | A node stays under `--memory` | Enforced since [M02](M02-ordinary-queries-exhaust-the-node.md), but the run that reached 9.3 GB was not repeated. **Open** for [the smallest node](N-smallest-node-passes-its-memory.md) |
+| 8 | A recovered log does not expire early | [Partly fixed](N-recovered-log-expires-early.md) |
+| 9 | A query's work ends at its deadline | **Open:** one search of one long text can go on for about 3 s. The test shows that it is neither stepped nor refused, and does not time it |
+
+## Cause
+
+Of 1: the leader hears itself until it is deposed. Only then does it begin to miss a leader, and to count the two rounds that make it sick.
+
+Of 2: after a slow request the leader counts on its lease for 3 s in place of 1.2, and a successor must wait that out.
+
+Of 9: only the DFA can be left half way, and it gives up at a Unicode `\b` in a text that is not ASCII. `has_token` and `parse` cannot be left within a text either.
+
+## Fix
+
+Not attempted yet for 1, 2, 6 and 9.
+
+For 1, a leader that no follower calls any more could begin its rounds at once. For 2 and 6, the longer lease is what lets a bucket with reads of 1.5 s have a leader at all
+([sick nodes](../sick-nodes.md)), so it would have to follow the measured round trip. For 9, a lower limit would refuse searches of long lines that are quick in practice, so it needs a matcher that can be left.
+
+## Cost
+
+None.
+
+## Still open
+
+A leader that loses its peers stays ready for up to 7 s, not 5, and if the bucket had just been slow, losing the leader stops acks for about 7 s, not 4: let clients retry for longer than that. The first writes to a full bucket can wait a second or two for their 503. A pattern built to be slow can hold a query thread about 3 s past its deadline.
