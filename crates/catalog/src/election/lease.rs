@@ -45,7 +45,7 @@ const TAKEOVER_WAIT: Duration = Duration::from_millis(2500);
 const HEAD_START: Duration = Duration::from_millis(2300);
 /// A node that takes longer to read the lease would lead no better than its holder.
 const QUICK_READ: Duration = Duration::from_millis(500);
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long a probe's result stands. A rival probes this long before its wait is over, which keeps
 /// the probe from lengthening a takeover.
 const PROBE_VALIDITY: Duration = Duration::from_secs(1);
@@ -267,6 +267,7 @@ impl Lease {
             has_begun: predecessor.is_none(),
             is_read_only: false,
             renewals_land: true,
+            renewals_are_late: false,
             demands: 0,
         };
         let mut leadership = Leadership::new(host, self.holder, self.version);

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     conditions,
-    lease::{Content, Lease, validity},
+    lease::{Content, Lease, REQUEST_TIMEOUT, validity},
 };
 use crate::{
     error::Result,
@@ -34,6 +34,8 @@ const SLOW_SPELL: Duration = Duration::from_secs(5);
 const FAILED_WRITES_MAX: u32 = 2;
 /// Writes that are only slow land more often than this.
 const LANDING_GAP_MAX: Duration = Duration::from_millis(3500);
+/// From half of it on, renewals count as late.
+const LATENESS_MAX: u32 = 8;
 
 struct Renewal<'a> {
     lease: &'a mut Lease,
@@ -46,6 +48,8 @@ struct Renewal<'a> {
     confirmed: Instant,
     demands_met: u64,
     failed_writes: u32,
+    /// Rises with each write that times out while writes land, and falls with each that does not time out.
+    lateness: u32,
     next_write: Instant,
     slow_until: Instant,
     /// Every write from this serial on has said that the bucket is slow.
@@ -66,6 +70,7 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
         confirmed: won,
         demands_met: 0,
         failed_writes: 0,
+        lateness: 0,
         slow_until: won,
         slow_from: None,
     };
@@ -122,6 +127,11 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
         };
         if is_write {
             is_writing = false;
+            if around.host.since(asked) < REQUEST_TIMEOUT * 9 / 10 {
+                renewal.lateness = renewal.lateness.saturating_sub(1);
+            } else if around.host.since(renewal.landed) < LANDING_GAP_MAX {
+                renewal.lateness = LATENESS_MAX.min(renewal.lateness + 1);
+            }
             let has_failed = !matches!(reply, Ok(Some(_)));
             renewal.failed_writes = if has_failed {
                 renewal.failed_writes + 1
@@ -219,6 +229,7 @@ impl Renewal<'_> {
             demands: self.demands_met,
             is_read_only: self.failed_writes >= FAILED_WRITES_MAX,
             renewals_land: now < self.landed + LANDING_GAP_MAX,
+            renewals_are_late: self.lateness >= LATENESS_MAX / 2,
         };
         leadership.confirm(confirmation);
         Ok(true)

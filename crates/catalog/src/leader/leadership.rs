@@ -45,6 +45,8 @@ pub struct Confirmation {
     pub is_read_only: bool,
     /// Whether one has lately been seen to land, even if it had timed out.
     pub renewals_land: bool,
+    /// Whether most of the latest timed out, while they went on landing.
+    pub renewals_are_late: bool,
     /// How many [demands](Leadership::until_seen_afresh) there had been when it was asked for.
     pub demands: u64,
 }
@@ -179,8 +181,16 @@ impl Leadership {
     }
 
     pub fn is_merely_slow(&self) -> bool {
-        !self.ledger_failed.is_cancelled()
-            && (self.confirmation).read(|it| it.is_some_and(|it| it.renewals_land))
+        let is_sound = !self.ledger_failed.is_cancelled();
+        let is_slow = |it: Confirmation| it.renewals_are_late || is_sound && it.renewals_land;
+        self.confirmation.read(|it| it.is_some_and(is_slow))
+    }
+
+    /// A lease can be kept while writes are too slow for any node to take one.
+    pub async fn until_lease_could_be_taken(&self) {
+        (self.confirmation)
+            .wait_until(|it| it.is_none_or(|it| !it.renewals_are_late))
+            .await;
     }
 
     fn holds(&self, confirmation: Option<Confirmation>, must_have_begun: bool) -> bool {

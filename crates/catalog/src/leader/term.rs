@@ -150,6 +150,7 @@ pub async fn lead(
         let result = stopped.await.unwrap_or(Ok(()));
         leadership.ledger_failed.cancel();
         until_writable(&around).await;
+        leadership.until_lease_could_be_taken().await;
         result
     };
     let result = leadership

@@ -347,6 +347,23 @@ fn slow_writes_neither_move_the_lead_nor_end_a_write_that_is_under_way() {
     });
 }
 
+#[test]
+fn a_leader_whose_write_failed_stays_while_writes_are_too_slow_for_a_takeover() {
+    check(10, |cluster| async move {
+        let (universe, catalog) = (&cluster.universe, cluster.member(QUERY).worker.catalog);
+        universe.stored.lock().slow_writes = Some(2000..4000);
+        sleep(seconds(15)).await;
+        universe.stored.lock().is_full = Some(false);
+        let write = catalog.set_retention(cluster.settings.retention);
+        timeout(seconds(12), write).await.ok();
+        universe.stored.lock().is_full = None;
+        sleep(seconds(60)).await;
+        assert_eq!(catalog.fresh_snapshot().await.err(), None);
+        universe.stored.lock().slow_writes = None;
+        cluster.expect_service(INGEST, seconds(20)).await;
+    });
+}
+
 /// What a write that is under way when the `fault` begins is told, and how soon.
 async fn expect_refusal(cluster: &Cluster, limit: Duration, cause: &str, fault: impl FnOnce()) {
     let catalog = cluster.member(INGEST).worker.catalog;
