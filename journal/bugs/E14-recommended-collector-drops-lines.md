@@ -14,3 +14,7 @@ It sets 200 KiB. A hundred such lines stay under 64 MiB even if each of their by
 
 ## Cost
 A line of over 200 KiB is stored as several records.
+
+## Review
+A second engineer had that Collector tail a line of 45 MiB of invalid UTF-8, and then 1,000 ordinary lines, over gRPC. All 1,000 were stored, and a character for each byte of the long line.
+The setting bounds only what is read from files, and not what programs send.

@@ -35,4 +35,4 @@ A second engineer killed a node under writes and retries, and then lost, damaged
 Each of 60 runs recovered, wrote more and did all that again, on S3 or a folder; 21 began with a store written by e3ae1b8. The 83 recoveries that exited with 0 lost and doubled nothing. The other 37 all went through with `--keep-all`, and none of those had lost only `catalog/`.
 With the checkpoint's indexes and rollups gone, answers were right too. With the fallback on merged files taken out, the unit tests and the simulation fail.
 
-One limit was not written down, and now is, also in the command's output. Without a current `commits/`, nothing names a flushed file that is in no checkpoint or merge yet, so its loss is not noticed.
+One limit was not written down, and now is, also in the command's output. Without a current `commits/`, nothing names a flushed file that is in no checkpoint or merge yet, so [its loss is not noticed](N-a-flush-lost-with-the-commits.md).

@@ -18,3 +18,7 @@ If the bucket does answer, only late, a peer is better off only if its read ends
 ## Cost
 
 None.
+
+## Review
+
+A second engineer read the change, and found no fault. A node that gets no answer at all from the bucket still takes any peer that does for better off. No further case was run.

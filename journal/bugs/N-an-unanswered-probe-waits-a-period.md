@@ -19,3 +19,7 @@ A probe that had no answer is sent again after half a second. That run has not b
 ## Cost
 
 While probes fail, as at a quota, the leader tries four small PUTs a second.
+
+## Review
+
+A second engineer read the change, and found no fault. The probe is repeated until it has an answer, and one that times out is never taken for a verdict. No further case was run.

@@ -19,3 +19,7 @@ Unless the last copy is by the leader that wrote the catalog's last version, a n
 ## Cost
 
 One more write in such a takeover.
+
+## Review
+
+Another engineer read the change, and found no fault. The new leader writes its version before it starts the chores that delete copies. No further case was run.

@@ -14,3 +14,7 @@ Each has a name of its own (`sql::lower`), and a table function's name includes 
 
 ## Cost
 A subquery that is written twice is run twice.
+
+## Review
+A second engineer ran about a dozen statements whose subqueries differ only in a filter, a `LIMIT`, their `VALUES` or a table function's arguments: in the select list, in `WHERE`, under `EXISTS` and over a shared `WITH` query.
+Every answer was right. Two `EXISTS` in one select list are refused unless they have aliases, and the error says so.

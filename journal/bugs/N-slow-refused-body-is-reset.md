@@ -14,3 +14,6 @@ It is read for as long as it keeps coming, up to the same 60 s. Ten seconds of s
 
 ## Cost
 A sender that trickles holds its refused request for 60 s rather than 10.
+
+## Review
+A second engineer read the change, and found no fault. A body that stalls is given up as soon as before, and a crowd of clients without a key still has none read. No further case was run.

@@ -17,3 +17,7 @@ A request's patterns have one budget (M05), and a lost file has an alert (L12). 
 
 ## Cost
 A keys file with a field of one's own, such as `name`, must have it as a comment. Dependencies near the limit take one more count.
+
+## Review
+A second engineer added `revoked = true`, and a misspelt limit, under a running node. Each was logged with its line. The key goes on working until its table is deleted, as [the documents](../../docs/access.md) say.
+A keys file written by e3ae1b8 is still taken. The change to dependencies was only read, and the other words were not checked again.

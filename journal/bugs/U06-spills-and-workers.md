@@ -15,3 +15,8 @@ Before it reads a statement, a worker confines itself with Landlock to its own f
 
 ## Cost
 A statement that needs over half of the free disk is now refused. A worker's backtrace may lack names, since it cannot open its program.
+A seccomp filter that kills for a call that it does not list, as systemd's `SystemCallFilter` does by default, must now list the three `landlock_*` calls, or return an error instead.
+
+## Review
+A second engineer ran a node under seccomp filters that answer Landlock's calls with `ENOSYS`, as a kernel without it does, and with `EPERM`, as a container's profile may. Workers started and answered under both, and with Landlock too.
+Under a filter that *kills* for those calls, the worker dies and its statement gets a 500. That is new, and is now among the costs. Nothing is logged if a worker runs unconfined. The bound on spills was not tried again.

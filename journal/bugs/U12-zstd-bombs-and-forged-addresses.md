@@ -17,3 +17,7 @@ only then to their people. Within a tenant, a client can pose as many people and
 
 ## Cost
 An export compressed with a larger window needs twice the memory while it is decompressed. A corrupt one is tried twice.
+
+## Review
+A second engineer sent exports of 10 MB as two frames, the second with a window of 1, 8, 16 or 128 MiB. Each was stored once and whole, though the last two are decompressed twice. One with a window of 256 MiB gets a 400.
+The floods were not run again, and the use of `X-Forwarded-For` was not checked again.

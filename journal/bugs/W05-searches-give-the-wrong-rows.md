@@ -35,3 +35,6 @@ A second engineer gave e3ae1b8 and the fix about 120 searches, and 1,489 that we
 
 A histogram without a `to` gets longer bars if a match is stamped hours ahead. The web UI's live chart moves both ends on at the same pace, so it loses no rows by that.
 The tests that the fix changed only have the new SQL in their expectations.
+
+Later, fields whose names end in `message`, `msg` or `body` were given the body's reading: `message:/request error:/` is a regular expression. Another engineer tried seven such searches.
+With `OR` or a negation they are still two terms. But `attributes.message=/api host=/` is one regular expression too, as the SQL in its answer shows; a path in such a field needs quotes.

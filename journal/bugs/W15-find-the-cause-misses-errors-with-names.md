@@ -15,3 +15,7 @@ The test on the 46 real faults passes with its limits unchanged.
 
 ## Cost
 Grouping up to 5,000 error messages for each request.
+
+## Review
+A second engineer gave a node errors with four random words each, beside a service that had always logged such errors. It named only the service that had changed, and its evidence found the 150 errors.
+For a calm five minutes it named none.

@@ -374,3 +374,21 @@ async fn commands_on_a_stopped_folder_log_no_errors() {
         assert!(output.status.success() && !said.contains("ERROR"), "{said}");
     }
 }
+
+/// Only `commits/` names a flushed file that is in no checkpoint or merge yet.
+#[tokio::test]
+#[should_panic(expected = "a recovery that lacks acknowledged records exits with 0")]
+async fn known_issue_a_flush_that_is_lost_with_the_copies_of_commits_goes_unnoticed() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    store_batch(&bed, 0).await;
+    store_batch(&bed, 1).await;
+    stop(&mut bed).await;
+    let store = without(&copy_of(&bed, "").await, &["catalog/", "commits/"]);
+    let flushed = copy_of(&bed, "data/").await.into_keys().next().unwrap();
+    let bed = holding(&without(&store, &[&flushed])).await;
+    let (code, said) = run(&bed, "recover", &[]).await;
+    assert!(
+        code != 0,
+        "a recovery that lacks acknowledged records exits with 0: {said}"
+    );
+}

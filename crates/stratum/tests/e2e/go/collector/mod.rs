@@ -11,7 +11,7 @@ use stratum_lab::s3;
 pub use self::program::Collector;
 use crate::balancer::Balancer;
 use crate::bed::{Bed, eventually, metric};
-use crate::records::{CENSUS, SECOND, census_of, log, logs_of, now, span, spans_of};
+use crate::records::{CENSUS, SECOND, census_of, log, logs_of, now, numbered, span, spans_of};
 
 /// Lines that are written at once, over all files. The Collector makes a request of each hundred.
 const WAVE: u64 = 6000;
@@ -228,6 +228,24 @@ async fn a_line_without_an_identity_is_stored_once_though_its_reply_is_lost() {
     rig.balancer.heal();
     rig.drain().await;
     assert_eq!(rig.bed.count("logs WHERE body = 'marker'").await, 1);
+}
+
+/// Its times would have told the retry, but the Collector gives each try other uids.
+#[tokio::test]
+#[should_panic(expected = "each line is stored once")]
+async fn known_issue_a_batch_that_is_sent_to_the_collector_twice_is_doubled() {
+    let bed = Bed::single().await;
+    let mut collector = Collector::new("otlp_http", json!({}));
+    collector.start(&format!("http://{}", bed.cluster.nodes[0].http()), &[]);
+    let queued = async || collector.queued().await;
+    eventually("the Collector is up", queued, Option::is_some).await;
+    let batch = numbered(now(), 0..20);
+    for _ in 0..2 {
+        collector.receiver().send(&batch).await.unwrap();
+    }
+    let sent = async || collector.sent().await;
+    eventually("both tries are passed on", sent, |it| *it >= Some(40)).await;
+    assert_eq!(bed.count("logs").await, 20, "each line is stored once");
 }
 
 /// As logrotate's `copytruncate` can leave at the start of a file.
