@@ -4,6 +4,8 @@ One file for each decision that would be costly to undo: the problem, the option
 
 | | |
 |---|---|
+| [bugs/](bugs/README.md), [cost-of-fixes.md](cost-of-fixes.md), [outside-checks.md](outside-checks.md) | one file for each bug; what the fixes cost; the runs against the promises |
+| [record-ids.md](record-ids.md) | ids of 128 bits that last as long as their rows |
 | [catalog.md](catalog.md) | a leased leader on SlateDB, and what it was chosen over |
 | [sick-nodes.md](sick-nodes.md) | takeovers in two seconds, health judged against peers, and a full bucket |
 | [accidents.md](accidents.md) | why a wrong clock, an older catalog or a mistyped retention destroys nothing |

@@ -91,6 +91,24 @@ No run was profiled, and no fix was timed alone. The causes named here are what 
   their p99s are 13 to 27% longer, and **in two runs of three a third of the scans failed**. A scan fails if it is refused or has shown nothing in 10 s; which it was, was not recorded. The old commit's median scan already waited 7 s in two runs.
 - **Its compactor is further behind, and does not rewrite more.** One earlier run, on a busy machine, had live data written 20.9 times against 6.4, and a backlog of 320 against 187. The first did not recur, and the backlog at the end is within the old range.
   But the backlog after loading is 37% larger, and 30% more files are left at the end. "Times written" is bytes uploaded over the store's growth. It is unsteady when the history is still being compacted, as here, since that uploads bytes while it shrinks the store.
-- **Space.** A record of `dense` takes the same 50.7 bytes. The 14% less on `thin` is unexplained, and should not be counted as a gain: the stores were small and minutes old.
+- **Space.** The benchmark counts the files that the catalog lists, and not the ids of records, which add [about 38 bytes a record](record-ids.md#what-it-costs) (computed). Without them a record of `dense` takes the same 50.7 bytes. The 14% less on `thin` is unexplained, and should not be counted as a gain: the stores were small and minutes old.
 
 Larger stores, longer runs, dashboards and failovers were not timed.
+
+## Formats, replies and availability
+
+Each bug's file has the rest.
+
+| what changed | bugs |
+|---|---|
+| **There is no rolling upgrade from e3ae1b8, and no way back.** The calls to the catalog and the segments of ids have new versions. A store that e3ae1b8 wrote is read as it is | L01, E11 |
+| After that upgrade, searches for words and ids scan older data until its indexes and summaries are derived again | W14 |
+| The bucket has `commits/`, `spare/` and `id-copies/`, and after a recovery `damaged/` and a new path under `catalog/`. Entries, footers and lineages gain fields | L03, L07, L09, L20, E09, M01 |
+| `partial_success` counts repeats that chance could explain, and names a field that was skipped. An export with such a field and no record is a 400 | E01, L06 |
+| An export gets a 413 if it needs over 1.1M ids, over 10 s to decode, or far more memory to encode than its rows take | E10, M04, M01 |
+| A write gets a 503 after 8 s without a leader, or 17 s without a commit. `Retry-After` is 2 s | P05, P08 |
+| A page can be shorter than its `limit`. A cursor from e3ae1b8 may be refused. A query that could never fit is a 400, and large ones that run together get more 429s | M02, M08, W04 |
+| SQL has PostgreSQL's zones, casts, names of columns and regular expressions. A few rare forms are refused by name | W03, W07, W09 |
+| `stratum recover` refuses where it is in doubt, unless given `--keep-all` | L03, L07 |
+| `stratum ingest` gives each line a uid, and does not recognise files that e3ae1b8 loaded | E03 |
+| A leader whose lease has lapsed does nothing until it has read it again. Of two nodes that cannot reach each other, one takes no writes | L08, U10 |

@@ -32,3 +32,8 @@ None.
 ## Still open
 
 Some SQL, mostly correlated subqueries with a `LIMIT`, a window or an aggregate, is refused by name: write it as a join. Merging loaded history takes up to 15% longer than it once did, and a compactor of 160 MiB can leave one service's hour in four files, not three. Answers are not affected.
+
+## Review
+
+The fixes of [W03](W03-sql-times-and-intervals.md) and [W09](W09-sql-misread.md) made two tests less strict. `fuzz_sql` and `plain_sql_is_answered_as_datafusion_answers_it` compared with plain DataFusion, which is wrong for 13 constructs.
+For those their reference now shares our dialect's code, so it cannot catch a mistake there. The comparison with PostgreSQL is meant to, but no one has checked that it generates all 13.
