@@ -1,0 +1,114 @@
+# Bugs
+
+One file for each bug that was found at commit e3ae1b8 or since: how it showed, its cause, the fix, what that cost, and what a second engineer tried against it.
+L loses data, E drops or doubles it on its way in, W gives a wrong answer, M harms a node or its other users, P breaks another promise, U began as a lead, and N was found while fixing the others.
+
+The table names one test for each, and its file has the rest. A test named `known_issue_…` shows a bug that is still open. It is expected to fail, and fails the build if it passes.
+[cost-of-fixes.md](../cost-of-fixes.md) has the measured costs, and [outside-checks.md](../outside-checks.md) the runs against the promises.
+
+| | bug | state | test |
+|---|---|---|---|
+| [L01](L01-a-copy-joins-the-original.md) | A node on a copy of the store joins the original | fixed | `simulation::copies::a_node_on_a_copy_leads_the_copy_and_leaves_the_original_alone` |
+| [L02](L02-recover-brings-back-an-old-retention.md) | `recover` puts an old, shorter retention in force | fixed | `accidents::salvage::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing` |
+| [L03](L03-recover-drops-merged-files.md) | `recover` leaves out a merged file whose inputs are gone | fixed | `accidents::salvage::a_merged_file_is_kept_if_one_of_its_inputs_is_lost_or_damaged` |
+| [L04](L04-merge-writes-an-unreadable-page.md) | A merge writes a page that no reader accepts | fixed | `tests::limits::many_short_keys_beside_long_shredded_ones` |
+| [L05](L05-long-span-names-break-counts.md) | Long span names make a rollup that cannot be read | fixed | `tests::limits::long_span_names` |
+| [L06](L06-unknown-fields-acknowledged.md) | Records under an unknown field get a plain 200, and nothing is stored | fixed | `bad_input::what_is_not_understood_is_refused_or_named` |
+| [L07](L07-recover-without-checkpoints-doubles.md) | `recover` without `checkpoints/` doubles records | fixed | `accidents::salvage::a_merge_that_was_never_committed_is_not_kept_without_a_word` |
+| [L08](L08-a-suspended-leader.md) | A leader that wakes from a suspension trusts its lease and its time | fixed | `simulation::suspension::a_leader_that_wakes_neither_answers_nor_writes_before_it_has_seen_its_lease` |
+| [L09](L09-lost-last-commit.md) | The last commit is lost unnoticed, and its file is deleted | fixed | `simulation::scenarios::a_catalog_that_lacks_only_its_last_commit_gets_it_back` |
+| [L10](L10-recover-beside-a-running-node.md) | `recover` beside a node that was not stopped deletes or doubles records | fixed | `accidents::salvage::an_ingester_that_outlives_a_recovery_does_not_store_its_batch_again` |
+| [L11](L11-a-pause-uses-up-the-grace.md) | A paused leader uses up the grace | fixed | `simulation::suspension::time_without_a_valid_lease_does_not_count` |
+| [L12](L12-lost-file-raises-no-alert.md) | A lost data file is neither logged nor alerted on | fixed | `operation::alerts::a_query_that_meets_a_lost_file_is_counted_and_logged` |
+| [L13](L13-stray-objects.md) | A stray object stops every start, or stops `recover` | fixed | `accidents::salvage::stray_objects_in_a_bucket_stop_neither_a_start_nor_a_recovery` |
+| [L14](L14-damaged-catalog-object.md) | One damaged object under `catalog/` makes a node loop for ever | fixed | `accidents::salvage::a_damaged_object_of_the_catalog_is_named_with_its_cure` |
+| [L15](L15-read-only-while-deletes-are-refused.md) | If the bucket refuses deletes, one failed write stops all writes for good | fixed | `simulation::sickness::writes_resume_after_a_failed_one_though_deletes_are_refused` |
+| [L16](L16-a-stalled-compactor-wedges-the-store.md) | After the catalog's compactor has stalled, the store never opens again | fixed | `system::slate::tests::opens_again_after_the_compactor_stalled_until_writes_stopped` |
+| [L17](L17-upload-damaged-on-its-way.md) | A file that is damaged on its way to the bucket is committed | fixed | `backend::tests::every_upload_carries_a_digest_for_the_bucket_to_verify` |
+| [L18](L18-a-moved-folder.md) | A folder that is moved under a node is made again | fixed | `folder::tests::nothing_is_done_at_the_path_while_the_folder_is_elsewhere` |
+| [L19](L19-recover-drops-a-file-of-many-rows.md) | `recover` calls a sound flush of over 8M rows damaged | fixed | `data::lineage::tests::a_flush_of_any_number_of_rows_can_be_described` |
+| [L20](L20-late-log-object.md) | An old log object that lands after `recover` stops the store later | fixed | `accidents::salvage::writes_of_the_old_log_that_land_after_a_recovery_are_never_read` |
+| [L21](L21-unreadable-ids-stop-writes.md) | One unreadable object under `ids/` gets new writes a 503 | fixed | `a_segment_that_stays_unreadable_is_passed_over_unless_the_whole_bucket_fails` |
+| [L22](L22-foreign-and-half-written-files.md) | Other people's files under `checkpoints/` are deleted, and half-written files stay for good | fixed | `accidents::salvage::a_merge_that_was_never_committed_is_not_kept_without_a_word` |
+| [E01](E01-equal-events-dropped.md) | Different events with equal bytes are acknowledged, and one is stored | fixed | `identities::equal_events_beyond_the_first_are_counted_as_rejected` |
+| [E02](E02-cut-retries-on-a-busy-cluster.md) | Above 125,000 records a second, spans that come again in other pieces are doubled | fixed | `identities::a_cut_retry_is_known_on_a_busy_cluster` |
+| [E03](E03-ingest-doubles-files.md) | `stratum ingest` stores a file again | fixed | `cli::files::a_rotated_file_is_the_same_file_and_another_name_is_another_program` |
+| [E04](E04-ingest-alters-lines.md) | `stratum ingest` alters valid lines, and one JSON line stops a load | fixed | `cli::files::a_line_is_stored_as_it_was_written` |
+| [E05](E05-retry-changed-on-its-way.md) | A span, or a log with a uid, is doubled if a Collector changes anything else in it | fixed | `identities::a_record_that_names_itself_is_known_whatever_a_collector_adds` |
+| [E06](E06-cut-block-with-coarse-times.md) | A cut block of logs is doubled whole if its times are coarse or equal | fixed | `a_piece_with_coarse_or_equal_times_is_known_if_it_has_an_identity_by_itself` |
+| [E07](E07-late-regrouped-retry.md) | A regrouped retry is doubled after five minutes, or after an hour if its blocks are whole | fixed | `a_regrouped_or_cut_retry_is_known_hours_later` |
+| [E08](E08-verdicts-in-ids.md) | A block is doubled if part of it has aged out, and what was refused as too old stays refused | fixed | `a_retry_stores_what_earlier_attempts_refused_and_nothing_else` |
+| [E09](E09-ids-lost.md) | Retries are doubled once an object under `ids/` is lost | fixed | `either_copy_of_a_segment_serves_and_mends_the_other` |
+| [E10](E10-ids-stop-at-250000.md) | Records beyond a request's 250,000th have no id | fixed | `a_request_has_all_its_ids_or_is_refused` |
+| [E11](E11-two-records-share-an-id.md) | Two different records can share an id | fixed | `identities::records_whose_quick_hashes_collide_are_both_stored` |
+| [E12](E12-stored-after-the-client-left.md) | A log without an identity is stored though its client has hung up or been refused | fixed | `rows_without_an_identity_are_not_committed_once_their_client_has_gone` |
+| [E13](E13-json-keys-reordered.md) | A JSON retry with its keys in another order is doubled | fixed | `identities::a_retry_is_known_however_it_is_spelled` |
+| [E14](E14-recommended-collector-drops-lines.md) | The recommended Collector can make a request that is too large, and drops its lines | fixed | `go::collector::a_long_hole_in_a_file_costs_none_of_its_lines` |
+| [W01](W01-summaries-count-rows-twice.md) | Summaries count rows twice | fixed | `tests::summaries::a_bursty_day_whose_parts_have_different_gaps_counts_each_row_once` |
+| [W02](W02-range-join-that-spills.md) | A join without an equality miscounts once it spills | fixed | `sql::spills::a_join_without_an_equality_counts_each_row_once_when_it_spills` |
+| [W03](W03-sql-times-and-intervals.md) | Everyday SQL on times is wrong | partly fixed | `sql::scripts::known_issue_intervals_of_one_length_can_be_two_groups` |
+| [W04](W04-relations-lose-distant-spans.md) | `in_trace:` and `under:` lose rows whose span is over 15 minutes away | fixed | `search_corners::relations_reach_as_far_on_every_page_and_in_every_piece` |
+| [W05](W05-searches-give-the-wrong-rows.md) | Searches give the wrong rows | fixed | `search_corners::what_is_pasted_keeps_its_punctuation` |
+| [W06](W06-stale-without-warning.md) | Stale answers come without a warning | fixed | `cli::answers::every_command_and_route_says_that_it_is_stale` |
+| [W07](W07-sql-regrouping.md) | Regrouping a grouped subquery miscounts | fixed | `sql::scripts::regrouping` |
+| [W08](W08-sql-samples.md) | A sample is drawn in the wrong place, and a WITH query differs from itself | fixed | `sql::scripts::samples` |
+| [W09](W09-sql-misread.md) | Clauses and expressions are misread | fixed | `sql::scripts::clauses` |
+| [W10](W10-sql-frugal-plan.md) | The plan for little memory has a wrong FULL JOIN, and some statements do not spill | fixed | `sql::spills::the_joins_of_the_frugal_plan_are_right` |
+| [W11](W11-web-ui-shows-part-as-whole.md) | The web UI shows a part as the whole | fixed | `web/e2e/cuts.test.ts` |
+| [W12](W12-cli-output-cut.md) | The command line cuts or misorders its output in a pipe | fixed | `cli::answers::patterns_say_that_they_are_cut` |
+| [W13](W13-now-when-no-two-clocks-agree.md) | With a node's clock and the bucket's both wrong, `now` follows the bucket's | partly fixed | `simulation::suspension::known_issue_now_follows_a_bucket_whose_clock_jumped_while_no_node_led` |
+| [W14](W14-has-token-misses-words.md) | `has_token` misses words | fixed | `operation::older_tokens::what_older_tokens_missed_is_found_at_once_and_then_derived_again` |
+| [W15](W15-find-the-cause-misses-errors-with-names.md) | "Find the cause" misses errors that each have a name in them | fixed | `tests::errors_that_each_have_a_word_of_their_own_are_found` |
+| [W16](W16-shown-sql-is-another-query.md) | The SQL that an answer shows is another query | fixed | `search_corners::the_sql_that_is_shown_has_every_step` |
+| [W17](W17-dependencies-miss-a-queued-call.md) | Dependencies leave out a call that every trace makes, if it is queued | fixed | `jaeger::calls::tests::a_call_that_waits_longer_than_a_window_lasts_is_counted` |
+| [W18](W18-jaeger-misses-error-tags.md) | Jaeger's `error=true` misses spans with that attribute | fixed | `jaeger::a_tag_is_found_whether_it_came_as_a_field_or_as_an_attribute` |
+| [W19](W19-a-crafted-query-changes-a-count.md) | A crafted query changes another tenant's count | fixed | `tests::collisions::a_crafted_request_does_not_leave_its_count_in_the_cache_for_another` |
+| [W20](W20-a-node-outlives-a-restore.md) | A query node that outlives a restore answers from the old store | fixed | `simulation::copies::nodes_that_outlive_a_restore_answer_from_the_restored_store` |
+| [W21](W21-passed-on-tail-skips-rows.md) | A tail from now that is passed on skips rows | fixed | `passed_on_tail::a_tail_from_now_keeps_its_start_when_it_is_passed_on` |
+| [M01](M01-one-export-kills-every-compactor.md) | One accepted export kills every compactor | fixed | `tests::poison` |
+| [M02](M02-ordinary-queries-exhaust-the-node.md) | Ordinary queries take a node to 2 to 3 times `--memory` | fixed | `tests::memory::an_allocation_that_no_estimate_knows_of_stops_only_the_largest_query` |
+| [M03](M03-keyless-clients.md) | A client without a key exhausts a node, or locks everyone out | fixed | `access::floods::streams_that_never_end_stay_within_the_memory_with_or_without_a_key` |
+| [M04](M04-exports-stop-all-writes.md) | A few tiny or stalled exports stop every tenant's writes | fixed | `ingest::tests::a_resource_is_stored_once_for_all_its_scopes` |
+| [M05](M05-patterns-hold-every-query-thread.md) | A few patterns hold every query thread | fixed | `tests::bounds::all_the_patterns_of_a_request_have_one_budget` |
+| [M06](M06-hostile-queries-exhaust-the-node.md) | Single hostile queries, unfinished bodies and unread replies exhaust the node | fixed | `memory::a_query_that_outgrows_the_node_is_stopped_and_the_node_goes_on` |
+| [M07](M07-large-searches-get-small-ones-refused.md) | Large searches get other people's look-ups refused, and one tenant can hold every place | fixed | `memory_pool::tests::large_queries_cannot_get_a_small_one_refused` |
+| [M08](M08-try-again-for-ever.md) | An idle node says "try again" for ever, and pages stick where many rows share a time | fixed | `tests::bounds::pages_pass_more_rows_of_one_time_than_the_node_can_hold` |
+| [M09](M09-terminal-escapes-and-cache-mode.md) | Stored text commands the terminal through an error; other users can read the cache | fixed | `cli::answers::stored_text_in_an_error_cannot_command_the_terminal` |
+| [P01](P01-passed-on-query-outlives-its-deadline.md) | A query that is passed to a peer gets its whole timeout again | fixed | `forwarding::tests::a_peer_gives_a_query_only_the_time_that_it_has_left` |
+| [P02](P02-writes-wait-at-a-full-bucket.md) | Writes wait 20 s at a full bucket, and are given the wrong cause | fixed | `simulation::sickness::a_write_that_is_under_way_when_the_bucket_fills_is_soon_told_so` |
+| [P03](P03-sql-refused-for-another-reason.md) | Valid everyday SQL gets a 400 that blames something else | fixed | `sql::scripts::clauses` |
+| [P04](P04-a-worker-never-ends.md) | A test of shuffles waits in vain for the workers to end | fixed | `sql::shuffles::a_node_that_shuffles_everything_starts_no_shared_worker_while_it_is_alone` |
+| [P05](P05-writes-wait-for-a-leader.md) | Writes have no reply in 20 s while leaders come and go | fixed | `simulation::sickness::a_write_that_finds_no_leader_is_refused_before_its_sender_gives_up` |
+| [P06](P06-recover-resets-the-settings.md) | `recover` without `cluster/` resets the grace and the lifetimes | fixed | `accidents::salvage::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing` |
+| [P07](P07-untrue-words.md) | Untrue words in the documents, and a keys file's unknown field is ignored | fixed | `access::keys::tests::a_mistake_is_placed_but_not_quoted` |
+| [P08](P08-retry-after.md) | Python's SDK gives up after 5 s of an outage | fixed | `api::tests` |
+| [P09](P09-widened-limits.md) | Limits that were widened after a run had missed them | partly fixed | `simulation::sickness::known_issue_a_leader_that_loses_its_peers_is_ready_for_over_five_seconds` |
+| [P10](P10-loosened-tests.md) | Tests that were loosened round a bug | partly fixed | `policy::simulation::known_issue_history_in_order_takes_more_work_than_it_did` |
+| [U01](U01-failing-file-holds-up-merges.md) | One file that keeps failing to be read holds up the files beside it | fixed | `tests::poison::a_file_whose_reads_keep_failing_holds_up_no_others` |
+| [U02](U02-directories-not-synced.md) | A new store's parent, and a directory that another thread made, are not synced | fixed | `folder::tests::every_directory_above_a_file_is_synced_whoever_made_it` |
+| [U03](U03-recover-memory-and-snapshot.md) | `recover` needs much memory at a high rate, and its version may show expired rows | partly fixed | `rebuild::tests::known_issue_the_memory_of_a_recovery_grows_with_the_rate_of_writes` |
+| [U04](U04-damaged-reply-blames-the-file.md) | A damaged reply makes a sound file seem damaged, and hints drop `partial` | fixed | `tests::reads_outlast_faults_and_count_every_attempt` |
+| [U05](U05-logs-stamped-ahead-of-now.md) | After a folder's clock steps back, logs without a time are stamped ahead of `now` | open | `simulation::suspension::known_issue_logs_are_stamped_ahead_of_now_once_every_clock_has_stepped_back` |
+| [U06](U06-spills-and-workers.md) | A statement may fill the disk, and a worker can read its node's secrets | fixed | `worker::serve::run::tests::a_statement_cannot_fill_the_disk` |
+| [U07](U07-partial-shuffle-times-out.md) | With allow_partial, a shuffled statement over an unanswered file ends in a 504 | fixed | `sql::shuffles::a_statement_that_may_be_partial_spends_no_attempt_on_a_shuffle` |
+| [U08](U08-parse-and-relations-are-cut-unsaid.md) | `parse` reads only 64 KiB, and no answer says how far relations reach | fixed | `search_corners::parse_reads_the_whole_of_a_long_line_or_refuses` |
+| [U09](U09-unexplained-runs.md) | Results that the journal never explained | open | none |
+| [U10](U10-admitted-limits-of-leadership.md) | Limits of leadership that the documents admit | partly fixed | `catalog::tests::known_issue_no_node_takes_over_a_folder_from_a_paused_leader` |
+| [U11](U11-floods-and-unfinished-bodies.md) | Many attribute keys, gzip bombs and an unfinished Flight body | partly fixed | `api::tests::a_flight_call_whose_body_never_ends_is_refused` |
+| [U12](U12-zstd-bombs-and-forged-addresses.md) | zstd bombs take a small node past its memory; forged `X-Forwarded-For` | fixed | `otlp::compression::tests::a_large_window_is_charged` |
+| [N](N-a-flush-lost-with-the-commits.md) | `recover` exits with 0 though a flushed file is lost, if `commits/` is lost too | open | `accidents::salvage::known_issue_a_flush_that_is_lost_with_the_copies_of_commits_goes_unnoticed` |
+| [N](N-a-frozen-leader-confirms-an-old-snapshot.md) | A leader that was frozen with all its clocks confirms an old snapshot | open | `simulation::suspension::known_issue_a_leader_that_was_frozen_with_all_its_clocks_confirms_an_old_snapshot` |
+| [N](N-a-retry-to-the-collector-is-doubled.md) | Logs that a program sends to the recommended Collector twice are stored twice | open | `go::collector::known_issue_a_batch_that_is_sent_to_the_collector_twice_is_doubled` |
+| [N](N-a-slow-bucket-moves-the-lead.md) | A bucket that takes a second for everyone makes the leader resign | fixed | `simulation::sickness::reads_that_take_about_as_long_as_their_timeout_move_no_lead` |
+| [N](N-an-unanswered-probe-waits-a-period.md) | A leader acknowledges for 13 s after conditional PUTs have stopped | fixed | `simulation::suspension::a_probe_of_the_conditions_that_had_no_answer_is_soon_sent_again` |
+| [N](N-block-without-identity-is-doubled.md) | A block without an identity is doubled if its 200 is lost | open | `known_issue_a_block_without_an_identity_is_doubled_if_its_ack_is_lost` |
+| [N](N-deposed-leaders-copy.md) | A deposed leader's copy of a commit outlasts the true one | fixed | `simulation::scenarios::a_deposed_leaders_copy_of_a_commit_is_never_the_only_one_left` |
+| [N](N-equal-openings-of-a-file.md) | `stratum ingest` stores once the lines with which two generations of a file begin alike | open | `cli::files::known_issue_two_generations_that_begin_with_equal_bytes_share_those_lines` |
+| [N](N-equal-scalar-subqueries.md) | Scalar subqueries that differ only in their filters give one value | fixed | `sql::scripts::subqueries` |
+| [N](N-random-uids-without-a-time.md) | Logs with random uids and no stated time slow writes down as they accumulate | open | `known_issue_random_uids_of_logs_that_state_no_time_cost_a_read_each` |
+| [N](N-recovered-log-expires-early.md) | A recovered log without a time may expire early | partly fixed | `rebuild::tests::known_issue_of_two_tries_that_overlapped_the_earlier_stamp_may_be_kept` |
+| [N](N-retry-cut-across-the-upgrade.md) | A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled | open | `known_issue_a_retry_that_is_cut_across_the_upgrade_is_doubled` |
+| [N](N-slow-refused-body-is-reset.md) | A refused export whose body takes over 10 s gets a reset, not its 429 | fixed | `discard::tests::a_slow_body_is_read_to_its_end_unless_it_stalls` |
+| [N](N-small-cut-piece-is-doubled.md) | A cut piece that is too small to have an identity is doubled | open | `known_issue_a_cut_piece_without_an_identity_is_doubled` |
+| [N](N-smallest-node-passes-its-memory.md) | A node of 128 MiB with every role passes its memory while it merges | open | `tests::poison::known_issue_the_smallest_compactor_keeps_within_its_share` |
+| [N](N-the-list-of-id-segments-grows.md) | The list of id segments grows with every record that is kept | open | `known_issue_the_manifest_grows_with_every_record` |
