@@ -2,7 +2,7 @@
 
 Commit ddcfe70 has the first fixes of [the bugs](bugs/) that were found at e3ae1b8. **They make writes dearer.** A live record takes 21% more CPU, the median ack is
 about a fifth later, and the nodes send a quarter to a third more PUTs. `stratum ingest` takes 2.4 times as long. Queries on nodes with room to spare are about as fast as before.
-No checked answer was wrong or stale. Commits after ddcfe70 were not timed.
+No checked answer was wrong or stale. Commits after ddcfe70 were not timed in this way. On one shared core, the peak rate of 85d7cb6 is a third lower, and [its rate under overload](bugs/N-acks-fall-under-overload.md) two thirds.
 
 ## How it was measured
 

@@ -100,6 +100,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-frozen-leader-confirms-an-old-snapshot.md) | A leader that was frozen with all its clocks confirms an old snapshot | open | `simulation::suspension::known_issue_a_leader_that_was_frozen_with_all_its_clocks_confirms_an_old_snapshot` |
 | [N](N-a-retry-to-the-collector-is-doubled.md) | Logs that a program sends to the recommended Collector twice are stored twice | open | `go::collector::known_issue_a_batch_that_is_sent_to_the_collector_twice_is_doubled` |
 | [N](N-a-slow-bucket-moves-the-lead.md) | A bucket that takes a second for everyone makes the leader resign | fixed | `simulation::sickness::reads_that_take_about_as_long_as_their_timeout_move_no_lead` |
+| [N](N-acks-fall-under-overload.md) | Under fivefold overload, acks fall to 54 to 76% of their peak | open | none |
 | [N](N-an-unanswered-probe-waits-a-period.md) | A leader acknowledges for 13 s after conditional PUTs have stopped | fixed | `simulation::suspension::a_probe_of_the_conditions_that_had_no_answer_is_soon_sent_again` |
 | [N](N-block-without-identity-is-doubled.md) | A block without an identity is doubled if its 200 is lost | open | `known_issue_a_block_without_an_identity_is_doubled_if_its_ack_is_lost` |
 | [N](N-deposed-leaders-copy.md) | A deposed leader's copy of a commit outlasts the true one | fixed | `simulation::scenarios::a_deposed_leaders_copy_of_a_commit_is_never_the_only_one_left` |
