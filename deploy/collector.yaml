@@ -30,14 +30,38 @@ receivers:
       max_elapsed_time: 0
 
 processors:
-  # Ahead of the queue, so that a log has the same uid in every try.
+  # Ahead of the queue, so that a log has the same uid in every try. A uid is the name of the log's
+  # batch, and its place there.
   transform/uid:
+    error_mode: silent
     log_statements:
-      - conditions: ['log.attributes["log.record.uid"] == nil']
+      # Hashes the batch.
+      - shared_cache: true
         statements:
+          - set(log.cache, {"hash":"", "place":0, "fine":{}, "nanoseconds":{}}) where log.cache["hash"] == nil
+          - set(log.cache["hash"], XXH128(Concat([log.cache["hash"], log.time_unix_nano, log.observed_time_unix_nano, log.severity_number, log.severity_text, log.event_name, log.trace_id.string, log.span_id.string, scope.name, log.body.string], " ")))
+          # Apart, since it fails for a NaN.
+          - set(log.cache["hash"], XXH128(Concat([log.cache["hash"], resource.attributes, scope.attributes, log.attributes], " ")))
+      # If its times are so fine that no other batch can equal it by chance, that hash is its name. A
+      # program that sends it again then gets the same uids.
+      - shared_cache: true
+        conditions: ['log.cache["name"] == nil']
+        statements:
+          - set(log.cache["time"], log.observed_time_unix_nano)
+          - set(log.cache["time"], log.time_unix_nano) where log.observed_time_unix_nano == 0
+          - set(log.cache["rest"], log.cache["time"] - log.cache["time"] / 1000000 * 1000000)
+          - set(log.cache["fine"][String(log.cache["time"])], true) where log.cache["rest"] > 1000 and log.cache["rest"] < 999000
+          - set(log.cache["nanoseconds"][String(log.cache["time"])], true) where log.cache["rest"] > 1000 and log.cache["rest"] < 999000 and log.cache["rest"] / 100 * 100 != log.cache["rest"]
+          - set(log.cache["name"], log.cache["hash"]) where Len(log.cache["fine"]) >= 16 or Len(log.cache["nanoseconds"]) >= 3
+      # Any other batch has a random name, so that equal events are all kept.
+      - shared_cache: true
+        conditions: ['log.attributes["log.record.uid"] == nil']
+        statements:
+          - set(log.cache["name"], UUID()) where log.cache["name"] == nil
+          - set(log.cache["place"], log.cache["place"] + 1)
           # Stratum would store this time anyway. Stated, it makes the uid much quicker to look up.
           - set(log.time_unix_nano, log.observed_time_unix_nano) where log.time_unix_nano == 0
-          - set(log.attributes["log.record.uid"], UUID())
+          - set(log.attributes["log.record.uid"], Concat([log.cache["name"], log.cache["place"]], "-"))
 
 exporters:
   otlp_grpc: &stratum

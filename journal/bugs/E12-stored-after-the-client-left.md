@@ -15,7 +15,7 @@ A request that has rows without an identity is withdrawn once no client waits fo
 
 ## Cost
 Such a hang-up during an upload costs the others in the batch a second upload. A client that hangs up and never retries no longer has those rows stored.
-The Collector's uids are stored with each log. A program that sends a log to that Collector twice [gets two uids](N-a-retry-to-the-collector-is-doubled.md), even if its times would have told the retry. The Collector of the tests has one more processor.
+The Collector's uids are stored with each log. A program that sends a log to that Collector twice [gets two uids](N-a-retry-to-the-collector-is-doubled.md), unless its times are certain. The Collector of the tests has one more processor.
 
 ## Review
 In the run of [E06](E06-cut-block-with-coarse-times.md#review) clients gave up after 0.1 s on a third of their tries, but all their blocks had an identity. The withdrawal of the others was read for races, and none was found.

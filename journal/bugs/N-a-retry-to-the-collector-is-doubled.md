@@ -1,24 +1,23 @@
 # N: Logs that a program sends to the recommended Collector twice are stored twice
 
-- **State:** open
-- **Test:** `go::collector::known_issue_a_batch_that_is_sent_to_the_collector_twice_is_doubled`
+- **State:** partly fixed
+- **Test:** `go::collector::a_batch_with_certain_times_that_is_sent_to_the_collector_twice_is_stored_once`, `the_collector_keeps_equal_events_that_chance_could_explain`; open: `go::collector::known_issue_a_batch_with_coarse_times_that_is_sent_to_the_collector_twice_is_doubled`
 
 ## How it showed
 It came with the fix of [E12](E12-stored-after-the-client-left.md). A batch of 20 logs with times in nanoseconds is sent to the Collector twice, as an SDK does if the Collector's reply is lost. 40 are stored.
 
 ## Cause
-`deploy/collector.yaml` gives each log a random uid, so the two tries are different records. Without the uids, their times would have told the retry.
+`deploy/collector.yaml` gave each log a random uid, so the two tries were different records. Without the uids, their times would have told the retry.
 
 ## Fix
-Three other settings were thought through, and none was run:
+A uid is now the name of the log's batch, and its place there. If the batch has [certain](../../docs/guarantees.md#acknowledged-means-durable-once) times, its name is a hash of all its logs, and so is the same in every try. Otherwise it is random.
 
-- A uid that is a hash of the log would be the same in both tries. But two equal events in two requests would then be one, without a word. A double does less harm than a loss.
-- A uid only for logs with coarse times still doubles those logs of a fine clock that happen to end in zeros. And a lone log that equals a stored one by chance would be counted as rejected, which the Collector only logs, after it has acknowledged it.
-- No uids for a block whose times make a retry [certain](../../docs/guarantees.md#acknowledged-means-durable-once) risks neither. That is the plan. It takes a count of different times over a block, where the processor's statements see one log at a time, and smaller blocks would still be doubled.
+No fix exists for the rest. The Collector acknowledges each batch in full before Stratum sees it, so it cannot count a doubtful match as rejected, as a node does. It stands where the server stands in
+[the proof](N-block-without-identity-is-doubled.md): to leave out a batch that equals another by chance would lose acknowledged events, so both are kept.
 
 ## Cost
-None.
+The Collector takes 29 to 34 µs of CPU for a line of a file, where it took 16 to 18 (200,000 lines, three runs each, alternately, on a busy machine). It needs the transform processor's `shared_cache`.
 
 ## Still open
-If a program sends logs to the Collector of `deploy/collector.yaml` again, as when the Collector is killed between queueing them and its reply, they are stored twice. Have the program set `log.record.uid`, which the Collector keeps.
-If all its clocks have nanoseconds, you can instead take `transform/uid` out of the pipeline.
+If a program sends logs to the Collector of `deploy/collector.yaml` again, as when the Collector is killed between queueing them and its reply, they are stored twice if their times are in milliseconds, or if they are only one or two.
+So are logs that an agent sends there again in other batches. Have the program, or the first Collector on the way, set `log.record.uid`, which is kept.

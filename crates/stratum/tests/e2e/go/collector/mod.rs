@@ -5,13 +5,14 @@ mod defaults;
 mod program;
 
 use serde_json::json;
+use stratum_lab::client::Export;
 use stratum_lab::cluster::{Node, NodeSpec};
 use stratum_lab::s3;
 
 pub use self::program::Collector;
 use crate::balancer::Balancer;
 use crate::bed::{Bed, eventually, metric};
-use crate::records::{CENSUS, SECOND, census_of, log, logs_of, now, numbered, span, spans_of};
+use crate::records::{CENSUS, SECOND, census_of, log, logs_of, now, span, spans_of};
 
 /// Lines that are written at once, over all files. The Collector makes a request of each hundred.
 const WAVE: u64 = 6000;
@@ -230,22 +231,56 @@ async fn a_line_without_an_identity_is_stored_once_though_its_reply_is_lost() {
     assert_eq!(rig.bed.count("logs WHERE body = 'marker'").await, 1);
 }
 
-/// Its times would have told the retry, but the Collector gives each try other uids.
-#[tokio::test]
-#[should_panic(expected = "each line is stored once")]
-async fn known_issue_a_batch_that_is_sent_to_the_collector_twice_is_doubled() {
+/// How many rows a Collector makes of `batches`, each of which it acknowledges.
+async fn rows_through_a_collector(batches: &[Export], records: u64) -> u64 {
     let bed = Bed::single().await;
     let mut collector = Collector::new("otlp_http", json!({}));
     collector.start(&format!("http://{}", bed.cluster.nodes[0].http()), &[]);
     let queued = async || collector.queued().await;
     eventually("the Collector is up", queued, Option::is_some).await;
-    let batch = numbered(now(), 0..20);
-    for _ in 0..2 {
-        collector.receiver().send(&batch).await.unwrap();
+    for batch in batches {
+        collector.receiver().send(batch).await.unwrap();
     }
     let sent = async || collector.sent().await;
-    eventually("both tries are passed on", sent, |it| *it >= Some(40)).await;
-    assert_eq!(bed.count("logs").await, 20, "each line is stored once");
+    eventually("all is passed on", sent, |it| *it >= Some(records)).await;
+    bed.count("logs").await
+}
+
+/// Equal lines at these distances from a whole second.
+fn heartbeats(second: u64, nanoseconds: impl IntoIterator<Item = u64>) -> Export {
+    let logs = nanoseconds.into_iter().map(|it| log(second + it, "beat"));
+    logs_of("shop", logs)
+}
+
+#[tokio::test]
+async fn a_batch_with_certain_times_that_is_sent_to_the_collector_twice_is_stored_once() {
+    let second = now() / SECOND * SECOND;
+    let nanoseconds = heartbeats(second, [5001, 5001, 5002, 5003]);
+    let microseconds = heartbeats(second, (10..26).map(|it| it * 1000));
+    let batches = [&nanoseconds, &microseconds, &nanoseconds, &microseconds].map(Export::clone);
+    assert_eq!(rows_through_a_collector(&batches, 40).await, 20);
+}
+
+#[tokio::test]
+async fn the_collector_keeps_equal_events_that_chance_could_explain() {
+    let second = now() / SECOND * SECOND;
+    let too_few = heartbeats(second, [5001, 5001, 5002]);
+    let through_a_double = heartbeats(second, (1..=20).map(|it| it * 1_000_000 + 128));
+    let ticks = heartbeats(second, (1..=15).map(|it| 5000 + it * 100));
+    let mut batches = vec![too_few, through_a_double, ticks];
+    batches.extend(batches.clone());
+    // Each is certain, and they share three events.
+    batches.extend([7004, 7005].map(|last| heartbeats(second, [7001, 7002, 7003, last])));
+    assert_eq!(rows_through_a_collector(&batches, 84).await, 84);
+}
+
+/// The Collector acknowledges both tries in full, so it must keep both or risk losing an event.
+#[tokio::test]
+#[should_panic(expected = "each line is stored once")]
+async fn known_issue_a_batch_with_coarse_times_that_is_sent_to_the_collector_twice_is_doubled() {
+    let batch = heartbeats(now() / SECOND * SECOND, (0..20).map(|it| it * 1_000_000));
+    let rows = rows_through_a_collector(&[batch.clone(), batch], 40).await;
+    assert_eq!(rows, 20, "each line is stored once");
 }
 
 /// As logrotate's `copytruncate` can leave at the start of a file.
