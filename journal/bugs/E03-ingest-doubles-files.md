@@ -18,8 +18,8 @@ Such a time is sent as the log's observed time, which is no part of its identity
 
 ## Cost
 - Each line of a named file has one more attribute, of 24 hex digits, and an id under `ids/`.
-- A file that e3ae1b8 loaded is not recognised. docs/cli.md says what to do before upgrading. `--state-dir` is ignored.
-- Opening lines that two generations of one file share to the byte are [stored once](N-equal-openings-of-a-file.md). A half-written last line is stored as it was and again whole, where it used to be stored in two parts.
+- A file that e3ae1b8 loaded is not recognised. docs/cli.md says what to do before upgrading.
+- It caused two bugs: [equal openings of two generations](N-equal-openings-of-a-file.md) were stored once, and [a half-written line](N-a-half-written-line-is-doubled.md) twice.
 
 ## Review
 A second engineer loaded 70,000 equal lines without times, again once the file had grown, and again rotated with a date and compressed; then 60,000 syslog lines and stack frames by four runs at once, and both files after a `kill -9`.

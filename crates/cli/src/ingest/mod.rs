@@ -11,12 +11,15 @@
 //! the text up to that line, the flags, and the file's name and time.
 
 mod batches;
+mod generations;
 mod json_line;
+mod notes;
 mod request;
 mod rotation;
 mod source;
 mod text_line;
 mod uid;
+mod writers;
 
 use std::{
     collections::BTreeSet,
@@ -32,7 +35,13 @@ use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceResponse;
 use prost::Message;
 use tokio::{sync::mpsc, task::JoinSet};
 
-use self::{request::Encoder, text_line::Calendar, uid::Uids};
+use self::{
+    generations::{Folders, SharedOpening},
+    notes::Note,
+    request::Encoder,
+    text_line::Calendar,
+    uid::Uids,
+};
 use crate::{
     client::{Client, Connection, RETRY_PAUSE},
     failure::{Failure, Result},
@@ -68,9 +77,9 @@ pub struct Args {
         allow_hyphen_values = true
     )]
     zone: FixedOffset,
-    /// Ignored, so that scripts written for builds that kept notes there still run
-    #[arg(long = "state-dir", hide = true)]
-    _state_dir: Option<PathBuf>,
+    /// For notes of how files began [default: ~/.local/state/stratum]
+    #[arg(long, value_name = "FOLDER")]
+    state_dir: Option<PathBuf>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -94,8 +103,10 @@ pub async fn run(args: Args) -> Result<()> {
     // Uploads are patient, but a wrong --url should show at once.
     client.export_logs(compress(&[]), "").await?;
     let mut totals = Totals::default();
+    let mut folders = Folders::default();
     for path in &args.files {
-        upload(&client, path, encoder_for(path, &args), &mut totals).await?;
+        let encoder = encoder_for(path, &args, &mut folders);
+        upload(&client, path, encoder, &mut totals).await?;
     }
     let may_be_old = args.files.iter().any(|path| is_named_file(path));
     let when = if may_be_old {
@@ -124,7 +135,28 @@ fn is_named_file(path: &Path) -> bool {
     path != "-" && path.is_file()
 }
 
-fn encoder_for(path: &Path, args: &Args) -> Encoder {
+fn noted_opening(
+    path: &Path,
+    args: &Args,
+    owner: &str,
+    marked: u64,
+    calendar: Calendar,
+) -> Option<SharedOpening> {
+    let note = Note::of(path, generations::dated_name(path), calendar)?;
+    let folder = args.state_dir.clone().or_else(notes::default_folder)?;
+    let filed = note.file(&folder.join("openings").join(owner), marked);
+    filed.unwrap_or_else(|error| {
+        eprintln!(
+            "Cannot keep notes in {}: {error}. If {} begins as another file of its name does, \
+             those lines are left out. Give another --state-dir",
+            folder.display(),
+            path.display()
+        );
+        None
+    })
+}
+
+fn encoder_for(path: &Path, args: &Args, folders: &mut Folders) -> Encoder {
     let name = match path == "-" {
         true => "stdin".into(),
         false => rotation::original_name(path),
@@ -133,15 +165,22 @@ fn encoder_for(path: &Path, args: &Args) -> Encoder {
         let prefix = Path::new(&name).file_prefix().unwrap_or_default();
         prefix.to_string_lossy().into()
     });
-    let uids = is_named_file(path).then(|| Uids::new(&name, &service, args.host.as_deref()));
     // A year that a line leaves out is guessed from this, which stands still once the file is whole.
     let modified = path.metadata().and_then(|it| it.modified()).ok();
     let calendar = Calendar {
         zone: args.zone,
         written: modified
-            .filter(|_| uids.is_some())
+            .filter(|_| is_named_file(path))
             .map(DateTime::<Utc>::from),
     };
+    let uids = is_named_file(path).then(|| {
+        let mut uids = Uids::new(&name, &service, args.host.as_deref());
+        let beside = folders.shared_opening(path, calendar);
+        let marked = beside.as_ref().map_or(0, |it| it.lines.end);
+        let noted = noted_opening(path, args, &uids.owner(), marked, calendar);
+        uids.mark(beside.into_iter().chain(noted));
+        uids
+    });
     Encoder::new(service, args.host.clone(), calendar, uids)
 }
 

@@ -72,8 +72,7 @@ impl Encoder {
     /// Adds a line, or a piece of a long one, to the open request. A blank line makes no record.
     pub fn push(&mut self, piece: &[u8]) {
         let goes_on = mem::replace(&mut self.is_within_line, !piece.ends_with(b"\n"));
-        let line = piece.strip_suffix(b"\n").unwrap_or(piece);
-        let line = line.strip_suffix(b"\r").unwrap_or(line);
+        let line = without_break(piece);
         let uid = self.uids.as_mut().map(|uids| uids.next(line));
         if line.is_empty() || (line.trim_ascii().is_empty() && !goes_on) {
             return;
@@ -160,6 +159,17 @@ impl Encoder {
             ..last
         })
     }
+}
+
+pub fn without_break(piece: &[u8]) -> &[u8] {
+    let line = piece.strip_suffix(b"\n").unwrap_or(piece);
+    line.strip_suffix(b"\r").unwrap_or(line)
+}
+
+pub fn states_time(line: &[u8], calendar: Calendar) -> bool {
+    let line = String::from_utf8_lossy(line);
+    let fields = json_line::read(&line, calendar);
+    (fields.map_or_else(|| calendar.find_time(&line), |it| it.time)).is_some()
 }
 
 /// Without its time.

@@ -4,8 +4,11 @@ use std::{path::Path, sync::LazyLock};
 
 use regex::Regex;
 
+/// So many of [`SUFFIXES`] mark a copy of a generation, and the rest tell generations apart.
+const SUFFIXES_OF_COPIES: usize = 2;
+
 /// What rotation adds, outermost first. Each pattern keeps its two groups.
-static SUFFIXES: LazyLock<[Regex; 4]> = LazyLock::new(|| {
+static SUFFIXES: LazyLock<[Regex; 5]> = LazyLock::new(|| {
     let (month, day) = ("(?:0[1-9]|1[0-2])", "(?:0[1-9]|[12][0-9]|3[01])");
     let dates = [
         format!("20[0-9]{{2}}[-_.]?{month}[-_.]?{day}"),
@@ -19,10 +22,11 @@ static SUFFIXES: LazyLock<[Regex; 4]> = LazyLock::new(|| {
     let extension = r"((?:\.[A-Za-z]+)*)$";
     [
         r"^(.+)()\.(?:gz|zst|zstd)$".to_owned(),
-        r"^(.+)()(?:\.old|\.bak|~)$".to_owned(),
+        r"^(.+)()(?:\.bak|~)$".to_owned(),
+        r"^(.+)()\.old$".to_owned(),
         // A counter, but not the last number of an address such as 10.0.0.1.
         format!(r"^(.*[^.0-9][0-9]*)\.[0-9]+{extension}"),
-        format!(r"^(.+?)(?:[-_.]?(?:{dates}){more}|[-_.]{unix_time}){extension}"),
+        format!(r"^(.+?)(?:(?:__|[-_.])?(?:{dates}){more}|[-_.]{unix_time}){extension}"),
     ]
     .map(|pattern| Regex::new(&pattern).expect("the pattern is valid"))
 });
@@ -30,8 +34,23 @@ static SUFFIXES: LazyLock<[Regex; 4]> = LazyLock::new(|| {
 /// `app.log` for `app.log.1.gz` or `app-2027-01-01.log`. But `worker-1.log` and `worker-2.log` are
 /// the logs of two programs.
 pub fn original_name(path: &Path) -> String {
+    without(&*SUFFIXES, path)
+}
+
+/// `app.log.1` for `app.log.1.gz`, and `app.log` for `app.log.bak`.
+pub fn generation_name(path: &Path) -> String {
+    without(&SUFFIXES[..SUFFIXES_OF_COPIES], path)
+}
+
+/// Whether a rotated generation keeps its name for good, as one with a date and no counter does.
+pub fn is_final(generation_name: &str) -> bool {
+    let [.., old, counter, _date] = &*SUFFIXES;
+    !old.is_match(generation_name) && !counter.is_match(generation_name)
+}
+
+fn without(suffixes: &[Regex], path: &Path) -> String {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    SUFFIXES.iter().fold(name.into(), |name, suffix| {
+    suffixes.iter().fold(name.into(), |name, suffix| {
         suffix.replace(&name, "$1$2").into()
     })
 }
@@ -73,6 +92,7 @@ mod tests {
                 "app-2027-01-01T04-00-00.000.log",
                 "app-12-31-2026-1.log.gz",
                 "app20270101_001.log",
+                "app__2027-01-01_12-00-00.log",
             ],
         );
         check("worker-1.log", &["worker-1.log.1", "worker-1-20270101.log"]);

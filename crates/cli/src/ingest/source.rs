@@ -2,14 +2,16 @@
 
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader, Read},
+    io::{self, BufRead, BufReader, Read, Seek},
     mem,
     path::Path,
-    sync::mpsc::{self, Receiver, SyncSender},
+    sync::mpsc::{self, Receiver},
 };
 
 use flate2::bufread::MultiGzDecoder;
 use indicatif::ProgressBar;
+
+use super::writers;
 
 /// A longer line becomes several. Even if every byte must be mended to make UTF-8, a record stays
 /// under 1 MiB.
@@ -33,38 +35,84 @@ const UNREADABLE: [(&[u8], &str); 5] = [
 pub type Lines = Receiver<io::Result<Vec<u8>>>;
 
 pub fn lines(path: &Path, progress: ProgressBar) -> io::Result<Lines> {
-    let raw: Box<dyn Read + Send> = if path == "-" {
-        Box::new(io::stdin())
+    let (raw, file): (Box<dyn Read + Send>, _) = if path == "-" {
+        (Box::new(io::stdin()), None)
     } else {
         let file = File::open(path)?;
         progress.set_length(file.metadata()?.len());
-        Box::new(file)
+        (Box::new(file.try_clone()?), Some(file))
     };
     let (sender, lines) = mpsc::sync_channel(LINES_AHEAD_MAX);
+    let name = path.display().to_string();
     std::thread::spawn(move || {
-        read(progress.wrap_read(raw), &sender).or_else(|error| sender.send(Err(error)))
+        let read = || {
+            let mut pieces = Pieces::of(progress.wrap_read(raw))?;
+            while let Some(piece) = pieces.next().transpose()? {
+                if pieces.has_ended && file.as_ref().is_some_and(is_being_written) {
+                    let notice =
+                        "is still being written, so its last line is left for the next run";
+                    progress.suspend(|| eprintln!("{name} {notice}"));
+                } else if sender.send(Ok(piece)).is_err() {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        read().or_else(|error| sender.send(Err(error)))
     });
     Ok(lines)
 }
 
-fn read(raw: impl Read + 'static, lines: &SyncSender<io::Result<Vec<u8>>>) -> io::Result<()> {
-    let mut text = unpack(BufReader::with_capacity(BUFFER_BYTES, raw))?;
-    let mut rest = Vec::new();
-    loop {
-        let mut line = mem::take(&mut rest);
-        text.by_ref()
-            .take((LINE_BYTES_MAX - line.len()) as u64)
-            .read_until(b'\n', &mut line)?;
-        let is_whole = line.ends_with(b"\n");
+/// Of a file that was read to its end. Half a line would be stored now, and again once it is whole.
+fn is_being_written(mut file: &File) -> bool {
+    let has_writer = (file.metadata()).is_ok_and(|it| it.is_file() && writers::has_writer(&it));
+    // Asked second, for a writer that has finished the line and gone.
+    let lengths = file.metadata().ok().zip(file.stream_position().ok());
+    has_writer || lengths.is_some_and(|(now, read)| now.is_file() && now.len() > read)
+}
+
+pub fn pieces_of(path: &Path) -> io::Result<Pieces> {
+    Pieces::of(File::open(path)?)
+}
+
+/// Lines, and the pieces of long ones.
+pub struct Pieces {
+    text: Box<dyn BufRead>,
+    rest: Vec<u8>,
+    /// The last piece ended with the text, and not with a line break.
+    has_ended: bool,
+}
+
+impl Pieces {
+    fn of(raw: impl Read + 'static) -> io::Result<Self> {
+        Ok(Self {
+            text: unpack(BufReader::with_capacity(BUFFER_BYTES, raw))?,
+            rest: Vec::new(),
+            has_ended: false,
+        })
+    }
+}
+
+impl Iterator for Pieces {
+    type Item = io::Result<Vec<u8>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
         // To read on in a file that is being written would divide its lines otherwise than the next
         // run will.
-        let is_last = line.len() < LINE_BYTES_MAX && !is_whole;
-        if !is_whole && !is_last {
-            rest = line.split_off(start_of_last_character(&line));
+        if self.has_ended {
+            return None;
         }
-        if line.is_empty() || lines.send(Ok(line)).is_err() || is_last {
-            return Ok(());
+        let mut line = mem::take(&mut self.rest);
+        let mut text = (self.text.by_ref()).take((LINE_BYTES_MAX - line.len()) as u64);
+        if let Err(error) = text.read_until(b'\n', &mut line) {
+            return Some(Err(error));
         }
+        let is_whole = line.ends_with(b"\n");
+        self.has_ended = line.len() < LINE_BYTES_MAX && !is_whole;
+        if !is_whole && !self.has_ended {
+            self.rest = line.split_off(start_of_last_character(&line));
+        }
+        (!line.is_empty()).then_some(Ok(line))
     }
 }
 

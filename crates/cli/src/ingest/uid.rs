@@ -2,7 +2,9 @@
 //!
 //! It is a hash of whose log the file is, and of all its text up to the line's end. So a line keeps
 //! its uid while the file grows, is rotated or is compressed, and equal lines of one file have
-//! different ones. The server stores a log with a uid once, in whatever request it comes.
+//! different ones. The server stores a log with a uid once, in whatever request it comes. The
+//! lines that it shares with an earlier generation are told apart by a mark (`generations`,
+//! `notes`).
 //!
 //! Neighbouring lines' uids begin alike. The server sorts the ids of logs without a time by their
 //! uids' first 8 bytes, so a request is then looked up in one place of its index, not in all of it.
@@ -10,6 +12,8 @@
 //! To change this hash is to store every file again.
 
 use blake3::Hasher;
+
+use super::generations::SharedOpening;
 
 pub const KEY: &str = "log.record.uid";
 
@@ -20,6 +24,7 @@ pub struct Uids {
     hasher: Hasher,
     lines: u64,
     prefix: String,
+    openings: Vec<SharedOpening>,
 }
 
 impl Uids {
@@ -34,16 +39,30 @@ impl Uids {
             hasher,
             lines: 0,
             prefix: String::new(),
+            openings: Vec::new(),
         }
+    }
+
+    /// The same for all generations of a file. To be asked before the first line.
+    pub fn owner(&self) -> String {
+        self.hasher.finalize().to_hex()[..32].to_owned()
+    }
+
+    /// Where two overlap, the first counts.
+    pub fn mark(&mut self, openings: impl IntoIterator<Item = SharedOpening>) {
+        self.openings.extend(openings);
     }
 
     /// `line` is without its line break, which a writer may add only later. 64 bits are enough,
     /// since the server also compares a log's service, time and body.
     pub fn next(&mut self, line: &[u8]) -> String {
-        let hash = self.hasher.update(line).finalize().to_hex();
+        let mut hash = self.hasher.update(line).finalize().to_hex();
         self.hasher.update(b"\n");
         if self.lines.is_multiple_of(LINES_PER_PREFIX) {
             self.prefix = hash[16..24].to_owned();
+        }
+        if let Some(opening) = (self.openings.iter()).find(|it| it.lines.contains(&self.lines)) {
+            hash = blake3::hash(format!("{hash}{}", opening.mark).as_bytes()).to_hex();
         }
         self.lines += 1;
         format!("{}-{}", self.prefix, &hash[..16])

@@ -1,6 +1,7 @@
 //! `stratum ingest` stores each line of a named file once, and as it was written.
 
 use std::fs::File;
+use std::io::Write;
 use std::time::{Duration, SystemTime};
 
 use chrono::{DateTime, Datelike, TimeDelta, Utc};
@@ -19,6 +20,24 @@ impl Shell {
             bed: Bed::start([node("all").flag("retention", "10y")]).await,
             folder: TempDir::new().unwrap(),
         }
+    }
+
+    /// Makes a file that was last written on this day of a recent month.
+    fn write_on(&self, day: u64, file: &str, text: impl AsRef<[u8]>) {
+        let path = self.folder.path().join(file);
+        std::fs::write(&path, text).unwrap();
+        let written = SystemTime::UNIX_EPOCH + Duration::from_secs(1_700_000_000 + day * 86_400);
+        File::open(path).unwrap().set_modified(written).unwrap();
+    }
+
+    fn remove(&self, file: &str) {
+        std::fs::remove_file(self.folder.path().join(file)).unwrap();
+    }
+
+    /// Loads `files`, and counts the logs.
+    async fn load(&self, files: &[&str]) -> u64 {
+        self.piped(&[&["ingest"], files].concat()).await;
+        self.bed.count("logs").await
     }
 
     /// Appends a line as syslog writes it, and as if at `written`.
@@ -66,7 +85,9 @@ async fn a_new_file_that_begins_as_the_rotated_one_doubles_nothing() {
     shell.piped(&["ingest", "app.log.1"]).await;
     shell.append("app.log", lines_of(0..1));
     shell.piped(&["ingest", "app.log", "app.log.1"]).await;
-    assert_eq!(shell.bed.rows(CENSUS).await, census_of(500));
+    // The one line of the new file is `0`, which is the only one that was written twice.
+    let census = json!([[501, 500, 499 * 500 / 2]]);
+    assert_eq!(shell.bed.rows(CENSUS).await, census);
 }
 
 /// Each run is as on another machine, and has seen the file at another length.
@@ -109,15 +130,127 @@ async fn a_line_is_stored_once_though_a_later_run_guesses_another_year() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the second day's line is left out")]
-async fn known_issue_two_generations_that_begin_with_equal_bytes_share_those_lines() {
+async fn equal_lines_of_files_with_different_dates_are_each_stored_once() {
     let shell = Shell::new().await;
-    for name in ["backup-20270101.log", "backup-20270102.log"] {
+    let names = [1, 2, 3, 4].map(|day| format!("backup-2027010{day}.log"));
+    for (day, word) in (1..).zip(["failed", "done", "failed", "failed"]) {
+        let name = &names[day as usize - 1];
+        shell.write_on(day, name, format!("backup {word}\n"));
+        assert_eq!(shell.load(&[name]).await, day);
+    }
+    for oldest in 0..names.len() {
+        let left: Vec<_> = names[oldest..].iter().map(String::as_str).collect();
+        assert_eq!(shell.load(&left).await, 4);
+        shell.remove(left[0]);
+    }
+}
+
+#[tokio::test]
+async fn the_banner_of_each_generation_is_stored_once_through_rotation_and_compression() {
+    let shell = Shell::new().await;
+    let texts = ["banner\n", "banner\n", "banner\na\n", "banner\na\nb\n"];
+    let mut lines = 0;
+    for (today, text) in texts.iter().enumerate() {
+        let mut names = vec!["app.log".to_owned()];
+        for (day, old) in texts[..today].iter().enumerate() {
+            let (name, bytes) = match today - day {
+                1 => ("app.log.1".into(), old.as_bytes().to_vec()),
+                age => (format!("app.log.{age}.gz"), gzipped(old)),
+            };
+            shell.write_on(day as u64, &name, bytes);
+            names.push(name);
+        }
+        shell.write_on(today as u64, "app.log", text);
+        lines += text.lines().count() as u64;
+        assert_eq!(shell.load(&["app.log"]).await, lines);
+        let names: Vec<_> = names.iter().map(String::as_str).collect();
+        assert_eq!(shell.load(&names).await, lines);
+    }
+}
+
+#[tokio::test]
+async fn copies_of_a_growing_file_and_lines_with_equal_times_are_no_new_generation() {
+    let shell = Shell::new().await;
+    for (day, copy) in (0..).zip(["app.log.bak", "app.log-20270101", "app.log-20270102"]) {
+        shell.append("app.log", lines_of(day * 10..day * 10 + 10));
+        shell.append(copy, lines_of(0..day * 10 + 10));
+        assert_eq!(shell.load(&["app.log", copy]).await, day * 10 + 10);
+    }
+    let text = format!("banner\n{} INFO started\n", Utc::now().to_rfc3339());
+    shell.write_on(1, "web.log.2", &text);
+    shell.write_on(2, "web.log-20270101", &text);
+    assert_eq!(shell.load(&["web.log.2", "web.log-20270101"]).await, 32);
+}
+
+#[tokio::test]
+async fn a_generation_that_begins_as_a_deleted_or_overwritten_one_keeps_those_lines() {
+    let shell = Shell::new().await;
+    for (day, name) in (1..).zip(["backup-20270101.log", "backup-20270102.log"]) {
         shell.append(name, "backup failed\n");
-        shell.piped(&["ingest", name]).await;
+        assert_eq!(shell.load(&[name]).await, day);
+        assert_eq!(shell.load(&[name]).await, day);
+        shell.remove(name);
+    }
+    for start in 1..=3 {
+        shell.write_on(start, "app.log", "banner\n");
+        shell.load(&["app.log"]).await;
+        shell.append("app.log", format!("start {start}\n"));
+        assert_eq!(shell.load(&["app.log"]).await, 2 + 3 * start - 1);
+        shell.append("app.log", "ready\n");
+        assert_eq!(shell.load(&["app.log"]).await, 2 + 3 * start);
+    }
+    let without_notes = ["app.log", "--state-dir", "empty"];
+    assert_eq!(shell.load(&without_notes).await, 11);
+}
+
+#[tokio::test]
+async fn files_of_one_name_in_two_folders_keep_their_equal_first_lines_and_a_copy_does_not() {
+    let shell = Shell::new().await;
+    let started = format!("{} INFO started\n", Utc::now().format("%FT%TZ"));
+    let files = ["shop/app.log", "bank/app.log", "archive/app.log"];
+    for (file, word) in files.into_iter().zip(["sold", "paid", "paid"]) {
+        std::fs::create_dir(shell.folder.path().join(file).parent().unwrap()).unwrap();
+        shell.append(file, format!("{started}{word}\n"));
+    }
+    assert_eq!(shell.load(&files).await, 4);
+    assert_eq!(shell.load(&[files[2], files[0]]).await, 4);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the second day's line is left out")]
+async fn known_issue_a_file_that_is_overwritten_with_equal_bytes_is_taken_for_a_copy() {
+    let shell = Shell::new().await;
+    for day in 1..=2 {
+        shell.write_on(day, "backup.log", "backup failed\n");
+        shell.load(&["backup.log"]).await;
     }
     let count = shell.bed.count("logs").await;
     assert_eq!(count, 2, "the second day's line is left out");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the line is stored once")]
+async fn known_issue_half_a_line_whose_writer_cannot_be_seen_is_stored_too() {
+    let shell = Shell::new().await;
+    for half in ["on", "e\n"] {
+        shell.append("app.log", half);
+        shell.load(&["app.log"]).await;
+    }
+    assert_eq!(shell.bed.count("logs").await, 1, "the line is stored once");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_line_that_is_still_being_written_is_stored_once_it_is_whole() {
+    let shell = Shell::new().await;
+    let mut writer = File::create(shell.folder.path().join("app.log")).unwrap();
+    writer.write_all(b"one\ntw").unwrap();
+    let run = shell.run(&["ingest", "app.log"]).await;
+    assert!(run.err.contains("left for the next run"), "{run:?}");
+    writer.write_all(b"o\n").unwrap();
+    shell.load(&["app.log"]).await;
+    let bodies = shell.bed.rows("SELECT body FROM logs ORDER BY 1").await;
+    assert_eq!(bodies, json!([["one"], ["two"]]));
 }
 
 #[tokio::test]
