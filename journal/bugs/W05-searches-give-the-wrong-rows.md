@@ -29,12 +29,12 @@ Groups that tie are in the order of their keys' bytes, as they already were unde
 A second engineer gave e3ae1b8 and the fix about 120 searches, and 1,489 that were cut from real log lines. The fix had broken two kinds, which are mended:
 
 - A regular expression with a pair or a keyword, such as `message:/failed for user_id=\d+/` or `/a=1 AND b=2/`, was read as several terms and found nothing, or was refused. Now only what could end in a path may be terms
-  (`tests::a_regular_expression_that_has_pairs_or_keywords_stays_one`). Both readings of `error:/connection error:/` remain likely, so it is refused.
+  (`tests::a_regular_expression_that_has_pairs_or_keywords_stays_one`). Where both readings remain likely, it is refused.
 - A pasted pair was missed if a colour code lay elsewhere than at its `=`, or if JSON had escaped a tab, a colour code or the `=` (`pasted::tests::a_pair_is_found_however_it_is_coloured_or_escaped`).
   Beyond 100 characters, the punctuation is now checked in the first and the last 100.
 
 A histogram without a `to` gets longer bars if a match is stamped hours ahead. The web UI's live chart moves both ends on at the same pace, so it loses no rows by that.
 The tests that the fix changed only have the new SQL in their expectations.
 
-Later, fields whose names end in `message`, `msg` or `body` were given the body's reading: `message:/request error:/` is a regular expression. Another engineer tried seven such searches.
+Later, fields whose names end in `message`, `msg`, `body`, `error`, `err` or `reason` were given the body's reading: `message:/request error:/` is a regular expression. Another engineer tried seven such searches.
 With `OR` or a negation they are still two terms. But `attributes.message=/api host=/` is one regular expression too, as the SQL in its answer shows; a path in such a field needs quotes.

@@ -7,6 +7,7 @@
 //! Invariant: none fails on a row. What is not there is NULL. Each costs time in proportion to the
 //! value, and gives a text that is not much longer.
 
+mod duration;
 mod json;
 mod logfmt;
 mod number;
@@ -23,6 +24,7 @@ use stratum_model::token::second_reading;
 use stratum_patterns::{LINE_BREAK, PatternList};
 
 pub use self::{
+    duration::as_duration,
     number::as_number,
     regexes::{CompiledRegex, RegexBudget, RegexError, RegexUse},
 };
@@ -49,6 +51,8 @@ pub enum Extraction {
     /// Of an attribute map: its values, on lines of their own. Among others a value is not read as
     /// JSON, so one that is comes again with its escapes decoded.
     Values,
+    /// The digits of the nanoseconds in a text such as `1.5s`.
+    Nanoseconds,
 }
 
 stratum_wire::oneof!(Extraction {
@@ -59,17 +63,19 @@ stratum_wire::oneof!(Extraction {
     5 Exceptions,
     6 Values,
     7 FirstPattern(patterns),
+    8 Nanoseconds,
 });
 
 impl Extraction {
     /// The functions that SQL lacks otherwise, and how many constant texts follow the value.
-    pub const FUNCTIONS: [(&str, usize); 6] = [
+    pub const FUNCTIONS: [(&str, usize); 7] = [
         ("log_pattern", 0),
         ("first_pattern", 1),
         ("json_field", 1),
         ("logfmt_field", 1),
         ("exceptions", 0),
         ("values_text", 0),
+        ("nanoseconds_text", 0),
     ];
 
     /// From what [`Self::name`] and [`Self::arguments`] give.
@@ -82,6 +88,7 @@ impl Extraction {
             ("regexp_match", &[regex]) => Self::Regex(regex.into()),
             ("exceptions", []) => Self::Exceptions,
             ("values_text", []) => Self::Values,
+            ("nanoseconds_text", []) => Self::Nanoseconds,
             _ => return None,
         })
     }
@@ -96,13 +103,14 @@ impl Extraction {
             Self::Regex(_) => "regexp_match",
             Self::Exceptions => "exceptions",
             Self::Values => "values_text",
+            Self::Nanoseconds => "nanoseconds_text",
         }
     }
 
     /// Those of its function, after the value.
     pub fn arguments(&self) -> Vec<&str> {
         match self {
-            Self::Pattern | Self::Exceptions | Self::Values => Vec::new(),
+            Self::Pattern | Self::Exceptions | Self::Values | Self::Nanoseconds => Vec::new(),
             Self::FirstPattern(text)
             | Self::Json(text)
             | Self::Logfmt(text)
@@ -183,6 +191,7 @@ impl Extractor {
                 }
                 Extraction::Exceptions => json::exceptions(text).map(Cow::Owned),
                 Extraction::Values => None,
+                Extraction::Nanoseconds => as_duration(text).map(|it| it.to_string().into()),
             }));
         }
         Arc::new(found.finish())

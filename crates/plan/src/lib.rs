@@ -37,6 +37,6 @@ pub use slices::TimeCuts;
 pub use sources::{Counter, RollupPlan, Share, Sources};
 pub use sql_text::has_wildcard;
 pub use stratum_extract::{
-    CompiledRegex, Extraction, Extractor, RegexBudget, RegexError, RegexUse, as_number,
+    CompiledRegex, Extraction, Extractor, RegexBudget, RegexError, RegexUse, as_duration, as_number,
 };
 pub use stratum_format::{AttributeMap, Column, Fixed};

@@ -279,9 +279,8 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
                 format!("{:0>digits$}", term.value.to_ascii_lowercase()),
             ))
         }
-        _ if !is_match => {
-            ordered(field, term).ok_or_else(|| wrong("compare with a number, or with a duration if the field's name ends in a unit such as _ms"))
-        }
+        _ if !is_match => ordered(field, term)
+            .ok_or_else(|| wrong("compare with a number, or with a duration such as 200ms")),
         _ if term.form == Form::Regex => Ok(matches(field, Pattern::Regex(term.value.clone()))),
         _ if is_pattern => Ok(matches(field, Pattern::Like(like(term.value.split('*'))))),
         _ => {
@@ -323,8 +322,8 @@ fn ordered(field: Field, term: &Term) -> Option<Predicate> {
     }
 }
 
-/// Only its key can tell the unit of an attribute, so `latency>1s` looks at `latency_ms` and its
-/// like.
+/// A value may have its unit, as `1.5s` does. Of a bare number only the key can tell it, so
+/// `latency>1s` also looks at `latency_ms` and its like.
 fn lasting(field: Field, term: &Term) -> Option<Predicate> {
     let nanos = quantity::duration(&term.value)?;
     let in_unit =
@@ -335,15 +334,15 @@ fn lasting(field: Field, term: &Term) -> Option<Predicate> {
             unit,
         ))
     };
-    Some(match quantity::unit_of(field.key()) {
-        Some(unit) => in_unit(field, unit),
-        None => Predicate::any(
-            quantity::NAMED_UNITS
-                .into_iter()
-                .map(with_unit)
-                .collect::<Option<Vec<_>>>()?,
-        ),
-    })
+    let bare = match quantity::unit_of(field.key()) {
+        Some(unit) => vec![in_unit(field, unit)],
+        None => Vec::from_iter(quantity::NAMED_UNITS.into_iter().filter_map(with_unit)),
+    };
+    let stated = in_any_place(field, |place| {
+        let (stated, bound) = (quantity::stated_nanoseconds(place), nanos as f64);
+        Predicate::Compare(stated, term.comparison.typed(), Literal::Float(bound))
+    });
+    Some(Predicate::any(bare.into_iter().chain([stated])))
 }
 
 /// Floats compare all but the integers that are near a large bound.

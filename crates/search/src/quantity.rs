@@ -2,18 +2,13 @@
 
 use std::{cmp::Ordering, fmt};
 
-use stratum_model::{HOUR, MINUTE, Nanos, SECOND};
+use stratum_model::{Nanos, SECOND};
+pub(crate) use stratum_plan::as_duration as duration;
+use stratum_plan::{Extraction, Scalar};
 
 /// The units that the name of an attribute may end in, as `duration_ms` does.
 pub(crate) const NAMED_UNITS: [(&str, Nanos); 4] =
     [("ms", 1_000_000), ("ns", 1), ("us", 1_000), ("s", SECOND)];
-const OTHER_UNITS: [(&str, Nanos); 5] = [
-    ("d", 24 * HOUR),
-    ("µs", 1_000),
-    ("m", MINUTE),
-    ("min", MINUTE),
-    ("h", HOUR),
-];
 
 /// Other ways in which the name of an attribute may end in a unit.
 const SPELT_UNITS: [(&[&str], Nanos); 4] = [
@@ -101,13 +96,9 @@ pub(crate) fn number(text: &str) -> Option<f64> {
     text.parse().ok().filter(|number: &f64| number.is_finite())
 }
 
-pub(crate) fn duration(text: &str) -> Option<Nanos> {
-    let digits = text.trim_end_matches(char::is_alphabetic);
-    let (_, unit) = NAMED_UNITS
-        .into_iter()
-        .chain(OTHER_UNITS)
-        .find(|(name, _)| *name == &text[digits.len()..])?;
-    Some((number(digits)? * unit as f64).round() as Nanos)
+/// The nanoseconds of a value that has its own unit, as `took=1.5s` has. NULL for any other.
+pub(crate) fn stated_nanoseconds(value: Scalar) -> Scalar {
+    Scalar::Number(value.extract(Extraction::Nanoseconds).into())
 }
 
 /// The length of the unit that `key` ends in, as in `took_ms`, `tookMs` and `took.seconds`.

@@ -16,6 +16,7 @@ use crate::{
     mistake::Result,
     parser::parse,
     pipeline::Pipeline,
+    quantity::stated_nanoseconds,
     relation::Relation,
     spell::identifier,
     stats::Stats,
@@ -415,11 +416,16 @@ fn sort_keys(value: &Scalar, descends: bool) -> Vec<(Scalar, bool)> {
 }
 
 /// An attribute is text, so it is sorted as a number first: 9 before 10. Then come the integers that
-/// are too large for floats to tell apart.
+/// are too large for floats to tell apart, and lengths of time: 900ms before 3s.
 fn sorted_forms(value: &Scalar) -> Vec<Scalar> {
     let of = || Box::new(value.clone());
     match value.as_column() {
         Some(Column::Fixed(_)) => vec![value.clone()],
-        _ => vec![Scalar::Number(of()), Scalar::Integer(of()), value.clone()],
+        _ => vec![
+            Scalar::Number(of()),
+            Scalar::Integer(of()),
+            stated_nanoseconds(value.clone()),
+            value.clone(),
+        ],
     }
 }

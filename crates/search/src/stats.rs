@@ -472,7 +472,7 @@ impl Cell<'_> {
         }
     }
 
-    /// Numbers, even in a text, then other texts. NULL is last in either direction.
+    /// Numbers, even in a text, then lengths of time, then other texts. NULL is last in either direction.
     fn order(&self, other: &Self, descending: bool) -> Ordering {
         let by_value = match (self, other) {
             (Self::Null, _) | (_, Self::Null) => {
@@ -481,7 +481,13 @@ impl Cell<'_> {
             (Self::Integer(a), Self::Integer(b)) => a.cmp(b),
             _ => match (self.number(), other.number(), self, other) {
                 (Some(a), Some(b), ..) => a.order(b).then(self.as_stored().cmp(&other.as_stored())),
-                (None, None, Self::Text(a), Self::Text(b)) => a.cmp(b),
+                (None, None, Self::Text(a), Self::Text(b)) => {
+                    let [a, b] = [a, b].map(|text| {
+                        let nanos = quantity::duration(text);
+                        (nanos.is_none(), nanos, text)
+                    });
+                    a.cmp(&b)
+                }
                 (a, b, ..) => a.is_none().cmp(&b.is_none()),
             },
         };

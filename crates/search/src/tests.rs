@@ -248,7 +248,12 @@ fn a_regular_expression_that_has_pairs_or_keywords_stays_one() {
         "regexp_like(attributes['message'], 'request error:')",
     );
     check_mistake(Logs, "r:«/failed for user_id=/»", "in quotes");
-    check_mistake(Logs, "error:«/connection error:/»", "in quotes");
+    check_mistake(Logs, "route:«/login route:/»", "in quotes");
+    check(
+        Logs,
+        "attributes.error:/connection error:/",
+        "regexp_like(attributes['error'], 'connection error:')",
+    );
 }
 
 #[test]
@@ -334,7 +339,8 @@ fn comparisons() {
     check(
         Logs,
         "attributes.took_ms<1.5s",
-        "as_number(attributes['took_ms']) < 1500.0",
+        "(as_number(attributes['took_ms']) < 1500.0 \
+         OR as_number(nanoseconds_text(attributes['took_ms'])) < 1500000000.0)",
     );
     check(
         Spans,
@@ -449,7 +455,7 @@ proptest! {
     fn no_input_escapes_its_literal(query in hostile_text(), field in hostile_text(), is_logs: bool) {
         static LITERAL: std::sync::LazyLock<Regex> = std::sync::LazyLock::new(|| Regex::new("'[^']*'").unwrap());
         const OUR_WORDS: &str = "SELECT FROM WHERE GROUP ORDER BY DESC LIMIT AND OR IS NOT NULL TRUE IN LIKE ILIKE CAST \
-            TRY_CAST AS DOUBLE BIGINT VARCHAR true false count coalesce as_number exceptions events values_text log_pattern \
+            TRY_CAST AS DOUBLE BIGINT VARCHAR true false count coalesce as_number exceptions events values_text nanoseconds_text log_pattern \
             json_field logfmt_field regexp_match has_token regexp_like logs spans attributes resource \
             service host level body name kind status duration_ns trace_id span_id parent_span_id";
         match Search::compile(if is_logs { Logs } else { Spans }, &query) {

@@ -119,7 +119,7 @@ fn is_two_terms(between: &str, field: Option<&str>, before: Option<char>) -> Opt
 /// Whether the field's name says that its values are sentences, and so seldom paths.
 fn holds_prose(field: &str) -> bool {
     let last = field.rsplit(['.', '_']).next().unwrap_or(field);
-    ["body", "message", "msg"].contains(&last)
+    ["body", "message", "msg", "error", "err", "reason"].contains(&last)
 }
 
 /// The name, the comparison and the value of a word such as `host:web-1`.

@@ -108,13 +108,17 @@ impl Named {
     /// As `Cell::order` has it.
     fn sorted(&self, descending: bool) -> String {
         let name = &self.name;
+        let forms = [
+            format!("as_number({name})"),
+            format!("TRY_CAST({name} AS BIGINT)"),
+            format!("CAST(nanoseconds_text({name}) AS BIGINT)"),
+            name.clone(),
+        ];
         match (self.is_text, descending) {
             (false, false) => name.clone(),
             (false, true) => format!("{name} DESC NULLS LAST"),
-            (true, false) => format!("as_number({name}), TRY_CAST({name} AS BIGINT), {name}"),
-            (true, true) => format!(
-                "{name} IS NULL, as_number({name}) DESC, TRY_CAST({name} AS BIGINT) DESC, {name} DESC"
-            ),
+            (true, false) => forms.join(", "),
+            (true, true) => format!("{name} IS NULL, {} DESC", forms.join(" DESC, ")),
         }
     }
 

@@ -154,6 +154,35 @@ async fn numbers_have_units_and_stay_exact() {
 }
 
 #[tokio::test]
+async fn a_value_with_its_own_unit_is_compared_and_sorted_as_a_length_of_time() {
+    let bed = bed_with(&[
+        ("a took=900ms", "duration", "900ms"),
+        ("b took=3s", "duration", "3s"),
+        ("c took=1m2.5s", "duration", "1m2.5s"),
+        ("d took=12.5µs", "duration", "12.5µs"),
+        ("bare", "duration_ms", "2000"),
+    ])
+    .await;
+    let slow = ["b took=3s", "c took=1m2.5s"];
+    for (query, expected) in [
+        ("duration>1s", &[slow[0], slow[1], "bare"][..]),
+        ("duration:3000ms", &slow[..1]),
+        ("| parse logfmt | where took>1s", &slow),
+        (r#"| parse "took=*" as t | where t>=1m2s"#, &slow[1..]),
+        ("duration:* -duration>1ms", &["d took=12.5µs"]),
+    ] {
+        check_bodies(&bed, query, expected).await;
+    }
+    for query in [
+        "duration:* | sort -duration | fields duration",
+        "duration:* | stats count() by duration | sort -duration | fields duration",
+    ] {
+        let longest_first = json!([["1m2.5s"], ["3s"], ["900ms"], ["12.5µs"]]);
+        assert_eq!(table(&bed, "logs", query).await, longest_first, "{query}");
+    }
+}
+
+#[tokio::test]
 async fn the_sql_that_is_shown_has_every_step() {
     let (bed, time) = (Bed::single().await, now() - MINUTE);
     for (service, numbers) in [
