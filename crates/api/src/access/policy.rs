@@ -17,9 +17,11 @@ pub enum Need {
 pub fn need(method: &Method, route: &str) -> Need {
     let is_get = [Method::GET, Method::HEAD].contains(method);
     match route {
-        "/ready" | "/api/v1/openapi.json" => Need::Nothing,
+        "/ready" => Need::Nothing,
         "/metrics" => Need::AnyOf(&[Metrics, Admin]),
-        "/api/v1/status" | "/api/v1/retention" if is_get => Need::AnyOf(&[Read, Admin]),
+        "/api/v1/status" | "/api/v1/retention" | "/api/v1/openapi.json" if is_get => {
+            Need::AnyOf(&[Read, Admin])
+        }
         "/v1/logs" | "/v1/traces" => Need::AnyOf(&[Write]),
         _ if route.starts_with("/opentelemetry.proto.collector.") => Need::AnyOf(&[Write]),
         "/api/v1/sql" => Need::Query,

@@ -38,7 +38,12 @@ async fn every_route_needs_a_key_with_its_scope() {
         .await
     };
 
-    let paths = routes_in("fn http_routes");
+    // The description has every route, wherever it is declared.
+    let description = http.get(format!("{}/api/v1/openapi.json", bed.client(0).url()));
+    let description = description.bearer_auth(&read).send().await.unwrap();
+    let description: serde_json::Value = description.json().await.unwrap();
+    let described = description["paths"].as_object().unwrap().keys();
+    let paths = Vec::from_iter(described.map(|path| path.replace(['{', '}'], "")));
     assert!(paths.len() >= 19, "{paths:?}");
     for path in paths.iter().filter(|path| *path != "/ready") {
         for method in [
