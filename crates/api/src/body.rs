@@ -11,7 +11,9 @@ use crate::failure::Failure;
 
 /// Room for a query that lists tens of thousands of ids.
 const REQUEST_BYTES_MAX: usize = 2 << 20;
-const REQUEST_TIME_MAX: Duration = Duration::from_secs(30);
+pub const REQUEST_TIME_MAX: Duration = Duration::from_secs(30);
+/// No OTLP client waits longer for a whole attempt. A stalled one must not hold memory for ever.
+pub const EXPORT_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// Asks for no `Content-Type`, so that a bare `curl -d` works.
 pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {

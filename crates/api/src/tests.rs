@@ -505,6 +505,22 @@ async fn a_flight_call_whose_body_never_ends_is_refused() {
 }
 
 #[tokio::test]
+async fn an_export_that_stalls_or_trickles_is_refused_after_a_minute() {
+    let node = ready_node().await;
+    tokio::time::pause();
+    for pause in [5, 500].map(Duration::from_secs) {
+        let bytes = futures::stream::unfold((), move |()| async move {
+            tokio::time::sleep(pause).await;
+            Some((std::io::Result::Ok(" "), ()))
+        });
+        let json = [("content-type", "application/json")];
+        let call = send(&node, "POST /v1/logs", &json, Body::from_stream(bytes));
+        let reply = tokio::time::timeout(Duration::from_secs(61), call).await;
+        assert_eq!(reply.expect("it ends").status, 503);
+    }
+}
+
+#[tokio::test]
 async fn dependencies_are_exact_beside_a_burst_that_is_outside_the_range() {
     let node = ready_node().await;
     let now_ms = node.catalog().unwrap().clock().unwrap().now as u64 / 1_000_000;

@@ -31,17 +31,16 @@ use nix::sys::socket::{MsgFlags, recv};
 use tokio::{
     io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
-    time::timeout,
+    time::{Instant, timeout, timeout_at},
 };
 
 use crate::standing::Standing;
 
-/// As long as the body of an export that was admitted may take.
-const TIME_MAX: Duration = Duration::from_secs(60);
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 
-/// Takes the extensions of the body's request.
-pub async fn discard(extensions: &Extensions, mut body: BodyDataStream) {
+/// Takes the extensions of the body's request, and the time by which the body was due had it been
+/// wanted.
+pub async fn discard(extensions: &Extensions, mut body: BodyDataStream, deadline: Instant) {
     // Just anyone has one body at a time read to its end. HTTP/2 resets the other streams after their
     // replies, which most clients still take, though not curl.
     if (extensions.get::<Arc<Standing>>()).is_some_and(|it| it.is_anonymous_crowd()) {
@@ -58,7 +57,7 @@ pub async fn discard(extensions: &Extensions, mut body: BodyDataStream) {
             );
         }
     };
-    timeout(TIME_MAX, drain).await.ok();
+    timeout_at(deadline, drain).await.ok();
 }
 
 /// How many of a socket's next bytes nobody will look at.
@@ -162,12 +161,16 @@ mod tests {
     use super::*;
     use crate::Listening;
 
+    fn in_a_minute() -> Instant {
+        Instant::now() + Duration::from_secs(60)
+    }
+
     /// Refuses after `chunks` chunks of the body.
     async fn refuse(request: Request, chunks: usize) -> &'static str {
         let (head, body) = request.into_parts();
         let mut body = body.into_data_stream();
         body.by_ref().take(chunks).count().await;
-        discard(&head.extensions, body).await;
+        discard(&head.extensions, body, in_a_minute()).await;
         "<refused>"
     }
 
@@ -238,7 +241,7 @@ mod tests {
                         io::Result::Ok("chunk")
                     });
             let body = axum::body::Body::from_stream(chunks);
-            discard(&Extensions::new(), body.into_data_stream()).await;
+            discard(&Extensions::new(), body.into_data_stream(), in_a_minute()).await;
             assert_eq!(read.load(Relaxed), expected);
         }
     }

@@ -15,11 +15,16 @@ use stratum_net::{authenticate, discard};
 
 use super::{
     gate::Gate,
+    keys::Scope,
     limits::RunningQuery,
     person::{PERSON, person_of},
     policy::{self, Need},
 };
-use crate::{failure::Failure, forwarding::Forwarded};
+use crate::{
+    body::{EXPORT_TIME_MAX, REQUEST_TIME_MAX},
+    failure::Failure,
+    forwarding::Forwarded,
+};
 
 #[derive(Clone)]
 pub struct Guard {
@@ -48,8 +53,13 @@ pub async fn check(
                     .headers_mut()
                     .insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
             }
+            let time_max = match policy::need(request.method(), route.as_str()).scopes() {
+                [Scope::Write] => EXPORT_TIME_MAX,
+                _ => REQUEST_TIME_MAX,
+            };
             let (head, body) = request.into_parts();
-            discard(&head.extensions, body.into_data_stream()).await;
+            let deadline = tokio::time::Instant::now() + time_max;
+            discard(&head.extensions, body.into_data_stream(), deadline).await;
             response
         }
     }

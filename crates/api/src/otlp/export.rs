@@ -19,7 +19,7 @@ use stratum_model::{Signal, Tenant};
 use stratum_net::discard;
 use tokio::{
     select,
-    time::{sleep, timeout},
+    time::{sleep, timeout_at},
 };
 
 use super::{
@@ -28,12 +28,10 @@ use super::{
     protobuf::{self, Decoded},
     skipped,
 };
-use crate::{Node, access::Allowance, failure::Failure};
+use crate::{Node, access::Allowance, body::EXPORT_TIME_MAX, failure::Failure};
 
 /// Compression makes random bytes a little longer, and gRPC adds a prefix.
 const BODY_BYTES_MAX: usize = REQUEST_BYTES_MAX + (1 << 20);
-/// No OTLP client waits longer for a whole attempt. A stalled one must not hold memory for ever.
-const BODY_TIME_MAX: Duration = Duration::from_secs(60);
 /// A body that takes longer to arrive holds only its bytes, and not the guess at what it will need.
 const GUESS_TIME_MAX: Duration = Duration::from_secs(2);
 
@@ -116,6 +114,7 @@ pub async fn export(
 ) -> Result<Stored, Failure> {
     let claimed_bytes = body.size_hint().lower();
     let mut body = body.into_data_stream();
+    let deadline = tokio::time::Instant::now() + EXPORT_TIME_MAX;
     let received = async {
         let (packing, ingester) = (packing?, node.ingester()?);
         if claimed_bytes > BODY_BYTES_MAX as u64 {
@@ -123,8 +122,8 @@ pub async fn export(
         }
         allowance.admit_write(Instant::now())?;
         let mut memory = ingester.admit(&envelope.tenant)?;
-        let reading = timeout(
-            BODY_TIME_MAX,
+        let reading = timeout_at(
+            deadline,
             read(
                 &mut body,
                 claimed_bytes,
@@ -141,7 +140,7 @@ pub async fn export(
     let (packing, ingester, memory, bytes) = match received.await {
         Ok(received) => received,
         Err(failure) => {
-            discard(extensions, body).await;
+            discard(extensions, body, deadline).await;
             return Err(failure);
         }
     };
