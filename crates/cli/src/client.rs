@@ -82,6 +82,10 @@ struct Reach {
 }
 
 impl Connection {
+    pub fn new(url: String, key: Option<String>) -> Self {
+        Self { url, key }
+    }
+
     pub fn open(&self) -> Result<Client> {
         let http = reqwest::Client::builder()
             .connect_timeout(CONNECT_TIMEOUT)
@@ -111,6 +115,12 @@ impl Client {
                 .send(self.request(Method::GET, path, TIMEOUT_DEFAULT), "")
                 .await?,
         )
+    }
+
+    /// For a change that has nothing to report.
+    pub async fn put(&self, path: &str, body: &Value) -> Result<()> {
+        let request = self.request(Method::PUT, path, TIMEOUT_DEFAULT);
+        self.send(request.json(body), "").await.map(drop)
     }
 
     pub async fn post<T: DeserializeOwned>(

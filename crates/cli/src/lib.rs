@@ -18,6 +18,11 @@ mod waterfall;
 
 use std::process::ExitCode;
 
+pub use self::{
+    client::{Client, Connection},
+    failure::Failure,
+};
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Finds logs or spans, such as: stratum search 'service:checkout level:error "card declined"'
@@ -49,6 +54,6 @@ impl Command {
             Self::Status(args) => status::run(args).await,
             Self::Ingest(args) => ingest::run(args).await,
         };
-        done.map_or_else(failure::Failure::report, |()| ExitCode::SUCCESS)
+        done.map_or_else(Failure::report, |()| ExitCode::SUCCESS)
     }
 }

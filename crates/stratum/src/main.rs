@@ -72,7 +72,7 @@ fn main() -> ExitCode {
         Command::Key(command) => key::run(command),
         Command::Retention(args) => {
             log_errors();
-            retention::run(args)
+            return retention::run(args);
         }
         Command::Verify(args) => {
             log_errors();

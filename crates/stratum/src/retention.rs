@@ -3,21 +3,24 @@
 use std::{
     env,
     io::{self, IsTerminal},
+    process::ExitCode,
     time::Duration,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use chrono::{DateTime, Utc};
-use reqwest::Method;
 use serde_json::{Value, json};
+use stratum_cli::{Client, Connection, Failure};
 use stratum_store::Store;
-use tokio::time::timeout;
+use tokio::time::{error::Elapsed, timeout};
 
 use crate::{direct, flags::STORE_DEFAULT};
 
 /// Nodes hear of the change with their next heartbeat. Whoever goes on to load old records should
 /// find them accepted.
 const SPREAD_TIME: Duration = Duration::from_millis(1500);
+
+const ROUTE: &str = "/api/v1/retention";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,12 +43,25 @@ pub struct Args {
 }
 
 enum Way {
-    Node { url: String, key: Option<String> },
+    Node { url: String, client: Client },
     Store { url: String },
 }
 
+/// Exits as the commands that talk to a node do.
+pub fn run(args: Args) -> ExitCode {
+    let Err(error) = change(args) else {
+        return ExitCode::SUCCESS;
+    };
+    let failure = match error.is::<Elapsed>() {
+        true => Failure::Unavailable,
+        false => Failure::Other,
+    };
+    let sorted = error.downcast::<Failure>();
+    (sorted.unwrap_or_else(|error| failure(format!("{error:#}")))).report()
+}
+
 #[tokio::main]
-pub async fn run(args: Args) -> anyhow::Result<()> {
+async fn change(args: Args) -> anyhow::Result<()> {
     // The change soon cannot be undone, so a STRATUM_URL left in the shell must not turn it away from
     // the store that was typed.
     let url = args.url.or_else(|| {
@@ -55,7 +71,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     });
     let store = args.store.or_else(|| env::var("STRATUM_STORE").ok());
     let way = match url {
-        Some(url) => Way::Node { url, key: args.key },
+        Some(url) => Way::Node {
+            client: Connection::new(url.clone(), args.key).open()?,
+            url,
+        },
         None => Way::Store {
             url: store.unwrap_or_else(|| STORE_DEFAULT.to_owned()),
         },
@@ -139,11 +158,8 @@ fn in_words(duration: Duration) -> String {
 impl Way {
     async fn get(&self) -> anyhow::Result<Duration> {
         match self {
-            Self::Node { url, key } => {
-                let answer: Value = send(url, request(Method::GET, url, key.as_deref()))
-                    .await?
-                    .json()
-                    .await?;
+            Self::Node { client, .. } => {
+                let answer: Value = client.get(ROUTE).await?;
                 Ok(humantime::parse_duration(
                     answer["retention"]
                         .as_str()
@@ -159,12 +175,10 @@ impl Way {
 
     async fn set(&self, retention: Duration) -> anyhow::Result<()> {
         match self {
-            Self::Node { url, key } => {
+            Self::Node { client, .. } => {
                 let body =
                     json!({ "retention": humantime::format_duration(retention).to_string() });
-                send(url, request(Method::PUT, url, key.as_deref()).json(&body))
-                    .await
-                    .map(drop)
+                Ok(client.put(ROUTE, &body).await?)
             }
             Self::Store { url } => {
                 let store = Store::open(url)?;
@@ -175,30 +189,6 @@ impl Way {
             }
         }
     }
-}
-
-fn request(method: Method, url: &str, key: Option<&str>) -> reqwest::RequestBuilder {
-    let request = reqwest::Client::new().request(
-        method,
-        format!("{}/api/v1/retention", url.trim_end_matches('/')),
-    );
-    key.into_iter()
-        .fold(request, reqwest::RequestBuilder::bearer_auth)
-}
-
-async fn send(url: &str, request: reqwest::RequestBuilder) -> anyhow::Result<reqwest::Response> {
-    let response = request
-        .send()
-        .await
-        .with_context(|| format!("cannot reach a node at {url}"))?;
-    if !response.status().is_success() {
-        bail!(
-            "{url} answered {}: {}",
-            response.status(),
-            response.text().await?
-        );
-    }
-    Ok(response)
 }
 
 #[cfg(test)]

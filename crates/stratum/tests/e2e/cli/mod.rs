@@ -258,9 +258,12 @@ async fn a_key_is_taken_from_its_flag_or_the_environment() {
         &["search"][..],
         &["trace", "1"],
         &["ingest", "app.log", "--key", &reader],
+        &["retention", "7d", "--key", &reader],
     ] {
         assert_eq!(shell.run(refused).await.code, 4, "{refused:?}");
     }
+    let nowhere = ["retention", "7d", "--url", "http://127.0.0.1:1"];
+    assert_eq!(shell.run(&nowhere).await.code, 3);
     shell.piped(&["ingest", "app.log", "--key", &writer]).await;
     let mut search = shell.command(BINARY, &["search"]);
     search.env("STRATUM_KEY", reader);
