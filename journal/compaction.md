@@ -50,15 +50,15 @@ that is 1.23 times the PUTs (`tests/stepping.rs`). With 256 rows it was 1.59. A 
 | workload | rewrites | files, last 15 min / last hour | seconds to settle | then: files in all / for any 15 min |
 |---|---|---|---|---|
 | 10 rows/s, until midnight | 33 | 11 / 13 | 10 | 1 / 1 |
-| 40,000 rows/s, an hour | 4.0 | 55 / 73 | 19 | 32 / 5 |
-| 120,000 rows/s | 3.9 | 70 / 91 | 191 | 85 / 4 |
-| 320,000 rows/s | 3.8 | 86 / 108 | 399 | 221 / 4 |
-| 1.5M rows/s from 16 ingesters, 20 minutes | 3.6 | 243 / 259 | 153 | 334 / 2 |
-| 160,000 rows/s from 500 ingesters every 30 s, 20 minutes | 3.9 | 87 / 90 | 164 | 37 / 3 |
-| the same, every second | 3.9 | 565 / 576 | 163 | 37 / 3 |
-| 160M rows over 14 days in 5 minutes, oldest first | 2.5 | | 40 | 32 / 1 |
-| flushes in any order | 3.2 | | 41 | 46 / 3 |
-| every flush from all 14 days | 3.0 | | 69 | 28 / 2 |
+| 40,000 rows/s, an hour | 4.0 | 55 / 72 | 19 | 32 / 5 |
+| 120,000 rows/s | 3.9 | 69 / 91 | 181 | 87 / 5 |
+| 320,000 rows/s | 3.8 | 86 / 109 | 387 | 220 / 5 |
+| 1.5M rows/s from 16 ingesters, 20 minutes | 3.6 | 243 / 259 | 153 | 335 / 2 |
+| 160,000 rows/s from 500 ingesters every 30 s, 20 minutes | 3.9 | 87 / 90 | 159 | 36 / 2 |
+| the same, every second | 3.9 | 565 / 576 | 162 | 36 / 2 |
+| 160M rows over 14 days in 5 minutes, oldest first | 2.0 | | 26 | 31 / 1 |
+| flushes in any order | 3.2 | | 38 | 44 / 3 |
+| every flush from all 14 days | 3.0 | | 64 | 28 / 2 |
 
 With pools of five minutes, the rows from 120,000 to 1.5M a second had 3.1, 2.2 and 2.1 rewrites, settled in about 20 s, and then left 18, 45 and 55 files for any 15 minutes.
 Settling is longer now because it is the hour's merge. Nine rows in ten are summarized within 26 s of their first merge at the full rate, taking 2 µs a row for that.

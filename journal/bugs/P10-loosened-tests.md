@@ -1,7 +1,7 @@
 # P10: Tests that were loosened round a bug
 
 - **State:** partly fixed
-- **Test:** open, in `compact`: `policy::simulation::known_issue_history_in_order_takes_more_work_than_it_did`, `policy::simulation::known_issue_a_small_compactor_leaves_a_service_in_four_files`; and that of [P09](P09-widened-limits.md) for a leader without peers
+- **Test:** in `compact`, `policy::simulation::history_in_any_order` and `a_small_compactor_also_lays_an_hour_out_by_service`; `month::a_dense_hour_ends_with_each_service_in_a_few_files`; and that of [P09](P09-widened-limits.md) for a leader without peers
 
 ## How it showed
 
@@ -14,24 +14,33 @@
 | It has no lists, decimals or zones | It still has none, but the comparison with PostgreSQL has them ([W09](W09-sql-misread.md)). That compares nothing where PostgreSQL is not installed |
 | It passes 8.7% of its queries as refused | **Open:** 266 of 3,000 in one run, or 8.9%, of which 247 were correlated subqueries. Each refusal names its construct. No test fails for this |
 | The sickness judge does not hold a leader that loses its peers to 5 s | **Open:** it would fail, as the simulation shows ([P09](P09-widened-limits.md)). The judge is unchanged |
-| `history_in_any_order` | **Open:** history in order takes 2.48 rewrites and 40 s, against 2.4 and 35 before 5a83761. Shuffled, it takes 47 s against 45. b52a41e had widened the bounds before that, from 2.2 and 25 s |
-| `month::a_dense_hour_ends_with_each_service_in_a_few_files` allows 8 GETs for 6 | **Open:** the policy's model of that compactor leaves a service in four files, which take 8 GETs. The end-to-end test has random data, and was not run with 6 |
+| `history_in_any_order` went from 2.4 rewrites and 35 s to 2.6 and 45 for history in order, and from 45 s to 50 for shuffled history | Stricter than before: 2.2 rewrites and 26 s, and 40 s. It took 2.48, 40 s and 47 s, and now takes 2.08, 26 s and 38 s |
+| `month::a_dense_hour_ends_with_each_service_in_a_few_files` allows 8 GETs for 6 | Strict again, and so is the policy's model of that compactor |
 
 ## Cause
 
-For the last two it is not known. M01 found that undoing 5a83761's changes to the policy does not bring the 35 s back.
+The last two rows had three causes in the merge policy:
+
+- A pool settled while some of its files were held back for their summary. When those came free, it was rewritten again.
+- A range of services merged nothing while any one of its files was taken, so its merges ran in turns and not side by side.
+- A small compactor merges only two files at a time. If no two neighbours were alike enough in size, it gave up, though another pair was worth merging.
 
 ## Fix
 
-Not attempted yet for the open rows. The last two need changes to the merge policy, and affect only speed.
+Files that are held for their summary count as still arriving. A merge waits only for its own inputs. Files that find no partner by service are paired by size, if need be without the smallest.
+
+Two older bounds are not restored, since b52a41e changed what is simulated. It added the time that summaries take: without that, history in order settles in 18 s, against the 25 s of that day.
+And it lays scattered history out by service, which takes 73 s for 45, but leaves 31 files where 50 were allowed.
 
 ## Cost
 
-None.
+None that the simulation shows beyond 0.03 rewrites, and a file more for a query at 120,000 rows a second.
 
 ## Still open
 
-Some SQL, mostly correlated subqueries with a `LIMIT`, a window or an aggregate, is refused by name: write it as a join. Merging loaded history takes up to 15% longer than it once did, and a compactor of 160 MiB can leave one service's hour in four files, not three. Answers are not affected.
+Some SQL, mostly correlated subqueries with a `LIMIT`, a window or an aggregate, is refused by name: write it as a join.
+
+Beyond the test's 20 seeds, the model of a compactor of 160 MiB still leaves a service in four files for 2 seeds of 400, where it did for 27. Answers are not affected.
 
 ## Review
 

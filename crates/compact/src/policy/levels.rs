@@ -14,7 +14,7 @@
 //! When the pool stops growing, each range of a file's worth is merged across all levels. What is
 //! left at the low levels is too wide for that, so it is first cut at the ranges' boundaries.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use itertools::Itertools;
 use stratum_model::Entry;
@@ -59,7 +59,8 @@ pub(super) fn grow(free: Files, limits: Limits) -> Vec<Job> {
     jobs
 }
 
-/// For a pool that has stopped growing. A range waits while any file in it or across it is not free.
+/// For a pool that has stopped growing. A range waits while a file across it is to be cut, and a
+/// merge while one of its inputs is not free.
 pub(super) fn settle(
     pool: Files,
     is_free: impl Fn(&Entry) -> bool,
@@ -78,7 +79,7 @@ pub(super) fn settle(
             sides,
             services: ranges::hull(files),
             bytes: bytes(files.iter().copied()),
-            waits: !files.iter().all(|file| is_free(file)),
+            waits: false,
         })
         .collect();
     let sides = unsettled.iter().flat_map(|range| range.sides).flatten();
@@ -117,18 +118,16 @@ pub(super) fn settle(
     unsettled.retain(|range| !range.waits);
     for neighbours in unsettled.chunk_by(|one, next| one.place + 1 == next.place) {
         let groups = neighbours.iter().map(|range| range.files.clone()).collect();
-        jobs.extend(
-            ranges::join(groups, limits.file_bytes)
-                .iter()
-                .flat_map(merges),
-        );
+        let planned = ranges::join(groups, limits.file_bytes);
+        let planned = planned.iter().flat_map(merges);
+        jobs.extend(planned.filter(|job| job.inputs.iter().all(|file| is_free(file))));
     }
     jobs
 }
 
 /// The merges that are worth it among files that would best be one.
 fn merges(files: &Files, day_is_over: bool, limits: Limits) -> Vec<Job> {
-    let in_order = |files: &Files| -> Vec<Job> {
+    let in_order = |files: &[&Arc<Entry>]| -> Vec<Job> {
         let batches = limits.pack(files, limits.file_bytes, memory_to_merge);
         let batches = batches
             .iter()
@@ -136,14 +135,22 @@ fn merges(files: &Files, day_is_over: bool, limits: Limits) -> Vec<Job> {
         let batches = batches.filter(|batch| !batch.is_empty());
         batches.map(|it| Job::new(Step::Settle, &it)).collect()
     };
-    // If they take several, it is best for each to have few services. But neighbours may be too
-    // unlike in size.
-    let by_size = tiers::to_settle(files, day_is_over);
+    // If they take several, it is best for each to have few services.
+    let mut by_size = tiers::to_settle(files, day_is_over);
     let mut by_service = by_size.clone();
     by_service.sort_by_key(|&file| (file.services.bounds(), file.times.hull()));
-    Some(in_order(&by_service))
-        .filter(|jobs| !jobs.is_empty())
-        .unwrap_or_else(|| in_order(&by_size))
+    let mut jobs = in_order(&by_service);
+
+    // But neighbours may be too unlike in size, so the rest go by that.
+    let inputs = jobs.iter().flat_map(|job| &job.inputs);
+    let merged: HashSet<_> = inputs.map(|file| &file.object).collect();
+    by_size.retain(|file| !merged.contains(&file.object));
+    jobs.extend(in_order(&by_size));
+    // Where only two fit in a merge, the smallest may keep a good pair apart.
+    if let ([], [_, larger @ ..]) = (&jobs[..], &by_size[..]) {
+        return in_order(larger);
+    }
+    jobs
 }
 
 /// A range that has files to merge.

@@ -126,18 +126,24 @@ impl Day {
             for summarized in [false, true] {
                 let alike = pool.iter().filter(|file| file.summarized == summarized);
                 let free = alike.copied().filter(|it| is_free(it, observer)).collect();
-                jobs.extend(self.plan_small_pool(&pool, free, observer));
+                jobs.extend(self.plan_small_pool(&pool, free, are_held, observer));
             }
         }
         jobs
     }
 
-    fn plan_small_pool(self, pool: &Files, free: Files, observer: &mut impl Observer) -> Vec<Job> {
+    fn plan_small_pool(
+        self,
+        pool: &Files,
+        free: Files,
+        are_held: bool,
+        observer: &mut impl Observer,
+    ) -> Vec<Job> {
         let to_settle = tiers::to_settle(&free, self.is_over);
         if to_settle.is_empty() {
             return Vec::new();
         }
-        let (step, files) = if is_quiet(pool, &to_settle, self.is_writing, observer) {
+        let (step, files) = if is_quiet(pool, &to_settle, self.is_writing, are_held, observer) {
             (Step::Settle, to_settle)
         } else {
             (Step::Grow, tiers::to_grow(free, self.limits))
@@ -205,10 +211,13 @@ fn has_waited(flushed: &[&Arc<Entry>], observer: &mut impl Observer) -> bool {
         }
 }
 
+/// Files that `are_held` for their summary count as still arriving. To settle without them would
+/// rewrite the others twice.
 fn is_quiet(
     pool: &Files,
     to_settle: &Files,
     is_writing: bool,
+    are_held: bool,
     observer: &mut impl Observer,
 ) -> bool {
     let total = bytes(to_settle.iter().copied());
@@ -219,11 +228,9 @@ fn is_quiet(
         QUIET_WAIT
     };
     let wait = waits.of(is_writing);
-    bytes(
-        pool.iter()
-            .copied()
-            .filter(|file| observer.age(file) < wait),
-    ) <= (total - largest) / QUIET_DIVISOR
+    let is_arriving =
+        |file: &&Arc<Entry>| observer.age(file) < wait || are_held && !file.summarized;
+    bytes(pool.iter().copied().filter(is_arriving)) <= (total - largest) / QUIET_DIVISOR
 }
 
 /// A flushed file without rows, for tests to fill in.

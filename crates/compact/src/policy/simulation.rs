@@ -578,8 +578,9 @@ fn six_hours_of_kestrel() {
 }
 
 /// A scale model: with `--memory 160MiB`, files are a 25th of their full size.
-fn small_compactor_leaves_a_service_in(files_max: usize) -> bool {
-    (0..20).all(|seed| {
+#[test]
+fn a_small_compactor_also_lays_an_hour_out_by_service() {
+    for seed in 0..20 {
         let model = Workload {
             seconds: 30 + seed as i64 * 10,
             flushes_per_second: 2.0,
@@ -590,23 +591,9 @@ fn small_compactor_leaves_a_service_in(files_max: usize) -> bool {
             memory_bytes: 62 << 20,
             ..LIVE
         };
-        model.run(seed).settled_files_per_quiet_service <= files_max
-    })
-}
-
-#[test]
-fn a_small_compactor_also_lays_an_hour_out_by_service() {
-    assert!(small_compactor_leaves_a_service_in(4));
-}
-
-/// Three files take six GETs.
-#[test]
-#[should_panic(expected = "a service is in over three files")]
-fn known_issue_a_small_compactor_leaves_a_service_in_four_files() {
-    assert!(
-        small_compactor_leaves_a_service_in(3),
-        "a service is in over three files"
-    );
+        let files = model.run(seed).settled_files_per_quiet_service;
+        assert!(files <= 3, "a service is in {files} files with seed {seed}");
+    }
 }
 
 #[test]
@@ -643,8 +630,8 @@ fn five_hundred_ingesters() {
 #[test]
 fn history_in_any_order() {
     let cases = [
-        (Order::Oldest, 2.6, 45, 40),
-        (Order::Shuffled, 3.4, 50, 56),
+        (Order::Oldest, 2.2, 26, 40),
+        (Order::Shuffled, 3.4, 40, 56),
         (Order::Scattered, 3.1, 90, 35),
     ];
     for (history_order, rewrites, seconds, files) in cases {
@@ -672,25 +659,6 @@ fn history_in_any_order() {
             4,
         );
     }
-}
-
-/// The bounds that held before small compactors could merge any two files.
-#[test]
-#[should_panic(expected = "history takes more work than it did")]
-fn known_issue_history_in_order_takes_more_work_than_it_did() {
-    let is_within = |live_rows_per_second| {
-        let workload = Workload {
-            history_order: Order::Oldest,
-            live_rows_per_second,
-            ..HISTORY
-        };
-        let outcome = workload.run(1);
-        outcome.rewrites <= 2.4 && outcome.settle_seconds <= 35
-    };
-    assert!(
-        is_within(HISTORY.live_rows_per_second) && is_within(40_000),
-        "history takes more work than it did"
-    );
 }
 
 #[test]

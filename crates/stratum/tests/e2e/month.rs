@@ -119,12 +119,12 @@ async fn a_dense_hour_ends_with_each_service_in_a_few_files() {
     let mut bed = settled_store(BATCHES, 100).await;
     let files = bed.client(0).status().await.unwrap().files;
     assert!(files >= 6, "{files} files are too few to tell");
-    // A footer and a read of each of four.
+    // A footer and a read of each of three.
     for service in ["service-007", "service-123"] {
         let sql = format!(
             "SELECT count(*) FROM logs WHERE service = '{service}' AND body LIKE '%imeou%'"
         );
         let gets = data_gets(&mut bed, &sql, BATCHES * ROWS_EACH / 10).await;
-        assert!(gets <= 8, "{gets} GETs of {files} files");
+        assert!(gets <= 6, "{gets} GETs of {files} files");
     }
 }
