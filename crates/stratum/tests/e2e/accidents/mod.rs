@@ -6,6 +6,7 @@ mod copies;
 mod folder;
 mod grace;
 mod lifecycle;
+mod power_cut;
 mod recovery;
 mod salvage;
 
