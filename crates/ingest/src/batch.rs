@@ -5,7 +5,10 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use stratum_format::Rows;
 use stratum_model::{Signal, Tenant};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, error::SendError, unbounded_channel};
+use tokio::{
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, error::SendError, unbounded_channel},
+    time::Instant,
+};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tracing::{Instrument, Span};
 
@@ -17,6 +20,9 @@ use crate::{
 
 /// Keeps a commit's list of ids, and the catalog's look-ups for it, short.
 const REQUESTS_MAX: usize = 4096;
+/// How long a batch gathers requests in an overload. Each file costs the processor an upload and two
+/// calls to the leader, and by then acks take longer than this anyway.
+const LINGER_IN_OVERLOAD: Duration = Duration::from_millis(500);
 
 pub(crate) struct Batcher {
     pub flusher: Flusher,
@@ -88,7 +94,11 @@ impl Batcher {
     async fn gather(&self, first: Member, mut arrivals: UnboundedReceiver<Member>) -> Vec<Member> {
         let mut members = vec![first];
         let cluster_rate = self.flusher.catalog.commits_per_second();
-        let linger = self.linger.for_new_batch(cluster_rate);
+        let mut linger = self.linger.for_new_batch(cluster_rate);
+        let pressure = &self.flusher.pressure;
+        if pressure.calls_for_degraded_flush(Instant::now()) {
+            linger = linger.max(LINGER_IN_OVERLOAD);
+        }
         metrics::gauge!("stratum_ingest_linger_seconds").set(linger);
         tokio::select! {
             () = receive_all(&mut arrivals, &mut members) => {}
@@ -104,7 +114,7 @@ impl Batcher {
     /// When memory is short a long interval gives way, though not so fast that overload makes tiny
     /// files.
     async fn crowded_out(&self) {
-        tokio::time::sleep(Duration::from_millis(500)).await;
+        tokio::time::sleep(LINGER_IN_OVERLOAD).await;
         self.budget.scarcity().await;
     }
 }

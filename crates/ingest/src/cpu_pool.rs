@@ -18,7 +18,7 @@ use std::{
 
 use parking_lot::Mutex;
 use stratum_model::Tenant;
-use tokio::{select, sync::Semaphore};
+use tokio::{runtime::Handle, select, sync::Semaphore};
 
 use crate::WriteError;
 
@@ -29,6 +29,7 @@ const WAIT_MAX: Duration = Duration::from_secs(1);
 struct Lane(Arc<Semaphore>);
 
 pub(crate) struct CpuPool {
+    runtime: Handle,
     threads: usize,
     /// All the threads but one.
     shared: Arc<Semaphore>,
@@ -45,8 +46,10 @@ pub(crate) struct CpuPool {
 }
 
 impl CpuPool {
+    /// Jobs will run on the blocking threads of the current runtime, whoever submits them.
     pub fn new(threads: usize) -> Self {
         Self {
+            runtime: Handle::current(),
             threads,
             shared: Arc::new(Semaphore::new(threads - 1)),
             lanes: Mutex::default(),
@@ -104,7 +107,7 @@ impl CpuPool {
         };
         drop(queued);
         let started = Instant::now();
-        let done = tokio::task::spawn_blocking(move || {
+        let done = self.runtime.spawn_blocking(move || {
             let _held = (permits, lane, counted);
             job()
         });
@@ -143,6 +146,18 @@ mod tests {
         assert_eq!(cpu_pool.run(&quiet, || 7).await, Ok(7));
         drop((jobs, release));
         assert!(!cpu_pool.is_behind(&noisy));
+    }
+
+    #[test]
+    fn jobs_run_on_the_runtime_that_the_pool_was_made_in() {
+        let [own, callers] = ["own", "callers"].map(|name| {
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            builder.thread_name(name).build().unwrap()
+        });
+        let cpu_pool = own.block_on(async { CpuPool::new(1) });
+        let name = || std::thread::current().name().map(str::to_owned);
+        let name = callers.block_on(cpu_pool.run(&Tenant::default(), name));
+        assert_eq!(name, Ok(Some("own".into())));
     }
 
     #[tokio::test]

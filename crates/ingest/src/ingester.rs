@@ -55,10 +55,12 @@ pub struct Ingester {
     decoding: Arc<CpuPool>,
     pub(crate) copies: Arc<Copies>,
     answer_time_max: Duration,
-    batcher: Arc<Batcher>,
+    pub(crate) batcher: Arc<Batcher>,
 }
 
 impl Ingester {
+    /// It decodes and encodes on the blocking threads of the current runtime. The rest of a write
+    /// runs where that is called.
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
         let batcher = Batcher {
             flusher: Flusher {

@@ -9,7 +9,8 @@
 //! 2. Well under the budget a batch is flushed almost at once. Near it the wait rises steeply,
 //!    which lowers the rate, so a cluster that is offered more settles just under the budget.
 //! 3. No batch waits longer than the flush interval. A cluster that is over the budget even so, for
-//!    its many ingesters or tenants, makes the PUTs that a fixed interval would.
+//!    its many ingesters or tenants, makes the PUTs that a fixed interval would. (Only on a node
+//!    that refuses most writes may a batch wait longer: see `pressure`.)
 //!
 //! journal/acks.md has the measurements, and the alternatives.
 

@@ -1,4 +1,4 @@
-//! Decides when flushes are degraded: written without bloom filters.
+//! Decides when flushes are degraded: gathered for longer, and written without bloom filters.
 //!
 //! Refusing costs the processor something too, so a swamped node would store less than a merely
 //! busy one. It makes up for that by leaving work to compaction: a record that is slow to find for
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// As long as a refused client is told to stay away, so that each period sees them all.
-const PERIOD: Duration = Duration::from_secs(1);
+pub(crate) const PERIOD: Duration = Duration::from_secs(2);
 
 pub(crate) struct Pressure(Mutex<Period>);
 
@@ -67,18 +67,18 @@ impl Period {
 mod tests {
     use super::*;
 
-    /// Each second has ten requests, of which so many are crowded out.
-    fn check(seconds: &[u32], silence: Duration, expected: bool) {
+    /// Each period has ten requests, of which so many are crowded out.
+    fn check(periods: &[u32], silence: Duration, expected: bool) {
         let mut now = Instant::now();
         let pressure = Pressure::new(now);
-        for &crowded_out in seconds {
+        for &crowded_out in periods {
             (0..10).for_each(|request| pressure.count_request(now, request < crowded_out));
             now += PERIOD;
         }
         assert_eq!(
             pressure.calls_for_degraded_flush(now + silence),
             expected,
-            "{seconds:?}"
+            "{periods:?}"
         );
     }
 

@@ -26,7 +26,7 @@ use crate::{
     flush::{Flusher, Member},
     linger::Linger,
     memory::Budget,
-    pressure::Pressure,
+    pressure::{self, Pressure},
     *,
 };
 
@@ -52,7 +52,9 @@ impl Cluster {
             new_store,
             ..Default::default()
         };
-        let catalog = Catalog::start(Store::in_memory(), config, Default::default())
+        let catalog_bucket = Arc::<FaultyStore>::default();
+        let store = Store::from_object_store(catalog_bucket.clone());
+        let catalog = Catalog::start(store, config, Default::default())
             .await
             .unwrap();
         catalog.ready().await;
@@ -161,6 +163,21 @@ async fn write_all(ingester: &Ingester, bodies: &[&str], time: Nanos) {
     for answer in join_all(bodies.iter().map(|body| write(ingester, body, &times))).await {
         answer.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_refuses_most_writes_makes_fewer_files() {
+    let cluster = Cluster::new().await;
+    let ingester = cluster.ingester(Duration::from_millis(20));
+    let pressure = &ingester.batcher.flusher.pressure;
+    pressure.count_request(Instant::now(), true);
+    tokio::time::sleep(pressure::PERIOD).await;
+    let late = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        write_all(&ingester, &["b"], cluster.now).await;
+    };
+    tokio::join!(write_all(&ingester, &["a"], cluster.now), late);
+    assert_eq!(cluster.stored().await, (1, 2));
 }
 
 #[tokio::test]
@@ -607,7 +624,7 @@ async fn has_filters_after_refusals(busy_cores: usize) -> bool {
     drop(hoard);
     gate.wait();
     join_all(writes).await;
-    tokio::time::advance(Duration::from_secs(1)).await;
+    tokio::time::advance(pressure::PERIOD).await;
     write_all(&ingester, &["a"], cluster.now).await;
 
     let snapshot = cluster.catalog.snapshot(None).await.unwrap();

@@ -97,6 +97,13 @@ pub fn open_files_max() -> u64 {
     getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft)
 }
 
+/// That of this thread.
+#[expect(unsafe_code, reason = "nix has no wrapper for getpriority")]
+pub fn niceness() -> i32 {
+    // SAFETY: it takes integers and touches no memory.
+    unsafe { nix::libc::getpriority(nix::libc::PRIO_PROCESS, 0) }
+}
+
 /// Sets the niceness of this thread, and of those that it starts. Only Linux keeps one for each
 /// thread.
 #[expect(unsafe_code, reason = "nix has no wrapper for setpriority")]

@@ -13,12 +13,22 @@ use crate::{
 
 /// Planning recurses once for each level of a query's nesting.
 const QUERY_STACK_BYTES: usize = 16 << 20;
-/// When writes alone could fill the processor, this leaves reads some 6% of it. Otherwise it
+/// When writes alone could fill the processor, this leaves reads about a tenth of it. Otherwise it
 /// changes nothing.
 const NICENESS_BESIDE_WRITES: i32 = 10;
 /// On top of that, which beside writes makes it the lowest priority that there is. Large queries get
 /// an eighth of a core that a small one wants too.
 const NICENESS_OF_LARGE_QUERIES: i32 = 9;
+
+/// For the threads that decode and encode: halfway from the catalog's niceness to that of reads.
+///
+/// One task writes the catalog, and every ack waits for it. As an equal among those threads it would
+/// get less of a busy processor than their output costs it. Finished files would then wait for their
+/// commits until the clients gave up, and sent the records again.
+fn niceness_of_ingest() -> i32 {
+    let own = machine::niceness();
+    own.midpoint(NICENESS_BESIDE_WRITES).max(own)
+}
 
 /// For the threads of a worker process that has one large statement to itself. It has
 /// inherited the niceness of the query thread that started it.
@@ -30,6 +40,7 @@ pub struct Runtimes {
     /// Clients' connections, and writes.
     pub io: Runtime,
     catalog: Runtime,
+    ingest: Runtime,
     queries: Runtime,
     large_queries: Option<Runtime>,
     transfers: Runtime,
@@ -40,6 +51,8 @@ pub struct Background {
     /// The catalog, and calls from other nodes. In an overload a task of `io` can wait its turn for
     /// longer than a lease lasts.
     pub catalog: Handle,
+    /// For its blocking threads, which decode requests and encode files.
+    pub ingest: Handle,
     pub queries: Handle,
     /// `None` if `--memory` has no room for a second set of threads.
     pub large_queries: Option<Handle>,
@@ -80,6 +93,7 @@ impl Runtimes {
             // Two at least, so that one long poll cannot hold up an ack or a lease.
             io: builder("io", cores.max(2), 0).build()?,
             catalog: builder("catalog", cores.max(2), 0).build()?,
+            ingest: builder("ingest", 1, niceness_of_ingest()).build()?,
             queries: queries.build()?,
             large_queries: large_queries.transpose()?,
             transfers: builder("transfer", (cores / 2).max(2), niceness).build()?,
@@ -89,6 +103,7 @@ impl Runtimes {
     pub fn background(&self) -> Background {
         Background {
             catalog: self.catalog.handle().clone(),
+            ingest: self.ingest.handle().clone(),
             queries: self.queries.handle().clone(),
             large_queries: self
                 .large_queries
@@ -114,13 +129,29 @@ mod tests {
 
     use super::*;
 
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn decoding_and_encoding_rank_below_the_catalog_and_above_queries() {
+        let flags: Flags = clap::Parser::parse_from(["serve"]);
+        let runtimes = Runtimes::start(&flags, 2, 1 << 30).unwrap();
+        let niceness = |runtime: &Runtime| {
+            let asked = runtime.spawn_blocking(machine::niceness);
+            runtime.block_on(asked).unwrap()
+        };
+        let order = [&runtimes.catalog, &runtimes.ingest, &runtimes.queries].map(niceness);
+        // Tests that are run at a low priority themselves leave no room between.
+        let has_room = machine::niceness() < NICENESS_BESIDE_WRITES - 1;
+        assert!(!has_room || order.is_sorted_by(|a, b| a < b), "{order:?}");
+    }
+
     #[test]
     fn abandoning_cancels_no_query_that_a_listener_waits_for() {
-        let [io, catalog, queries, transfers] = [(); 4].map(|()| Runtime::new().unwrap());
+        let [io, catalog, ingest, queries, transfers] = [(); 5].map(|()| Runtime::new().unwrap());
         let query = queries.spawn(async { sleep(Duration::from_millis(200)).await });
         Runtimes {
             io,
             catalog,
+            ingest,
             queries,
             large_queries: None,
             transfers,

@@ -209,9 +209,10 @@ impl Server {
             peak_memory_bytes: shares.ingest_peak as usize,
             cores: self.cores,
         };
-        let ingester = flags
-            .has(Role::Ingest)
-            .then(|| Ingester::new(catalog.clone(), store, ingest));
+        let ingester = flags.has(Role::Ingest).then(|| {
+            let _runtime = self.background.ingest.enter();
+            Ingester::new(catalog.clone(), store, ingest)
+        });
         let compaction = CancellationToken::new();
         if flags.has(Role::Compact) {
             let compactor =

@@ -10,7 +10,10 @@ use futures::{TryStreamExt, future::join_all};
 use object_store::ObjectStoreExt;
 use stratum_dedup::{Id, IdKind, Ids, Receipt};
 use stratum_model::{DAY, Entry, HOUR, Kind, Nanos, Part, Signal, Tenant, TimeRange, Version};
-use stratum_store::Store;
+use stratum_store::{
+    Store,
+    faulty::{Fault, FaultyStore},
+};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
@@ -626,4 +629,56 @@ async fn nodes_of_two_copies_take_no_calls_from_each_other() {
         let call = caller.peers().with_own_connections().post(&address, "/");
         assert_eq!(call.send().await.unwrap().status(), status);
     }
+}
+
+async fn over_a_faulty_bucket(id_memory_bytes: usize) -> (Arc<FaultyStore>, Catalog) {
+    let bucket = Arc::<FaultyStore>::default();
+    let config = Config {
+        id_memory_bytes,
+        ..Config::default()
+    };
+    let store = Store::from_object_store(bucket.clone());
+    let catalog = Catalog::start(store, config, CancellationToken::new());
+    let catalog = catalog.await.unwrap();
+    catalog.ready().await;
+    (bucket, catalog)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_waits_for_the_archiver_is_not_sent_over_and_over() {
+    let (bucket, catalog) = over_a_faulty_bucket(1 << 20).await;
+    bucket.fail_under(Some(("ids/", Fault::Error)));
+    // One memtable that cannot be archived, and one that is over its limit.
+    let now = catalog.clock().unwrap().now;
+    for numbers in [0..10_000, 10_000..200_000] {
+        let ids = requests(&Vec::from_iter(numbers), now);
+        catalog.commit(entry(&catalog, 0), ids).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
+    let refused = catalog.commit(entry(&catalog, 0), requests(&[1 << 40], now));
+    assert!(refused.await.is_err());
+    // The leader counts every attempt.
+    let attempts_per_second = catalog.commits_per_second();
+    assert!(attempts_per_second < 1.0, "{attempts_per_second}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_leader_takes_in_only_so_many_ids_at_once() {
+    let (_, catalog) = over_a_faulty_bucket(128 << 20).await;
+    // Ten megabytes each.
+    let records = |time| {
+        let mut ids = Ids::default();
+        let items = (0..650_000).map(|hash| (Id { time, hash }, None));
+        ids[IdKind::Record] = items.collect();
+        Arc::new(ids)
+    };
+    let commits = (0..6).map(|at| catalog.commit(entry(&catalog, 0), records(i64::MAX - at)));
+    let versions = join_all(commits).await.into_iter().map(|it| match it {
+        Ok(CommitOutcome::Committed(committed)) => committed.version(),
+        other => panic!("{other:?}"),
+    });
+    let mut versions = Vec::from_iter(versions);
+    versions.sort();
+    let is_small = |group: &[Version]| group.len() <= 3;
+    assert!(versions.chunk_by(Version::eq).all(is_small), "{versions:?}");
 }

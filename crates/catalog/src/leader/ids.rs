@@ -1,15 +1,19 @@
 //! The leader's side of telling retries from new data: it ties `stratum_dedup`'s index to the
 //! ledger.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use stratum_dedup::{
-    Archiver, Holds, IdIndex, Ids, Known, Lookup, Manifest, NextPack, Now, Unavailable, Update,
+    Archiver, Holds, IdIndex, IdKind, Ids, Known, Lookup, Manifest, NextPack, Now, Unavailable,
+    Update,
 };
 use stratum_model::{Nanos, Version};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{sleep, timeout},
+};
 
 use super::{clocks::Clocks, rows, surroundings::Surroundings};
 use crate::{
@@ -24,15 +28,26 @@ const ARCHIVER_PAUSE: Duration = Duration::from_millis(500);
 /// Only a hint of what to read ahead. It may be missing, or older than the manifest in the ledger.
 const MANIFEST_COPY_PATH: &str = "ids/manifest";
 const COPY_TIMEOUT: Duration = Duration::from_secs(2);
+/// With the commit itself, within the time that its sender allows for one attempt.
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(3);
+const ROOM_LOOK_PERIOD: Duration = Duration::from_millis(100);
+/// Of the ids in calls that are being answered. Within this range, it is a quarter of the index's
+/// memory. The least is two million ids.
+const IN_FLIGHT_BYTES: RangeInclusive<usize> = 32 << 20..=512 << 20;
 
 pub struct StoredIds {
     index: Arc<IdIndex>,
     around: Surroundings,
     holds: Mutex<Holds>,
+    in_flight_bytes_max: usize,
+    /// Has a permit for each of those bytes.
+    in_flight: Arc<Semaphore>,
 }
 
 impl StoredIds {
     pub fn new(around: &Surroundings) -> Self {
+        let (least, most) = IN_FLIGHT_BYTES.into_inner();
+        let in_flight_bytes_max = (around.config.id_memory_bytes / 4).clamp(least, most);
         Self {
             index: Arc::new(IdIndex::new(
                 around.bucket.id_segments(),
@@ -40,6 +55,8 @@ impl StoredIds {
             )),
             around: around.clone(),
             holds: Mutex::default(),
+            in_flight_bytes_max,
+            in_flight: Arc::new(Semaphore::new(in_flight_bytes_max)),
         }
     }
 
@@ -73,6 +90,16 @@ impl StoredIds {
         Ok(())
     }
 
+    /// Lets a call with `ids` wait here, unless too many do. Otherwise a leader that fell behind would
+    /// hold the ids of all that every ingester has in its memory, and then several copies of them, as
+    /// they all went into one version.
+    pub fn admit(&self, ids: &Ids) -> Option<OwnedSemaphorePermit> {
+        let bytes = IdKind::ALL.map(|kind| ids[kind].memory_bytes());
+        let bytes = self.in_flight_bytes_max.min(bytes.iter().sum());
+        let permit = self.in_flight.clone().try_acquire_many_owned(bytes as u32);
+        permit.ok()
+    }
+
     /// For a commit of `ids`. `None` if they cannot be looked up just now.
     pub async fn look_up(&self, ids: &Ids) -> Option<Lookup> {
         logged(self.index.look_up(ids, self.dropped_before()).await)
@@ -80,6 +107,9 @@ impl StoredIds {
 
     /// An id that another batch commits after the look-up is still held by that batch.
     pub async fn hold(&self, holder: u64, ids: &Ids, clocks: &Clocks) -> Reply {
+        let Some(_admitted) = self.admit(ids) else {
+            return Reply::Overloaded;
+        };
         let Some(stored) = logged(self.index.find(ids, self.dropped_before()).await) else {
             return Reply::Overloaded;
         };
@@ -99,8 +129,15 @@ impl StoredIds {
         self.index.needs_write().await;
     }
 
-    pub fn is_backlogged(&self) -> bool {
-        self.index.is_backlogged()
+    /// Whether more ids may be added, now or within a moment. A commit that is refused comes again
+    /// with all its ids, several times a second, on the threads that the archiver needs.
+    pub async fn wait_for_room(&self) -> bool {
+        let room = async {
+            while self.index.is_backlogged() {
+                sleep(ROOM_LOOK_PERIOD).await;
+            }
+        };
+        timeout(ROOM_WAIT_MAX, room).await.is_ok()
     }
 
     /// Adds the ids of a `change` that was applied, if it has any.

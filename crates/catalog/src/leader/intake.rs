@@ -27,7 +27,7 @@ pub struct Prepared {
     /// `None` unless it is a commit whose ids must be checked.
     lookup: Option<Lookup>,
     pub outcome: oneshot::Sender<Outcome>,
-    _held: Option<(OperationLock, OwnedSemaphorePermit)>,
+    _held: Option<(OperationLock, Vec<OwnedSemaphorePermit>)>,
 }
 
 impl Prepared {
@@ -79,8 +79,12 @@ impl Intake {
         let Ok(permit) = self.room.clone().try_acquire_owned() else {
             return Ok(Reply::Overloaded);
         };
-        if matches!(operation.change, Change::Commit { .. }) && self.ids.is_backlogged() {
-            return Ok(Reply::Overloaded);
+        let mut permits = vec![permit];
+        if let Change::Commit { ids, .. } = &operation.change {
+            match self.ids.admit(ids) {
+                Some(permit) if self.ids.wait_for_room().await => permits.push(permit),
+                _ => return Ok(Reply::Overloaded),
+            }
         }
         let locked = self.locks.lock(operation.id).await;
         if let Some(earlier) = self.ledger.get(&rows::outcome_key(operation.id)).await? {
@@ -101,7 +105,7 @@ impl Intake {
                 operation,
                 lookup,
                 outcome,
-                _held: Some((locked, permit)),
+                _held: Some((locked, permits)),
             })
             .await
             .ok();

@@ -9,7 +9,7 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
 use tokio::{sync::oneshot, task::yield_now};
 
@@ -19,6 +19,7 @@ use super::{
     memtable::Memtable,
     mender::Mender,
     objects::{LIST_OR_DELETE_TIMEOUT, Result, SWEEP_PERIOD, within},
+    pace::Pace,
     reader::timeout_for,
     segment::{Segment, SegmentWriter},
 };
@@ -46,6 +47,8 @@ pub struct Archiver {
     next_unique: u64,
     swept_at: Option<Duration>,
     mender: Mender,
+    /// What has joined the manifest since the merge under way began.
+    archived_meanwhile: Vec<Segment>,
 }
 
 impl Archiver {
@@ -56,6 +59,7 @@ impl Archiver {
             next_unique: random,
             swept_at: None,
             mender: Mender::default(),
+            archived_meanwhile: Vec::new(),
         }
     }
 
@@ -67,15 +71,7 @@ impl Archiver {
         let expired = self.index.manifest().expired(now);
         let has_archived = frozen.is_some() || !expired.is_empty();
         if has_archived {
-            let mut added = Vec::new();
-            for kind in IdKind::ALL {
-                let mut output = Output::new(self, kind, 0, now);
-                let items: Items = Box::new(IdSet::union(
-                    frozen.iter().flat_map(|frozen| frozen.sets(kind)),
-                ));
-                output.extend(items).await?;
-                added.extend(output.finish().await?);
-            }
+            let added = self.write(&frozen.clone().unwrap_or_default(), now).await?;
             let mut manifest = Manifest::clone(&self.index.manifest());
             manifest.replace(&expired, added);
             manifest.archived_through =
@@ -85,6 +81,36 @@ impl Archiver {
         let has_merged = self.merge_what_is_due(now).await?;
         self.report();
         Ok(has_archived || has_merged)
+    }
+
+    /// Makes segments of level 0.
+    async fn write(&mut self, memtable: &Memtable, now: Now) -> Result<Vec<Segment>> {
+        let mut segments = Vec::new();
+        for kind in IdKind::ALL {
+            let items: Items = Box::new(IdSet::union(memtable.sets(kind)));
+            let mut output = Output::new(self, kind, 0, now);
+            output.extend(items).await?;
+            segments.extend(output.finish().await?);
+        }
+        Ok(segments)
+    }
+
+    /// On a busy leader a merge takes longer than the memtable has room for, and commits would be
+    /// refused until it ended. So it stops for this after each segment that it writes. Nothing is
+    /// swept here, since no manifest lists those yet.
+    fn archive_during_merge(&mut self, now: Now) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let Some(frozen) = self.freeze_if_due(now) else {
+                return Ok(());
+            };
+            let added = self.write(&frozen, now).await?;
+            let mut manifest = Manifest::clone(&self.index.manifest());
+            manifest.replace(&HashSet::new(), added.clone());
+            manifest.archived_through = frozen.last_version;
+            self.make_durable(manifest).await?;
+            self.archived_meanwhile.extend(added);
+            Ok(())
+        })
     }
 
     /// Moves segments down for as long as that rewrites nothing, and then does one merge that does.
@@ -100,7 +126,12 @@ impl Archiver {
                 }]
             } else {
                 has_rewritten = true;
-                self.merge(&merge, now).await?
+                self.archived_meanwhile.clear();
+                let mut added = self.merge(&merge, now).await?;
+                added.append(&mut self.archived_meanwhile);
+                Arc::make_mut(&mut manifest).archived_through =
+                    self.index.manifest().archived_through;
+                added
             };
             let inputs = merge.newer.iter().chain(&merge.older).map(|it| it.name);
             Arc::make_mut(&mut manifest).replace(&inputs.collect(), added);
@@ -158,12 +189,7 @@ impl Archiver {
         let before = self.index.manifest();
         let mut unlisted: HashSet<_> = before.names().filter(|it| !listed.contains(it)).collect();
 
-        let (durable, is_durable) = oneshot::channel();
-        *self.index.proposal.lock() = Some(Proposal { manifest, durable });
-        self.index.ask_for_write_if_urgent();
-        is_durable
-            .await
-            .map_err(|_| Unavailable("the catalog could not be written".into()))?;
+        self.make_durable(manifest).await?;
         self.index.reader.forget(&unlisted);
 
         let (stores, version) = (self.index.reader.stores(), self.index.tables.lock().version);
@@ -189,6 +215,15 @@ impl Archiver {
             tracing::info!(objects = names.len(), first = %names[0], "deleted ids that had expired or were merged");
         }
         Ok(())
+    }
+
+    async fn make_durable(&self, manifest: Manifest) -> Result<()> {
+        let (durable, is_durable) = oneshot::channel();
+        *self.index.proposal.lock() = Some(Proposal { manifest, durable });
+        self.index.ask_for_write_if_urgent();
+        is_durable
+            .await
+            .map_err(|_| Unavailable("the catalog could not be written".into()))
     }
 
     fn segment_ids(&self, kind: IdKind) -> usize {
@@ -268,18 +303,21 @@ impl<'a> Output<'a> {
             } else {
                 1
             };
+        let mut pace = Pace::default();
         for item in items {
             if set::newest_row(&item) < self.now.dropped_before {
                 continue;
             }
             self.page.push(item);
-            if self.page.len() >= (segment_ids / PAGES).max(segment_ids.isqrt()) {
-                if self.end_page() >= ids_max as u64 {
-                    self.end_segment().await?;
+            if self.page.len() >= (segment_ids / PAGES).max(segment_ids.isqrt())
+                && self.end_page() >= ids_max as u64
+            {
+                self.end_segment().await?;
+                if self.level > 0 {
+                    self.archiver.archive_during_merge(self.now).await?;
                 }
-                // The lease is renewed on these threads.
-                yield_now().await;
             }
+            pace.count(1).await;
         }
         Ok(())
     }

@@ -24,6 +24,7 @@ mod manifest;
 mod memtable;
 mod mender;
 mod objects;
+mod pace;
 mod reader;
 mod rebuild;
 mod segment;

@@ -24,6 +24,7 @@ use tokio::sync::Semaphore;
 use super::{
     cache::Cache,
     objects::{Result, SegmentName, SegmentStore, Unavailable, with_copies, within},
+    pace::Pace,
     segment::{Footer, PageEntry, Section, Segment},
     troubles::{LOOK_UP_TIMEOUT, MERGE_TIMEOUT, Troubles},
 };
@@ -141,10 +142,10 @@ impl Reader {
         {
             whole = bytes;
         }
-        let mut pages = Vec::new();
+        let (mut pages, mut pace) = (Vec::new(), Pace::default());
         for extent in footer.pages.iter().map(|page| page.extent) {
             let bytes = whole.get(extent.range().start as usize..extent.range().end as usize);
-            pages.push(
+            let page = pages.push_mut(
                 match bytes
                     .filter(|bytes| extent.matches(bytes))
                     .and_then(|it| IdSet::decode(it).ok())
@@ -153,8 +154,7 @@ impl Reader {
                     None => self.read(segment.name, extent, &|| true).await?,
                 },
             );
-            // The lease is renewed on these threads.
-            tokio::task::yield_now().await;
+            pace.count(page.len()).await;
         }
         Ok(pages)
     }

@@ -362,6 +362,53 @@ async fn an_archiver_that_commits_wait_for_does_not_wait_for_a_commit() {
     tokio::select! { asked = asks => asked.unwrap(), _ = step => panic!("nothing was written") }
 }
 
+/// Ids come at a steady rate, at which the longer merges outlast the memtable's room.
+#[tokio::test]
+async fn commits_are_not_refused_while_segments_are_merged() {
+    let mut leader = Leader::new(32 << 20);
+    let scattered = |version: u64| {
+        let id = |number: u64| Id {
+            time: 1,
+            hash: (version << 32 | number)
+                .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+                .into(),
+        };
+        let mut ids = Ids::default();
+        ids[IdKind::Record] = IdSet::from_ids((0..10_000).map(id));
+        ids
+    };
+    let archive = async {
+        loop {
+            leader.archiver.step(leader.now).await.unwrap();
+            tokio::task::yield_now().await;
+        }
+    };
+    let write = async {
+        for version in 0..300 {
+            assert!(!leader.index.is_backlogged(), "at {version}");
+            let ids = scattered(version);
+            leader.ledger.write(&leader.index, &[&ids], leader.now);
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! { biased; () = write => {}, _ = archive => {} }
+    let leader = leader.restart();
+    for version in (0..300).step_by(7) {
+        assert_eq!(leader.find(&scattered(version)).await.0, [0, 0, 10_000]);
+    }
+}
+
+/// On a busy leader each turn comes only after all the look-ups that wait.
+#[tokio::test]
+async fn a_full_memtable_is_archived_in_a_few_turns() {
+    let mut leader = Leader::new(128 << 20);
+    leader.commit(&ids(0..200_000), 0).await;
+    assert!(leader.ledger.packs.is_empty());
+    // Here the ledger is written once in each.
+    let turns = leader.ledger.version.0;
+    assert!((10..100).contains(&turns), "{turns}");
+}
+
 #[tokio::test]
 async fn a_commit_may_revise_only_the_receipt_that_it_has_seen() {
     let mut leader = Leader::new(1 << 30);
