@@ -26,3 +26,4 @@ So every write now gets a 503 once 17 s and the flush interval have passed since
 
 Another engineer slowed uploads until none could end in time, and sent 100 logs twice, with an identity and without. Each first try had its 503 after about 17.5 s. Once the bucket was quick again, a third try was acknowledged, and each log was stored once.
 The limit has a cost, which was read and not run: a client that would wait longer now retries a commit that ends after 17 s, which doubles logs that have no identity.
+[Such a commit is now withdrawn](N-a-refused-write-is-committed-later.md), unless an attempt that had left is applied.

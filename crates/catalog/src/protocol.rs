@@ -232,12 +232,16 @@ pub enum Change {
     SetRetention(Duration),
     /// Starts to replace this derived object. The leader works out what else that takes.
     Rederive(Arc<Entry>),
+    /// Sent under the id of this file's commit, in its place. Whichever is decided first gives the
+    /// outcome of both.
+    Withdraw(ObjectName),
 }
 oneof!(Change {
     1 Commit { 1 entry, 3 ids },
     2 Swap { 1 remove, 2 add },
     3 SetRetention(retention),
     4 Rederive(object),
+    5 Withdraw(object),
 });
 
 /// What became of an operation. The ledger keeps it, to answer a copy alike.
@@ -251,6 +255,7 @@ pub enum Outcome {
     /// The operation is too old to be applied now, and if it was applied earlier, nothing
     /// remembers.
     Forgotten,
+    Withdrawn,
 }
 oneof!(Outcome {
     1 Applied(version),
@@ -259,4 +264,5 @@ oneof!(Outcome {
     4 BelowFloor,
     5 Backlogged,
     6 Forgotten,
+    7 Withdrawn,
 });

@@ -8,8 +8,8 @@
 //! 3. Commit the file with the new ids, or the ids alone if no row is left. Then answer.
 //!
 //! A client that has hung up, or has been refused, will probably send its request again. If that has
-//! rows without an identity they would be doubled, so it is withdrawn: before step 1, or before step
-//! 3, in which case the others begin again.
+//! rows without an identity they would be doubled, so it is withdrawn: before step 1, or before any
+//! attempt at step 3, in which case the others begin again.
 //!
 //! A commit that names a stored id is refused whole, and the batch begins again. Each such round
 //! leaves fewer new ids, so a storm of retries cannot starve a batch.
@@ -189,14 +189,7 @@ impl Flusher {
             .await
         {
             Ok(Some(file)) => match self.upload(object, file).await {
-                Ok(entry) if members.iter().any(Member::is_withdrawn) => {
-                    discard(flush, entry.object);
-                    // Apart, so that no more clients who hang up can delay those that run no risk.
-                    let safe = members.extract_if(.., |it| !it.could_be_doubled());
-                    let safe = safe.collect();
-                    return flush.groups.extend([members, safe]);
-                }
-                Ok(entry) => self.commit(entry, flush, selection.ids).await,
+                Ok(entry) => self.commit(entry, flush, &members, selection.ids).await,
                 Err(error) => Err(error),
             },
             Ok(None) => self
@@ -222,6 +215,12 @@ impl Flusher {
             }
             Ok(CommitOutcome::AlreadyStored | CommitOutcome::BelowFloor) => {
                 flush.groups.push(members)
+            }
+            Ok(CommitOutcome::Withdrawn) => {
+                // Apart, so that no more clients who hang up can delay those that run no risk.
+                let safe = members.extract_if(.., |it| !it.could_be_doubled());
+                let safe = safe.collect();
+                flush.groups.extend([members, safe]);
             }
             Ok(CommitOutcome::Backlogged) => refuse(members, BACKLOGGED),
             Err(error) => refuse(members, error),
@@ -278,13 +277,19 @@ impl Flusher {
         &self,
         entry: Entry,
         flush: &mut Flush,
+        members: &[Member],
         ids: Arc<Ids>,
     ) -> Result<CommitOutcome, WriteError> {
         let object = entry.object.clone();
+        let is_unwanted = || members.iter().any(Member::is_withdrawn);
+        if is_unwanted() {
+            discard(flush, object);
+            return Ok(CommitOutcome::Withdrawn);
+        }
         let (signal, rows, bytes) = (entry.signal.name(), entry.rows, entry.bytes);
         let outcome = self
             .catalog
-            .commit(entry, ids)
+            .commit_unless(entry, ids, is_unwanted)
             .instrument(span!("commit"))
             .await
             .map_err(WriteError::unavailable)?;

@@ -36,6 +36,7 @@ const EQUAL: &str =
 
 struct Cluster {
     catalog: Catalog,
+    catalog_bucket: Arc<FaultyStore>,
     /// Of data files alone, so that its faults spare the catalog.
     bucket: Arc<FaultyStore>,
     /// It has digits below the microsecond, which give a log an identity.
@@ -61,6 +62,7 @@ impl Cluster {
         Self {
             now: catalog.clock().unwrap().now | 1,
             catalog,
+            catalog_bucket,
             bucket: Arc::default(),
         }
     }
@@ -303,6 +305,34 @@ async fn a_write_without_an_identity_that_is_dropped_stores_nothing() {
     assert!(abandoned.await.is_err());
     ingester.drain().await;
     assert_eq!(cluster.stored().await, (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_without_an_identity_are_not_committed_by_a_leader_that_comes_after_their_refusal() {
+    let cluster = Cluster::new().await;
+    let (refused, refusal) = cluster.member();
+    let (waiting, answer) = cluster.member();
+    let (identified, _) = cluster.member_at(cluster.catalog.clock().unwrap(), &[cluster.now]);
+    // The lease lapses during the upload, so the first attempts at the commit find no leader.
+    let seconds = Duration::from_secs;
+    cluster
+        .bucket
+        .inject([Fault::Hang, Fault::Delay(seconds(2))]);
+    let outage = async {
+        tokio::time::sleep(seconds(1) / 10).await;
+        cluster.catalog_bucket.fail_under(Some(("", Fault::Error)));
+        tokio::time::sleep(seconds(8)).await;
+        drop(refusal);
+        tokio::time::sleep(seconds(1)).await;
+        cluster.catalog_bucket.fail_under(None);
+    };
+    let (flusher, tenant) = (cluster.flusher(), Tenant::default());
+    tokio::join!(
+        flusher.flush(&tenant, vec![refused, waiting, identified]),
+        outage
+    );
+    assert!(answer.wait().await.is_ok());
+    assert_eq!(cluster.stored().await.1, 2);
 }
 
 /// The node cannot tell this from a program that logs the line twice.

@@ -4,7 +4,7 @@
     reason = "these tests run in the real world"
 )]
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{cell::Cell, path::Path, sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::join_all};
 use object_store::ObjectStoreExt;
@@ -681,4 +681,20 @@ async fn the_leader_takes_in_only_so_many_ids_at_once() {
     versions.sort();
     let is_small = |group: &[Version]| group.len() <= 3;
     assert!(versions.chunk_by(Version::eq).all(is_small), "{versions:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_is_withdrawn_too_late_is_told_that_it_was_applied() {
+    let (bucket, catalog) = over_a_faulty_bucket(1 << 20).await;
+    // The write outlasts the first attempt.
+    bucket.fail_under(Some(("commits/", Fault::Delay(Duration::from_secs(3)))));
+    let was_asked = Cell::new(false);
+    let is_unwanted = || {
+        was_asked.set(true);
+        true
+    };
+    let outcome = catalog.commit_unless(entry(&catalog, 0), Arc::default(), is_unwanted);
+    assert!(matches!(outcome.await, Ok(CommitOutcome::Committed(_))));
+    assert!(was_asked.get());
+    assert_eq!(live(&catalog).await.len(), 1);
 }

@@ -41,6 +41,21 @@ pub enum CommitOutcome {
     BelowFloor,
     /// Too many files await compaction.
     Backlogged,
+    /// See [`Catalog::commit_unless`].
+    Withdrawn,
+}
+
+impl CommitOutcome {
+    fn of(outcome: Outcome) -> Result<Self> {
+        match outcome {
+            Outcome::Applied(version) => Ok(Self::Committed(Committed(version))),
+            Outcome::AlreadyStored => Ok(Self::AlreadyStored),
+            Outcome::BelowFloor => Ok(Self::BelowFloor),
+            Outcome::Backlogged => Ok(Self::Backlogged),
+            Outcome::Withdrawn => Ok(Self::Withdrawn),
+            Outcome::InputsGone | Outcome::Forgotten => Err(Link::misunderstood()),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,32 +94,33 @@ impl Catalog {
 
     /// Adds an uploaded file and the ids of its rows, unless any of those is stored already.
     pub async fn commit(&self, entry: Entry, ids: Arc<Ids>) -> Result<CommitOutcome> {
+        self.commit_unless(entry, ids, || false).await
+    }
+
+    /// As [`Self::commit`], but no attempt is repeated once the commit `is_unwanted`. The leader is
+    /// then asked to withdraw it, and tells whether an earlier attempt was applied.
+    pub async fn commit_unless(
+        &self,
+        entry: Entry,
+        ids: Arc<Ids>,
+        is_unwanted: impl Fn() -> bool,
+    ) -> Result<CommitOutcome> {
         require(!entry.times.ranges().is_empty(), "an entry has no times")?;
         let id = OperationId {
             began: entry.object.began,
             unique: entry.object.unique,
         };
-        self.apply_commit(id, Some(Arc::new(entry)), ids).await
+        let object = entry.object.clone();
+        let withdrawal = || is_unwanted().then(|| Change::Withdraw(object.clone()));
+        let entry = Some(Arc::new(entry));
+        let outcome = self.apply_or(id, Change::Commit { entry, ids }, withdrawal);
+        CommitOutcome::of(outcome.await?)
     }
 
     /// Adds new ids for rows that are all stored under others, as when a retry has been regrouped.
     pub async fn commit_ids(&self, ids: Arc<Ids>) -> Result<CommitOutcome> {
-        self.apply_commit(self.new_id()?, None, ids).await
-    }
-
-    async fn apply_commit(
-        &self,
-        id: OperationId,
-        entry: Option<Arc<Entry>>,
-        ids: Arc<Ids>,
-    ) -> Result<CommitOutcome> {
-        match self.apply(id, Change::Commit { entry, ids }).await? {
-            Outcome::Applied(version) => Ok(CommitOutcome::Committed(Committed(version))),
-            Outcome::AlreadyStored => Ok(CommitOutcome::AlreadyStored),
-            Outcome::BelowFloor => Ok(CommitOutcome::BelowFloor),
-            Outcome::Backlogged => Ok(CommitOutcome::Backlogged),
-            Outcome::InputsGone | Outcome::Forgotten => Err(Link::misunderstood()),
-        }
+        let change = Change::Commit { entry: None, ids };
+        CommitOutcome::of(self.apply(self.new_id()?, change).await?)
     }
 
     /// Replaces entries in one step, if each of `remove` equals a live one. Either list may be
@@ -130,9 +146,10 @@ impl Catalog {
             Outcome::Applied(_) => Ok(SwapOutcome::Swapped),
             Outcome::InputsGone => Ok(SwapOutcome::InputsGone),
             Outcome::BelowFloor => Ok(SwapOutcome::BelowFloor),
-            Outcome::AlreadyStored | Outcome::Backlogged | Outcome::Forgotten => {
-                Err(Link::misunderstood())
-            }
+            Outcome::AlreadyStored
+            | Outcome::Backlogged
+            | Outcome::Forgotten
+            | Outcome::Withdrawn => Err(Link::misunderstood()),
         }
     }
 
@@ -190,11 +207,19 @@ impl Catalog {
     }
 
     async fn apply(&self, id: OperationId, change: Change) -> Result<Outcome> {
+        self.apply_or(id, change, || None).await
+    }
+
+    /// After each attempt that fails, `replacement` may give another change to send under the `id`.
+    async fn apply_or(
+        &self,
+        id: OperationId,
+        change: Change,
+        replacement: impl Fn() -> Option<Change>,
+    ) -> Result<Outcome> {
         let host = &self.link.around.host;
-        let (request, began) = (
-            Request::Apply(Arc::new(Operation { id, change })),
-            host.now(),
-        );
+        let request_for = |change| Request::Apply(Arc::new(Operation { id, change }));
+        let (mut request, began) = (request_for(change), host.now());
         let mut is_first_attempt = true;
         loop {
             match self.link.call(&request, ATTEMPT_TIMEOUT).await {
@@ -213,6 +238,7 @@ impl Catalog {
                 }
                 Err(_) => self.link.pause().await,
             }
+            request = replacement().map_or(request, request_for);
             is_first_attempt = false;
         }
     }

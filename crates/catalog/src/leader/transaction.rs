@@ -73,6 +73,7 @@ impl Transaction {
             Change::Commit { entry, .. } => entry.iter().try_for_each(|entry| self.commit(entry)),
             Change::Swap { remove, add } => self.swap(remove, add),
             Change::Rederive(object) => self.rederive(object),
+            Change::Withdraw(_) => Err(Outcome::Withdrawn),
             Change::SetRetention(retention) => {
                 self.head.retention = *retention;
                 Ok(())
@@ -89,6 +90,7 @@ impl Transaction {
                 self.refused
                     .extend(objects.filter(|it| !removed.contains(it)).cloned());
             }
+            Change::Withdraw(object) => self.refused.push(object.clone()),
             Change::Rederive(_) | Change::SetRetention(_) => {}
         }
         let outcome = applied.err().unwrap_or(Outcome::Applied(self.head.version));

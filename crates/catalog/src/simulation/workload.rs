@@ -77,6 +77,7 @@ impl Worker {
                     return Ok(had_rows);
                 }
                 CommitOutcome::AlreadyStored => universe.note("duplicate"),
+                CommitOutcome::Withdrawn => universe.note("commit withdrawn"),
                 CommitOutcome::BelowFloor | CommitOutcome::Backlogged => {
                     universe.note("commit below the floor")
                 }

@@ -1,0 +1,24 @@
+# N: A write that got its 503 is committed by a leader that comes later
+
+- **State:** fixed
+- **Test:** `ingest::tests::rows_without_an_identity_are_not_committed_by_a_leader_that_comes_after_their_refusal`, `catalog::tests::a_commit_that_is_withdrawn_too_late_is_told_that_it_was_applied`
+
+## How it showed
+By asking what becomes of a write that is refused [after 17 s](P05-writes-wait-for-a-leader.md) while its flush goes on.
+
+Nothing is lost: it was not acknowledged, and what it adds, it adds in one snapshot. Records with an identity are not doubled either, since of the late commit and the retry's, the second names a stored id and is refused.
+But records without one are promised not to be committed once their client has been refused, unless the commit has left already. In the test, the lease lapses during an upload, the client is refused
+while there is no leader, and the next leader stores its line. The client's retry would store it again.
+
+## Cause
+A flush looked for such requests once, before its commit. The commit was then attempted again and again for 20 s, whether or not any attempt had reached a leader.
+
+## Fix
+It looks before every attempt. If a request has been given up, it sends a *withdrawal* in the commit's place, under the same operation id. The leader keeps one outcome for each id, so either an earlier attempt was applied and the
+flush is told so, or none ever can be. The other requests of the batch then begin again, with a new file.
+
+## Cost
+The protocol between nodes has a new change, `Withdraw`, and the ledger a new outcome, `Withdrawn`. An older leader understands neither, so during an upgrade such a flush ends in a 503 for its whole batch.
+
+## Still open
+An attempt that has reached the leader may still be applied after the refusal, as any request may whose reply is lost.
