@@ -36,7 +36,7 @@ pub struct Args {
     /// Records a second, in each run.
     #[arg(long, default_value_t = 12_000.0)]
     pub(super) rate: f64,
-    /// Of an outage, an overload, a soak or a recording.
+    /// Of an outage, an overload, a soak, a recording, or the calm between retries.
     #[arg(long, default_value = "60s")]
     pub(super) duration: humantime::Duration,
     /// How long the bucket may take to match the catalog at the end.
@@ -154,6 +154,7 @@ impl Args {
             Scenario::Sickness => FaultKind::SICKNESSES,
             Scenario::Overload => &[FaultKind::Overload],
             Scenario::Outage => &[FaultKind::StoreOutage],
+            Scenario::Retries => &[FaultKind::KillLeader, FaultKind::StoreLostReplies],
             Scenario::Soak => &[],
         };
         deal(

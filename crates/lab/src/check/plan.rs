@@ -63,8 +63,7 @@ impl FaultKind {
     }
 
     /// The accidents, of which the first can overlap others and so comes twice, and the faults that
-    /// lose replies, change the leader, replace files or cut a query short. An overload is not among them: above
-    /// 100,000 records a second, the pieces of a block may be stored twice.
+    /// lose replies, change the leader, replace files or cut a query short.
     pub const WITH_ACCIDENTS: &[Self] = &[
         Self::BucketClock,
         Self::BucketClock,
@@ -159,6 +158,9 @@ pub enum Scenario {
     Overload,
     /// One store outage of `--duration`.
     Outage,
+    /// Retries that are regrouped or cut, and innocent repeats: on a very busy cluster under faults,
+    /// then for `--duration` on a calm one, and then on a busy one again.
+    Retries,
     /// No faults for `--duration`; reports the leader's memory.
     Soak,
 }

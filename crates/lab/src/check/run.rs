@@ -3,6 +3,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
@@ -16,6 +17,8 @@ use super::rig::Rig;
 pub const HISTORY: &str = "history.jsonl";
 /// Before the first fault, when nothing excuses an outage or a partial answer.
 const CALM_S: f64 = 10.0;
+/// Of a busy spell, before its first fault. A server that goes by a moving rate has noticed by then.
+const BUSY_S: f64 = 30.0;
 /// Far beyond any lease or backoff.
 const RECOVERY_S_MAX: f64 = 90.0;
 
@@ -80,6 +83,21 @@ async fn inject(args: &Args, rig: &Rig, load: &Arc<Load>) -> anyhow::Result<()> 
     if !recover(rig, load).await {
         return Ok(());
     }
+    if args.scenario != Scenario::Retries {
+        return strike_all(args, rig, load).await;
+    }
+    for calm in [*args.duration, Duration::ZERO] {
+        let faults = async {
+            sleep(BUSY_S).await;
+            strike_all(args, rig, load).await
+        };
+        load.while_busy(faults).await?;
+        sleep(calm.as_secs_f64()).await;
+    }
+    Ok(())
+}
+
+async fn strike_all(args: &Args, rig: &Rig, load: &Arc<Load>) -> anyhow::Result<()> {
     for (turn, mut episode) in args.episodes(load.settings.seed).into_iter().enumerate() {
         if turn % 10 == 0 {
             rig.remember_caches();

@@ -39,10 +39,14 @@ impl<'a> Requests<'a> {
         again.map(|life| self.uncertain_records(life) as u64).sum()
     }
 
+    pub fn has_several_batches(&self, attempt: &Attempt) -> bool {
+        self.0[&key(attempt)].len() > 1
+    }
+
     fn uncertain_records(&self, life: &Life) -> usize {
         let batch = life.batch;
         let blocks = || (0..CLASSES).map(|class| times(batch, class, CLASSES));
-        let was_regrouped = life.attempts.iter().any(|it| self.0[&key(it)].len() > 1);
+        let was_regrouped = life.attempts.iter().any(|it| self.has_several_batches(it));
         let if_uncertain = |times: Vec<i64>| if is_certain(&times) { 0 } else { times.len() };
         match batch.identity {
             _ if batch.signal == Signal::Spans => 0,

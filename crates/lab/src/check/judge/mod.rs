@@ -11,6 +11,7 @@ mod facts;
 mod findings;
 mod operations;
 mod protocol;
+mod repeats;
 mod sickness;
 #[cfg(test)]
 mod tests;
@@ -47,6 +48,10 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
     accidents::check(events, &facts, &mut findings);
     let mut measures = operations::check(events, &facts, &mut findings);
     measures.sicknesses = sickness::check(events, &facts, &mut findings);
+    let has_retries = facts.settings.scenario == Scenario::Retries;
+    if has_retries {
+        measures.repeats = repeats::measure(&facts);
+    }
 
     let mut faults = BTreeMap::new();
     facts
@@ -122,6 +127,10 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
         (
             facts.settings.scenario == Scenario::Overload && fell_short,
             "the overload was not fivefold",
+        ),
+        (
+            has_retries && !repeats::are_thorough(&measures.repeats),
+            "some kind of repeat never met a busy cluster, or never came after five minutes",
         ),
         (measures.swaps_seen == 0, "no files were seen swapped"),
         (

@@ -10,6 +10,7 @@ use super::access;
 use super::evidence::faults_at;
 use super::facts::{Facts, field};
 use super::findings::Findings;
+use super::repeats::{Repeat, Repeats};
 use super::sickness::Sickness;
 use crate::check::batch::{BatchId, SECOND_NS};
 use crate::check::history::{Event, Moment, Outcome, Overload, Sample, Verification};
@@ -45,6 +46,7 @@ pub struct Measures {
     pub interruptions: Vec<Interruption>,
     pub sicknesses: Vec<Sickness>,
     pub overloads: Vec<Overload>,
+    pub repeats: BTreeMap<Repeat, Repeats>,
     pub resident_bytes_max: u64,
     pub disk_bytes_max: Option<u64>,
     /// The median in each tenth of the run.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::findings::{Finding, Findings};
 use super::operations::Measures;
+use super::repeats::BUSY_RATE_MIN;
 use crate::check::history::Settings;
 use crate::check::plan::FaultKind;
 use crate::check::promise::Promise;
@@ -169,6 +170,13 @@ impl Display for Verdict {
         }
         for sickness in &self.measures.sicknesses {
             writeln!(f, "{sickness:.2?}")?;
+        }
+        for (kind, it) in &self.measures.repeats {
+            writeln!(
+                f,
+                "{kind:?}: {} repeats, {} of what was acked at over {BUSY_RATE_MIN} records/s, the latest after {:.0} s",
+                it.count, it.of_busy_spells, it.latest_s
+            )?;
         }
         self.measures
             .overloads

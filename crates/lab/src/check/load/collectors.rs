@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use super::export::{Block, blocks, export_blocks};
@@ -107,6 +107,64 @@ impl Load {
             }
         };
         tokio::join!(first, second);
+    }
+
+    /// As a Collector that comes back with a queue on its disk: the blocks of batches that were acked
+    /// long ago go out together.
+    pub(super) async fn regroup_late(self: Arc<Self>, mut rng: SmallRng) {
+        let rng = &mut rng;
+        let signal = any_signal(rng);
+        let fits = |it: &Batch| {
+            it.identity == Identity::Bytes && it.signal == signal && it.unstorable == 0
+        };
+        let batches = self.old_batches(2, fits, rng);
+        if batches.len() == 2 {
+            let mut blocks: Vec<_> = batches.iter().flat_map(blocks).collect();
+            blocks.shuffle(rng);
+            let deadline = self.recorder.now() + PERSISTENCE_S;
+            self.insist(&batches, false, &blocks, deadline, rng).await;
+        }
+    }
+
+    /// The same, with a batch that goes out in other pieces than it did before.
+    pub(super) async fn cut_late(self: Arc<Self>, mut rng: SmallRng) {
+        let rng = &mut rng;
+        let was_sent = |it: &Batch| it.identity == Identity::Pieces && it.start_ns % 1000 != 0;
+        let deadline = self.recorder.now() + PERSISTENCE_S;
+        for batch in self.old_batches(1, was_sent, rng) {
+            for request in cut(&batch, rng) {
+                self.insist(&[batch], true, &request, deadline, rng).await;
+            }
+        }
+    }
+
+    /// As a program that logs what it logged long ago.
+    pub(super) async fn repeat_late(self: Arc<Self>, mut rng: SmallRng) {
+        use Identity::{Milliseconds, NewNeighbours, OneRecordRepeated};
+        let is_innocent = |it: &Batch| {
+            matches!(
+                it.identity,
+                Milliseconds | NewNeighbours | OneRecordRepeated
+            )
+        };
+        for batch in self.old_batches(1, is_innocent, &mut rng) {
+            self.deliver(&batch, &mut rng).await;
+        }
+    }
+
+    /// Up to `count` that their writers are done with. Half the time they are of the run's first
+    /// minute.
+    fn old_batches(
+        &self,
+        count: usize,
+        fits: impl Fn(&Batch) -> bool,
+        rng: &mut SmallRng,
+    ) -> Vec<Batch> {
+        let now = self.recorder.now();
+        let before = if rng.random() { now.min(60.0) } else { now };
+        let batches = &self.ledger.lock().batches;
+        let old = batches.iter().filter(|it| it.1 < before && fits(&it.0));
+        old.map(|it| it.0).choose_multiple(rng, count)
     }
 
     /// As a program that logs the same thing again, just short of each kind of identity, or with

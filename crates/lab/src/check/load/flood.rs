@@ -1,4 +1,5 @@
-//! Overload: finds what the cluster can take, and then offers five times as much.
+//! Heavy load. An overload finds what the cluster can take, and then offers five times as much. A
+//! busy spell offers a high rate that it should be able to take.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,6 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::export::export;
@@ -24,6 +28,10 @@ const UNDER_WAY_MAX: usize = 4096;
 const PEAK_MIN: f64 = 20_000.0;
 /// Of each phase, the share that is left out of its rate while queues fill.
 const RAMP_SHARE: f64 = 0.25;
+/// Records a second in a busy spell.
+const BUSY_RATE: f64 = 250_000.0;
+/// Four seconds of that.
+const BUSY_UNDER_WAY_MAX: usize = 500;
 
 struct Flood {
     load: Arc<Load>,
@@ -62,6 +70,25 @@ impl Load {
             offered,
             acked: flood.finish(),
         }));
+    }
+
+    /// Adds patient writers of [`BUSY_RATE`] until `work` ends.
+    pub async fn while_busy<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> T {
+        let room = Arc::new(Semaphore::new(BUSY_UNDER_WAY_MAX));
+        let period = Duration::from_secs_f64(f64::from(RECORDS) / BUSY_RATE);
+        let (mut ticks, mut work) = (tokio::time::interval(period), std::pin::pin!(work));
+        loop {
+            tokio::select! {
+                done = &mut work => return done,
+                _ = ticks.tick() => {}
+            }
+            if let Ok(permit) = room.clone().try_acquire_owned() {
+                let (load, batch) = (self.clone(), self.register(self.plain(RECORDS)));
+                let mut rng = SmallRng::seed_from_u64(batch.id.into());
+                self.tasks
+                    .spawn(async move { (load.deliver(&batch, &mut rng).await, permit) });
+            }
+        }
     }
 
     async fn measure_rate(self: &Arc<Self>, writer_count: usize, seconds: f64) -> f64 {

@@ -40,6 +40,14 @@ impl Load {
         let writes_per_second = records_per_second / writers::RECORDS_MEAN;
         self.repeat(writes_per_second, 1, Self::write_something);
         self.repeat(ROUNDS_PER_SECOND, 2, Self::read_something);
+        if self.settings.scenario == Scenario::Retries {
+            self.repeat(1.5, 12, Self::regroup_blocks);
+            self.repeat(1.5, 13, Self::cut_blocks);
+            self.repeat(1.0, 14, Self::repeat_innocently);
+            self.repeat(0.5, 17, Self::regroup_late);
+            self.repeat(0.5, 18, Self::cut_late);
+            self.repeat(0.25, 19, Self::repeat_late);
+        }
         let Some(neighbour) = &self.neighbour else {
             return;
         };
