@@ -87,6 +87,7 @@ pub fn judge(system: System, sent: &[Sent], run: &Run, args: &CrowdArgs) -> Verd
             .iter()
             .filter_map(|call| Some((*call, call.reply.as_ref().err()?))),
     );
+    show_causes(samples);
     let wrong = show(
         system,
         "WRONG",
@@ -268,6 +269,23 @@ pub fn outcome(
             .any(|reply| matches!(reply.answer, Answer::Unfinished)),
         requests: replies.clone().map(|reply| reply.requests).sum(),
         bytes_read: replies.map(|reply| reply.bytes_read).sum(),
+    }
+}
+
+/// Counts the queries that failed, by cause and kind.
+fn show_causes(samples: &[Sample]) {
+    let cause = |sample: &Sample| {
+        let error = sample.calls.iter().find_map(|it| it.reply.as_ref().err());
+        match error {
+            // What comes before may name the request.
+            Some(error) => error.rsplit("): ").next().map(|it| format!("{it:.100}")),
+            None => (outcome(sample, 0).wait_ms.is_infinite())
+                .then(|| "given up with nothing to show".to_owned()),
+        }
+    };
+    let causes = samples.iter().filter_map(|it| Some((cause(it)?, it.kind)));
+    for ((cause, kind), count) in causes.counts().into_iter().sorted() {
+        eprintln!("{count:>5} {}: {cause}", kind.name());
     }
 }
 
