@@ -1,7 +1,7 @@
 # M05: A few patterns hold every query thread
 
 - **State:** fixed
-- **Test:** `tests::bounds::all_the_patterns_of_a_request_have_one_budget`, `regexes::tests::every_kind_of_cost_spends_the_budget`
+- **Test:** `tests::bounds::all_the_patterns_of_a_request_have_one_budget`, `regexes::tests::every_kind_of_cost_spends_the_budget`, `long_poll::tests`
 
 ## How it showed
 
@@ -18,12 +18,13 @@ Patterns were compiled in three places, each with its own limits. The one budget
 and keeps what it has compiled. All the scans of a request share one budget of 64 MiB, which is about a third of a second. The parser of searches checks their text against another of the same size.
 Each compilation starts at a checkpoint, so none starts after the request has ended.
 
-A `parse`, or a `where` after `stats`, is refused if its search of one text could take over about three seconds, and has a checkpoint between texts.
+A search can be left within a text ([P09](P09-widened-limits.md)). Until its deadline it could still keep a thread and a CPU permit, so one that has computed for 200 ms without yielding
+gives both up, and takes turns with its like on half the cores (`scan::long_poll`).
 
 ## Cost
 
 A request over its budget gets a 400. That allows about 100 fields of `parse`, or some 3,000 small patterns in SQL. A `parse` may have 4,096 characters and classes with its repetitions written out.
-The search of one text still cannot always be interrupted: one hostile pattern can hold a query thread for about three seconds past its deadline.
+While 256 threads are searching so, a further slow search gets a 429.
 
 ## Review
 

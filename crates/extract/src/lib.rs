@@ -11,9 +11,10 @@ mod duration;
 mod json;
 mod logfmt;
 mod number;
+mod pike;
 mod regexes;
 
-use std::{borrow::Cow, sync::Arc};
+use std::{borrow::Cow, convert::Infallible, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, MapArray, StringViewArray, StringViewBuilder},
@@ -26,7 +27,7 @@ use stratum_patterns::{LINE_BREAK, PatternList};
 pub use self::{
     duration::as_duration,
     number::as_number,
-    regexes::{CompiledRegex, RegexBudget, RegexError, RegexUse},
+    regexes::{CompiledRegex, RegexBudget, RegexError, RegexUse, UNINTERRUPTED_STEPS_MAX},
 };
 
 /// A regular expression that could take too long over so much text is refused before any is read.
@@ -149,30 +150,33 @@ impl Extractor {
         })
     }
 
-    /// Whether one row can take so long that a caller should apply it to a few at a time, and look
-    /// at its deadline in between.
-    pub fn is_slow(&self) -> bool {
-        self.regex.is_some()
-    }
-
-    /// Whether it is sure to end within seconds for each of these texts. One match cannot be
-    /// interrupted, so a caller must refuse them otherwise.
-    pub fn can_read(&self, texts: &StringViewArray) -> bool {
-        let longest = texts.iter().flatten().map(str::len).max().unwrap_or(0);
-        self.regex.iter().all(|it| it.can_search(longest))
-    }
-
     /// Takes string views, or for [`Extraction::Values`] maps of texts, and gives string views.
     pub fn apply(&self, values: &ArrayRef) -> ArrayRef {
+        let Ok(found) = self.apply_while(values, || Ok::<_, Infallible>(()));
+        found
+    }
+
+    /// A regular expression can take long, so it calls `check` for each text, and within a long one.
+    /// It is left as soon as that fails.
+    pub fn apply_while<E>(
+        &self,
+        values: &ArrayRef,
+        mut check: impl FnMut() -> Result<(), E>,
+    ) -> Result<ArrayRef, E> {
         if let Some(maps) = values.as_map_opt() {
-            return Arc::new(values_of(maps));
+            return Ok(Arc::new(values_of(maps)));
         }
         let (mut found, mut scratch) = (
             StringViewBuilder::with_capacity(values.len()),
             String::new(),
         );
-        let mut groups = self.regex.as_ref().map(|it| it.regex.create_captures());
+        let mut regex = (self.regex.as_ref()).map(|it| (it, it.regex.create_captures()));
         for text in values.as_string_view() {
+            if let Some((text, (compiled, groups))) = text.zip(regex.as_mut()) {
+                check()?;
+                found.append_option(compiled.first_group(text, groups, &mut check)?);
+                continue;
+            }
             found.append_option(text.and_then(|text| match &self.extraction {
                 Extraction::Pattern => {
                     stratum_patterns::mask(text, &mut scratch);
@@ -183,18 +187,12 @@ impl Extractor {
                 }
                 Extraction::Json(path) => json::field(text, path).map(Cow::Owned),
                 Extraction::Logfmt(key) => logfmt::field(text, key),
-                Extraction::Regex(_) => {
-                    let (compiled, groups) = self.regex.as_ref().zip(groups.as_mut())?;
-                    stratum_memory::checkpoint();
-                    compiled.regex.captures(text, groups);
-                    groups.get_group(1).map(|span| Cow::Borrowed(&text[span]))
-                }
                 Extraction::Exceptions => json::exceptions(text).map(Cow::Owned),
-                Extraction::Values => None,
+                Extraction::Regex(_) | Extraction::Values => None,
                 Extraction::Nanoseconds => as_duration(text).map(|it| it.to_string().into()),
             }));
         }
-        Arc::new(found.finish())
+        Ok(Arc::new(found.finish()))
     }
 }
 

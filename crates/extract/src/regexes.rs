@@ -14,14 +14,22 @@
 use std::{
     collections::HashMap,
     convert::Infallible,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
 };
 
-use regex_automata::{meta::Regex, nfa::thompson::WhichCaptures};
+use regex_automata::{
+    Anchored, Input, Match,
+    hybrid::{self, dfa::DFA},
+    meta::Regex,
+    nfa::thompson::WhichCaptures,
+    util::captures::Captures,
+};
 use regex_syntax::{
     ast::{self, Ast, ClassSetBinaryOp, ClassSetItem, Flag, Flags},
     hir::{Hir, HirKind, translate::Translator},
 };
+
+use crate::pike::Pike;
 
 /// About a third of a second. A search may have 200 patterns, of which few are large.
 const BUDGET_BYTES: usize = 64 << 20;
@@ -38,6 +46,10 @@ const CAPTURES_COST: usize = 512 << 10;
 
 /// A step is one byte of text at one position of the pattern. So many take about three seconds.
 const SEARCH_STEPS_MAX: usize = 1 << 28;
+/// The library's searches cannot be left half way, so they get no more than these: at most about 100 ms.
+pub const UNINTERRUPTED_STEPS_MAX: usize = 1 << 24;
+/// Filling it takes some tens of milliseconds.
+const LOCATOR_CACHE_BYTES: usize = 4 << 20;
 
 /// What a pattern is compiled for, which decides how large it may be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -68,12 +80,79 @@ pub struct CompiledRegex {
     pub regex: Regex,
     pub matches_empty: bool,
     positions: usize,
+    /// The most steps that a byte can take.
+    width: usize,
+    /// This and the next are for long texts.
+    locator: OnceLock<Option<Box<hybrid::regex::Regex>>>,
+    pike: OnceLock<Pike>,
 }
 
 impl CompiledRegex {
-    /// Whether one search of so long a text, which cannot be interrupted, is sure to end in seconds.
-    pub fn can_search(&self, text_bytes: usize) -> bool {
+    /// Whether one search of so long a text is sure to end in seconds.
+    pub(crate) fn can_search(&self, text_bytes: usize) -> bool {
         self.positions.saturating_mul(text_bytes) <= SEARCH_STEPS_MAX
+    }
+
+    /// A long search calls `check` as it goes, and is left as soon as that fails.
+    pub fn is_match<E>(&self, text: &str, check: impl FnMut() -> Result<(), E>) -> Result<bool, E> {
+        if !self.is_long(text.len()) {
+            return Ok(match self.matches_empty {
+                true => self.regex.find(text).is_some(),
+                false => self.regex.is_match(text),
+            });
+        }
+        match self.locate(text) {
+            Some(found) => Ok(found.is_some()),
+            None => Ok(self.pike().find(text, true, check)?.is_some()),
+        }
+    }
+
+    /// Likewise: what the first match has in its first group. `groups` is scratch space.
+    pub(crate) fn first_group<'t, E>(
+        &self,
+        text: &'t str,
+        groups: &mut Captures,
+        check: impl FnMut() -> Result<(), E>,
+    ) -> Result<Option<&'t str>, E> {
+        let mut input = Input::new(text);
+        if self.is_long(text.len()) {
+            match self.locate(text) {
+                Some(None) => return Ok(None),
+                Some(Some(found)) if !self.is_long(found.len()) => {
+                    input = input.span(found.span()).anchored(Anchored::Yes);
+                }
+                _ => {
+                    let found = self.pike().find(text, false, check)?;
+                    return Ok(found.flatten().map(|span| &text[span]));
+                }
+            }
+        }
+        self.regex.search_captures(&input, groups);
+        Ok(groups.get_group(1).map(|span| &text[span]))
+    }
+
+    fn is_long(&self, text_bytes: usize) -> bool {
+        self.width.saturating_mul(text_bytes) > UNINTERRUPTED_STEPS_MAX
+    }
+
+    /// The first match, in one step a byte. `None` if the library's lazy DFAs cannot tell: they give
+    /// up when their states fill the cache, and at a Unicode `\b` in a text that is not ASCII.
+    fn locate(&self, text: &str) -> Option<Option<Match>> {
+        let build = || {
+            let config = DFA::config()
+                .unicode_word_boundary(true)
+                .cache_capacity(LOCATOR_CACHE_BYTES)
+                .minimum_cache_clear_count(Some(0));
+            let mut builder = hybrid::regex::Regex::builder();
+            builder.dfa(config).build(&self.pattern).ok().map(Box::new)
+        };
+        let locator = self.locator.get_or_init(build).as_ref()?;
+        let found = locator.try_search(&mut locator.create_cache(), &Input::new(text));
+        found.ok()
+    }
+
+    fn pike(&self) -> &Pike {
+        self.pike.get_or_init(|| Pike::new(&self.pattern))
     }
 }
 
@@ -144,16 +223,22 @@ fn build(pattern: &str, usage: RegexUse, cost_max: usize, cost: &mut usize) -> C
         Some(limit) => format!("compiled, it exceeds the size limit of {limit} bytes"),
         None => error.to_string(),
     });
+    let regex = regex.map_err(RegexError::Invalid)?;
     Ok(Arc::new(CompiledRegex {
         pattern: pattern.to_owned(),
-        regex: regex.map_err(RegexError::Invalid)?,
+        // The library copies the span of every group at each step.
+        width: positions(&expanded, 1).saturating_mul(1 + regex.captures_len() / 8),
+        locator: OnceLock::new(),
+        pike: OnceLock::new(),
+        regex,
         matches_empty: expanded.properties().minimum_len() == Some(0),
-        positions: positions(&expanded),
+        positions: positions(&expanded, 0),
     }))
 }
 
 /// Its characters and classes, with each repetition written out. A search may be at all of them at once.
-fn positions(pattern: &Hir) -> usize {
+/// Each group, repetition and alternation adds `per_operator`.
+fn positions(pattern: &Hir, per_operator: usize) -> usize {
     let own = match pattern.kind() {
         HirKind::Literal(literal) => literal.0.len(),
         _ => 1,
@@ -162,10 +247,14 @@ fn positions(pattern: &Hir) -> usize {
         HirKind::Repetition(it) => it.max.unwrap_or(it.min).max(1) as usize,
         _ => 1,
     };
-    let parts = pattern.kind().subs().iter().map(positions);
+    let parts = pattern
+        .kind()
+        .subs()
+        .iter()
+        .map(|it| positions(it, per_operator));
     parts
         .reduce(usize::saturating_add)
-        .unwrap_or(own)
+        .map_or(own, |parts| parts.saturating_add(per_operator))
         .saturating_mul(copies)
 }
 
@@ -260,6 +349,32 @@ mod tests {
         };
         assert!(can_search(r"user=(\w+) .{0,200}took \d+"));
         assert!(!can_search("x((?:[a-z]{50}){100})y"));
+    }
+
+    #[test]
+    fn a_long_search_is_left_soon_after_it_is_told_to() {
+        // The character outside ASCII defeats the library's DFA.
+        let text = format!("é {}", "error ".repeat(100_000));
+        let compiled = RegexBudget::default().compile(r"\b(error.{0,300})timeout", Capture);
+        let compiled = compiled.unwrap();
+        assert_eq!(compiled.is_match(&text, || Err("late")), Err("late"));
+        let groups = &mut compiled.regex.create_captures();
+        assert_eq!(
+            compiled.first_group(&text, groups, || Err("late")),
+            Err("late")
+        );
+    }
+
+    #[test]
+    fn a_short_match_in_a_long_text_needs_no_slow_search() {
+        let text = format!("é {} took 12 ms, took 34 ms", "x".repeat(250_000));
+        let group = |pattern| {
+            let compiled = RegexBudget::default().compile(pattern, Capture).unwrap();
+            compiled.first_group(&text, &mut compiled.regex.create_captures(), || Err("slow"))
+        };
+        assert_eq!(group(r"[a-z]{1000} took (\d+) ms"), Ok(Some("12")));
+        assert_eq!(group(r"(\d+) ms.{0,300}?$"), Ok(Some("12")));
+        assert_eq!(group(r"[a-z]{1000} took (\d+) ms$"), Ok(None));
     }
 
     #[test]

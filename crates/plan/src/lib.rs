@@ -37,6 +37,7 @@ pub use slices::TimeCuts;
 pub use sources::{Counter, RollupPlan, Share, Sources};
 pub use sql_text::has_wildcard;
 pub use stratum_extract::{
-    CompiledRegex, Extraction, Extractor, RegexBudget, RegexError, RegexUse, as_duration, as_number,
+    CompiledRegex, Extraction, Extractor, RegexBudget, RegexError, RegexUse,
+    UNINTERRUPTED_STEPS_MAX, as_duration, as_number,
 };
 pub use stratum_format::{AttributeMap, Column, Fixed};

@@ -8,6 +8,7 @@
 //! 3. Not all work has a permit, and the node's cores may be shared with other processes. So the
 //!    tasks of a query that turns out large move to *the back*: threads and permits of their own,
 //!    which the kernel interrupts for those in front.
+//! 4. Work that goes on for long without yielding gives up its thread and its permit (`long_poll`).
 //!
 //! The same rank decides how much of the memory for reading ahead a query may have (`read_ahead`).
 
@@ -23,7 +24,6 @@ use std::{
 };
 
 use futures::FutureExt;
-use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
 use stratum_memory::{Governor, Meter};
 use stratum_store::WaitClock;
@@ -36,7 +36,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use crate::Result;
+use crate::{Result, long_poll};
 
 /// Queries below this size have rank 0.
 const FIRST_RANK: Duration = Duration::from_millis(32);
@@ -54,10 +54,15 @@ pub struct CpuScheduler {
     back: Option<(Handle, Arc<Mutex<Queue>>)>,
     arrivals: AtomicU64,
     governor: Arc<Governor>,
+    /// This and the next are for the threads that have stepped aside.
+    pub(crate) threads_aside: Arc<Semaphore>,
+    pub(crate) turns_aside: Arc<Semaphore>,
 }
 
 struct Queue {
     free: usize,
+    /// So many of the permits that are out were extra, and are not passed on.
+    extra: usize,
     /// By rank, the query's arrival, and the permit's own.
     waiting: BTreeMap<(u32, u64, u64), oneshot::Sender<Core>>,
 }
@@ -90,6 +95,9 @@ pub struct CpuPermit {
 /// Passes itself on when dropped, wherever that happens.
 struct Core(Option<Arc<Mutex<Queue>>>);
 
+/// A queue has one more permit until this is dropped.
+pub(crate) struct ExtraCore(Arc<Mutex<Queue>>);
+
 impl CpuScheduler {
     /// A query whose size is `large` goes on in the `back`. Without a runtime for that, all queries
     /// share the same threads.
@@ -102,6 +110,7 @@ impl CpuScheduler {
         let queue = || {
             Arc::new(Mutex::new(Queue {
                 free: cores,
+                extra: 0,
                 waiting: BTreeMap::new(),
             }))
         };
@@ -112,7 +121,15 @@ impl CpuScheduler {
             back: back.map(|runtime| (runtime, queue())),
             arrivals: AtomicU64::new(0),
             governor,
+            threads_aside: Arc::new(Semaphore::new(long_poll::THREADS_ASIDE_MAX)),
+            turns_aside: Arc::new(Semaphore::new(cores.div_ceil(2))),
         })
+    }
+
+    /// In the calling thread's queue.
+    pub(crate) fn extra_core(&self) -> ExtraCore {
+        drop(Core(Some(self.queue().clone())));
+        ExtraCore(self.queue().clone())
     }
 
     /// That of the request which is calling, or else a new one.
@@ -244,14 +261,9 @@ impl Account {
         task.join_next().await.expect("it was spawned")?
     }
 
-    /// By the thread's own clock. The wall's would charge for whatever interrupted it.
-    fn charged<T>(&self, work: impl FnOnce() -> T) -> T {
-        let now = || {
-            clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
-        };
-        let (started, outcome) = (now(), work());
-        self.used_nanos
-            .fetch_add(now().saturating_sub(started).as_nanos() as u64, Relaxed);
+    fn charged<T>(&self, poll: impl FnOnce() -> T) -> T {
+        let (outcome, used) = long_poll::timed(&self.scheduler, poll);
+        self.used_nanos.fetch_add(used.as_nanos() as u64, Relaxed);
         outcome
     }
 
@@ -301,10 +313,24 @@ impl CpuPermit {
     }
 }
 
+impl Drop for ExtraCore {
+    fn drop(&mut self) {
+        let queue = &mut *self.0.lock();
+        match queue.free {
+            0 => queue.extra += 1,
+            _ => queue.free -= 1,
+        }
+    }
+}
+
 impl Drop for Core {
     fn drop(&mut self) {
         while let Some(shared) = self.0.take() {
             let mut queue = shared.lock();
+            if queue.extra > 0 {
+                queue.extra -= 1;
+                return;
+            }
             let Some((_, waiter)) = queue.waiting.pop_first() else {
                 queue.free += 1;
                 return;

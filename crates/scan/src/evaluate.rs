@@ -38,9 +38,6 @@ use crate::{
 /// The shortcuts for tokens cannot be interrupted, and may take a text's length times the needle's.
 const SHORT_NEEDLE_BYTES_MAX: usize = 256;
 
-/// Between two looks at the deadline, where one row may take long.
-const SLOW_ROWS: usize = 16;
-
 /// Rows that a [`Formula`] can be evaluated over.
 pub(crate) trait Columns {
     fn len(&self) -> usize;
@@ -185,21 +182,7 @@ impl Compiler {
             Scalar::Extract(of, extraction) => {
                 let extractor = Extractor::new(extraction, &self.regexes)?;
                 self.value(of)?.map(move |values, interrupt| {
-                    if !extractor.is_slow() {
-                        return Ok(extractor.apply(values));
-                    }
-                    if !extractor.can_read(values.as_string_view()) {
-                        let message = "a text is too long for this `parse`: make its pattern shorter, or write * or + in place of large counts";
-                        return Err(QueryError::TooLarge(message.to_owned()));
-                    }
-                    let mut found = StringViewBuilder::with_capacity(values.len());
-                    for start in (0..values.len()).step_by(SLOW_ROWS) {
-                        interrupt.check()?;
-                        let few = extractor
-                            .apply(&values.slice(start, SLOW_ROWS.min(values.len() - start)));
-                        found.extend(few.as_string_view());
-                    }
-                    Ok(Arc::new(found.finish()) as ArrayRef)
+                    extractor.apply_while(values, || interrupt.check())
                 })
             }
             Scalar::Concat(first, second) => {

@@ -7,7 +7,10 @@ use std::sync::{
 
 use tokio::time::Instant;
 
-use crate::error::{QueryError, Result};
+use crate::{
+    error::{QueryError, Result},
+    long_poll,
+};
 
 /// Tells work that never yields whether anybody still wants its result.
 #[derive(Clone)]
@@ -33,9 +36,16 @@ impl Interrupt {
         InterruptOnDrop(self.is_abandoned.clone())
     }
 
+    /// Work that has gone on for long may wait here, while others have their turn.
     pub(crate) fn check(&self) -> Result<()> {
         stratum_memory::checkpoint();
-        let is_wanted = !self.is_abandoned.load(Relaxed) && Instant::now() < self.deadline;
+        let now = Instant::now();
+        self.check_at(now)?;
+        long_poll::step_aside(now, || self.check_at(Instant::now()))
+    }
+
+    fn check_at(&self, now: Instant) -> Result<()> {
+        let is_wanted = !self.is_abandoned.load(Relaxed) && now < self.deadline;
         if is_wanted {
             Ok(())
         } else {

@@ -34,6 +34,7 @@ mod finish;
 mod footer_cache;
 mod interrupt;
 mod locate;
+mod long_poll;
 mod look_up;
 mod memory_pool;
 mod morsel;

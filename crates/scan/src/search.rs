@@ -6,7 +6,7 @@
 //! 1. Between texts, the worst case is added up, and the scan's [`Interrupt`] is asked whenever it
 //!    reaches a few milliseconds.
 //! 2. A text whose own worst case is longer is searched by stepping a lazy DFA a byte at a time,
-//!    which can be left at any byte.
+//!    which can be left at any byte. Where a DFA cannot tell, so can the slower search that takes over.
 
 use std::sync::{Arc, OnceLock};
 
@@ -17,7 +17,7 @@ use arrow::{
 };
 use regex_automata::{Input, MatchKind, hybrid::dfa::DFA, nfa::thompson::NFA};
 use stratum_model::token::Needle;
-use stratum_plan::{CompiledRegex, Pattern, RegexBudget, RegexUse};
+use stratum_plan::{CompiledRegex, Pattern, RegexBudget, RegexUse, UNINTERRUPTED_STEPS_MAX};
 
 use crate::{
     Interrupt,
@@ -26,17 +26,10 @@ use crate::{
 
 /// What the regex library allows one compiled pattern.
 const REGEX_BYTES_MAX: usize = 10 << 20;
-/// A step is one byte of text at one state of the pattern. So many take at most about 100 ms.
-const UNINTERRUPTED_STEPS_MAX: usize = 1 << 24;
-/// About three seconds, for the two kinds of search that cannot be left half way.
-const TEXT_STEPS_MAX: usize = 1 << 28;
 
 /// A compiled [`Pattern`].
 pub(crate) enum Search {
-    Tokens {
-        needle: Needle,
-        width: usize,
-    },
+    Tokens(Box<Needle>),
     /// A `LIKE` with one piece of text, which Arrow finds in linear time.
     Substring(arrow::array::Scalar<StringViewArray>),
     Regex(Box<Automata>),
@@ -59,11 +52,7 @@ impl Search {
         match pattern {
             Pattern::Tokens(text) => {
                 let invalid = |error| QueryError::Invalid(format!("has_token: {error}"));
-                let needle = Needle::new(text).map_err(invalid)?;
-                // One match can begin inside another only where its first byte comes again.
-                let bytes = needle.as_bytes();
-                let width = bytes.iter().filter(|&&byte| byte == bytes[0]).count();
-                Ok(Self::Tokens { needle, width })
+                Ok(Self::Tokens(Needle::new(text).map_err(invalid)?.into()))
             }
             Pattern::Like(text) if is_one_piece(text) => {
                 Ok(Self::Substring(StringViewArray::new_scalar(text)))
@@ -89,11 +78,10 @@ impl Search {
     pub fn in_each(&self, texts: &StringViewArray, interrupt: &Interrupt) -> Result<BooleanArray> {
         match self {
             Self::Substring(pattern) => Ok(like(texts, pattern)?),
-            Self::Tokens { needle, width } => {
+            Self::Tokens(needle) => {
                 let mut scratch = Vec::new();
-                each(texts, *width, interrupt, |text, steps| match steps {
-                    ..=TEXT_STEPS_MAX => Ok(needle.is_in(text, &mut scratch)),
-                    _ => Err(too_long()),
+                each(texts, 1, interrupt, |text, _| {
+                    Ok(needle.is_in(text, &mut scratch))
                 })
             }
             Self::Regex(automata) => {
@@ -101,11 +89,10 @@ impl Search {
                 let mut cache = regex.create_cache();
                 each(texts, automata.width, interrupt, |text, steps| {
                     if steps > UNINTERRUPTED_STEPS_MAX {
-                        match automata.step_through(text, interrupt)? {
-                            Some(is_found) => return Ok(is_found),
-                            None if steps > TEXT_STEPS_MAX => return Err(too_long()),
-                            None => {}
-                        }
+                        return match automata.step_through(text, interrupt)? {
+                            Some(is_found) => Ok(is_found),
+                            None => automata.compiled.is_match(text, || interrupt.check()),
+                        };
                     }
                     let input = Input::new(text).earliest(automata.stops_early);
                     Ok(regex.search_half_with(&mut cache, &input).is_some())
@@ -186,13 +173,6 @@ fn each(
         })
     });
     failure.map_or_else(|| Ok(BooleanArray::new(found, texts.nulls().cloned())), Err)
-}
-
-fn too_long() -> QueryError {
-    let advice = r"make the pattern simpler, or write (?-u:\b) for \b";
-    QueryError::TooLarge(format!(
-        "a text is too long to search with this pattern: {advice}"
-    ))
 }
 
 fn is_one_piece(pattern: &str) -> bool {
@@ -300,17 +280,42 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a long search cannot be left")]
-    fn known_issue_a_search_for_a_word_boundary_in_a_long_text_cannot_be_left() {
-        let pattern = r"\berror.{0,300}timeout".to_owned();
-        let search = Search::regex(pattern, &RegexBudget::default()).unwrap();
+    fn a_search_for_a_word_boundary_in_a_long_text_is_answered_and_can_be_left() {
+        let pattern = || Pattern::Regex(r"\berror.{0,300}timeout".to_owned());
+        // One character outside ASCII defeats the DFA.
+        let line = format!("é {}", "an error ".repeat(10_000));
+        assert_eq!(search(pattern(), &line, &patient()), Ok(false));
+        assert_eq!(
+            search(pattern(), &format!("{line}timeout"), &patient()),
+            Ok(true)
+        );
+
+        let search = Search::new(&pattern(), &RegexBudget::default()).unwrap();
         let Search::Regex(automata) = &search else {
             unreachable!()
         };
-        // One character outside ASCII defeats the DFA, which alone can be left half way.
-        let text = format!("é{}", " ".repeat(TEXT_STEPS_MAX / automata.width - 2));
-        let is_stepped = automata.step_through(&text, &patient()).unwrap().is_some();
-        let is_refused = search.in_each(&vec![text].into(), &patient()).is_err();
-        assert!(is_stepped || is_refused, "a long search cannot be left");
+        let left = automata
+            .compiled
+            .is_match(&line, || Err(QueryError::Deadline));
+        assert_eq!(
+            left,
+            Err(QueryError::Deadline),
+            "a long search cannot be left"
+        );
+    }
+
+    #[test]
+    fn tokens_that_overlap_all_through_a_long_text_take_one_pass() {
+        // Each of its 500,000 matches lies within words, and is 200 kB long.
+        let (needle, text) = ("a ba".repeat(50_000), "a ba".repeat(550_000));
+        let pattern = || Pattern::Tokens(needle.clone());
+        assert_eq!(
+            search(pattern(), &format!("x{text}x"), &patient()),
+            Ok(false)
+        );
+        assert_eq!(
+            search(pattern(), &format!("x{text} {needle}"), &patient()),
+            Ok(true)
+        );
     }
 }

@@ -411,29 +411,7 @@ fn measure(names: &Names, call: &Call) -> Result<Measure> {
     })
 }
 
-impl Stats {
-    /// Whether its filters can search these texts in good time. They cannot be interrupted.
-    pub fn can_filter(&self, columns: &[Vec<Cell>]) -> bool {
-        self.steps.iter().all(|step| match step {
-            GroupStep::Where(test) => test.can_search(columns),
-            GroupStep::Sort(_) | GroupStep::Limit(_) => true,
-        })
-    }
-}
-
 impl Test {
-    fn can_search(&self, columns: &[Vec<Cell>]) -> bool {
-        match self {
-            Self::All(parts) | Self::Any(parts) => parts.iter().all(|it| it.can_search(columns)),
-            Self::Not(part) => part.can_search(columns),
-            Self::Number(..) => true,
-            Self::Text(column, compiled) => columns[*column].iter().all(|cell| match cell {
-                Cell::Text(text) => compiled.can_search(text.len()),
-                _ => true,
-            }),
-        }
-    }
-
     fn passes(&self, columns: &[Vec<Cell>], row: usize) -> bool {
         stratum_memory::checkpoint();
         match self {
@@ -445,12 +423,21 @@ impl Test {
                 ordering.is_some_and(|it| comparison.typed().holds(it))
             }
             Self::Text(column, compiled) => match columns[*column][row] {
-                Cell::Text(text) => compiled.regex.is_match(text),
-                Cell::Integer(number) => compiled.regex.is_match(&number.to_string()),
+                Cell::Text(text) => is_match(compiled, text),
+                Cell::Integer(number) => is_match(compiled, &number.to_string()),
                 Cell::Null | Cell::Float(_) => false,
             },
         }
     }
+}
+
+/// A long search ends with its request.
+fn is_match(compiled: &CompiledRegex, text: &str) -> bool {
+    let Ok(is_found) = compiled.is_match(text, || {
+        stratum_memory::checkpoint();
+        Ok::<_, std::convert::Infallible>(())
+    });
+    is_found
 }
 
 impl Cell<'_> {

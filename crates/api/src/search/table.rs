@@ -12,7 +12,7 @@ use serde_json::Value;
 use stratum_search::{Cell, GROUPS_MAX, Order, Search, Stats, TIME_STEPS_MAX};
 
 use super::{
-    context::{Route, SearchContext, cast_to, unreadable},
+    context::{Route, SearchContext, cast_to, on_own_thread, unreadable},
     rows::{read_page, shown},
 };
 use crate::{
@@ -20,7 +20,7 @@ use crate::{
     sql::{Rows, type_name},
 };
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 pub(super) struct TableRequest {
     /// Of rows, for a query with neither `stats` nor `limit`. The default is 1,000.
     limit: Option<usize>,
@@ -86,13 +86,10 @@ async fn groups(context: &mut SearchContext, stats: &Stats) -> Result<RecordBatc
         (table, columns) = scan_groups(context, &stats).await?;
         context.search.replace_stats(stats.clone());
     }
-    let cells = Vec::from_iter(columns.iter().map(cells));
-    if !stats.can_filter(&cells) {
-        return Err(Failure::invalid(
-            "a text is too long to search with this pattern: make the pattern simpler, or put its `where` before `stats`",
-        ));
-    }
-    let rows = stats.finish(&cells);
+    // Its filters may search long texts with slow patterns.
+    let steps = stats.clone();
+    let finish = move || steps.finish(&Vec::from_iter(columns.iter().map(cells)));
+    let rows = on_own_thread(finish).await?;
     let rows = UInt64Array::from_iter_values(rows.into_iter().map(|row| row as u64));
     shown(
         &take_record_batch(&table, &rows).map_err(unreadable)?,

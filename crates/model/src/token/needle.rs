@@ -15,7 +15,11 @@ pub struct NoToken(String);
 
 /// One or more tokens with the separators between them, to be found whole, in any case.
 #[derive(Clone, Debug)]
-pub struct Needle(Finder<'static>);
+pub struct Needle {
+    finder: Finder<'static>,
+    /// The least distance between two of its matches, which may overlap: 2 for "a.a" in "a.a.a".
+    period: usize,
+}
 
 impl Needle {
     pub fn new(text: &str) -> Result<Self, NoToken> {
@@ -27,14 +31,17 @@ impl Needle {
             normal.iter().position(is_token),
             normal.iter().rposition(is_token),
         ) {
-            (Some(first), Some(last)) => Ok(Self(Finder::new(&normal[first..=last]).into_owned())),
+            (Some(first), Some(last)) => Ok(Self {
+                finder: Finder::new(&normal[first..=last]).into_owned(),
+                period: period(&normal[first..=last]),
+            }),
             _ => Err(NoToken(text.to_owned())),
         }
     }
 
     /// Normalized, in lower case, and from its first token to its last.
     pub fn as_bytes(&self) -> &[u8] {
-        self.0.needle()
+        self.finder.needle()
     }
 
     /// `scratch` is passed in so that a scan allocates once.
@@ -58,18 +65,39 @@ impl Needle {
         self.find_in_lower_case(text, 0).is_some()
     }
 
-    /// Likewise: where it first starts, at `from` or later.
+    /// Likewise: where it first starts, at `from` or later. It takes time in proportion to the text,
+    /// however the matches overlap.
     pub fn find_in_lower_case(&self, text: &[u8], mut from: usize) -> Option<usize> {
-        // Matches may overlap ("a.a" in "ba.a.a"), so each search resumes one byte on.
-        while let Some(found) = self.0.find(&text[from..]) {
-            let start = from + found;
-            if on_token_boundaries(text, start..start + self.as_bytes().len()) {
-                return Some(start);
+        let (length, period) = (self.as_bytes().len(), self.period);
+        let last_period = &self.as_bytes()[length - period..];
+        loop {
+            let mut start = from + self.finder.find(&text[from..])?;
+            // If the text goes on with the needle's last period, there is a match one period on.
+            loop {
+                if on_token_boundaries(text, start..start + length) {
+                    return Some(start);
+                } else if !text[start + length..].starts_with(last_period) {
+                    break;
+                }
+                start += period;
             }
-            from = start + 1;
+            // A nearer match would be a whole number of periods on (Fine and Wilf's theorem).
+            from = start + period.max(length - period);
         }
-        None
     }
+}
+
+/// The length less that of the longest border: a proper prefix that is also a suffix.
+fn period(needle: &[u8]) -> usize {
+    let (mut borders, mut border) = (vec![0; needle.len()], 0);
+    for at in 1..needle.len() {
+        while border > 0 && needle[at] != needle[border] {
+            border = borders[border - 1];
+        }
+        border += usize::from(needle[at] == needle[border]);
+        borders[at] = border;
+    }
+    needle.len() - border
 }
 
 fn on_token_boundaries(text: &[u8], found: Range<usize>) -> bool {
@@ -100,6 +128,19 @@ mod tests {
         check("110.2.0.17", "10.2.0.17", false);
         check("10.2.0.17:80", " 10.2.0.17. ", true);
         check("ba.a.a", "a.a", true);
+    }
+
+    proptest::proptest! {
+        #![proptest_config(proptest::prelude::ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn no_overlapping_match_is_skipped(needle in "a(a|\\.a){0,5}", text in "(a|\\.a|\\.){0,20}") {
+            let (found, text) = (Needle::new(&needle).unwrap(), text.as_bytes());
+            let is_at = |&at: &usize| {
+                text[at..].starts_with(needle.as_bytes()) && on_token_boundaries(text, at..at + needle.len())
+            };
+            proptest::prop_assert_eq!(found.find_in_lower_case(text, 0), (0..text.len()).find(is_at));
+        }
     }
 
     #[test]

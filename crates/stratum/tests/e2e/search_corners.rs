@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::bed::Bed;
 use crate::records::*;
-use crate::search::{ask, cells, line, post};
+use crate::search::{ask, cells, line};
 
 const MINUTE: u64 = 60 * SECOND;
 const BIG: i64 = 1_234_567_890_123_456_700;
@@ -306,15 +306,11 @@ async fn an_answer_says_how_far_its_relations_looked() {
 }
 
 #[tokio::test]
-async fn parse_reads_the_whole_of_a_long_line_or_refuses() {
-    let body = format!("{} took 1234 ms", "x".repeat(500_000));
+async fn parse_reads_the_whole_of_a_long_line() {
+    let body = format!("{}{} took 1234 ms", "x ".repeat(250_000), "x".repeat(1000));
     let bed = bed_with(&[(&body, "", "")]).await;
     let query = r#"| parse "took * ms" as took | stats max(took)"#;
     assert_eq!(table(&bed, "logs", query).await, json!([[1234.0]]));
-    let dear = json!({ "query": "| parse /(?<end>[a-z]{1000}) took/ | stats count(end)" });
-    let (status, refusal) = post(&bed, 0, "/table", dear).await;
-    assert!(
-        status == 400 && refusal.to_string().contains("too long"),
-        "{refusal}"
-    );
+    let wide = "| parse /(?<end>[a-z]{1000}) took/ | stats count(end)";
+    assert_eq!(table(&bed, "logs", wide).await, json!([[1]]));
 }

@@ -1,0 +1,161 @@
+//! Moves work that does not yield out of the way of other queries.
+//!
+//! A slow pattern can search one row group for minutes, within one poll of its task. It would keep a
+//! thread of the runtime and a CPU permit until its deadline, and a few such would keep them all. But
+//! it asks its [`crate::Interrupt`] as it goes, and that calls [`step_aside`]. Once the poll has used a
+//! time slice:
+//!
+//! 1. The runtime starts another thread in place of this one, and the scheduler adds a CPU permit.
+//! 2. This thread takes turns with the others that have stepped aside, on half the cores.
+//!
+//! The runtime can start only so many threads. Work that finds too many aside already is refused.
+
+use std::{cell::RefCell, pin::pin, sync::Arc, time::Duration};
+
+use nix::time::{ClockId, clock_gettime};
+use tokio::{
+    runtime::{Handle, RuntimeFlavor},
+    sync::OwnedSemaphorePermit,
+    task::block_in_place,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{CpuScheduler, QueryError, Result, cpu_scheduler::ExtraCore};
+
+/// An ordinary row group takes a few milliseconds.
+const TIME_SLICE: Duration = Duration::from_millis(200);
+/// Half of what a runtime may start. With none left to take a thread's place, its timers would stop.
+pub(crate) const THREADS_ASIDE_MAX: usize = 256;
+/// A thread that returned at once would take its place in the runtime back.
+const HANDOVER_TIME: Duration = Duration::from_millis(5);
+/// How often a thread that waits for its turn asks whether its work is still wanted.
+const LOOK_PERIOD: Duration = Duration::from_millis(50);
+
+thread_local! {
+    static CURRENT: RefCell<Option<Poll>> = const { RefCell::new(None) };
+}
+
+struct Poll {
+    scheduler: Arc<CpuScheduler>,
+    /// When its time slice began, by the wall's clock and by the thread's.
+    since: (Instant, Duration),
+    /// From when it first steps aside.
+    aside: Option<(OwnedSemaphorePermit, ExtraCore)>,
+    turn: Option<OwnedSemaphorePermit>,
+}
+
+/// Runs one poll of a query's task, and says how much CPU time it took.
+pub(crate) fn timed<T>(scheduler: &Arc<CpuScheduler>, poll: impl FnOnce() -> T) -> (T, Duration) {
+    struct End;
+    impl Drop for End {
+        fn drop(&mut self) {
+            CURRENT.take();
+        }
+    }
+    let (started, _end) = (cpu_time(), End);
+    CURRENT.set(Some(Poll {
+        scheduler: scheduler.clone(),
+        since: (Instant::now(), started),
+        aside: None,
+        turn: None,
+    }));
+    (poll(), cpu_time().saturating_sub(started))
+}
+
+/// Returns at once, unless this thread's poll has used a time slice. It then waits for its next turn,
+/// or until `check` fails.
+pub(crate) fn step_aside(now: Instant, check: impl Fn() -> Result<()>) -> Result<()> {
+    CURRENT.with_borrow_mut(|poll| {
+        let is_long = |it: &&mut Poll| {
+            now - it.since.0 >= TIME_SLICE && cpu_time() >= it.since.1 + TIME_SLICE
+        };
+        let Some(poll) = poll.as_mut().filter(is_long) else {
+            return Ok(());
+        };
+        let runtime = Handle::current();
+        if runtime.runtime_flavor() != RuntimeFlavor::MultiThread {
+            return Ok(());
+        }
+        let scheduler = &poll.scheduler;
+        if poll.aside.is_none() {
+            let thread = scheduler.threads_aside.clone().try_acquire_owned();
+            let thread = thread.map_err(|_| {
+                let message = "too many slow patterns are running on this node: simplify the pattern, or try again";
+                QueryError::Overloaded(message.to_owned())
+            })?;
+            poll.aside = Some((thread, scheduler.extra_core()));
+        }
+        poll.turn = None;
+        let wait = async {
+            sleep(HANDOVER_TIME).await;
+            let mut turn = pin!(scheduler.turns_aside.clone().acquire_owned());
+            loop {
+                match timeout(LOOK_PERIOD, &mut turn).await {
+                    Ok(turn) => return Ok::<_, QueryError>(turn.ok()),
+                    Err(_) => check()?,
+                }
+            }
+        };
+        poll.turn = block_in_place(|| runtime.block_on(wait))?;
+        poll.since = (Instant::now(), cpu_time());
+        Ok(())
+    })
+}
+
+/// By the thread's own clock. The wall's would count whatever interrupted it.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_memory::Governor;
+    use tokio::task::JoinSet;
+
+    use super::*;
+    use crate::Interrupt;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn searches_that_never_yield_keep_out_no_other_query() {
+        let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
+        let deadline = Instant::now() + Duration::from_mins(5);
+        let (interrupt, mut searches) = (Interrupt::at(deadline), JoinSet::<Result<()>>::new());
+        for _ in 0..3 {
+            let (account, interrupt) = (scheduler.open_account(), interrupt.clone());
+            let (started, has_started) = tokio::sync::oneshot::channel();
+            account.clone().spawn(&mut searches, async move {
+                let _permit = account.cpu_permit().await;
+                started.send(()).unwrap();
+                loop {
+                    interrupt.check()?;
+                }
+            });
+            has_started.await.unwrap();
+            assert!(Instant::now() < deadline, "it waited for the others to end");
+        }
+        drop(interrupt.on_drop());
+        assert_eq!(
+            searches.join_all().await,
+            [const { Err(QueryError::Deadline) }; 3]
+        );
+
+        // The node has one permit again.
+        let _only = scheduler.open_account().cpu_permit().await;
+        let second = scheduler.open_account();
+        assert!(timeout(LOOK_PERIOD, second.cpu_permit()).await.is_err());
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn a_slow_search_is_refused_before_the_runtime_is_out_of_threads() {
+        let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
+        let _others = (scheduler.threads_aside).try_acquire_many(THREADS_ASIDE_MAX as u32);
+        let interrupt = Interrupt::at(Instant::now() + Duration::from_mins(1));
+        let search = async move {
+            loop {
+                interrupt.check()?;
+            }
+        };
+        let outcome: Result<()> = scheduler.open_account().run(search).await;
+        assert!(matches!(outcome, Err(QueryError::Overloaded(_))));
+    }
+}
