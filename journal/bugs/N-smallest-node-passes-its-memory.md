@@ -1,21 +1,20 @@
 # N: A node of 128 MiB with every role passes its memory while it merges
 
-- **State:** open
-- **Test:** `tests::poison::known_issue_the_smallest_compactor_keeps_within_its_share` in `compact`
+- **State:** fixed
+- **Test:** `tests::poison::the_smallest_compactor_keeps_within_its_share` and `tests::poison::the_smallest_compactor_merges_wide_rows` in `compact`
 
 ## How it showed
 With `--memory 128MiB` and 50 MiB of 2 kB lines of prose, a node peaked at 133 and 143 MiB in two runs, and e3ae1b8 at 142. Four other kinds of wide rows stayed
 within 128 MiB, and all five within 256.
 
 ## Cause
-A merge of two small files may take 60 MiB (`Limits::LONE_JOB_BYTES_MIN`), so every compactor may hold that much. Such a node can spare 34.
+A merge of two small files with full row groups may take 60 MiB, so every compactor was allowed that much. Such a node can spare 34.
 
 ## Fix
-Not attempted yet. Stopping jobs at 34 MiB would leave full row groups unmerged. Either small compactors write smaller row groups, or a node that merges beside other
-roles needs a higher least `--memory`.
+Jobs are stopped at what their node can spare. So that merges still fit, a compactor ends a row group at an eighth of that.
+
+The same prose now peaks at 124 MiB, against 144 just before. Short lines, stack traces and rows of 60 attributes peak at 115, 90 and 96. No data file was set aside, and the counts were exact.
 
 ## Cost
-None.
-
-## Still open
-A node with every role and less than about 200 MiB of `--memory` can pass it while it merges wide rows: by 15 MiB in the worst run. Give such a node 256 MiB.
+A compactor whose jobs may hold under 128 MiB writes smaller row groups of wide rows. On the smallest node more summaries of prose stay unmerged: 6 in that run, against 2.
+Files with full row groups, which a larger node or an earlier release wrote, may be set aside by it. They stay readable.

@@ -23,7 +23,7 @@ use crate::{
     Config, RetentionRule,
     backlog::Backlog,
     error::JobError,
-    policy::{self, Job, Limits},
+    policy::{self, Job},
     slots::{self, Slot},
     watchlist::Watchlist,
     worker::Worker,
@@ -85,7 +85,7 @@ impl Compactor {
     /// Jobs are started by estimates, within the configured memory. This lets them really hold so many
     /// `bytes` before any is stopped.
     pub fn with_peak_memory(mut self, bytes: u64) -> Self {
-        self.worker.memory = Pool::new(bytes.max(Limits::LONE_JOB_BYTES_MIN));
+        self.worker.memory = Pool::new(bytes);
         self
     }
 

@@ -65,12 +65,13 @@ pub(crate) fn merge(
     keep_since: Nanos,
     rules: &[RetentionRule],
     limits: Limits,
+    group_bytes_max: usize,
 ) -> Result<Vec<Output>, FormatError> {
     let files = match job.inputs[0].object.kind {
         Kind::Index => merge_indexes(inputs, should_cut(job, limits))?,
         Kind::Rollup => merge_rollups(inputs, should_cut(job, limits))?,
         Kind::Summary => merge_summaries(inputs, should_cut(job, limits))?,
-        Kind::Data => return merge_data(job, inputs, keep_since, rules, limits),
+        Kind::Data => return merge_data(job, inputs, keep_since, rules, limits, group_bytes_max),
     };
     let output = |file| Output::derived(file, job, job.inputs[0].rederiving);
     Ok(files.into_iter().map(output).collect())
@@ -82,6 +83,7 @@ fn merge_data(
     keep_since: Nanos,
     rules: &[RetentionRule],
     limits: Limits,
+    group_bytes_max: usize,
 ) -> Result<Vec<Output>, FormatError> {
     let times = match job.step {
         Step::First => sample_times(inputs, TIMES_SAMPLED)?,
@@ -103,6 +105,7 @@ fn merge_data(
         let takes = |service: &str, severity: Severity| class_of(rules, service, severity) == class;
         let options = MergeOptions {
             keep_since,
+            group_bytes_max,
             window_of: &|time| cuts.window_of(time),
             range_of: &|window, service| cuts.range_of(window, service),
             takes: sorts.then_some(&takes),

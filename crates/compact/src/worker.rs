@@ -49,7 +49,7 @@ impl Worker {
             store,
             limits: Limits::within(config.memory_bytes),
             cores: Arc::new(Semaphore::new(config.cores)),
-            memory: Pool::new(config.memory_bytes.max(Limits::LONE_JOB_BYTES_MIN)),
+            memory: Pool::new(config.memory_bytes),
             rules: Arc::default(),
         }
     }
@@ -175,11 +175,11 @@ impl Worker {
         wants_core.store(true, Relaxed);
         let _core = self.cores.acquire().await;
         let (step, started) = (job.name(), Instant::now());
-        let priority = job.step;
+        let (priority, group_bytes) = (job.step, Limits::group_bytes(self.memory.bytes_max()));
         let work = move || {
             let outputs = match rate {
                 Some(rows_per_second) => derive(&job, &inputs, keep_since, rows_per_second),
-                None => merge(&job, &inputs, keep_since, &rules, limits),
+                None => merge(&job, &inputs, keep_since, &rules, limits, group_bytes),
             };
             let outputs = outputs.map_err(|error| with_reply(error, &inputs))?;
             drop(inputs);

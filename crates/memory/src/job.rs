@@ -70,6 +70,11 @@ impl Pool {
         Arc::new(Self { bytes_max, held })
     }
 
+    /// What its jobs may hold together.
+    pub fn bytes_max(&self) -> u64 {
+        self.bytes_max
+    }
+
     /// For a job that is not stopped while it holds no more than `reserved` bytes. The caller keeps
     /// the reservations of several jobs within the pool.
     pub fn open(self: &Arc<Self>, reserved: u64) -> Arc<Account> {

@@ -34,8 +34,8 @@ pub(crate) struct Limits {
 impl Limits {
     /// Each input is a GET, and a key in the swap that the catalog commits at once.
     pub const INPUTS_MAX: usize = 256;
-    /// What a merge of two small files takes. A compactor with a smaller budget borrows the rest,
-    /// for one job at a time.
+    /// The estimate for a merge of two small files with full row groups. A compactor with a smaller
+    /// budget still starts such a job, alone. It writes small row groups, so the job holds less.
     pub const LONE_JOB_BYTES_MIN: u64 = 60 << 20;
 
     /// For a compactor with this much memory. The largest merge leaves room for small ones beside
@@ -52,6 +52,12 @@ impl Limits {
             memory_bytes,
             job_memory_bytes,
         }
+    }
+
+    /// The most that a row group may have, if jobs may really hold `pool_bytes`. A merge of a pair
+    /// has three open, and as many again while it encodes one and reads it back.
+    pub fn group_bytes(pool_bytes: u64) -> usize {
+        (pool_bytes / 8) as usize
     }
 
     /// For first merges and summaries, which must find room beside the largest merge.

@@ -33,7 +33,7 @@ fn run(step: Step, inputs: &[Stored]) -> Vec<Stored> {
     let job = Job::new(step, &Vec::from_iter(inputs.iter().map(|it| &it.0)));
     let outputs = match step {
         Step::Summarize => derive(&job, inputs, 0, 1e6),
-        _ => merge(&job, inputs, 0, &[], Limits::within(8 << 30)),
+        _ => merge(&job, inputs, 0, &[], Limits::within(8 << 30), usize::MAX),
     };
     outputs
         .unwrap()

@@ -18,20 +18,24 @@ impl Cluster {
     /// Runs each job on a new compactor, which knows only what the catalog says. Returns the step and
     /// the number of inputs of those that were stopped for their memory.
     async fn settle_with_restarts(&self) -> Vec<(Step, usize)> {
+        self.settle_within(MEMORY_BYTES).await
+    }
+
+    async fn settle_within(&self, memory_bytes: u64) -> Vec<(Step, usize)> {
         let mut stopped = Vec::new();
         loop {
             let snapshot = self.snapshot().await;
             let all = Vec::from_iter(Kind::ALL.into_iter().flat_map(|it| entries(&snapshot, it)));
             let (now, limits) = (
                 self.catalog.clock().unwrap().now,
-                Limits::within(MEMORY_BYTES),
+                Limits::within(memory_bytes),
             );
             let jobs = policy::plan(&all, now, limits, &mut LongAfter);
             if jobs.is_empty() {
                 return stopped;
             }
             for job in jobs {
-                let worker = self.worker(MEMORY_BYTES);
+                let worker = self.worker(memory_bytes);
                 match worker.run(&job, 0, false, &Default::default()).await {
                     Err(JobError::Memory(_)) => stopped.push((job.step, job.inputs.len())),
                     outcome => outcome.unwrap(),
@@ -175,14 +179,26 @@ async fn a_file_of_very_many_days_is_merged_some_days_at_a_time() {
 
 /// That is what a node with every role and `--memory 128MiB` can spare for merges.
 #[tokio::test]
-#[should_panic(expected = "a job may hold more than its node can spare")]
-async fn known_issue_the_smallest_compactor_keeps_within_its_share() {
+async fn the_smallest_compactor_keeps_within_its_share() {
     let memory = Cluster::start().await.worker(34 << 20).memory;
     let outcome = memory.open(0).charge(50 << 20);
     assert!(
         outcome.is_err(),
         "a job may hold more than its node can spare"
     );
+}
+
+#[tokio::test]
+async fn the_smallest_compactor_merges_wide_rows() {
+    let (cluster, line) = (Cluster::start().await, "some prose ".repeat(180));
+    for file in 0..12 {
+        let line = |row: Nanos| cluster.line(100 * row + file, format!("{line}{row}"));
+        cluster.flush_logs((0..1500).map(line)).await;
+    }
+    assert_eq!(cluster.settle_within(34 << 20).await, []);
+    let snapshot = cluster.snapshot().await;
+    assert_eq!(cluster.rolled_up(&snapshot).await, 18_000);
+    assert_eq!(entries(&snapshot, Kind::Data).count(), 1);
 }
 
 /// Each compactor ends in the middle of its job, as one does that is killed.

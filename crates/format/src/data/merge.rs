@@ -32,6 +32,8 @@ pub struct MergeOptions<'a> {
     pub window_of: &'a dyn Fn(Nanos) -> TimeRange,
     /// A file ends with the row group that passes this, and the window goes on in another.
     pub file_bytes_max: u64,
+    /// A row group ends when its rows have so many bytes, unless it would end sooner anyway.
+    pub group_bytes_max: usize,
     /// The number of the range that a service lies in, within a window. No output has two ranges.
     pub range_of: &'a dyn Fn(TimeRange, &str) -> usize,
     /// For a first merge: which rows it takes, by service and severity. `None` for all.
@@ -46,6 +48,7 @@ impl MergeOptions<'_> {
         keep_since: Nanos::MIN,
         window_of: &|time| TimeRange::window(time, DAY),
         file_bytes_max: u64::MAX,
+        group_bytes_max: usize::MAX,
         range_of: &|_, _| 0,
         takes: None,
     };
@@ -252,7 +255,13 @@ impl Outputs<'_> {
         if self.open.get(&window).is_some_and(|open| open.0 != range) {
             self.end_file(window)?;
         }
-        let new = || (range, FileWriter::new(self.schema.clone(), purpose));
+        let new = || {
+            let writer = FileWriter::new(self.schema.clone(), purpose);
+            (
+                range,
+                writer.with_groups_up_to(self.options.group_bytes_max),
+            )
+        };
         let (_, writer) = self.open.entry(window).or_insert_with(new);
         let appended = append(writer)?;
         if writer.bytes_written() >= self.options.file_bytes_max {

@@ -57,6 +57,7 @@ pub(super) struct FileWriter {
     open_group: GroupBuilder,
     /// Bytes of text, before compression.
     open_weight: usize,
+    group_weight_max: usize,
     /// The greatest so far.
     group_bytes: u32,
     /// Their times are known only when the group closes.
@@ -96,6 +97,7 @@ impl FileWriter {
                 prose_effort,
             },
             open_weight: 0,
+            group_weight_max: GROUP_WEIGHT_MAX,
             group_bytes: 0,
             open_segments: Vec::new(),
             open_group: GroupBuilder::new(&schema.layout, filters),
@@ -111,6 +113,12 @@ impl FileWriter {
             service_rows: 0,
             schema,
         }
+    }
+
+    /// Ends row groups of large records sooner than usual.
+    pub fn with_groups_up_to(mut self, bytes: usize) -> Self {
+        self.group_weight_max = bytes.clamp(1, GROUP_WEIGHT_MAX);
+        self
     }
 
     pub fn bytes_written(&self) -> u64 {
@@ -169,7 +177,7 @@ impl FileWriter {
 
         let length = stretch.min(self.group_rows_max() - rows);
         let (mut count, mut severities) = (0, Severities::default());
-        while count < length && self.open_weight < GROUP_WEIGHT_MAX {
+        while count < length && self.open_weight < self.group_weight_max {
             let place = &places[count];
             self.open_weight += sources[place.source as usize].weight(place.row);
             (count, severities) = (count + 1, severities.with(severity(place)));
@@ -219,7 +227,7 @@ impl FileWriter {
         };
         self.filters == Filters::Words
             && (2 * only.end as usize >= self.group_rows_max()
-                || 2 * self.open_weight >= GROUP_WEIGHT_MAX)
+                || 2 * self.open_weight >= self.group_weight_max)
     }
 
     /// No row so far may be of a later service. An open group of the same service stays open.
