@@ -147,8 +147,8 @@ struct Inner {
     peers: Arc<QueryPeers>,
     interest: Arc<Interest>,
     sql: SqlRunner,
-    /// This and the next are shared among tenants, and their people. A tenant's SQL counts as another
-    /// tenant, so that it cannot keep out searches.
+    /// This and the next are shared among tenants, and their people. A tenant's searches, its SQL and
+    /// its traces by id each count as a tenant, so that none can keep out the others.
     admitted: Arc<FairPool>,
     running: Arc<FairSemaphore>,
     _prefetch: AbortOnDropHandle<()>,
@@ -184,10 +184,9 @@ impl Terms {
 impl Engine {
     /// It opens new files ahead of queries, in a task on the current runtime.
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
-        // The rest is slack for what the pool cannot see: batches in passing, and answers being
-        // written.
-        let [pool_bytes, read_ahead_bytes, footer_bytes] =
-            [7, 3, 3].map(|sixteenths| config.memory_bytes / 16 * sixteenths);
+        // Batches in passing, and answers being written, are bounded only by the governor.
+        let [pool_bytes, read_ahead_bytes, decoded_bytes, footer_bytes] =
+            [7, 3, 3, 3].map(|sixteenths| config.memory_bytes / 16 * sixteenths);
         let runtime = RuntimeEnvBuilder::new()
             .with_memory_pool(Arc::new(GreedyMemoryPool::new(pool_bytes)))
             .with_temp_file_path(config.spill_dir.clone())
@@ -209,6 +208,7 @@ impl Engine {
             store,
             memory: QueryMemory::new(pool_bytes, runtime.clone()),
             read_ahead: ReadAhead::new(read_ahead_bytes),
+            decoded_ahead: ReadAhead::new(decoded_bytes),
             aggregate_cache: AggregateCache::new(config.cache_bytes),
 
             repairs: Repairs::new(catalog.clone()),
@@ -540,8 +540,13 @@ impl Engine {
                 "this node cannot reach the catalog: try another ({error})"
             ))
         };
+        let class = match terms.kind {
+            "sql" | "sql_stream" => "sql",
+            "trace" => "trace",
+            _ => "search",
+        };
         let owner = Owner {
-            tenant: format!("{tenant} {}", terms.kind.starts_with("sql")).into(),
+            tenant: format!("{tenant} {class}").into(),
             person: self.1.person.clone(),
         };
         let _admitted = admitted.try_take(owner.clone(), 1).ok_or_else(overloaded)?;
@@ -638,6 +643,11 @@ impl Engine {
             earlier.get_or_init(|| version);
         }
         is_stale || earlier.get() == Some(&version)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn resources(&self) -> Arc<Resources> {
+        self.0.resources.clone()
     }
 
     #[cfg(test)]

@@ -39,6 +39,9 @@ pub struct Resources {
     pub footers: FooterCache,
     pub memory: QueryMemory,
     pub read_ahead: ReadAhead,
+    /// For what is decoded from summaries, and held while their cells are fetched. It is kept apart
+    /// because a small node answers only as fast as its `read_ahead` comes free.
+    pub decoded_ahead: ReadAhead,
     /// `None` if caching is off.
     pub aggregate_cache: Option<AggregateCache>,
 

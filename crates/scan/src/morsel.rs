@@ -363,6 +363,14 @@ impl Reading<'_> {
         Ok(None)
     }
 
+    /// Lets others have its CPU permit while it waits.
+    pub async fn without_core<T>(&mut self, wait: impl Future<Output = T>) -> T {
+        self.permit = None;
+        let outcome = wait.await;
+        self.permit = Some(self.morsel.account.cpu_permit().await);
+        outcome
+    }
+
     /// Makes another row group ready, unless none is left.
     async fn fetch(&mut self) -> Result<bool> {
         if self.ready.is_empty() && !self.waiting.is_empty() {

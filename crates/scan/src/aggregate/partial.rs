@@ -1,6 +1,8 @@
 //! Aggregates the rows of one morsel: by counting, or else by DataFusion's own first half of the
 //! aggregation.
 
+use std::{slice, sync::OnceLock};
+
 use arrow::{
     array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch},
     compute::concat_batches,
@@ -12,16 +14,19 @@ use itertools::Itertools;
 use stratum_format::{Column, Fixed};
 use stratum_model::{Digest, TimeRange};
 use stratum_plan::{Measure, Scalar, ScanRequest};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use super::{
     AggregateCache, Operators, operators::SLICE_BYTES_MAX, percentile, weighted::Weighted,
     widened::weighted_sums,
 };
 use crate::{
-    Compiler, Interrupt, Morsel, Result, buckets::Buckets, compacted, projection::Projection,
-    pruner::Candidate, slices,
+    Compiler, Interrupt, Morsel, Result, Selected, buckets::Buckets, compacted, morsel::Reading,
+    projection::Projection, pruner::Candidate, slices,
 };
+
+/// A morsel's states are *bulky* if they take more, as when nearly every row is a group.
+const BULKY_BYTES: usize = 4 << 20;
 
 /// The keys and measures of a request, compiled.
 pub(crate) struct Aggregation {
@@ -34,6 +39,8 @@ pub(crate) struct Aggregation {
     timeless: Vec<Column>,
     /// The same for any two requests that make the same states of the same rows.
     pub(super) fingerprint: Digest,
+    /// Set once some states were bulky.
+    bulky_turns: OnceLock<Semaphore>,
 }
 
 impl Aggregation {
@@ -57,6 +64,7 @@ impl Aggregation {
             measures: request.output.parts().1.to_vec(),
             operators,
             fingerprint,
+            bulky_turns: OnceLock::new(),
         })
     }
 
@@ -68,31 +76,49 @@ impl Aggregation {
         }
     }
 
+    /// Bulky states are made far faster than they are merged, and take ten times the bytes that were
+    /// fetched for them. So they are sent only into an empty queue, and after the first of them, a
+    /// morsel must have one of a few turns from its decoding until its states are sent.
     pub async fn deliver(
         &self,
         morsel: &Morsel,
         results: &mpsc::Sender<RecordBatch>,
     ) -> Result<()> {
-        let (scan, groups) = (morsel.scan.clone(), morsel.group_count());
-        let states = match scan
-            .query
-            .resources
-            .aggregate_cache
-            .as_ref()
-            .zip(self.key(morsel))
-        {
-            None => self.aggregate(morsel).await?,
+        let (output, mut postponed) = (|it: &_| self.columns(it), None);
+        let unless_bulky = async {
+            let mut reading = morsel.read(&output);
+            let first = reading.next().await?;
+            if let Some(turns) = self.bulky_turns.get() {
+                // Not here, where other queries may be waiting for the same states.
+                postponed = Some((turns, first, reading));
+                return Ok((self.concat(&[])?, false));
+            }
+            Ok((self.aggregate(morsel, first, reading).await?, true))
+        };
+        let (mut states, was_cached) = match self.place(morsel) {
+            None => (unless_bulky.await?.0, false),
             Some((cache, key)) => {
-                let (states, was_cached) = cache
-                    .get_or_compute(key, morsel.account.is_large(), self.aggregate(morsel))
-                    .await?;
-                scan.counters
-                    .row_groups_from_cache
-                    .add(if was_cached { groups } else { 0 });
-                states
+                let is_large = morsel.account.is_large();
+                cache.get_or_compute_if(key, is_large, unless_bulky).await?
             }
         };
-        if states.num_rows() > 0 {
+        let groups = if was_cached { morsel.group_count() } else { 0 };
+        morsel.scan.counters.row_groups_from_cache.add(groups);
+
+        let _turn;
+        if let Some((turns, first, mut reading)) = postponed {
+            _turn = reading.without_core(turns.acquire()).await;
+            states = self.aggregate(morsel, first, reading).await?;
+            self.cache(morsel, slice::from_ref(&states))?;
+        }
+        if states.get_array_memory_size() > BULKY_BYTES {
+            let turns = morsel.scan.query.resources.cores.div_ceil(2);
+            self.bulky_turns.get_or_init(|| Semaphore::new(turns));
+            let whole_queue = results.reserve_many(results.max_capacity()).await;
+            if let Some(place) = whole_queue.ok().and_then(|mut it| it.next()) {
+                place.send(states);
+            }
+        } else if states.num_rows() > 0 {
             let _ = results.send(states).await;
         }
         Ok(())
@@ -182,14 +208,18 @@ impl Aggregation {
         each.map(|slice| vec![slice]).collect()
     }
 
-    async fn aggregate(&self, morsel: &Morsel) -> Result<RecordBatch> {
-        let (query, output) = (&morsel.scan.query, |it: &_| self.columns(it));
-        // Its permit lasts to the end, or every morsel in flight could be left waiting with its rows
-        // decoded.
-        let mut reading = morsel.read(&output);
+    /// `next` is what the `reading` gave last. Its permit lasts to the end, or every morsel in flight
+    /// could be left waiting with its rows decoded.
+    async fn aggregate(
+        &self,
+        morsel: &Morsel,
+        mut next: Option<(usize, Selected)>,
+        mut reading: Reading<'_>,
+    ) -> Result<RecordBatch> {
+        let query = &morsel.scan.query;
         let takes_weights = self.measures.iter().all(Measure::takes_weights);
         let (mut states, mut uncounted) = (Vec::new(), Vec::new());
-        while let Some((place, mut rows)) = reading.next().await? {
+        while let Some((place, mut rows)) = next {
             if let Some(buckets) = self.buckets {
                 rows.round_times(buckets, morsel.candidates[place].wanted_times())?;
             }
@@ -201,6 +231,8 @@ impl Aggregation {
                 Some(mut counted) => states.push(self.states(&mut counted, &query.interrupt)?),
                 None => uncounted.push(self.input.project(&mut rows, &query.interrupt)?),
             }
+            drop(rows);
+            next = reading.next().await?;
         }
         for rows in self.runs_of(uncounted) {
             let rows = stream::iter(rows).map(Ok).boxed();

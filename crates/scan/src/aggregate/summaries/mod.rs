@@ -5,6 +5,9 @@
 //! reads all that it needs, and only then gives the states of those that it has settled. A tile that needs no
 //! scan is cached under its summaries, so a dashboard that many have open is counted once.
 //!
+//! The first two steps cannot spill. So a tile that outgrows the memory pool is counted again with no
+//! other beside it, and if it is still too large, all of it is left to the scan.
+//!
 //! Invariant: one service's period is settled by one step, whole. So a step that meets damage has
 //! given nothing, and leaves all that it took to the scan. The parts of a summary merge at different
 //! times, so they need not have the same gaps, and a step applies those that it meets only to what it
@@ -28,7 +31,7 @@ use stratum_plan::{
     summaries::{LeafKind, Ledger, Pending, Place, SummaryPlan, Tile},
 };
 use tokio::{
-    sync::{Semaphore, mpsc},
+    sync::{RwLock, Semaphore, mpsc},
     task::JoinSet,
 };
 
@@ -52,6 +55,8 @@ pub(crate) struct SummaryScan {
     services: Option<Vec<String>>,
     /// For the tasks that go ahead without memory from the pool, one for each core.
     unreserved: Arc<Semaphore>,
+    /// Shared by the tiles that are being counted, unless one needs all of the query's memory.
+    counting: RwLock<()>,
     results: mpsc::Sender<RecordBatch>,
     unsettled: Option<Unsettled>,
 }
@@ -117,6 +122,7 @@ impl SummaryScan {
                 buckets: OnceLock::new(),
                 services,
                 unreserved: Semaphore::new(query.resources.cores).into(),
+                counting: RwLock::default(),
                 results,
                 unsettled,
             });
@@ -160,7 +166,7 @@ impl SummaryScan {
         let mut missing = Pending::default();
         let count = async {
             let states;
-            (states, missing) = self.count(tile).await?;
+            (states, missing) = self.count_in_memory(tile).await?;
             Ok((states, missing.is_empty()))
         };
         let states = match self
@@ -221,6 +227,23 @@ impl SummaryScan {
         outdated
             .map(|it| query.resources.repairs.report_outdated(it))
             .is_some()
+    }
+
+    /// As [`Self::count`], but a tile that is too large is no failure.
+    async fn count_in_memory(self: &Arc<Self>, tile: Tile) -> Result<(RecordBatch, Pending)> {
+        let shared = self.counting.read().await;
+        match self.count(tile).await {
+            Err(QueryError::TooLarge(_)) => drop(shared),
+            outcome => return outcome,
+        }
+        let _alone = self.counting.write().await;
+        match self.count(tile).await {
+            Err(QueryError::TooLarge(_)) => {
+                let all = Pending::everywhere(tile.periods_in(tile.times));
+                Ok((self.aggregation.concat(&[])?, all))
+            }
+            outcome => outcome,
+        }
     }
 
     /// The states of what summaries settle, and what is left.

@@ -26,7 +26,7 @@ use super::{
     classes::{BucketClass, Classified, Stream},
     patterns::Content,
 };
-use crate::{Lease, QueryError, Result};
+use crate::{Lease, QueryError, ReadAhead, Result};
 
 const TASK_BYTES_MAX: usize = 2 << 20;
 const TASKS_AT_ONCE_MAX: usize = 48;
@@ -163,12 +163,12 @@ impl SummaryScan {
         let (query, (entry, footer)) = (&self.scan.query, &task.object);
         let damaged = |damage: Damage| QueryError::from(footer.damaged(damage));
         let entries = Vec::from_iter(task.segments.iter().map(|it| &it.1));
-        let mut room = Room::default();
+        let (mut room, decoded_ahead) = (Room::default(), &query.resources.decoded_ahead);
         let of_header = |it: &&SegmentEntry| {
             BYTES_PER_SEGMENT + it.header().length as usize * BYTES_PER_HEADER_BYTE
         };
-        self.make_room(&mut room, entries.iter().map(of_header).sum())
-            .await;
+        let bytes = entries.iter().map(of_header).sum();
+        self.make_room(&mut room, decoded_ahead, bytes).await;
         let segments = query
             .resources
             .footers
@@ -190,8 +190,8 @@ impl SummaryScan {
             let templates = segment.template_extents().filter(|_| reads_templates);
             segment.contents() * each + templates.map(|it| it.length as usize).sum::<usize>()
         };
-        self.make_room(&mut room, wanted.iter().map(|it| of_contents(it.0)).sum())
-            .await;
+        let bytes = wanted.iter().map(|it| of_contents(it.0)).sum();
+        self.make_room(&mut room, decoded_ahead, bytes).await;
         let truths = self
             .judge_templates(task, &Vec::from_iter(wanted.iter().map(|it| it.0)))
             .await?;
@@ -244,7 +244,8 @@ impl SummaryScan {
         let extents = Vec::from_iter(readings.iter().flat_map(|it| it.0.extents()));
         let sums: usize = readings.iter().map(|it| it.0.sums_max()).sum();
         let fetched: usize = extents.iter().map(|it| it.length as usize).sum();
-        self.make_room(&mut room, fetched + sums * BYTES_PER_SUM)
+        let bytes = fetched + sums * BYTES_PER_SUM;
+        self.make_room(&mut room, &query.resources.read_ahead, bytes)
             .await;
         let mut blocks = self
             .fetch_extents(entry, &extents)
@@ -329,9 +330,8 @@ impl SummaryScan {
 
     /// Sets memory aside for a task's next step. If there is none, the scan's tasks go a few at a time.
     /// Whoever has such a turn keeps it to the end, and so never waits for memory again.
-    async fn make_room(&self, room: &mut Room, bytes: usize) {
-        let query = &self.scan.query;
-        let try_lease = || query.resources.read_ahead.try_lease(&query.account, bytes);
+    async fn make_room(&self, room: &mut Room, pool: &ReadAhead, bytes: usize) {
+        let try_lease = || pool.try_lease(&self.scan.query.account, bytes);
         let mut lease = try_lease();
         if lease.is_none() && room.turn.is_none() {
             let turn = self.unreserved.clone().acquire_owned().await;

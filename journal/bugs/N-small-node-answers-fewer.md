@@ -1,0 +1,26 @@
+# N: An overloaded node of 1 GiB fails more queries than it did at e3ae1b8
+
+- **State:** partly fixed
+- **Test:** `tests::memory::a_count_over_many_services_leaves_others_room_to_read_ahead` and `tests::memory::a_trace_by_id_does_not_wait_for_a_place_behind_searches` in `query`.
+  What is open is a rate, which `stratum-lab bench` shows and no test in the suite does.
+
+## How it showed
+With 200 people on `wide`, [17 scans failed where 1 had](../cost-of-fixes.md). On both commits a trace by id waited as long as any search: 25 s on a busy machine.
+
+## Cause
+No scan was refused. Each that failed had shown nothing in 10 s, on a node where all searches queue for 15 places. The median wait was 7 s already, so a small loss of throughput takes many past the limit.
+A query there computes for 50 to 100 ms, and waits about a second for the bucket, since the node has 32 MiB to read ahead in.
+
+1. [M02](M02-ordinary-queries-exhaust-the-node.md) charged what is decoded from summaries to that same pool, for three round trips. A count over 3,000 services took all of it.
+2. Writes and merges have become dearer, so on a node that is short of processor more files are unmerged, and each query reads more of them.
+
+## Fix
+What is decoded from summaries has a pool of its own. A query that reads summaries then waited 5.1 ms for the bucket for each of its GETs, against 6.4 before and 4.8 at e3ae1b8, in one run each.
+Traces by id count as a tenant of their own among the places to run, as SQL does. Their median wait in that crowd fell from 25 s to 0.4.
+
+## Cost
+Queries may hold a further 3/16 of their share of `--memory`, which had been slack.
+
+## Still open
+The second cause. In [the runs](../memory-runs.md), on a machine so busy that nodes had little over one core, more everyday queries ran out of time than at e3ae1b8 on `dense`.
+The quiet run that showed the 17 scans was not repeated. Give a crowd of 200 more than 1 GiB, or nodes that do not ingest.
