@@ -18,6 +18,7 @@ mod openapi;
 mod otlp;
 mod progressive;
 mod reply_budget;
+mod reruns;
 mod routes;
 mod search;
 mod sql;

@@ -12,6 +12,7 @@ use std::{
 use http::StatusCode;
 use stratum_catalog::Catalog;
 use stratum_ingest::Ingester;
+use stratum_memory::Meter;
 use stratum_query::{Engine, FairPool, QueryError, TIMEOUT_DEFAULT};
 use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
@@ -23,6 +24,7 @@ use crate::{
     failure::Failure,
     forwarding::time_spent,
     reply_budget::ReplyBudget,
+    reruns::Reruns,
 };
 
 /// A stream whose reader stalls holds a queue of decoded row groups, which no budget counts. The
@@ -59,6 +61,7 @@ pub struct Queries {
     pub(crate) replies: ReplyBudget,
     pub(crate) large_streams: Arc<FairPool>,
     bodies: Arc<FairPool>,
+    reruns: Arc<Reruns>,
     runtime: Handle,
 }
 
@@ -67,6 +70,7 @@ impl Queries {
     /// they are sent, share `reply_bytes`, and their bodies half as much.
     pub fn new(engine: Engine, runtime: Handle, reply_bytes: usize) -> Self {
         Self {
+            reruns: Reruns::new(engine.clone()).into(),
             engine,
             replies: ReplyBudget::new(reply_bytes),
             large_streams: FairPool::new(LARGE_STREAMS_MAX),
@@ -167,28 +171,30 @@ impl Node {
     /// As [`Self::query_within`], for an API that has no way to ask for a timeout.
     pub(crate) async fn query<T: Send + 'static, F>(
         &self,
-        query: impl FnOnce(Queries) -> F,
+        query: impl FnOnce(Queries) -> F + Clone,
     ) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
-        self.query_within(self.timeout(None)?, query).await
+        self.query_within(self.timeout(None)?, || true, query).await
     }
 
     /// Runs `query`, and the writing of its reply, on the runtime for queries. Dropping the future
-    /// stops it.
+    /// stops it. If the node runs short of memory, a copy of it runs later, unless it cannot
+    /// `start_again`.
     ///
     /// It fails soon after `timeout`. The engine keeps the deadline too, but on threads of lower
     /// priority than writes, where its timer can be seconds late.
     pub(crate) async fn query_within<T: Send + 'static, F>(
         &self,
         timeout: Duration,
-        query: impl FnOnce(Queries) -> F,
+        start_again: impl Fn() -> bool,
+        query: impl FnOnce(Queries) -> F + Clone,
     ) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
-        self.query_cut_off_after(timeout + DEADLINE_GRACE, query)
+        self.query_cut_off_after(timeout + DEADLINE_GRACE, start_again, query)
             .await
     }
 
@@ -196,7 +202,8 @@ impl Node {
     pub(crate) async fn query_cut_off_after<T: Send + 'static, F>(
         &self,
         time: Duration,
-        query: impl FnOnce(Queries) -> F,
+        start_again: impl Fn() -> bool,
+        query: impl FnOnce(Queries) -> F + Clone,
     ) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>> + Send + 'static,
@@ -207,25 +214,33 @@ impl Node {
             .queries
             .as_ref()
             .ok_or_else(|| lacks_role("query"))?;
-        let mut for_person = Queries {
-            engine: queries
-                .engine
-                .for_request(PERSON.try_get().unwrap_or_default()),
-            ..queries.clone()
+        let (person, owner) = (
+            PERSON.try_get().unwrap_or_default(),
+            OWNER.try_get().unwrap_or_default(),
+        );
+        let attempt_owner = owner.clone();
+        let attempt = move |meter: Meter| {
+            let mut for_person = Queries {
+                engine: queries.engine.for_request(person.clone()),
+                ..queries.clone()
+            };
+            for_person.replies.deadline = Some(deadline);
+            for_person.replies.owner = attempt_owner.clone();
+            // Aborting the task would not reach work that never yields, or that has a thread of its own.
+            let stop = meter.stop_on_drop();
+            let work = meter.scope(Box::pin(query.clone()(for_person).in_current_span()));
+            let task = AbortOnDropHandle::new(queries.runtime.spawn(work));
+            async move {
+                let _stop = stop;
+                task.await
+                    .map_err(|error| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error))?
+                    .map_err(QueryError::from)?
+            }
         };
-        for_person.replies.deadline = Some(deadline);
-        for_person.replies.owner = OWNER.try_get().unwrap_or_default();
-        // Aborting the task would not reach work that never yields, or that has a thread of its own.
-        let meter = queries.engine.meter();
-        let _stop = meter.stop_on_drop();
-        let work = meter.scope(Box::pin(query(for_person).in_current_span()));
-        let task = AbortOnDropHandle::new(queries.runtime.spawn(work));
-        let outcome = tokio::time::timeout_at(deadline, task)
+        let attempts = queries.reruns.run(&owner, deadline, start_again, attempt);
+        tokio::time::timeout_at(deadline, attempts)
             .await
-            .map_err(|_| QueryError::Deadline)?;
-        outcome
-            .map_err(|error| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error))?
-            .map_err(QueryError::from)?
+            .map_err(|_| QueryError::Deadline)?
     }
 
     fn parts(&self) -> Result<&Parts, Failure> {

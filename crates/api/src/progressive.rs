@@ -49,6 +49,11 @@ impl<S: Sync> FromRequest<S> for QueryBody {
     }
 }
 
+/// For [`crate::Node::query_within`].
+pub fn start_again(watch: Option<Watch>) -> impl Fn() -> bool {
+    move || watch.as_ref().is_none_or(Watch::start_again)
+}
+
 /// Whether a route can answer in lines.
 pub fn is_offered(route: &str) -> bool {
     // A tail waits for rows. It does not search for them.

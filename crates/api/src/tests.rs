@@ -1,6 +1,7 @@
 //! Requests through the routes of a whole node in memory.
 
 mod bounds;
+mod reruns;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -55,6 +56,23 @@ fn node_of(
     catalog: Catalog,
     store: Store,
 ) -> Node {
+    let governor = stratum_memory::Governor::unlimited();
+    governed_node(
+        [query_bytes, reply_bytes],
+        runtime,
+        catalog,
+        store,
+        governor,
+    )
+}
+
+fn governed_node(
+    [query_bytes, reply_bytes]: [usize; 2],
+    runtime: tokio::runtime::Handle,
+    catalog: Catalog,
+    store: Store,
+    governor: std::sync::Arc<stratum_memory::Governor>,
+) -> Node {
     let (node, memory_bytes) = (Node::new(Gate::for_this_machine(), String::new), 256 << 20);
     let ingest = stratum_ingest::Config {
         flush_interval: Duration::ZERO,
@@ -63,7 +81,7 @@ fn node_of(
         cores: 2,
     };
     let query = stratum_query::Config {
-        governor: stratum_memory::Governor::unlimited(),
+        governor,
         memory_bytes: query_bytes,
         cores: 4,
         large_queries: None,

@@ -10,6 +10,10 @@
 //!   very small.
 //! - In a *small process* the code and the allocator's own pages alone can pass both limits. Stopping
 //!   queries cannot cure that, so there they may always hold a little between them.
+//! - What a meter has *reserved* does not count towards its size, so it is stopped after the others.
+//!
+//! Whatever is stopped in these ways is [`Stopped::Crowded`]. Only a meter that passes a fixed part of
+//! the limit is [`Stopped::TooLarge`], so that verdict does not depend on what else the process holds.
 
 use std::{cmp::Reverse, fmt, sync::Arc};
 
@@ -29,6 +33,8 @@ const IDLE_BYTES: usize = 320 << 20;
 pub const SMALL_PROCESS_BYTES: usize = 512 << 20;
 /// What the meters of a small process may always hold between them. Enough for a search's first screen.
 const ALLOWANCE_BYTES: usize = 64 << 20;
+/// Without huge pages, which a process of up to [`SMALL_PROCESS_BYTES`] forgoes.
+const SMALL_IDLE_BYTES: usize = 240 << 20;
 
 type ResidentBytes = Box<dyn Fn() -> Option<usize> + Send + Sync>;
 
@@ -60,7 +66,7 @@ impl Governor {
     /// A meter for new work, which this may stop.
     pub fn meter(self: &Arc<Self>) -> Meter {
         let (meter, mut meters) = (
-            Meter::new(usize::MAX, Some(self.clone())),
+            Meter::new(meter_bytes_max(self.limit_bytes), Some(self.clone())),
             self.meters.lock(),
         );
         // Sweeping only when the list is full keeps it in proportion to the work in flight.
@@ -86,12 +92,13 @@ impl Governor {
         let meters = Vec::from_iter(listed.iter().filter_map(WeakMeter::upgrade));
         let usage = |meter: &Meter| Usage {
             bytes: meter.bytes(),
+            reserved_bytes: meter.reserved_bytes(),
             is_stopped: meter.verdict().is_err(),
         };
         let usages = Vec::from_iter(meters.iter().map(usage));
         let resident_bytes = resident_bytes.unwrap_or(usages.iter().map(|it| it.bytes).sum());
-        for (at, verdict) in victims(&usages, resident_bytes, self.limit_bytes) {
-            meters[at].stop(verdict);
+        for at in victims(&usages, resident_bytes, self.limit_bytes) {
+            meters[at].stop(Stopped::Crowded);
         }
         resident_bytes > soft_bytes
     }
@@ -105,13 +112,24 @@ impl fmt::Debug for Governor {
 
 struct Usage {
     bytes: usize,
+    reserved_bytes: usize,
     is_stopped: bool,
 }
 
-/// Which meters to stop, and why.
-fn victims(usages: &[Usage], resident_bytes: usize, limit_bytes: usize) -> Vec<(usize, Stopped)> {
+/// The most that one meter may hold: what an idle process is sure to have room for. A quarter of that
+/// room is for what no meter sees, such as fetched bytes and the allocator's own pages.
+fn meter_bytes_max(limit_bytes: usize) -> usize {
+    let idle_bytes = match limit_bytes <= SMALL_PROCESS_BYTES {
+        true => SMALL_IDLE_BYTES,
+        false => IDLE_BYTES,
+    };
+    let room_bytes = (limit_bytes / 100 * SOFT_PERCENT).saturating_sub(idle_bytes);
+    (room_bytes / 4 * 3).clamp(ALLOWANCE_BYTES, ALLOWANCE_BYTES.max(limit_bytes / 2))
+}
+
+/// Which meters to stop.
+fn victims(usages: &[Usage], resident_bytes: usize, limit_bytes: usize) -> Vec<usize> {
     let [soft_bytes, hard_bytes] = [SOFT_PERCENT, HARD_PERCENT].map(|it| limit_bytes / 100 * it);
-    let all_bytes: usize = usages.iter().map(|it| it.bytes).sum();
     let stopped = usages.iter().filter(|it| it.is_stopped);
     let (freed_bytes, spared_bytes) = match resident_bytes > hard_bytes {
         true => (0, SPARED_BYTES_MAX),
@@ -126,24 +144,15 @@ fn victims(usages: &[Usage], resident_bytes: usize, limit_bytes: usize) -> Vec<(
         let running_bytes: usize = order.iter().map(|&at| usages[at].bytes).sum();
         excess_bytes = excess_bytes.min(running_bytes.saturating_sub(ALLOWANCE_BYTES));
     }
-    order.sort_by_key(|&at| Reverse(usages[at].bytes));
-    let mut victims = Vec::new();
-    for at in order {
-        let bytes = usages[at].bytes;
-        if excess_bytes == 0 || bytes <= spared_bytes {
-            break;
-        }
-        excess_bytes = excess_bytes.saturating_sub(bytes);
-        // An idle node would have had little more room for it.
-        let is_alone =
-            bytes > limit_bytes.saturating_sub(IDLE_BYTES) / 4 && bytes > 3 * (all_bytes - bytes);
-        let verdict = match is_alone {
-            true => Stopped::TooLarge,
-            false => Stopped::Crowded,
-        };
-        victims.push((at, verdict));
-    }
-    victims
+    order.retain(|&at| usages[at].bytes > spared_bytes);
+    order
+        .sort_by_key(|&at| Reverse(usages[at].bytes as isize - usages[at].reserved_bytes as isize));
+    let is_needed = |&at: &usize| {
+        let is_needed = excess_bytes > 0;
+        excess_bytes = excess_bytes.saturating_sub(usages[at].bytes);
+        is_needed
+    };
+    order.into_iter().take_while(is_needed).collect()
 }
 
 #[cfg(test)]
@@ -152,49 +161,75 @@ mod tests {
 
     /// In MiB, of a limit of 1,000. A meter that is stopped already is negative.
     #[track_caller]
-    fn check(resident: usize, meters: &[isize], expected: &[(usize, Stopped)]) {
+    fn check(resident: usize, meters: &[isize], expected: &[usize]) {
         check_under(1000, resident, meters, expected);
     }
 
     #[track_caller]
-    fn check_under(limit: usize, resident: usize, meters: &[isize], expected: &[(usize, Stopped)]) {
-        let usage = |&size: &isize| Usage {
-            bytes: size.unsigned_abs() << 20,
-            is_stopped: size < 0,
-        };
-        let usages = Vec::from_iter(meters.iter().map(usage));
+    fn check_under(limit: usize, resident: usize, meters: &[isize], expected: &[usize]) {
+        let usages = Vec::from_iter(meters.iter().map(|&size| usage(size, 0)));
         assert_eq!(victims(&usages, resident << 20, limit << 20), expected);
     }
 
+    fn usage(size: isize, reserved: usize) -> Usage {
+        Usage {
+            bytes: size.unsigned_abs() << 20,
+            reserved_bytes: reserved << 20,
+            is_stopped: size < 0,
+        }
+    }
+
+    /// What becomes of a lone query of this size. All are in MiB, and its pages are never touched.
+    fn verdict(limit: usize, resident: usize, size: usize) -> Result<(), Stopped> {
+        let meter = Governor::new(limit << 20, move || Some(resident << 20)).meter();
+        meter.run(|| Vec::<u8>::with_capacity(size << 20)).map(drop)
+    }
+
     #[test]
-    fn the_largest_is_stopped_and_told_whether_a_retry_could_help() {
+    fn the_largest_is_stopped() {
         check(800, &[600], &[]);
-        check(830, &[1, 600, 20], &[(1, TooLarge)]);
-        check(830, &[290, 300, 20], &[(1, Crowded)]);
-        check(870, &[30, 40, 20], &[(1, Crowded), (0, Crowded)]);
+        check(830, &[1, 600, 20], &[1]);
+        check(830, &[290, 300, 20], &[1]);
+        check(870, &[30, 40, 20], &[1, 0]);
+    }
+
+    #[test]
+    fn whether_a_retry_could_help_does_not_depend_on_how_full_the_process_is() {
+        assert_eq!(verdict(1000, 500, 300), Ok(()));
+        assert_eq!(verdict(1000, 830, 300), Err(Crowded));
+        assert_eq!(verdict(1000, 800, 600), Err(TooLarge));
+        assert_eq!(verdict(1000, 830, 600), Err(TooLarge));
+    }
+
+    #[test]
+    fn work_within_its_reservation_is_stopped_last() {
+        let usages = [usage(200, 300), usage(30, 0), usage(90, 50)];
+        assert_eq!(victims(&usages, 920 << 20, 1000 << 20), [2, 1]);
+        assert_eq!(victims(&usages, 990 << 20, 1000 << 20), [2, 1, 0]);
     }
 
     #[test]
     fn memory_that_is_about_to_be_freed_counts_up_to_the_hard_limit() {
         check(850, &[290, -300], &[]);
-        check(920, &[290, -300], &[(0, Crowded)]);
+        check(920, &[290, -300], &[0]);
     }
 
     #[test]
     fn small_work_goes_on_in_a_full_process() {
         check(900, &[10, 3], &[]);
-        check(990, &[10, 3], &[(0, Crowded)]);
+        check(990, &[10, 3], &[0]);
     }
 
     #[test]
     fn a_small_process_that_is_full_when_idle_still_answers() {
         check_under(256, 340, &[30, 10], &[]);
-        check_under(256, 340, &[30, 25, 20], &[(0, Crowded)]);
-        check_under(256, 340, &[70], &[(0, TooLarge)]);
+        check_under(256, 340, &[30, 25, 20], &[0]);
+        assert_eq!(verdict(256, 340, 70), Err(TooLarge));
     }
 
     #[test]
     fn a_lone_query_that_an_idle_node_has_no_room_for_is_not_to_be_tried_again() {
-        check_under(512, 425, &[70], &[(0, TooLarge)]);
+        // An idle node of 512 MiB has 240 resident.
+        assert_eq!(verdict(512, 425, 185), Err(TooLarge));
     }
 }

@@ -48,6 +48,9 @@ struct Shared {
     governor: Option<Arc<Governor>>,
     /// The least that it has held since it last had the governor look.
     low_bytes: AtomicUsize,
+    /// The most that it held at any of those looks.
+    peak_bytes: AtomicUsize,
+    reserved_bytes: AtomicUsize,
     verdict: OnceLock<Stopped>,
     /// Wakes the work once there is a verdict.
     stopped: CancellationToken,
@@ -81,6 +84,8 @@ impl Meter {
             bytes_max,
             governor,
             low_bytes: 0.into(),
+            peak_bytes: 0.into(),
+            reserved_bytes: 0.into(),
             verdict: OnceLock::new(),
             stopped: CancellationToken::new(),
         }))
@@ -94,6 +99,27 @@ impl Meter {
     /// What was allocated under it and is not yet freed. That includes what it has put into caches.
     pub fn bytes(&self) -> usize {
         self.0.counter.bytes()
+    }
+
+    /// The most that it has held under its governor, to within a few megabytes.
+    pub fn peak_bytes(&self) -> usize {
+        self.0.peak_bytes.load(Relaxed)
+    }
+
+    /// Beyond this its work is [`Stopped::TooLarge`].
+    pub fn bytes_max(&self) -> usize {
+        self.0.bytes_max
+    }
+
+    /// Has the governor stop other meters first, while this one holds no more than `bytes`. The caller
+    /// keeps the reservations of all meters within what the process can have.
+    pub fn reserve(&self, bytes: usize) {
+        self.0.reserved_bytes.store(bytes, Relaxed);
+    }
+
+    /// What was given to [`Self::reserve`].
+    pub fn reserved_bytes(&self) -> usize {
+        self.0.reserved_bytes.load(Relaxed)
     }
 
     /// Only the first reason counts.
@@ -157,6 +183,7 @@ impl Meter {
             && let Some(governor) = &self.0.governor
         {
             self.0.low_bytes.store(bytes, Relaxed);
+            self.0.peak_bytes.fetch_max(bytes, Relaxed);
             governor.look();
         }
         self.verdict()

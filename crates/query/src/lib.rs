@@ -22,7 +22,7 @@ pub use progress::{Progress, Watch};
 pub use session::{Scanner, Table};
 pub use stratum_plan::table::schema as table_schema;
 pub use stratum_scan::{
-    Batches, Coverage, FairPool, Holding, Owner, Pick, QueryError, Stats, bytes_of,
+    Batches, Coverage, FairPool, FairSemaphore, Holding, Owner, Pick, QueryError, Stats, bytes_of,
     equal_rows_at_end, row_digest,
 };
 pub use traces::{Trace, TraceSearch};

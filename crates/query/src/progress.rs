@@ -12,7 +12,10 @@
 //! memory, only stops growing.
 
 use std::{
-    sync::{Arc, OnceLock, Weak},
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -44,6 +47,8 @@ pub struct Progress {
     /// The most that a preview has reported. The rows that are left can grow, when another scan
     /// starts.
     share: Mutex<f64>,
+    /// Its queries have started again, and are not yet as far as the last preview.
+    is_behind: AtomicBool,
 }
 
 /// A query's part in a progressive answer.
@@ -75,8 +80,12 @@ struct RecordedScan {
 
 impl Progress {
     /// Whether a preview could differ from the last. If not, the query has yet to start, or is
-    /// working out its answer, which a preview would only do again.
+    /// working out its answer, which a preview would only do again, or has started again and would show less.
     pub fn is_scanning(&self) -> bool {
+        if self.is_behind.load(Relaxed) && self.share_searched() < *self.share.lock() {
+            return false;
+        }
+        self.is_behind.store(false, Relaxed);
         let is_running = |scan: &Arc<RecordedScan>| scan.is_running.strong_count() > 0;
         self.queries
             .lock()
@@ -127,8 +136,15 @@ impl Progress {
         ))
     }
 
-    /// Of the rows that nothing cheaper could rule out, the share that has been searched.
+    /// As a preview reports it, which is never less than before.
     pub(crate) fn share(&self) -> f64 {
+        let (searched, mut share) = (self.share_searched(), self.share.lock());
+        *share = share.max(searched).min(SHARE_MAX);
+        *share
+    }
+
+    /// Of the rows that nothing cheaper could rule out, the share that has been searched.
+    fn share_searched(&self) -> f64 {
         let (mut searched, mut all, mut of_range) = (0.0, 0.0, None);
         for recorded in self.queries.lock().iter() {
             of_range = *recorded.share_of_range.lock();
@@ -138,15 +154,21 @@ impl Progress {
                 all += coverage.rows_searched as f64 + coverage.rows_left as f64;
             }
         }
-        let mut share = self.share.lock();
-        *share = share
-            .max(of_range.unwrap_or(searched / all.max(1.0)))
-            .min(SHARE_MAX);
-        *share
+        of_range.unwrap_or(searched / all.max(1.0))
     }
 }
 
 impl Watch {
+    /// For a request that has failed. A real one may start again, and what it had found is forgotten.
+    /// A preview is not worth that.
+    pub fn start_again(&self) -> bool {
+        if let Self::Record(progress) = self {
+            progress.queries.lock().clear();
+            progress.is_behind.store(true, Relaxed);
+        }
+        matches!(self, Self::Record(_))
+    }
+
     /// The first `now` that any of the answer's queries saw, so that all ask the same.
     pub fn now(&self, now: DateTime<Utc>) -> DateTime<Utc> {
         let (Self::Record(progress) | Self::Preview(progress)) = self;

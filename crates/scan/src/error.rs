@@ -41,6 +41,13 @@ impl QueryError {
         )
     }
 
+    /// The node ran short of memory while other work held some.
+    pub fn crowded() -> Self {
+        let message =
+            "the query needs more memory than this node has free: narrow it, or try again";
+        Self::Overloaded(message.to_owned())
+    }
+
     /// For a failed read of an index, a rollup or a summary: `Ok` if rows are to answer in its
     /// place. They do so only for one that is damaged. One that is out of reach just now stays an
     /// error, since a scan would ask far more of a bucket that is already failing.
@@ -116,10 +123,7 @@ impl From<Stopped> for QueryError {
                 "the query needs more memory than this node has for one: narrow it, ask for fewer rows or groups, or raise --memory"
                     .to_owned(),
             ),
-            Stopped::Crowded => Self::Overloaded(
-                "the query needs more memory than this node has free: narrow it, or try again"
-                    .to_owned(),
-            ),
+            Stopped::Crowded => Self::crowded(),
             Stopped::Abandoned => Self::Deadline,
         }
     }

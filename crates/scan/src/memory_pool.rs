@@ -3,7 +3,7 @@
 //! Each query has a [`Pool`] of its own, which is its view of the node's. That decides three things:
 //!
 //! - **A small query is never refused,** whatever large ones hold. What those add up to is bounded
-//!   by the bytes that they really hold (`stratum_memory`).
+//!   by the bytes that they really hold (`stratum_memory`). Nor is one within what its meter has reserved.
 //! - **A large query is refused when the pool is full.** An operator that can spill then does.
 //! - **A refusal says whether to try again.** It does not if the query alone would pass the pool.
 //!
@@ -28,6 +28,7 @@ use datafusion::{
     prelude::SessionConfig,
 };
 use nix::sys::statvfs::statvfs;
+use stratum_memory::Meter;
 
 /// In a refusal that no retry can cure. DataFusion spills only on its own kind of error, which holds
 /// nothing but a text.
@@ -54,6 +55,8 @@ struct Pool {
     bytes_max: usize,
     by_all: Arc<AtomicUsize>,
     own: AtomicUsize,
+    /// By the query's meter.
+    reserved: usize,
     disk: Arc<DiskManager>,
 }
 
@@ -80,6 +83,7 @@ impl QueryMemory {
                 bytes_max: self.bytes_max,
                 by_all: self.reserved.clone(),
                 own: 0.into(),
+                reserved: Meter::current().map_or(0, |it| it.reserved_bytes()),
                 disk: self.runtime.disk_manager.clone(),
             }),
             ..RuntimeEnv::clone(&self.runtime)
@@ -128,7 +132,7 @@ impl MemoryPool for Pool {
             };
         if wanted > bytes_max {
             return refused(TOO_LARGE_ALONE);
-        } else if wanted > small && wanted + in_its_way > bytes_max {
+        } else if wanted > small.max(self.reserved) && wanted + in_its_way > bytes_max {
             return refused("other queries hold the memory pool");
         }
         self.grow(reservation, more);
@@ -195,6 +199,18 @@ mod tests {
         ));
         drop(large);
         assert!(reserve(&node, 200).is_ok());
+    }
+
+    #[test]
+    fn large_queries_cannot_get_one_refused_that_has_waited_for_its_memory() {
+        let (node, meter) = (
+            QueryMemory::new(800, Arc::default()),
+            Meter::with_limit(1 << 30),
+        );
+        let _large = reserve(&node, 800).unwrap();
+        meter.reserve(400);
+        let fits = |bytes| meter.run(|| reserve(&node, bytes).is_ok()).unwrap();
+        assert_eq!([fits(400), fits(401)], [true, false]);
     }
 
     #[test]

@@ -101,10 +101,7 @@ impl Driver {
                 "the query needs more than the {} MiB of memory that SQL has on this node: narrow its time range, simplify it, or raise --memory",
                 self.pool.monitor.budget_bytes_max() >> 20
             )),
-            Stopped::Killed => QueryError::Overloaded(
-                "the query needs more memory than this node has free: narrow it, or try again"
-                    .to_owned(),
-            ),
+            Stopped::Killed => QueryError::crowded(),
             Stopped::Failed(error) if was_shuffled => QueryError::Unavailable(format!(
                 "the query failed on one of the nodes that shared it: try again ({error})"
             )),

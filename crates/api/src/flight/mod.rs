@@ -6,7 +6,7 @@
 mod metadata;
 mod portable;
 mod session;
-mod statement;
+pub(crate) mod statement;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
 use axum::{

@@ -3,7 +3,10 @@
 //! Invariant: the stream ends without an error only after the engine has said that every row was
 //! sent.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use arrow::datatypes::SchemaRef;
 use arrow_flight::{FlightData, encode::FlightDataEncoderBuilder, error::FlightError};
@@ -20,14 +23,18 @@ const SMALL_BYTES_MAX: usize = 1 << 20;
 
 /// Plans the query, but reads no rows.
 pub async fn describe(node: &Node, tenant: Tenant, sql: String) -> Result<SchemaRef, Failure> {
-    node.query_within(node.timeout_max()?, async move |queries| {
-        let schema = |batches: Batches| ready(Ok(portable::schema(&batches.schema)));
-        Ok(queries
-            .engine
-            .stream_sql(&tenant, &sql, schema)
-            .await?
-            .value)
-    })
+    node.query_within(
+        node.timeout_max()?,
+        || true,
+        async move |queries| {
+            let schema = |batches: Batches| ready(Ok(portable::schema(&batches.schema)));
+            Ok(queries
+                .engine
+                .stream_sql(&tenant, &sql, schema)
+                .await?
+                .value)
+        },
+    )
     .await
 }
 
@@ -44,11 +51,15 @@ pub fn run(
         person: PERSON.try_get().unwrap_or_default(),
     };
     let outcome = async move {
-        node.query_within(node.timeout_max()?, async move |queries| {
+        let sent = Arc::new(AtomicUsize::new(0));
+        let counted = sent.clone();
+        // The first message is the schema, which another run would give again.
+        let start_again = move || counted.load(Relaxed) <= 1;
+        node.query_within(node.timeout_max()?, start_again, async move |queries| {
             Ok(queries
                 .engine
                 .stream_sql(&tenant, &sql, |batches| {
-                    send(batches, sender, &queries.large_streams, owner)
+                    send(batches, sender, &sent, &queries.large_streams, owner)
                 })
                 .await?)
         })
@@ -61,9 +72,11 @@ pub fn run(
     )
 }
 
+/// `sent` counts the messages, those of earlier runs included.
 async fn send(
     Batches { schema, stream }: Batches,
     sender: mpsc::Sender<FlightData>,
+    sent: &AtomicUsize,
     large_streams: &Arc<FairPool>,
     owner: Owner,
 ) -> Result<(), QueryError> {
@@ -83,6 +96,9 @@ async fn send(
         other => QueryError::Invalid(format!("cannot send this result over Flight: {other}")),
     });
     let (mut bytes, mut place) = (0, None);
+    if sent.load(Relaxed) > 0 {
+        messages.try_next().await?;
+    }
     while let Some(message) = messages.try_next().await? {
         bytes += message.data_body.len();
         if bytes > SMALL_BYTES_MAX && place.is_none() {
@@ -97,6 +113,7 @@ async fn send(
             .send(message)
             .await
             .map_err(|_| QueryError::Unavailable("the client has gone".to_owned()))?;
+        sent.fetch_add(1, Relaxed);
     }
     Ok(())
 }

@@ -17,6 +17,7 @@ const TRACE_IDS_MAX: usize = 32;
 /// Each makes the filter one level deeper.
 const TAGS_MAX: usize = 64;
 
+#[derive(Clone)]
 pub struct Parameters(Vec<(String, String)>);
 
 impl Parameters {

@@ -34,14 +34,20 @@ use tokio::time::Instant;
 
 use super::relations::{self, Piece, RequestOf, Scans};
 use crate::{
-    Node, Queries, access::Caller, body::read_json, failure::Failure, forwarding::time_spent,
-    openapi::DescribedRouter, progressive::QueryBody, sql,
+    Node, Queries,
+    access::Caller,
+    body::read_json,
+    failure::Failure,
+    forwarding::time_spent,
+    openapi::DescribedRouter,
+    progressive::{QueryBody, start_again},
+    sql,
 };
 
 /// Of the SQL that an answer shows. A relation appears in it as the list of its traces.
 const SQL_BYTES_MAX: usize = 128 << 10;
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 struct Request<T> {
     /// In the search language, such as `service:checkout level:error "card declined"`. Empty
     /// matches everything.
@@ -97,7 +103,7 @@ struct Related {
 }
 
 /// One route, as what its requests have besides.
-pub trait Route: DeserializeOwned + JsonSchema + Send + 'static {
+pub trait Route: Clone + DeserializeOwned + JsonSchema + Send + 'static {
     /// What its answers have besides. This and the next three describe it in the OpenAPI document.
     type Reply: JsonSchema;
     const PATH: &str;
@@ -169,7 +175,8 @@ async fn handle<T: Route>(
     let catalog = node.catalog()?.clone();
     let timeout = node.timeout_beside(request.particulars.wait(), request.timeout_ms)?;
     let wait_until = Instant::now() + request.particulars.wait().saturating_sub(time_spent());
-    node.query_within(timeout, async move |queries| {
+    let deadline = Instant::now() + timeout;
+    node.query_within(timeout, start_again(watch.clone()), async move |queries| {
         let signal = Signal::ALL
             .into_iter()
             .find(|it| it.name() == request.signal.as_deref().unwrap_or("logs"));
@@ -219,7 +226,7 @@ async fn handle<T: Route>(
             arrived_after: None,
             allow_partial: request.allow_partial.unwrap_or(false),
             is_preliminary: false,
-            deadline: started + timeout,
+            deadline,
             wait_until,
             catalog,
             reach: relations::reach(times),

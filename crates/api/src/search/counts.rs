@@ -18,13 +18,13 @@ use crate::failure::Failure;
 const BUCKETS_MAX: usize = 1000;
 const VALUES_MAX: usize = 1000;
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 pub(super) struct HistogramRequest {
     /// At most. The default is 60, and the most 1,000.
     buckets: Option<usize>,
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 pub(super) struct ValuesRequest {
     field: String,
     /// Only values that start so, in any case.

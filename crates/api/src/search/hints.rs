@@ -30,7 +30,7 @@ const SERVICES_MAX: usize = 10_000;
 const ORIGINS_MAX: usize = 5;
 const HINTS_MAX: usize = 3;
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 pub(super) struct HintsRequest {}
 
 #[derive(Serialize, JsonSchema)]

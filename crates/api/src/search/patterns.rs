@@ -45,7 +45,7 @@ const COUNTED_PATTERNS_MAX: usize = 2000;
 /// Thousands of patterns are looked at.
 const SURPRISE_MIN: f64 = 12.0;
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 pub(super) struct PatternsRequest {
     /// The default is 100, and the most 10,000.
     limit: Option<usize>,

@@ -36,7 +36,7 @@ const TAIL_WAIT_MAX: Duration = Duration::from_secs(30);
 /// Between a tail's looks. A busy catalog has many versions a second, and each look is a query.
 const PAUSE: Duration = Duration::from_millis(200);
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 pub(super) struct PageRequest {
     /// The default is 100, and the most 10,000.
     limit: Option<usize>,
@@ -45,7 +45,7 @@ pub(super) struct PageRequest {
     cursor: Option<String>,
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 pub(super) struct TailRequest {
     /// The default is 1,000, and the most 10,000.
     limit: Option<usize>,

@@ -39,11 +39,11 @@ const SHORTLISTED: usize = 4;
 /// How far the baseline reaches on each side, in widths of the selection.
 const REACH_DEFAULT: i64 = 3;
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 pub(super) struct FieldsRequest {}
 
 /// What the request's range, the selection, is compared with.
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 pub(super) struct Baseline {
     /// With `around_to`, the range of the baseline. The default reaches three times the selection
     /// to each side.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::context::{Route, SearchContext};
 use crate::failure::Failure;
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 pub(super) struct StepsRequest {}
 
 #[derive(Serialize, JsonSchema)]

@@ -8,14 +8,19 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stratum_model::Version;
 use stratum_query::{Answer, QueryOptions, Stats, Table};
+use tokio::time::Instant;
 
 pub use self::cells::{Cells, Rows, type_name};
 use crate::{
-    Node, access::Caller, body::read_json, failure::Failure, openapi::Operation,
-    progressive::QueryBody,
+    Node,
+    access::Caller,
+    body::read_json,
+    failure::Failure,
+    openapi::Operation,
+    progressive::{QueryBody, start_again},
 };
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 struct Request {
     /// One SELECT, in Apache DataFusion's dialect.
     sql: String,
@@ -88,14 +93,16 @@ pub async fn run(
     QueryBody { body, watch }: QueryBody,
 ) -> Result<Response, Failure> {
     let request: Request = read_json(body).await?;
-    let options = QueryOptions {
-        timeout: node.timeout(request.timeout_ms)?,
-        allow_partial: request.allow_partial.unwrap_or(false),
-        snapshot: request.snapshot,
-        watch,
-        ..QueryOptions::default()
-    };
-    node.query_cut_off_after(options.timeout + DEADLINE_GRACE, async move |queries| {
+    let timeout = node.timeout(request.timeout_ms)?;
+    let (deadline, again) = (Instant::now() + timeout, start_again(watch.clone()));
+    node.query_cut_off_after(timeout + DEADLINE_GRACE, again, async move |queries| {
+        let options = QueryOptions {
+            timeout: deadline.saturating_duration_since(Instant::now()),
+            allow_partial: request.allow_partial.unwrap_or(false),
+            snapshot: request.snapshot,
+            watch,
+            ..QueryOptions::default()
+        };
         let answer = queries
             .engine
             .sql_with(&tenant, &request.sql, options)

@@ -23,14 +23,14 @@ async fn node_of_mebibytes(for_queries: usize) -> Node {
     )
 }
 
-async fn post(node: &Node, route: &str, request: Json) -> (u16, Json) {
+pub(super) async fn post(node: &Node, route: &str, request: Json) -> (u16, Json) {
     let line = format!("POST /api/v1/{route}");
     let reply = send(node, &line, &[], request.to_string()).await;
     (reply.status, reply.json())
 }
 
 /// Stores them at one time, and returns the version from before.
-async fn store(node: &Node, bodies: &[String]) -> u64 {
+pub(super) async fn store(node: &Node, bodies: &[String]) -> u64 {
     let before = post(node, "search", json!({})).await.1["snapshot"].as_u64();
     let time = node.catalog().unwrap().clock().unwrap().now / 1_000_000_000 * 1_000_000_000;
     let log = |body| json!({ "timeUnixNano": time.to_string(), "body": { "stringValue": body } });

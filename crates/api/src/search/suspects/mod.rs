@@ -39,7 +39,7 @@ const FURTHER: Nanos = HOUR;
 /// Each holds up to 200 MB and a core for about a second, so further ones wait.
 static COMPARISONS: Semaphore = Semaphore::const_new(3);
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 pub(super) struct SuspectsRequest {
     #[serde(flatten)]
     baseline: Baseline,

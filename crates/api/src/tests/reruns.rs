@@ -1,0 +1,89 @@
+//! Queries that the node stops for want of memory.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use futures::future::join_all;
+use stratum_memory::Governor;
+use stratum_model::Tenant;
+
+use super::{bounds::store, *};
+
+async fn node_under(governor: Arc<Governor>) -> Node {
+    let (store, runtime) = (Store::in_memory(), tokio::runtime::Handle::current());
+    let catalog = Catalog::for_tests(store.clone()).await;
+    governed_node([256 << 20; 2], runtime, catalog, store, governor)
+}
+
+/// The status of a query that slowly comes to hold so much.
+async fn hoard(node: &Node, mebibytes: usize) -> u16 {
+    let query = node.query(async move |_| {
+        let mut blocks = Vec::new();
+        for _ in 0..mebibytes {
+            blocks.push(Vec::<u8>::with_capacity(1 << 20));
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        Ok(blocks.len())
+    });
+    query.await.map_or_else(|it| it.status.as_u16(), |_| 200)
+}
+
+#[tokio::test]
+async fn large_queries_that_do_not_fit_together_wait_and_are_all_answered() {
+    // One query may hold 375 MiB, and all of them 820.
+    let node = node_under(Governor::new(1000 << 20, || None)).await;
+    tokio::time::pause();
+    let sizes = [[300; 20].as_slice(), &[400, 2]].concat();
+    let statuses = join_all(sizes.iter().map(|&it| hoard(&node, it))).await;
+    assert_eq!(statuses, [[200; 20].as_slice(), &[400, 200]].concat());
+}
+
+#[tokio::test]
+async fn a_node_that_stays_full_says_to_try_again_before_the_deadline() {
+    let node = node_under(Governor::new(1000 << 20, || Some(900 << 20))).await;
+    tokio::time::pause();
+    assert_eq!(
+        [hoard(&node, 300).await, hoard(&node, 10).await],
+        [429, 200]
+    );
+}
+
+#[tokio::test]
+async fn every_kind_of_answer_is_whole_after_a_second_run() {
+    // The node is full at so many looks. A query has one for each 2 MiB that it grows.
+    let looks = Arc::new(AtomicUsize::new(0));
+    let left = looks.clone();
+    let resident = move || {
+        let is_full = left.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1));
+        Some(if is_full.is_ok() { 990 << 20 } else { 0 })
+    };
+    let node = node_under(Governor::new(1000 << 20, resident)).await;
+    store(
+        &node,
+        &Vec::from_iter((0..12_000).map(|it| format!("{it:01000}"))),
+    )
+    .await;
+
+    let sql = "SELECT count(DISTINCT body) FROM logs";
+    for (route, request) in [
+        ("sql", json!({ "sql": sql })),
+        ("search/table", json!({ "query": "| stats distinct(body)" })),
+    ] {
+        for accepted in ["application/json", "application/x-ndjson"] {
+            looks.store(4, Relaxed);
+            let (line, headers) = (format!("POST /api/v1/{route}"), [("accept", accepted)]);
+            let reply = send(&node, &line, &headers, request.to_string()).await;
+            let last = str::from_utf8(&reply.body).unwrap().lines().last().unwrap();
+            let answer: Json = serde_json::from_str(last).unwrap();
+            assert_eq!(answer["rows"], json!([[12_000]]), "{route}: {answer}");
+            assert_eq!(looks.load(Relaxed), 0);
+        }
+    }
+
+    let stream = || {
+        let messages = flight::statement::run(node.clone(), Tenant::default(), sql.to_owned());
+        messages.try_collect::<Vec<_>>()
+    };
+    let undisturbed = stream().await.unwrap();
+    looks.store(4, Relaxed);
+    assert_eq!(stream().await, Ok(undisturbed));
+}
