@@ -23,14 +23,14 @@ up to a size of their decoded templates. A flush is metered too: a batch that ou
 
 **The simulation again holds every job to the compactor's budget.** Files of a small compactor are so small that any two fit, and a summary's allowance shrinks to what is left.
 
-Stores that e3ae1b8 filled with each of these exports settled within `--memory`, with exact counts. Its file of 641 MiB from the large resources is set aside on a node of 512 MiB.
+Stores that e3ae1b8 filled with each of these exports settled within `--memory`, with exact counts. Its file of 641 MiB from the large resources is set aside on a node of 512 MiB ([the runs](../memory-runs.md)).
 
 ## Cost
 - Each allocation adds to a thread-local counter.
 - Entries, footers and segments gain fields, which older releases skip.
 - After a compactor starts, each job on older files makes one more commit.
 - A file of random words is not summarized unless the compactor is large, so searches scan it.
-- Compactors with a budget under 70 MiB make smaller files: 6 MiB at most up to 60 MiB. One with under 60 MiB may borrow up to that.
+- Compactors with a budget under 70 MiB make smaller files: 6 MiB at most up to 60 MiB.
 
 ## Review
 A second engineer reran the four first cases, which held, and tried these:

@@ -23,12 +23,12 @@ checkpoint. The end of a request stops its meter too, which reaches the work on 
 patterns keeps 8 MiB of candidates. An anomaly keeps only its hits. If the texts of `/patterns` do not fit in the node, it finds the patterns in a sample.
 
 Asked alone of a 1 GiB node, the percentiles, patterns and distinct traces get the same answers as before, at peaks of 293, 518 and 292 MiB where they were 367, 704 and 427.
-In one run of 200 people on 3.75M records of `wide`, with one node of 1 GiB on a busy machine, the node peaked at 562 MB and 10 everyday queries failed, against 570 MB and 8 before. `dense`,
-nodes of 8 GiB and day thirty were not run.
+In one run of 200 people on 3.75M records of `wide`, with one node of 1 GiB on a busy machine, the node peaked at 562 MB and 10 everyday queries failed, against 570 MB and 8 before. [Later runs](../memory-runs.md)
+have `dense`, nodes of 8 GiB and day thirty.
 
 ## Cost
 
-Each allocation adds to a thread-local sum, and one of 4 KiB or more also updates a table of owners. Twenty large queries at once on a 1 GiB node get some 429s: 13, 17 and 2 of 20 in the three cases above.
+Each allocation adds to a thread-local sum, and one of 4 KiB or more also updates a table of owners. Twenty large queries at once on a 1 GiB node got some 429s, until they were made to [wait](N-large-queries-are-refused.md).
 Where candidates are cut, lines with a dozen varying fields may fall into more patterns than before. An allocator cannot refuse, so a query overshoots by what it allocates between two checkpoints.
 
 ## Review

@@ -1,7 +1,7 @@
 # P09: Limits that were widened after a run had missed them
 
 - **State:** partly fixed
-- **Test:** `simulation::sickness::an_overloaded_standby_replaces_a_dead_leader_in_six`; open: `simulation::sickness::known_issue_a_leader_that_loses_its_peers_is_ready_for_over_five_seconds`, `simulation::sickness::known_issue_a_leader_that_loses_a_bucket_that_was_slow_is_not_replaced_in_four`, `search::tests::known_issue_a_search_for_a_word_boundary_in_a_long_text_cannot_be_left` in `scan`
+- **Test:** `regexes::tests::a_long_search_is_left_soon_after_it_is_told_to` in `extract`, `search::tests::a_search_for_a_word_boundary_in_a_long_text_is_answered_and_can_be_left` in `scan`, `simulation::sickness::an_overloaded_standby_replaces_a_dead_leader_in_six`; open: `simulation::sickness::known_issue_a_leader_that_loses_its_peers_is_ready_for_over_five_seconds`, `simulation::sickness::known_issue_a_leader_that_loses_a_bucket_that_was_slow_is_not_replaced_in_four`
 
 ## How it showed
 
@@ -15,9 +15,9 @@ The guarantees were reworded to fit runs that had missed them. Each is held here
 | 4 | Acks resume within 6 s, with no allowance for an overloaded standby | Met: 4.0 to 5.2 s, simulated. The simulation does not starve the standby of processor |
 | 5 | A suspended leader is stale for 0.6 s | Met if its wall clock shows the suspension ([L08](L08-a-suspended-leader.md)). **Open** [if it does not](N-a-frozen-leader-confirms-an-old-snapshot.md) |
 | 6 | Two nodes can lead for 2.3 s | Not measured, and no test. By the code a confirmation lasts 1.2 s, but 3 s if the bucket was slow, so it can be missed then |
-| 7 | A node stays under `--memory` | Enforced since [M02](M02-ordinary-queries-exhaust-the-node.md), but the run that reached 9.3 GB was not repeated. **Open** for [the smallest node](N-smallest-node-passes-its-memory.md) |
+| 7 | A node stays under `--memory` | Met since [M02](M02-ordinary-queries-exhaust-the-node.md), by [the smallest node](N-smallest-node-passes-its-memory.md) too. The run that reached 9.3 GB peaked at 4,053 MiB when [repeated at a smaller scale](../memory-runs.md) |
 | 8 | A recovered log does not expire early | [Partly fixed](N-recovered-log-expires-early.md) |
-| 9 | A query's work ends at its deadline | **Open:** one search of one long text can go on for about 3 s. The test shows that it is neither stepped nor refused, and does not time it |
+| 9 | A query's work ends at its deadline | Met: a node took 0.05 s of CPU after eight searches of long texts had run out of time |
 
 ## Cause
 
@@ -29,10 +29,14 @@ Of 9: only the DFA can be left half way, and it gives up at a Unicode `\b` in a 
 
 ## Fix
 
-Not attempted yet for 1, 2, 6 and 9.
+For 9, the library's searches cannot be left, so they get only what is sure to be brief. In a long text its lazy DFAs find the match, and it finds the groups within that. Where they give up, or the match
+itself is long, `extract::pike` steps through the library's automaton, and can be left at any byte. It is checked against the library on random patterns. No text is refused for its length any more.
+That search forgoes the library's shortcuts, so it can be many times slower on a long line. `has_token` now takes one pass however its matches overlap.
+
+Not attempted yet for 1, 2 and 6.
 
 For 1, a leader that no follower calls any more could begin its rounds at once. For 2 and 6, the longer lease is what lets a bucket with reads of 1.5 s have a leader at all
-([sick nodes](../sick-nodes.md)), so it would have to follow the measured round trip. For 9, a lower limit would refuse searches of long lines that are quick in practice, so it needs a matcher that can be left.
+([sick nodes](../sick-nodes.md)), so it would have to follow the measured round trip.
 
 ## Cost
 
@@ -40,4 +44,4 @@ None.
 
 ## Still open
 
-A leader that loses its peers stays ready for up to 7 s, not 5, and if the bucket had just been slow, losing the leader stops acks for about 7 s, not 4: let clients retry for longer than that. The first writes to a full bucket can wait a second or two for their 503. A pattern built to be slow can hold a query thread about 3 s past its deadline.
+A leader that loses its peers stays ready for up to 7 s, not 5, and if the bucket had just been slow, losing the leader stops acks for about 7 s, not 4: let clients retry for longer than that. The first writes to a full bucket can wait a second or two for their 503.
