@@ -16,7 +16,7 @@ partition, and a right join is turned into a left one (`sql::dialect::nested_loo
 A second run of a sliced scan is an error.
 
 ## Cost
-Such a join starts again when it does not fit, and then runs on one core of one node. A `FULL JOIN` without an equality, which PostgreSQL refuses, has to fit in memory.
+Such a join starts again when it does not fit, and then runs on one core of one node. A `FULL JOIN` without an equality is split into a left join and an anti join, and so reads its inputs twice.
 
 ## Review
 A second engineer read the fix, and ran a left join on a range of times by both plans. They agreed. Its 300 rows did not spill.

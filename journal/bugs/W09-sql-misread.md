@@ -10,8 +10,8 @@
 DataFusion's grammar, planner, casts and functions differ from PostgreSQL's, and our only reference was DuckDB, on the few forms that we generated.
 
 ## Fix
-Each class has a module in `sql::dialect`, whose table lists them. Four rare constructs are refused by name: `count(t.*)` over an outer join, a second `USING` after a `FULL JOIN`,
-a recursion that would lose fractions, and `approx_percentile_cont(DISTINCT ...)` beside other aggregates. `min` and `max` by group order NaN as sorts do, in scans too.
+Each class has a module in `sql::dialect`, whose table lists them. A recursion that would lose fractions is refused by name. Three other constructs were too, and
+[are now answered](N-right-answers-became-refusals.md). `min` and `max` by group order NaN as sorts do, in scans too.
 `sql::expressions_and_queries_agree_with_postgresql_or_are_refused_by_name` compares with a real PostgreSQL.
 
 ## Cost

@@ -11,7 +11,8 @@ pub fn as_number(text: &str) -> Option<f64> {
     let is_id = text.len() >= ID_CHARACTERS_MIN
         && text.contains(['e', 'E'])
         && !text.contains(['.', '+', '-']);
-    (!is_id).then_some(number)
+    // `-0` is `0`, in whatever compares or groups by the bits.
+    (!is_id).then_some(number + 0.0)
 }
 
 #[cfg(test)]

@@ -142,6 +142,14 @@ impl Compiler {
         Ok(match scalar {
             Scalar::Column(column) => Node::Column(column.clone()),
             Scalar::Coalesce(choices) => Node::Coalesce(self.values(choices)?),
+            // Floats are compared and grouped by their bits, so `-0` and `-NaN` lose their sign.
+            Scalar::Float(of) if of.data_type().is_string() => self.value(of)?.map(|texts, _| {
+                let floats = cast(texts, &DataType::Float64)?;
+                let plain = |it: f64| if it.is_nan() { f64::NAN } else { it + 0.0 };
+                Ok(floats
+                    .as_primitive::<Float64Type>()
+                    .unary::<_, Float64Type>(plain))
+            }),
             Scalar::Integer(of) | Scalar::Float(of) | Scalar::Text(of) => {
                 let data_type = scalar.data_type();
                 self.value(of)?

@@ -125,14 +125,20 @@ impl Planner {
         options.execution.sort_in_place_threshold_bytes = 0;
         // It allocates room for as many groups as the limit says.
         options.optimizer.enable_topk_aggregation = false;
-        options
-            .set("datafusion.execution.batch_size", "1024")
-            .expect("it is an option");
         // DataFusion makes such joins only of inputs that it partitions.
         Self {
             partitions: 2..=(*self.partitions.end()).clamp(2, 4),
-            ..self
+            ..self.with_batches_of(1024)
         }
+    }
+
+    /// Has operators hand on at most so many rows at a time.
+    pub fn with_batches_of(mut self, rows: usize) -> Self {
+        let options = self.state.config_mut().options_mut();
+        options
+            .set("datafusion.execution.batch_size", &rows.to_string())
+            .expect("it is an option");
+        self
     }
 
     /// Plans statements that hand on so many rows, or more, in a way that can be shuffled.
@@ -241,6 +247,7 @@ pub fn register_functions(registry: &mut dyn FunctionRegistry) -> datafusion::co
         min_function(),
         max_function(),
         average_function().into(),
+        Arc::new(dialect::ExactPercentile.into()),
     ] {
         registry.register_udaf(function)?;
     }

@@ -56,7 +56,10 @@ fn parsed(sql: &str) -> Result<Statement> {
         .build()?
         .parse_statements()?;
     let statement = statements.into_iter().exactly_one();
-    statement.map_err(|_| QueryError::Invalid("send exactly one statement".to_owned()))
+    let mut statement =
+        statement.map_err(|_| QueryError::Invalid("send exactly one statement".to_owned()))?;
+    dialect::spell_out_joins(query_of(&mut statement)?);
+    Ok(statement)
 }
 
 async fn as_planned(

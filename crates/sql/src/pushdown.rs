@@ -78,6 +78,10 @@ pub(crate) fn scalar(signal: Signal, expr: &Expr) -> Option<Scalar> {
             let text = scalar(signal, &call.args[0]).filter(|it| it.data_type().is_string())?;
             Some(text.extract(Extraction::Pattern))
         }
+        // A scan's zero and NaN have no sign, so each of its floats is its own key.
+        Expr::ScalarFunction(call) if call.name() == crate::dialect::FLOAT_KEY.name => {
+            scalar(signal, &call.args[0])
+        }
         Expr::ScalarFunction(call) if call.name() == "as_number" => {
             let text = scalar(signal, &call.args[0]).filter(|it| it.data_type().is_string())?;
             Some(Scalar::Number(text.into()))

@@ -3,15 +3,27 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, AsArray, ListArray, StringViewArray, UInt32Array},
+    array::{Array, ArrayRef, AsArray, ListArray, StringViewArray, UInt32Array},
     buffer::OffsetBuffer,
-    compute::{filter, kernels::cmp::distinct, take},
+    compute::{
+        filter, is_not_null,
+        kernels::{
+            cmp::{distinct, eq},
+            zip::zip,
+        },
+        or_kleene, take,
+    },
     datatypes::DataType,
 };
 use datafusion::{
-    common::{DFSchema, Result, ScalarValue, tree_node::Transformed},
+    common::{
+        DFSchema, Result, ScalarValue,
+        tree_node::{Transformed, TreeNode},
+    },
     functions_nested::replace::array_replace_all_udf,
-    logical_expr::{Expr, ExprSchemable, lit, when},
+    logical_expr::{
+        Expr, ExprSchemable, cast, lit, type_coercion::binary::binary_numeric_coercion, when,
+    },
 };
 
 use super::{function::Function, times::converted};
@@ -19,6 +31,14 @@ use crate::pushdown::text_of;
 
 /// Corrects the top of `expr`, whose types are coerced.
 pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    // Comparing the items one by one would draw the operand again for each.
+    if let Expr::InList(test) = &expr
+        && test.expr.is_volatile()
+        && test.list.iter().any(Expr::any_column_refs)
+    {
+        let found = IS_AMONG.call([&[(*test.expr).clone()], &test.list[..]].concat());
+        return Ok(Transformed::yes(if test.negated { !found } else { found }));
+    }
     let Expr::ScalarFunction(call) = &mut expr else {
         return Ok(Transformed::no(expr));
     };
@@ -27,6 +47,27 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         // A negative length would be taken for a huge one.
         ("lpad" | "rpad", [_, length, ..]) if length.get_type(schema)? == DataType::Int64 => {
             *length = when(length.clone().lt(lit(0_i64)), lit(0_i64)).otherwise(length.clone())?;
+        }
+        // As a `CASE`, it would draw a value to test and another to return.
+        ("coalesce" | "nvl", values) if values.iter().any(Expr::is_volatile) => {
+            expr = FIRST_VALID.call(values);
+        }
+        // A negative INT has 32 bits.
+        ("to_hex", [number]) if number.get_type(schema)? == DataType::Int32 => {
+            *number = cast(number.clone(), DataType::Int64) & lit(i64::from(u32::MAX));
+        }
+        // A wall clock has no offset to show, but the instant that it was read from has one there.
+        ("to_char", [time, format]) if text_of(format).is_some_and(shows_zone) => {
+            if let DataType::Timestamp(unit, None) = time.get_type(schema)?
+                && let Expr::ScalarFunction(reading) = &*time
+                && let ("timezone", [zone, instant]) = (reading.name(), &reading.args[..])
+                && let Some(zone) = text_of(zone)
+            {
+                *time = cast(
+                    instant.clone(),
+                    DataType::Timestamp(unit, Some(zone.into())),
+                );
+            }
         }
         ("encode", [_, format]) if text_of(format) == Some("base64") => {
             *format = lit("base64pad").cast_to(&format.get_type(schema)?, schema)?;
@@ -52,6 +93,74 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         _ => return Ok(Transformed::no(expr)),
     }
     Ok(Transformed::yes(expr))
+}
+
+fn shows_zone(format: &str) -> bool {
+    ["%z", "%Z", "%:z", "%+"]
+        .iter()
+        .any(|it| format.contains(it))
+}
+
+/// `regexp_like` takes flags that are NULL for none.
+pub(super) fn null_flags(expr: Expr, _: &DFSchema) -> Result<Transformed<Expr>> {
+    if let Expr::ScalarFunction(call) = &expr
+        && let ("regexp_like", [_, _, flags]) = (call.name(), &call.args[..])
+        && flags.exists(|it| {
+            Ok(it.try_as_col().is_some() || it.as_literal().is_some_and(ScalarValue::is_null))
+        })?
+    {
+        return when(flags.clone().is_not_null(), expr)
+            .end()
+            .map(Transformed::yes);
+    }
+    Ok(Transformed::no(expr))
+}
+
+/// `coalesce`, with each argument worked out once.
+pub(super) const FIRST_VALID: Function = Function {
+    name: "first_valid",
+    returns: |types| Ok(types[0].clone()),
+    kernel: |arguments| {
+        let or = |first: ArrayRef, next: &ArrayRef| Ok(zip(&is_not_null(&first)?, &first, next)?);
+        arguments[1..].iter().try_fold(arguments[0].clone(), or)
+    },
+};
+
+/// Whether its first argument is `IN` the others.
+pub(super) const IS_AMONG: Function = Function {
+    name: "is_among",
+    returns: |_| Ok(DataType::Boolean),
+    kernel: |arguments| {
+        let mut found = eq(&arguments[0], &arguments[1])?;
+        for item in &arguments[2..] {
+            found = or_kleene(&found, &eq(&arguments[0], item)?)?;
+        }
+        Ok(Arc::new(found))
+    },
+};
+
+/// The default of `lag` or `lead` is cast to the type of the value, whatever that loses, and an offset
+/// of NULL is taken for 0. This is for an expression whose types are not coerced yet.
+pub(super) fn shift(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let mut is_changed = false;
+    if let Expr::WindowFunction(call) = &mut expr
+        && matches!(call.fun.name(), "lag" | "lead")
+        && let [value, offset, rest @ ..] = &mut call.params.args[..]
+    {
+        let own = value.get_type(schema)?;
+        if offset.as_literal().is_some_and(ScalarValue::is_null) {
+            let nothing = lit(ScalarValue::try_new_null(&own)?);
+            call.params.args = vec![nothing];
+            is_changed = true;
+        } else if let [default] = rest
+            && let Some(common) = binary_numeric_coercion(&own, &default.get_type(schema)?)
+            && common != own
+            && !common.is_integer()
+        {
+            (*value, is_changed) = (cast(std::mem::take(value), common), true);
+        }
+    }
+    Ok(Transformed::new_transformed(expr, is_changed))
 }
 
 /// Its first argument if that is JSON. The second is NULL, which makes the result nullable.

@@ -4,15 +4,18 @@ use std::sync::Arc;
 
 use arrow::{
     array::{AsArray, Float64Array, StringViewArray},
-    datatypes::{DataType, Float64Type, IntervalMonthDayNano, TimeUnit},
+    datatypes::{DataType, Float64Type, IntervalMonthDayNano, IntervalUnit, TimeUnit},
 };
 use datafusion::{
     common::{
-        DFSchema, Result, ScalarValue,
-        tree_node::{Transformed, TreeNode},
+        Column, DFSchema, Result, ScalarValue,
+        tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     functions::math::expr_fn::round,
-    logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast, cast, lit},
+    logical_expr::{
+        BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit,
+        utils::merge_schema,
+    },
 };
 
 use super::times::{
@@ -21,7 +24,7 @@ use super::times::{
     is_interval,
     text::{self, TO_INTERVAL, TO_TEXT},
 };
-use super::{cast_names::NAMED_CAST, function::Function};
+use super::{cast_names::NAMED_CAST, function::Function, simplifier::rewrite_keeping_names};
 use crate::pushdown::text_of;
 
 /// Corrects the top of `expr`, whose types are coerced.
@@ -45,12 +48,22 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         (Float64, _) if to.is_string() && value.as_literal().is_none() => {
             FLOAT_TO_TEXT.call([old()])
         }
+        // DataFusion believes that this cast keeps the order, and would leave out a sort.
+        (Timestamp(..), DataType::Time32(_) | Time64(_)) => UNORDERED.call([old()]),
+        (Float64, Decimal128(..) | Decimal256(..)) => FLOAT_TO_DIGITS.call([old()]),
         // Arrow would cut the fraction off.
         (Float32 | Float64, _) if to.is_integer() => match is_written_as_float(value, schema) {
             true => ROUND_TO_EVEN.call([old()]),
             false => round(vec![old()]),
         },
         (Decimal128(_, 1..) | Decimal256(_, 1..), _) if to.is_integer() => round(vec![old()]),
+        // Or the simplifier would compare what is cast, with all its places.
+        (Decimal128(_, places), Decimal128(_, fewer)) if fewer < places => {
+            round(vec![old(), lit(i32::from(*fewer))])
+        }
+        (_, Interval(IntervalUnit::DayTime | IntervalUnit::YearMonth)) => {
+            return Ok(Transformed::no(expr));
+        }
         (Duration(_), Interval(_)) => JUSTIFY_HOURS.call([old()]),
         (_, Interval(_)) if from.is_string() && may_fail => {
             TO_INTERVAL.call([old(), lit(ScalarValue::Boolean(None))])
@@ -73,6 +86,29 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
     };
     Ok(Transformed::yes(expr))
 }
+
+/// Its argument, of whose order the optimiser then knows nothing.
+pub(super) const UNORDERED: Function = Function {
+    name: "unordered",
+    returns: |types| Ok(types[0].clone()),
+    kernel: |arguments| Ok(arguments[0].clone()),
+};
+
+/// The fewest digits that give the float back. `1.005` is then rounded up, though its float is less.
+pub(super) const FLOAT_TO_DIGITS: Function = Function {
+    name: "float_to_digits",
+    returns: |_| Ok(DataType::Utf8View),
+    kernel: |arguments| {
+        let floats = arguments[0].as_primitive::<Float64Type>().iter();
+        // Arrow reads no more than 76 digits.
+        let text = |it: f64| match it.abs() < 1e-50 {
+            true => "0".to_owned(),
+            false => it.to_string(),
+        };
+        let texts: StringViewArray = floats.map(|it| it.map(text)).collect();
+        Ok(Arc::new(texts))
+    },
+};
 
 pub(super) const ROUND_TO_EVEN: Function = Function {
     name: "round_to_even",
@@ -121,6 +157,58 @@ fn is_written_as_float(value: &Expr, schema: &DFSchema) -> bool {
         })
     };
     matches!(value.exists(is_cast), Ok(true))
+}
+
+/// The same for a column that a subquery has cast to a float. This is for a plan whose types are not
+/// coerced yet, in which every cast was written.
+pub(super) fn round_float_columns(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let schema = merge_schema(&plan.inputs());
+    let is_one = |node: &Expr| {
+        matches!(node, Expr::Cast(it) if it.field.data_type().is_integer()
+            && it.expr.get_type(&schema).is_ok_and(|it| it.is_floating())
+            && has_float_column(&it.expr, &plan))
+    };
+    let mut casts = Vec::new();
+    plan.apply_expressions(|expr| {
+        expr.apply(|node| {
+            casts.extend(is_one(node).then(|| node.clone()));
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    if casts.is_empty() {
+        return Ok(Transformed::no(plan));
+    }
+    let round = |node: Expr| match (casts.contains(&node), node) {
+        (true, Expr::Cast(mut it)) => {
+            *it.expr = ROUND_TO_EVEN.call([std::mem::take(&mut *it.expr)]);
+            Ok(Transformed::yes(Expr::Cast(it)))
+        }
+        (_, other) => Ok(Transformed::no(other)),
+    };
+    rewrite_keeping_names(plan, |expr| Ok(expr.transform_down(round)?.data))
+}
+
+/// Whether `expr`, which is one of `plan`'s, reads a column that comes of a cast to a float.
+fn has_float_column(expr: &Expr, plan: &LogicalPlan) -> bool {
+    let comes_of_cast = |column: &Column, rows: &LogicalPlan| {
+        let at = rows.schema().maybe_index_of_column(column)?;
+        let source = match rows {
+            _ if !rows.schema().field(at).data_type().is_floating() => return None,
+            LogicalPlan::Projection(it) => it.expr[at].clone(),
+            LogicalPlan::Values(it) => it.values.first()?[at].clone(),
+            LogicalPlan::Aggregate(_) => rows.expressions().into_iter().nth(at)?,
+            LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+                Column::from(rows.inputs()[0].schema().qualified_field(at)).into()
+            }
+            _ => column.clone().into(),
+        };
+        let is_cast =
+            |it: &Expr| Ok(matches!(it, Expr::Cast(it) if it.field.data_type().is_floating()));
+        Some(source.exists(is_cast).ok()? || has_float_column(&source, rows))
+    };
+    let mut columns = expr.column_refs().into_iter();
+    columns
+        .any(|column| (plan.inputs().iter()).any(|rows| comes_of_cast(column, rows) == Some(true)))
 }
 
 /// A quoted literal has the type of the other results of its `CASE`, if it can be read as that.

@@ -10,13 +10,15 @@ use datafusion::{
     execution::SessionState,
     sql::sqlparser::ast::{
         Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr,
-        JoinConstraint, JoinOperator, NamedWindowExpr, ObjectName, OrderBy, Query, Select,
-        SelectItem, SetExpr, Statement, TableFactor, TableWithJoins, Visit, Visitor, WindowType,
-        visit_expressions,
+        JoinConstraint, NamedWindowExpr, ObjectName, OrderBy, Query, Select, SelectItem, SetExpr,
+        Statement, TableFactor, TableWithJoins, Visit, Visitor, WindowType, visit_expressions,
     },
 };
 
-use super::unsupported;
+use super::{
+    joins::{kind_of, may_be_padded},
+    unsupported,
+};
 
 const LEAVE_OUT: &str = "leave it out";
 const SAMPLE: &str = "use WHERE random() < 0.01";
@@ -53,7 +55,6 @@ fn refuse_extended_window(is_extended: bool) -> Flow {
 /// left one, for `*` that of the table first in the alphabet, and in `WHERE` that of an outer
 /// query.
 fn check_using(from: &[TableWithJoins], select: &Select, order: &Option<OrderBy>) -> Flow {
-    use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
     let has_star = select
         .projection
         .iter()
@@ -72,26 +73,34 @@ fn check_using(from: &[TableWithJoins], select: &Select, order: &Option<OrderBy>
                 check_using(std::slice::from_ref(table_with_joins), select, order)?;
             }
         }
-        let mut may_lack_key = false;
+        let mut padded_keys: Vec<String> = Vec::new();
         for join in &table.joins {
-            let (constraint, pads_left, pads_either) = match &join.join_operator {
-                Join(it) | Inner(it) => (it, false, false),
-                Left(it) | LeftOuter(it) => (it, false, true),
-                Right(it) | RightOuter(it) | FullOuter(it) => (it, true, true),
-                _ => continue,
+            let Some((constraint, pads_left, pads_right)) = kind_of(&join.join_operator) else {
+                continue;
             };
             let merges = matches!(
                 constraint,
                 JoinConstraint::Using(_) | JoinConstraint::Natural
             );
+            let named = match constraint {
+                JoinConstraint::Using(keys) => &keys[..],
+                _ => &[],
+            };
+            let named = named
+                .iter()
+                .map(|it| it.to_string().to_lowercase().replace('"', ""));
+            let may_lack_key = match constraint {
+                JoinConstraint::Natural => !padded_keys.is_empty(),
+                _ => named.clone().any(|it| padded_keys.contains(&it)),
+            };
             refuse(
-                merges && may_lack_key,
+                may_lack_key,
                 "USING or NATURAL after a RIGHT or FULL join with USING",
                 "use ON, with coalesce of the earlier keys",
             )?;
-            may_lack_key |= merges && pads_left;
+            padded_keys.extend(named.filter(|_| pads_left));
             refuse(
-                merges && pads_either && has_star,
+                merges && (pads_left || pads_right) && has_star,
                 "* over an outer join with USING or NATURAL",
                 "use ON",
             )?;
@@ -116,26 +125,15 @@ fn check_using(from: &[TableWithJoins], select: &Select, order: &Option<OrderBy>
 
 /// The planner takes `count(t.*)` for `count(*)`, and so counts rows in which `t` has no partner.
 fn check_counted_rows(select: &Select) -> Flow {
-    use JoinOperator::{CrossJoin, Inner, Join};
-    let mut joins = select.from.iter().flat_map(|table| &table.joins);
-    let is_nested = |table: &TableFactor| matches!(table, TableFactor::NestedJoin { .. });
-    let may_pad = select.from.iter().any(|table| is_nested(&table.relation))
-        || joins.any(|it| {
-            is_nested(&it.relation)
-                || !matches!(it.join_operator, Join(_) | Inner(_) | CrossJoin(_))
-        });
     let is_of_table = |it: &FunctionArg| {
-        matches!(
-            it,
-            FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_))
-        )
+        matches!(it, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(name))
+            if name.0.last().and_then(|it| it.as_ident()).is_none_or(|it| may_be_padded(it, &select.from)))
     };
     visit_expressions(select, |expr| {
         refuse(
-            may_pad
-                && matches!(expr, Expr::Function(Function { args: FunctionArguments::List(list), .. })
+            matches!(expr, Expr::Function(Function { args: FunctionArguments::List(list), .. })
                     if list.args.iter().any(is_of_table)),
-            "count(t.*) over an outer join",
+            "count(t.*) over an outer join, beside * or in parentheses,",
             "count a column of t that is never NULL, such as its key",
         )
     })

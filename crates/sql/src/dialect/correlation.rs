@@ -10,14 +10,14 @@
 //! | outer, semi or anti join | it comes from the side whose rows are kept |
 //! | `GROUP BY`, `DISTINCT` | it is `inner = outer`; `inner` becomes one more key |
 //!
-//! Anything else is refused, since its result for one outer row cannot be picked from its result
-//! for all.
+//! Of anything else, the result for one outer row cannot be picked from the result for all. That is
+//! an error here, and is left to `domain`.
 
 use std::sync::Arc;
 
 use datafusion::{
     common::{
-        Column, Result,
+        Column, DFSchema, Result,
         alias::AliasGenerator,
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
@@ -34,6 +34,7 @@ use super::unsupported;
 pub(super) const USE_A_JOIN: &str = "write it as a join";
 
 /// For each outer row, the subquery's result is those of `rows` that meet all of `conditions`.
+#[derive(Clone)]
 pub(super) struct Decorrelated {
     /// It has the subquery's columns, under the same names, and perhaps more.
     pub rows: LogicalPlan,
@@ -171,6 +172,17 @@ pub(super) fn with_sides(
         false,
     )
     .map(LogicalPlan::Join)
+}
+
+/// Makes columns of the outer references that `schema` has. Others are to a query further out.
+pub(super) fn bind(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let bound = expr.transform_up(|node| match node {
+        Expr::OuterReferenceColumn(_, column) if schema.has_column(&column) => {
+            Ok(Transformed::yes(Expr::Column(column)))
+        }
+        other => Ok(Transformed::no(other)),
+    });
+    Ok(bound?.data)
 }
 
 pub(super) fn replace_columns(

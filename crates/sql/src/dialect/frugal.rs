@@ -6,6 +6,7 @@ use arrow::datatypes::{DataType, Schema};
 use datafusion::{
     common::{
         JoinSide, Result,
+        alias::AliasGenerator,
         tree_node::{Transformed, TreeNode},
     },
     config::ConfigOptions,
@@ -101,70 +102,80 @@ impl OptimizerRule for DistinctBySorting {
         plan: LogicalPlan,
         config: &dyn OptimizerConfig,
     ) -> Result<Transformed<LogicalPlan>> {
-        let is_distinct =
-            |it: &Expr| Ok(matches!(it, Expr::AggregateFunction(it) if it.params.distinct));
-        let LogicalPlan::Aggregate(groups) = &plan else {
-            return Ok(Transformed::no(plan));
-        };
-        if !is_frugal(&config.options())
-            || matches!(groups.group_expr[..], [Expr::GroupingSet(_), ..])
-            || plan.expressions().iter().any(Expr::is_volatile)
-            || !(groups.aggr_expr.iter()).any(|it| matches!(it.exists(is_distinct), Ok(true)))
-        {
-            return Ok(Transformed::no(plan));
+        match is_frugal(&config.options()) {
+            true => aggregate_first_copies(plan, config.alias_generator()),
+            false => Ok(Transformed::no(plan)),
         }
-        let keys: Vec<_> = groups
-            .group_expr
-            .iter()
-            .cloned()
-            .map(Expr::unalias)
-            .collect();
-        let (mut rows, names) = ((*groups.input).clone(), config.alias_generator());
-        let mut first_copies = |mut node: Expr| {
-            let Expr::AggregateFunction(call) = &mut node else {
-                return Ok(Transformed::no(node));
-            };
-            if !std::mem::take(&mut call.params.distinct) {
-                return Ok(Transformed::no(node));
-            }
-            let filter = call.params.filter.take().map(|it| *it);
-            let (mut columns, mut partition) = (columns_of(&rows), Vec::new());
-            for value in keys.iter().chain(&call.params.args).chain(&filter) {
-                let name = names.next("__value");
-                if value.try_as_col().is_none() {
-                    columns.push(value.clone().alias(&name));
-                }
-                partition.push(value.try_as_col().cloned().map_or(ident(name), Expr::from));
-            }
-            let frame = WindowFrame::new_bounds(WindowFrameUnits::Rows, CurrentRow, CurrentRow);
-            let number = row_number()
-                .partition_by(partition.clone())
-                .window_frame(frame);
-            let (copy, is_first) = (names.next("__copy"), names.next("__first"));
-            let mut tests = Vec::from_iter(filter);
-            // A count needs no more of its values, which the next sort is then spared.
-            if call.func.name() == "count" {
-                let values = &partition[keys.len()..][..call.params.args.len()];
-                tests.extend(values.iter().cloned().map(Expr::is_not_null));
-                call.params.args = vec![lit(1_i64)];
-            }
-            let test = tests
-                .into_iter()
-                .fold(ident(&copy).eq(lit(1_u64)), Expr::and);
-            let outputs = columns_of(&rows).into_iter().chain([test.alias(&is_first)]);
-            rows = LogicalPlanBuilder::from(rows.clone())
-                .project(columns)?
-                .window([number.build()?.alias(copy)])?
-                .project(outputs)?
-                .build()?;
-            call.params.filter = Some(ident(is_first).into());
-            Ok(Transformed::yes(node))
-        };
-        let plan = rewrite_keeping_names(plan, |it| Ok(it.transform_up(&mut first_copies)?.data))?;
-        let LogicalPlan::Aggregate(it) = plan.data else {
-            return Ok(plan);
-        };
-        let groups = Aggregate::try_new(rows.into(), it.group_expr, it.aggr_expr)?;
-        Ok(Transformed::yes(LogicalPlan::Aggregate(groups)))
     }
+}
+
+/// Leaves the plan as it is if it has grouping sets or draws random values.
+pub(super) fn aggregate_first_copies(
+    plan: LogicalPlan,
+    names: &AliasGenerator,
+) -> Result<Transformed<LogicalPlan>> {
+    let is_distinct =
+        |it: &Expr| Ok(matches!(it, Expr::AggregateFunction(it) if it.params.distinct));
+    let LogicalPlan::Aggregate(groups) = &plan else {
+        return Ok(Transformed::no(plan));
+    };
+    if matches!(groups.group_expr[..], [Expr::GroupingSet(_), ..])
+        || plan.expressions().iter().any(Expr::is_volatile)
+        || !(groups.aggr_expr.iter()).any(|it| matches!(it.exists(is_distinct), Ok(true)))
+    {
+        return Ok(Transformed::no(plan));
+    }
+    let keys: Vec<_> = groups
+        .group_expr
+        .iter()
+        .cloned()
+        .map(Expr::unalias)
+        .collect();
+    let mut rows = (*groups.input).clone();
+    let mut first_copies = |mut node: Expr| {
+        let Expr::AggregateFunction(call) = &mut node else {
+            return Ok(Transformed::no(node));
+        };
+        if !std::mem::take(&mut call.params.distinct) {
+            return Ok(Transformed::no(node));
+        }
+        let filter = call.params.filter.take().map(|it| *it);
+        let (mut columns, mut partition) = (columns_of(&rows), Vec::new());
+        for value in keys.iter().chain(&call.params.args).chain(&filter) {
+            let name = names.next("__value");
+            if value.try_as_col().is_none() {
+                columns.push(value.clone().alias(&name));
+            }
+            partition.push(value.try_as_col().cloned().map_or(ident(name), Expr::from));
+        }
+        let frame = WindowFrame::new_bounds(WindowFrameUnits::Rows, CurrentRow, CurrentRow);
+        let number = row_number()
+            .partition_by(partition.clone())
+            .window_frame(frame);
+        let (copy, is_first) = (names.next("__copy"), names.next("__first"));
+        let mut tests = Vec::from_iter(filter);
+        // A count needs no more of its values, which the next sort is then spared.
+        if call.func.name() == "count" {
+            let values = &partition[keys.len()..][..call.params.args.len()];
+            tests.extend(values.iter().cloned().map(Expr::is_not_null));
+            call.params.args = vec![lit(1_i64)];
+        }
+        let test = tests
+            .into_iter()
+            .fold(ident(&copy).eq(lit(1_u64)), Expr::and);
+        let outputs = columns_of(&rows).into_iter().chain([test.alias(&is_first)]);
+        rows = LogicalPlanBuilder::from(rows.clone())
+            .project(columns)?
+            .window([number.build()?.alias(copy)])?
+            .project(outputs)?
+            .build()?;
+        call.params.filter = Some(ident(is_first).into());
+        Ok(Transformed::yes(node))
+    };
+    let plan = rewrite_keeping_names(plan, |it| Ok(it.transform_up(&mut first_copies)?.data))?;
+    let LogicalPlan::Aggregate(it) = plan.data else {
+        return Ok(plan);
+    };
+    let groups = Aggregate::try_new(rows.into(), it.group_expr, it.aggr_expr)?;
+    Ok(Transformed::yes(LogicalPlan::Aggregate(groups)))
 }

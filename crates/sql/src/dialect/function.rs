@@ -16,7 +16,7 @@ use datafusion::{
 
 /// Its arguments are not coerced, and its result is NULL only if one of them is.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Function {
+pub(crate) struct Function {
     pub name: &'static str,
     /// The type of the result, or why arguments of these types will not do.
     pub returns: fn(&[DataType]) -> Result<DataType>,

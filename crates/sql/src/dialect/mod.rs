@@ -6,13 +6,17 @@
 //! | module | DataFusion alone | here |
 //! |---|---|---|
 //! | `clauses` | parses the clauses of many dialects, and ignores some | they are refused |
-//! | `subqueries` | forgets that `IN` can be NULL, and moves conditions past any operator | we turn subqueries into joins ourselves, for a closed list of shapes |
+//! | `subqueries` | forgets that `IN` can be NULL, and moves conditions past any operator | we turn subqueries into joins ourselves (`correlation`, `domain`) |
+//! | `joins` | takes the left table's column for the key of `USING` | it is spelled out |
+//! | `keys` | compares intervals and floats by their bits | by their values |
 //! | `set_operations` | plans `EXCEPT ALL` and `INTERSECT ALL` without counting copies | copies are numbered |
 //! | `simplifier` | applies identities of two-valued logic | it cannot see the operands |
 //! | `order_by` | sorts by a column that has the name of the output that was meant | that column is hidden |
 //! | `overflow` | lets integers wrap around | they are checked |
 //! | `table_arguments` | folds them unchecked | what could overflow is refused |
 //! | `distinct_on` | filters before it picks | it becomes a window |
+//! | `distinct_values` | ignores `DISTINCT` in some aggregates | they are given only the first copy of each value |
+//! | `guards` | works out a cast for the rows that `FILTER` or `CASE` keeps from it | it does not |
 //! | `equivalences` | leaves out sorts of columns that were constant before an outer join | it is made to forget them |
 //! | `times` | has Arrow's intervals, zones and formats | PostgreSQL's |
 //! | `casts` | has Arrow's casts | PostgreSQL's |
@@ -21,7 +25,7 @@
 //! | `nested_loops` | miscounts when a join without an equality spills | it spills only where that is right |
 //! | `grammar` | reads `^` as XOR, and binds some operators too tightly | PostgreSQL's operators |
 //! | `numbers` | has inexact literals, and cuts quotients off | they are exact, and rounded |
-//! | `calls`, `regexes`, `aggregates` | has functions of PostgreSQL's names with other results | they are corrected or replaced |
+//! | `calls`, `regexes`, `aggregates`, `percentiles` | has functions of PostgreSQL's names with other results | they are corrected or replaced |
 //! | `rows` | lets NULL equal NULL in `(a, b) = (c, d)` | they are compared field by field |
 //! | `outputs` | takes an input for the output of its name in `ORDER BY` | that output is hidden |
 //! | `ordered_input` | drops a subquery's `ORDER BY` | it is kept where it can matter |
@@ -46,10 +50,16 @@ mod clauses;
 mod correlation;
 mod dependencies;
 mod distinct_on;
+mod distinct_values;
+mod domain;
 mod equivalences;
 mod frugal;
 mod function;
 mod grammar;
+mod guards;
+mod joins;
+mod keys;
+mod nested;
 mod nested_loops;
 mod numbers;
 mod opaque;
@@ -58,6 +68,7 @@ mod order_by;
 mod ordered_input;
 mod outputs;
 mod overflow;
+mod percentiles;
 mod recursion;
 mod regexes;
 mod relations;
@@ -86,9 +97,12 @@ pub(super) use self::{
     clauses::check_clauses,
     equivalences::ForgetExec,
     grammar::Grammar,
+    joins::spell_out_joins,
+    keys::FLOAT_KEY,
     operators::Operators,
     order_by::hide_namesakes,
     outputs::name_outputs,
+    percentiles::ExactPercentile,
     relations::Relations,
     replay::{Replay, ReplayExec},
     rules::{cautious_rules, optimizer_rules, physical_rules},
@@ -107,6 +121,7 @@ pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
             .transform_data(|node| ordered_input::inherit(node, names))?
             .transform_data(|node| set_operations::count_copies(node, names))
     })?;
+    let plan = (plan.data).transform_down_with_subqueries(subqueries::filter_before_lateral)?;
     // Upwards, so that a subquery has none of its own left when it is reached.
     let plan = plan
         .data
@@ -114,7 +129,11 @@ pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(plan
         .data
         .transform_up_with_subqueries(|node| {
-            subqueries::make_nullable(node)?.transform_data(typed::before_coercion)
+            subqueries::make_nullable(node)?
+                .transform_data(casts::round_float_columns)?
+                .transform_data(typed::before_coercion)?
+                .transform_data(|node| distinct_values::correct(node, names))?
+                .transform_data(keys::distinct_rounds)
         })?
         .data)
 }
@@ -137,15 +156,26 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
     let checked = [Checked::Add, Checked::Subtract, Checked::Multiply].map(ScalarUDF::from);
     let opaque = [Opaque::Nullable, Opaque::Repeated].map(ScalarUDF::from);
     let kernels = [
+        calls::FIRST_VALID,
         calls::IF_JSON,
+        calls::IS_AMONG,
         calls::REMOVE_ALL,
+        casts::FLOAT_TO_DIGITS,
         casts::FLOAT_TO_TEXT,
         casts::ROUND_TO_EVEN,
+        casts::UNORDERED,
+        keys::FLOAT_KEY,
+        keys::NESTED_KEY,
         regexes::MATCH,
         regexes::REPLACE,
+        subqueries::ONLY_ROW,
         times::arithmetic::DIVIDE,
         times::arithmetic::MULTIPLY,
+        times::arithmetic::TIME_PLUS,
+        times::intervals::FROM_SORTABLE,
+        times::intervals::IF_UNAMBIGUOUS,
         times::intervals::LENGTH,
+        times::intervals::SORTABLE,
         times::text::TO_INTERVAL,
         times::text::TO_TEXT,
     ];
@@ -158,6 +188,7 @@ pub(super) fn named_functions() -> impl Iterator<Item = ScalarUDF> {
     [
         cast_names::NamedCast.into(),
         times::fields::DatePart.into(),
+        times::fields::MakeTime.into(),
         times::intervals::JUSTIFY_HOURS.into(),
         times::templates::ToChar.into(),
         times::zones::TIMEZONE.into(),

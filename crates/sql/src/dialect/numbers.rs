@@ -12,7 +12,7 @@ const EXACT_DIGITS: i32 = 15;
 
 /// Returns the whole operation, or else gives its operands the types that they need.
 pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<Expr> {
-    use BinaryOperator::{Divide, Multiply, PGExp};
+    use BinaryOperator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Multiply, NotEq, PGExp};
     let RawBinaryExpr { op, left, right } = operation;
     if *op == PGExp {
         for operand in [&mut *left, &mut *right] {
@@ -21,6 +21,9 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<E
     }
     if *op == Multiply {
         widen_factors(left, right, schema);
+    }
+    if matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq) {
+        compare_as_floats(left, right, schema);
     }
     if *op != Divide {
         return None;
@@ -33,9 +36,25 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<E
     divide_decimals(left, right, types)
 }
 
+/// DataFusion would cast the float to a decimal of 15 places, which holds no NaN and nothing tiny or
+/// huge. That is right only for a literal, which is a decimal in SQL.
+fn compare_as_floats(left: &mut Expr, right: &mut Expr, schema: &DFSchema) {
+    let is = |it: &Expr, test: fn(&DataType) -> bool| it.get_type(schema).is_ok_and(|it| test(&it));
+    let (decimal, float) = match is(right, DataType::is_decimal) {
+        true => (right, left),
+        false => (left, right),
+    };
+    if float.as_literal().is_none()
+        && is(float, DataType::is_floating)
+        && is(decimal, DataType::is_decimal)
+    {
+        *decimal = cast(std::mem::take(decimal), DataType::Float64);
+    }
+}
+
 /// A product has the places of both its factors. Those of two quotients would leave room for only
 /// six digits before the point, so such a product gets 76 digits in all.
-fn widen_factors(left: &mut Expr, right: &mut Expr, schema: &DFSchema) {
+fn widen_factors(left: &mut Expr, right: &mut Expr, schema: &DFSchema) -> bool {
     let places = |it: &Expr| match it.get_type(schema) {
         // It gets its 16 places later.
         Ok(DataType::Decimal128(_, scale)) if matches!(it, Expr::AggregateFunction(call) if call.func.name() == "avg") => {
@@ -52,7 +71,21 @@ fn widen_factors(left: &mut Expr, right: &mut Expr, schema: &DFSchema) {
             let wide = DataType::Decimal256(Decimal256Type::MAX_PRECISION, scale);
             *factor = cast(std::mem::take(factor), wide);
         }
+        return true;
     }
+    false
+}
+
+/// The same for factors that a subquery supplies, whose places were not known as it was planned.
+pub(super) fn widen_products(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let is_changed = match &mut expr {
+        Expr::BinaryExpr(it) if it.op == Operator::Multiply => {
+            matches!(it.right.get_type(schema), Ok(DataType::Decimal128(..)))
+                && widen_factors(&mut it.left, &mut it.right, schema)
+        }
+        _ => false,
+    };
+    Ok(Transformed::new_transformed(expr, is_changed))
 }
 
 fn has_field(expr: &Expr) -> bool {

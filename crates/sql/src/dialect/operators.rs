@@ -3,11 +3,13 @@
 use arrow::datatypes::DataType;
 use datafusion::{
     common::{DFSchema, Result},
+    functions_nested::expr_fn::array_compact,
     logical_expr::{
-        Expr, ScalarUDF, cast,
+        Expr, ExprSchemable, ScalarUDF, cast,
         expr::{WindowFunction, WindowFunctionParams},
         planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawWindowExpr},
     },
+    sql::sqlparser::ast::BinaryOperator,
 };
 
 use super::{
@@ -25,6 +27,17 @@ impl ExprPlanner for Operators {
         mut operation: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
+        // NULL is in no list. DataFusion's functions find it in one that has a NULL.
+        let searched = match operation.op {
+            BinaryOperator::AtArrow => Some(&mut operation.left),
+            BinaryOperator::ArrowAt => Some(&mut operation.right),
+            _ => None,
+        };
+        if let Some(list) = searched
+            && matches!(list.get_type(schema), Ok(DataType::List(item)) if !item.data_type().is_null())
+        {
+            *list = array_compact(std::mem::take(list));
+        }
         let planned = arithmetic::plan(&mut operation, schema);
         Ok(
             match planned.or_else(|| numbers::plan(&mut operation, schema)) {

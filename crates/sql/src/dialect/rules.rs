@@ -26,7 +26,7 @@ use super::{
     dependencies::{self, ForgetDependencies},
     equivalences::ForgetEquivalences,
     frugal::{self, DistinctBySorting},
-    nested_loops::GuardNestedLoops,
+    nested_loops::{GuardNestedLoops, SplitFullJoins},
     samples,
     simplifier::Simplifier,
     with_queries,
@@ -68,6 +68,7 @@ pub(crate) fn optimizer_rules() -> Vec<Rule> {
         .chain([
             Arc::new(DistinctBySorting) as Rule,
             Arc::new(QualifyJoinKeys),
+            Arc::new(SplitFullJoins),
         ])
         .collect()
 }
@@ -114,13 +115,16 @@ fn is_join_of_nulls(plan: &LogicalPlan) -> bool {
     matches!(plan, LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull)
 }
 
-/// A grand total has its row even if the input has none.
+/// A grand total has its row even if the input has none. A random key would be drawn again.
 fn filters_what_it_cannot_pass(plan: &LogicalPlan) -> bool {
     let LogicalPlan::Filter(filter) = plan else {
         return false;
     };
     match &*filter.input {
-        LogicalPlan::Aggregate(it) => matches!(it.group_expr[..], [] | [Expr::GroupingSet(_), ..]),
+        LogicalPlan::Aggregate(it) => {
+            matches!(it.group_expr[..], [] | [Expr::GroupingSet(_), ..])
+                || it.group_expr.iter().any(Expr::is_volatile)
+        }
         // Each use of a `WITH` query that is worked out once must ask for the same rows.
         LogicalPlan::Extension(_) => true,
         other => filters_what_it_cannot_pass(other),

@@ -21,7 +21,7 @@ use datafusion::{
 };
 use itertools::Itertools;
 
-use super::{opaque::Opaque, unsupported};
+use super::opaque::Opaque;
 
 #[derive(Debug)]
 pub(super) struct Simplifier;
@@ -84,6 +84,20 @@ fn hide_operands(mut expr: Expr) -> Result<Transformed<Expr>> {
         *pattern = Opaque::Volatile.around(std::mem::take(pattern));
         return Ok(Transformed::yes(expr));
     }
+    // Folded into a constant, it would no longer be nullable.
+    if let Expr::ScalarFunction(call) = &mut expr
+        && Opaque::Nullable.is(call)
+    {
+        call.args[0] = Opaque::Volatile.around(std::mem::take(&mut call.args[0]));
+        return Ok(Transformed::yes(expr));
+    }
+    // It takes `a XOR a` for 0, even if `a` is NULL.
+    if let Expr::BinaryExpr(it) = &mut expr
+        && it.op == BitwiseXor
+        && it.left.any_column_refs()
+    {
+        *it.left = Opaque::Volatile.around(std::mem::take(&mut it.left));
+    }
     // It turns a search of a list into `IN`, which is NULL and not false if the list has a NULL.
     if let Expr::ScalarFunction(call) = &mut expr
         && call.name() == "array_has"
@@ -106,16 +120,7 @@ fn hide_operands(mut expr: Expr) -> Result<Transformed<Expr>> {
             ..
         }) => hide(expr.map_children(hide)?.data),
         // Comparing the items one by one would draw the operand again for each.
-        Expr::InList(test) if draws(&test.expr) => {
-            if test.list.iter().any(Expr::any_column_refs) {
-                let construct = "random() IN a list that is not constant";
-                return Err(unsupported(
-                    construct,
-                    "select the random value in a subquery",
-                ));
-            }
-            hide(expr)
-        }
+        Expr::InList(test) if draws(&test.expr) => hide(expr),
         // A list is searched by its items' bits, in which -0.0 is not 0.0.
         Expr::InList(test) if test.list.iter().any(is_float) => {
             as_equalities(test.clone(), |_| true).transform_up(hide_operands)
@@ -126,6 +131,10 @@ fn hide_operands(mut expr: Expr) -> Result<Transformed<Expr>> {
         Expr::ScalarFunction(call) if call.name() == "floor" && draws(&expr) => hide(expr),
         // It would compare what is cast instead, even if the cast gives NULL.
         Expr::TryCast(_) => hide(expr),
+        // It takes `power(a, log(a, b))` for `b`, whatever `a` is.
+        Expr::ScalarFunction(call) if matches!(call.name(), "log" | "power") => {
+            expr.map_children(hide)
+        }
         // It drops their NULL arguments, even if none is left.
         Expr::ScalarFunction(call) if matches!(call.name(), "concat" | "concat_ws") => {
             expr.map_children(hide)

@@ -1,6 +1,7 @@
 //! Turns `EXISTS`, `IN`, `ANY`, `ALL`, `LATERAL` and correlated scalar subqueries into joins.
 //!
-//! `correlation` first takes the references to the outer query out of the subquery. Then:
+//! `correlation` first takes the references to the outer query out of the subquery, or `domain` does
+//! if that cannot. Then:
 //!
 //! | | becomes |
 //! |---|---|
@@ -8,23 +9,26 @@
 //! | `x IN (S)`, `x < ANY (S)` | true if a row of `S` exists for which the comparison is true; else NULL if there is one for which it is NULL |
 //! | `x < ALL (S)` | `NOT (x >= ANY (S))` |
 //! | `(SELECT count(*) + 1 ...)` | a left join to the groups. An outer row without one gets each aggregate's value for no rows |
+//! | any other scalar subquery | the same, with its one row as an aggregate. A second row is an error |
 //!
 //! Scalar subqueries that are not correlated stay: DataFusion runs each once, before the rest.
 
 use std::sync::Arc;
 
+use arrow::{array::AsArray, datatypes::Int64Type};
 use datafusion::{
     common::{
-        DFSchema, Result, ScalarValue,
+        Result, ScalarValue,
         alias::AliasGenerator,
+        exec_err, plan_err,
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
-    functions_aggregate::expr_fn::{bool_or, count},
+    functions_aggregate::expr_fn::{bool_or, count, first_value},
     logical_expr::{
-        Expr, ExprSchemable, FetchType, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
+        Aggregate, Expr, FetchType, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
         SkipType, binary_expr,
         expr::{Exists, InSubquery, SetComparison, SetQuantifier},
-        lit, scalar_subquery,
+        ident, lit, scalar_subquery,
         utils::{conjunction, split_conjunction_owned},
         when,
     },
@@ -32,16 +36,70 @@ use datafusion::{
 
 use super::{
     correlation::{
-        Decorrelated, USE_A_JOIN, columns_of, decorrelate, in_table, is_correlated,
+        Decorrelated, USE_A_JOIN, bind, columns_of, decorrelate, in_table, is_correlated,
         replace_columns, with_sides,
     },
+    domain,
+    function::Function,
     opaque::Opaque,
+    ordered_input::with_keys,
     simplifier::rewrite_keeping_names,
     unsupported,
+    with_queries::settled,
 };
 
-/// `NOT IN` reads its subquery twice, so nesting doubles the plan at each level.
+/// `NOT IN` reads its subquery twice, and a domain the outer rows, so nesting doubles the plan at each level.
 const COPIED_OPERATORS_MAX: usize = 1000;
+
+/// Its first argument. The second is how many rows that was taken from.
+pub(super) const ONLY_ROW: Function = Function {
+    name: "only_row",
+    returns: |types| Ok(types[0].clone()),
+    kernel: |arguments| match arrow::compute::max(arguments[1].as_primitive::<Int64Type>()) {
+        Some(2..) => exec_err!(
+            "a subquery that is used as a value has more than one row: add ORDER BY and LIMIT 1"
+        ),
+        _ => Ok(arguments[0].clone()),
+    },
+};
+
+/// Moves `WHERE`'s tests of the rows before a `LATERAL` to those rows, so that its domain is small.
+pub(super) fn filter_before_lateral(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Filter(filter) = &plan else {
+        return Ok(Transformed::no(plan));
+    };
+    let join = match &*filter.input {
+        LogicalPlan::Join(join)
+            if matches!(join.join_type, JoinType::Inner | JoinType::Left)
+                && filter
+                    .input
+                    .exists(|it| Ok(matches!(it, LogicalPlan::Subquery(_))))? =>
+        {
+            join
+        }
+        _ => return Ok(Transformed::no(plan)),
+    };
+    let is_of_left = |test: &Expr| {
+        (test.column_refs().iter()).all(|it| join.left.schema().has_column(it))
+            && !test.is_volatile()
+            && !test.contains_outer()
+            && !needs_a_join(test)
+    };
+    let tests = split_conjunction_owned(filter.predicate.clone()).into_iter();
+    let (before, after): (Vec<_>, Vec<_>) = tests.partition(is_of_left);
+    let Some(before) = conjunction(before) else {
+        return Ok(Transformed::no(plan));
+    };
+    let left = LogicalPlanBuilder::from(join.left.clone()).filter(before)?;
+    let rows = with_sides(
+        join,
+        left.build()?,
+        (*join.right).clone(),
+        join.filter.clone(),
+    )?;
+    let rows = LogicalPlanBuilder::from(rows).filter(conjunction(after).unwrap_or(lit(true)))?;
+    Ok(Transformed::yes(rows.build()?))
+}
 
 pub(super) fn into_joins(
     plan: LogicalPlan,
@@ -56,22 +114,30 @@ pub(super) fn into_joins(
     if !has_any && !is_lateral {
         return Ok(Transformed::no(plan));
     }
-    let outer = |rows: &LogicalPlan| Outer {
-        rows: rows.clone(),
-        names,
+    // A join would lose the order of a subquery in `FROM`, so its rows are sorted again.
+    let ordered = match &plan {
+        LogicalPlan::Filter(_) | LogicalPlan::Projection(_) => with_keys(plan.inputs()[0], names)?,
+        _ => None,
+    };
+    let outer = |rows| Outer::new(ordered.as_ref().map_or(rows, |it| it.0.clone()), names);
+    let sorted = |rows: LogicalPlan| match &ordered {
+        Some((_, keys)) => LogicalPlanBuilder::from(rows).sort(keys.clone())?.build(),
+        None => Ok(rows),
     };
     let joined = match &plan {
-        LogicalPlan::Filter(filter) => outer(&filter.input).filter(filter.predicate.clone())?,
+        LogicalPlan::Filter(filter) => {
+            sorted(outer((*filter.input).clone()).filter(filter.predicate.clone())?)?
+        }
         LogicalPlan::Join(join) => within_join(join, names)?,
         LogicalPlan::Projection(_)
         | LogicalPlan::Aggregate(_)
         | LogicalPlan::Window(_)
         | LogicalPlan::Sort(_) => {
-            let mut outer = outer(plan.inputs()[0]);
+            let mut outer = outer(plan.inputs()[0].clone());
             let rewritten = rewrite_keeping_names(plan.clone(), |expr| outer.value(expr))?;
             rewritten
                 .data
-                .map_children(|_| Ok(Transformed::yes(outer.rows.clone())))?
+                .map_children(|_| sorted(outer.rows.clone()).map(Transformed::yes))?
                 .data
                 .recompute_schema()?
         }
@@ -82,11 +148,11 @@ pub(super) fn into_joins(
     if joined.schema().columns() == plan.schema().columns() {
         return Ok(Transformed::yes(joined));
     }
-    Ok(Transformed::yes(
-        LogicalPlanBuilder::from(joined)
-            .project(columns_of(&plan))?
-            .build()?,
-    ))
+    // DataFusion takes that column away as it resolves `grouping`.
+    let mut columns = plan.schema().columns();
+    columns.retain(|it| it.name != Aggregate::INTERNAL_GROUPING_ID);
+    let rows = LogicalPlanBuilder::from(joined).project(columns)?;
+    Ok(Transformed::yes(rows.build()?))
 }
 
 /// A scalar subquery without a row is NULL, but DataFusion takes it to be as nullable as its
@@ -148,15 +214,16 @@ fn within_join(join: &Join, names: &AliasGenerator) -> Result<LogicalPlan> {
         .cloned()
         .flat_map(split_conjunction_owned)
         .collect();
+    let mut left = Outer::new((*join.left).clone(), names);
     let mut right = (*join.right).clone();
     if let Some(lateral) = lateral_of(&right) {
-        let Decorrelated { rows, conditions } = decorrelate(&lateral?, names)?;
+        let Decorrelated { rows, conditions } = left.decorrelate(&lateral?)?;
         for condition in conditions {
             on.push(bind(condition, join.left.schema())?);
         }
         right = rows;
     }
-    let mut sides = [(*join.left).clone(), right].map(|rows| Outer { rows, names });
+    let mut sides = [left, Outer::new(right, names)];
     let (mut inside, mut above) = (Vec::new(), Vec::new());
     for condition in on {
         if !needs_a_join(&condition) {
@@ -175,25 +242,16 @@ fn within_join(join: &Join, names: &AliasGenerator) -> Result<LogicalPlan> {
     let [left, right] = sides.map(|side| side.rows);
     let rows = with_sides(join, left, right, conjunction(inside))?;
     match conjunction(above) {
-        Some(predicate) => Outer { rows, names }.filter(predicate),
+        Some(predicate) => Outer::new(rows, names).filter(predicate),
         None => Ok(rows),
     }
-}
-
-/// Makes columns of the outer references that `schema` has. Others are to a query further out.
-fn bind(expr: Expr, schema: &DFSchema) -> Result<Expr> {
-    let bound = expr.transform_up(|node| match node {
-        Expr::OuterReferenceColumn(_, column) if schema.has_column(&column) => {
-            Ok(Transformed::yes(Expr::Column(column)))
-        }
-        other => Ok(Transformed::no(other)),
-    });
-    Ok(bound?.data)
 }
 
 /// The rows for which an expression is evaluated. Each subquery in it adds a join to them.
 struct Outer<'a> {
     rows: LogicalPlan,
+    /// What `rows` was when a domain was first taken from it. Later ones need none of its joins.
+    source: Option<LogicalPlan>,
     names: &'a AliasGenerator,
 }
 
@@ -245,7 +303,28 @@ impl Quantified {
     }
 }
 
-impl Outer<'_> {
+impl<'a> Outer<'a> {
+    fn new(rows: LogicalPlan, names: &'a AliasGenerator) -> Self {
+        Self {
+            rows,
+            source: None,
+            names,
+        }
+    }
+
+    fn decorrelate(&mut self, subquery: &LogicalPlan) -> Result<Decorrelated> {
+        decorrelate(subquery, self.names).or_else(|_| self.by_domain(subquery))
+    }
+
+    fn by_domain(&mut self, subquery: &LogicalPlan) -> Result<Decorrelated> {
+        if self.source.is_none() {
+            check_size(&self.rows)?;
+            self.rows = settled(&self.rows)?;
+        }
+        let source = self.source.get_or_insert_with(|| self.rows.clone());
+        domain::decorrelate(subquery, source, self.names)
+    }
+
     fn can_evaluate(&self, expr: &Expr) -> bool {
         let has = |column| self.rows.schema().has_column(column);
         let is_foreign = |node: &Expr| {
@@ -368,7 +447,7 @@ impl Outer<'_> {
         })
     }
 
-    fn existence(&self, mut subquery: &LogicalPlan) -> Result<Existence> {
+    fn existence(&mut self, mut subquery: &LogicalPlan) -> Result<Existence> {
         // These do not change whether there is a row.
         while match subquery {
             LogicalPlan::Projection(_)
@@ -383,7 +462,8 @@ impl Outer<'_> {
         } {
             subquery = subquery.inputs()[0];
         }
-        self.as_table(decorrelate(subquery, self.names)?, vec![lit(true)])
+        let rows = self.decorrelate(subquery)?;
+        self.as_table(rows, vec![lit(true)])
     }
 
     /// Whether the comparison is true for some row, and if asked, whether it is NULL for some row.
@@ -402,10 +482,21 @@ impl Outer<'_> {
         {
             subquery = input.clone();
         }
-        let operand = self.value(operand)?;
-        let table = |outer: &Self| {
-            outer.as_table(decorrelate(&subquery, outer.names)?, columns_of(&subquery))
-        };
+        let mut operand = self.value(operand)?;
+        // In a join's condition it would be drawn again for each pair of rows.
+        if operand.is_volatile() {
+            let name = self.names.next("__operand");
+            let mut columns = columns_of(&self.rows);
+            columns.push(std::mem::replace(&mut operand, ident(&name)).alias(name));
+            let rows = LogicalPlanBuilder::from(self.rows.clone()).project(columns)?;
+            self.rows = rows.build()?;
+        }
+        let mut values = self.decorrelate(&subquery)?;
+        if with_unknown {
+            check_size(&values.rows)?;
+            values.rows = settled(&values.rows)?;
+        }
+        let table = |outer: &Self| outer.as_table(values.clone(), columns_of(&subquery));
         let mut matches = table(self)?;
         matches.conditions.push(binary_expr(
             operand.clone(),
@@ -415,7 +506,6 @@ impl Outer<'_> {
         if !with_unknown {
             return Ok((matches, None));
         }
-        check_size(&subquery)?;
         let mut nulls = table(self)?;
         let is_null = in_table(&nulls.table, "v0").is_null();
         let unknown = if nulls.conditions.is_empty() {
@@ -471,8 +561,12 @@ impl Outer<'_> {
         Ok(mark)
     }
 
-    /// `SELECT value FROM ... HAVING condition`, with aggregates and no `GROUP BY`.
+    /// Any subquery is brought to the form `SELECT value FROM ... HAVING condition`, with aggregates
+    /// and no `GROUP BY`.
     fn scalar(&mut self, subquery: &LogicalPlan) -> Result<Expr> {
+        if subquery.schema().fields().len() != 1 {
+            return plan_err!("a subquery that is used as a value must have one column");
+        }
         let (value, below) = match subquery {
             LogicalPlan::Projection(select) => {
                 (select.expr[0].clone().unalias_nested().data, &*select.input)
@@ -486,42 +580,29 @@ impl Outer<'_> {
             other => (value, other),
         };
         let aggregate = match below {
-            LogicalPlan::Aggregate(it)
-                if it.group_expr.is_empty() && !below.contains_outer_reference() =>
-            {
-                it
-            }
+            LogicalPlan::Aggregate(it) if it.group_expr.is_empty() => it,
             _ => {
-                let construct =
-                    "a correlated scalar subquery, other than one aggregate of its own rows,";
-                return Err(unsupported(
-                    construct,
-                    "select min, max or first_value(... ORDER BY ...), without GROUP BY or LIMIT",
-                ));
+                let first = first_value(columns_of(subquery).remove(0), Vec::new());
+                let [value, rows] = ["__first", "__rows"].map(|it| self.names.next(it));
+                let calls = [first.alias(&value), count(lit(1_i64)).alias(&rows)];
+                let only = LogicalPlanBuilder::from(subquery.clone())
+                    .aggregate(Vec::<Expr>::new(), calls)?
+                    .project([ONLY_ROW.call([ident(value), ident(rows)])])?;
+                return self.scalar(&only.build()?);
             }
         };
-        let groups = decorrelate(&aggregate.input, self.names)?.aggregate(
-            Vec::new(),
-            aggregate.aggr_expr.clone(),
-            self.names,
-        )?;
+        let names = self.names;
+        let grouped = |it: Decorrelated| it.aggregate(vec![], aggregate.aggr_expr.clone(), names);
+        let groups = match below.contains_outer_reference() {
+            true => self.by_domain(below)?,
+            false => (decorrelate(&aggregate.input, names).and_then(grouped))
+                .or_else(|_| self.by_domain(&aggregate.input).and_then(grouped))?,
+        };
         let groups = self.as_table(groups, columns_of(below))?;
         let value = replace_columns(value, |column| {
             let at = aggregate.schema.index_of_column(&column)?;
             let result = in_table(&groups.table, &format!("v{at}"));
-            let call = aggregate.aggr_expr[at].clone().unalias_nested().data;
-            let Expr::AggregateFunction(function) = &call else {
-                return Ok(result);
-            };
-            // Those that are not NULL for no rows, such as `count`, are never NULL.
-            let of_no_rows = function
-                .func
-                .default_value(&call.get_type(aggregate.input.schema())?)?;
-            if of_no_rows.is_null() {
-                Ok(result)
-            } else {
-                when(result.clone().is_null(), lit(of_no_rows)).otherwise(result)
-            }
+            domain::or_of_no_rows(result, &aggregate.aggr_expr[at], aggregate)
         })?;
         let value = bind(value, self.rows.schema())?;
         self.join(groups, JoinType::Left)?;
@@ -541,8 +622,8 @@ fn check_size(subquery: &LogicalPlan) -> Result<()> {
     })?;
     match ended {
         TreeNodeRecursion::Stop => Err(unsupported(
-            "so deep a nest of NOT IN, ANY and ALL",
-            "use NOT EXISTS",
+            "so deep a nest of subqueries",
+            "use NOT EXISTS for NOT IN, or a join",
         )),
         _ => Ok(()),
     }

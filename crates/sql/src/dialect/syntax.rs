@@ -22,6 +22,18 @@ const UNSIGNED: &[&str] = &[
     "regr_count",
 ];
 
+/// They take only integers, or only integers after their first argument.
+#[rustfmt::skip]
+const OF_INTEGERS: &[&str] = &[
+    "bit_and", "bit_or", "bit_xor", "chr", "factorial", "from_unixtime", "gcd", "generate_series",
+    "lcm", "make_date", "range", "to_hex",
+];
+#[rustfmt::skip]
+const WITH_COUNTS: &[&str] = &[
+    "array_element", "array_resize", "array_slice", "left", "lpad", "repeat", "right", "round",
+    "rpad", "trunc",
+];
+
 pub(crate) fn restate(statement: &mut Statement) {
     let _ = statement.visit(&mut Restate);
 }
@@ -87,7 +99,12 @@ fn restate_top(expr: &mut Expr) {
         Expr::AtTimeZone {
             timestamp,
             time_zone,
-        } => *expr = call("timezone", [take(time_zone), take(timestamp)]),
+        } => {
+            edit_text(timestamp, |it| {
+                text::with_seconds(it).unwrap_or(it.to_owned())
+            });
+            *expr = call("timezone", [take(time_zone), take(timestamp)]);
+        }
         Expr::Cast { .. } => restate_cast(expr),
         Expr::TypedString(typed) => {
             if let (DataType::Timestamp(..), Value::SingleQuotedString(written)) =
@@ -143,6 +160,30 @@ fn restate_top(expr: &mut Expr) {
                 access_chain: vec![AccessExpr::Subscript(Subscript::Index { index: number(1) })],
             };
         }
+        Expr::Substring {
+            substring_from,
+            substring_for,
+            ..
+        } => {
+            for count in substring_from.iter_mut().chain(substring_for) {
+                whole_fields(count);
+            }
+        }
+        // A subscript is rounded.
+        Expr::CompoundFieldAccess { access_chain, .. } => {
+            for access in access_chain {
+                if let AccessExpr::Subscript(Subscript::Index { index }) = access
+                    && let Expr::BinaryOp {
+                        left,
+                        op: BinaryOperator::Divide,
+                        ..
+                    } = index
+                    && is_field(left)
+                {
+                    *index = signed(take(index));
+                }
+            }
+        }
         Expr::Function(function) => {
             let name = function.name.to_string().to_lowercase();
             match (&*name, &mut arguments(function)[..]) {
@@ -153,6 +194,17 @@ fn restate_top(expr: &mut Expr) {
                     }
                 }
                 ("generate_series" | "range", [start, end, _]) => match_bounds([start, end]),
+                ("make_time", [hour, minute, _]) => {
+                    whole_fields(hour);
+                    whole_fields(minute);
+                }
+                (name, all) if OF_INTEGERS.contains(&name) => {
+                    all.iter_mut().for_each(|it| whole_fields(it));
+                }
+                (name, [_, counts @ ..]) if WITH_COUNTS.contains(&name) => {
+                    counts.iter_mut().for_each(|it| whole_fields(it));
+                }
+                ("regr_r2", _) => *expr = with_level_fit(function),
                 // An empty list has no dimensions.
                 ("array_length", [_, _]) => *expr = call("nullif", [signed(take(expr)), number(0)]),
                 (name, _) if UNSIGNED.contains(&name) => *expr = signed(take(expr)),
@@ -164,6 +216,49 @@ fn restate_top(expr: &mut Expr) {
         }
         _ => {}
     }
+}
+
+/// Seconds have a fraction, and so has the quotient of any field of a time. Where only an integer will
+/// do, the fields are integers.
+fn whole_fields(argument: &mut Expr) {
+    match argument {
+        Expr::Nested(inner) | Expr::UnaryOp { expr: inner, .. } => whole_fields(inner),
+        Expr::BinaryOp { left, right, .. } => {
+            whole_fields(left);
+            whole_fields(right);
+        }
+        _ if is_field(argument) => *argument = signed(call("trunc", [take(argument)])),
+        _ => {}
+    }
+}
+
+fn is_field(expr: &Expr) -> bool {
+    matches!(expr, Expr::Extract { .. })
+        || matches!(expr, Expr::Function(it) if it.name.to_string().eq_ignore_ascii_case("date_part"))
+}
+
+/// A level line fits perfectly, where DataFusion's `regr_r2` gives NULL.
+fn with_level_fit(written: &Function) -> Expr {
+    let test = |name: &str, op| {
+        let name = ObjectName::from(vec![Ident::new(name)]);
+        let left = Expr::Function(Function {
+            name,
+            ..written.clone()
+        })
+        .into();
+        Box::new(Expr::BinaryOp {
+            left,
+            op,
+            right: number(0).into(),
+        })
+    };
+    let is_level = Expr::BinaryOp {
+        left: test("regr_sxx", BinaryOperator::Gt),
+        op: BinaryOperator::And,
+        right: test("regr_syy", BinaryOperator::Eq),
+    };
+    let one_if_level = call("nullif", [signed(is_level), number(0)]);
+    call("coalesce", [one_if_level, Expr::Function(written.clone())])
 }
 
 /// Clocks that are put back show an hour twice. So a unit shorter than a day keeps the time's offset.
@@ -262,7 +357,7 @@ fn cast(value: Expr, data_type: DataType) -> Expr {
     }
 }
 
-fn number(number: u64) -> Expr {
+pub(super) fn number(number: u64) -> Expr {
     Expr::value(Value::Number(number.to_string(), false))
 }
 

@@ -13,28 +13,38 @@ use datafusion::{
     optimizer::AnalyzerRule,
 };
 
-use super::{aggregates, calls, casts, numbers, overflow, regexes, times::intervals};
+use super::{aggregates, calls, casts, guards, keys, numbers, overflow, regexes};
 
 /// Looks at the top of an expression, whose operands have been corrected.
 type Correction = fn(Expr, &DFSchema) -> Result<Transformed<Expr>>;
 
 const BEFORE_COERCION: &[Correction] = &[
+    calls::shift,
     casts::quoted_results,
-    intervals::order_windows,
+    keys::order_windows,
     numbers::widen_averages,
+    numbers::widen_products,
 ];
 const AFTER_COERCION: &[Correction] = &[
     overflow::checked,
     numbers::exactly,
     casts::correct,
-    intervals::compare,
+    keys::compare,
     calls::correct,
     regexes::correct,
+    calls::null_flags,
     aggregates::correct,
+    guards::correct,
 ];
 
 pub(super) fn before_coercion(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    expressions(node, BEFORE_COERCION)
+    let corrected = expressions(node, BEFORE_COERCION)?;
+    // A correction may have made a number wider, which the operators above it must know of.
+    let mut fields = corrected.data.schema().fields().iter();
+    match fields.any(|it| it.data_type().is_numeric()) {
+        true => corrected.map_data(LogicalPlan::recompute_schema),
+        false => Ok(corrected),
+    }
 }
 
 #[derive(Debug)]
@@ -47,7 +57,7 @@ impl AnalyzerRule for TypedCorrections {
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         let corrected = plan.transform_up_with_subqueries(|node| {
-            expressions(node, AFTER_COERCION)?.transform_data(intervals::compare_keys)
+            expressions(node, AFTER_COERCION)?.transform_data(keys::compare_keys)
         });
         Ok(corrected?.data)
     }

@@ -31,10 +31,11 @@ use datafusion::{
 };
 
 use super::{
-    correlation::{columns_of, is_correlated},
+    correlation::{USE_A_JOIN, columns_of, is_correlated},
     ordered_input::{SEQUENTIAL, with_keys},
     recursion::reads_last_round,
     replay::{Recording, Replay, ReplayExec},
+    unsupported,
 };
 
 /// Marks one use of a `WITH` query, if it may vary.
@@ -51,6 +52,29 @@ pub(super) fn mark(plan: LogicalPlan) -> Result<LogicalPlan> {
             false => plan,
         },
     )
+}
+
+/// The same rows, from a plan whose copies all agree. It is for a plan that we use twice ourselves.
+pub(super) fn settled(plan: &LogicalPlan) -> Result<LogicalPlan> {
+    let stop_if_varying = |node: &LogicalPlan| match node {
+        LogicalPlan::Extension(_) => Ok(TreeNodeRecursion::Jump),
+        _ if may_vary(node) => Ok(TreeNodeRecursion::Stop),
+        _ => Ok(TreeNodeRecursion::Continue),
+    };
+    let settled = plan.clone().transform_down(|node| {
+        if node.apply_with_subqueries(stop_if_varying)? != TreeNodeRecursion::Stop {
+            Ok(Transformed::new(node, false, TreeNodeRecursion::Jump))
+        } else if !is_correlated(&node) && !node.exists(|it| Ok(reads_last_round(it)))? {
+            let once = Once::over(node, Arc::default());
+            Ok(Transformed::new(once, true, TreeNodeRecursion::Jump))
+        } else if may_vary(&node) && !matches!(node, LogicalPlan::Aggregate(_)) {
+            let construct = "a LIMIT, window or random() that two nested subqueries depend on";
+            Err(unsupported(construct, USE_A_JOIN))
+        } else {
+            Ok(Transformed::no(node))
+        }
+    });
+    Ok(settled?.data)
 }
 
 fn may_vary(node: &LogicalPlan) -> bool {

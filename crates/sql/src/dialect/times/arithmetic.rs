@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray},
-    datatypes::{DataType, Float64Type, Int64Type, IntervalMonthDayNano},
+    array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, Time64NanosecondArray},
+    datatypes::{
+        DataType, Float64Type, Int64Type, IntervalMonthDayNano, Time64NanosecondType, TimeUnit,
+    },
     error::ArrowError,
 };
 use datafusion::{
-    common::{DFSchema, Result},
-    logical_expr::{Expr, ExprSchemable, cast, planner::RawBinaryExpr},
+    common::{DFSchema, Result, ScalarValue},
+    logical_expr::{Expr, ExprSchemable, cast, lit, planner::RawBinaryExpr},
     sql::sqlparser::ast::BinaryOperator,
 };
 use stratum_model::DAY;
@@ -33,11 +35,36 @@ pub(in crate::dialect) const DIVIDE: Function = Function {
     kernel: |arguments| scale(arguments, true),
 };
 
+/// A time of day goes round the clock. DataFusion's own sum panics for a column.
+pub(in crate::dialect) const TIME_PLUS: Function = Function {
+    name: "time_plus",
+    returns: |_| Ok(DataType::Time64(TimeUnit::Nanosecond)),
+    kernel: |arguments| {
+        let times = converted(&arguments[0], &DataType::Time64(TimeUnit::Nanosecond))?;
+        let sums: Time64NanosecondArray = arrow::compute::binary(
+            times.as_primitive::<Time64NanosecondType>(),
+            &intervals::of(&arguments[1])?,
+            |time, interval| (time + interval.nanoseconds % DAY).rem_euclid(DAY),
+        )?;
+        Ok(Arc::new(sums))
+    },
+};
+
 /// Returns the whole operation, or else gives its operands the types that they need.
 pub(in crate::dialect) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<Expr> {
     use BinaryOperator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
-    use DataType::{Date32, Date64, Duration, Timestamp};
+    use DataType::{Date32, Date64, Duration, Time64, Timestamp};
     let RawBinaryExpr { op, left, right } = operation;
+    // A date plus an interval is a timestamp, to which days can still be added as to a date.
+    if matches!(op, Plus | Minus)
+        && matches!(left, Expr::BinaryExpr(sum) if matches!(&*sum.left, Expr::Cast(it)
+            if *it.field.data_type() == WALL_CLOCK && matches!(it.expr.get_type(schema), Ok(Date32))))
+        && left.get_type(schema).ok()? == WALL_CLOCK
+        && right.get_type(schema).ok()?.is_integer()
+    {
+        let day = ScalarValue::new_interval_mdn(0, 1, 0);
+        *right = MULTIPLY.call([lit(day), std::mem::take(right)]);
+    }
     // The type of a long chain of operators is slow to find, and its last operand's is not.
     let right_type = right.get_type(schema).ok()?;
     if !right_type.is_temporal() && !matches!(op, Multiply | Divide) && !right_type.is_string() {
@@ -52,6 +79,13 @@ pub(in crate::dialect) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema)
         }
         (Multiply, by, of) if is_interval(of) && by.is_numeric() => {
             return Some(MULTIPLY.call([right.clone(), left.clone()]));
+        }
+        (Plus | Minus, Time64(_), it) if is_interval(it) => {
+            let sign = lit(if *op == Plus { 1_i64 } else { -1 });
+            return Some(TIME_PLUS.call([left.clone(), MULTIPLY.call([right.clone(), sign])]));
+        }
+        (Plus, it, Time64(_)) if is_interval(it) => {
+            return Some(TIME_PLUS.call([right.clone(), left.clone()]));
         }
         (Plus | Minus, Date32 | Date64, it) if is_interval(it) => convert(left, WALL_CLOCK),
         (Plus, it, Date32 | Date64) if is_interval(it) => convert(right, WALL_CLOCK),

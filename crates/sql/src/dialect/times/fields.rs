@@ -1,4 +1,4 @@
-//! `extract` and `date_part`.
+//! `extract`, `date_part` and `make_time`.
 //!
 //! Seconds and milliseconds have their fractions. A difference of times has the fields of its
 //! interval: 50 hours are 2 days and 2 hours. Any other field of a time is left to DataFusion.
@@ -6,22 +6,22 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::{
-    array::{ArrayRef, AsArray, Float64Array},
+    array::{ArrayRef, AsArray, Float64Array, Time64NanosecondArray},
     compute::kernels::cast_utils::IntervalUnit,
-    datatypes::{DataType, Field, FieldRef, Float64Type, IntervalMonthDayNano},
+    datatypes::{DataType, Field, FieldRef, Float64Type, IntervalMonthDayNano, TimeUnit},
 };
 use datafusion::{
-    common::{Result, ScalarValue, exec_err, internal_err},
+    common::{Result, ScalarValue, exec_err, internal_err, plan_err},
     functions::datetime,
     logical_expr::{
         ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-        Signature, preimage::PreimageResult, simplify::SimplifyContext,
+        Signature, Volatility, preimage::PreimageResult, simplify::SimplifyContext,
     },
 };
 use stratum_model::{DAY, HOUR, MINUTE, SECOND};
 
 use super::{converted, intervals, is_interval};
-use crate::dialect::function::on_arrays;
+use crate::dialect::function::{Function, on_arrays};
 
 static STOCK: LazyLock<Arc<ScalarUDF>> = LazyLock::new(datetime::date_part);
 
@@ -119,4 +119,73 @@ fn of_intervals(field: &str, intervals: &ArrayRef) -> Result<ArrayRef> {
     };
     let values: Float64Array = intervals::of(intervals)?.unary(value);
     Ok(Arc::new(values))
+}
+
+/// `make_time` of seconds that may have a fraction, which DataFusion's own refuses.
+const MAKE_EXACT_TIME: Function = Function {
+    name: "make_exact_time",
+    returns: |_| Ok(DataType::Time64(TimeUnit::Nanosecond)),
+    kernel: |arguments| {
+        let floats = |at: usize| converted(&arguments[at], &DataType::Float64);
+        let parts = [floats(0)?, floats(1)?, floats(2)?];
+        let [hours, minutes, seconds] = parts.each_ref().map(|it| it.as_primitive::<Float64Type>());
+        let time = |((hour, minute), second): ((Option<f64>, Option<f64>), Option<f64>)| {
+            let Some(((hour, minute), second)) = hour.zip(minute).zip(second) else {
+                return Ok(None);
+            };
+            let ranges = [(hour, 24.0), (minute, 60.0), (second, 60.0)];
+            if !ranges.iter().all(|(it, end)| (0.0..*end).contains(it)) {
+                return exec_err!("there is no time of day {hour}:{minute}:{second}");
+            }
+            let nanos = (second * SECOND as f64).round() as i64;
+            Ok(Some(hour as i64 * HOUR + minute as i64 * MINUTE + nanos))
+        };
+        let times = hours.iter().zip(minutes).zip(seconds).map(time);
+        Ok(Arc::new(times.collect::<Result<Time64NanosecondArray>>()?))
+    },
+};
+
+/// DataFusion's function for whole seconds, and [`MAKE_EXACT_TIME`] for others.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub(in crate::dialect) struct MakeTime;
+
+impl ScalarUDFImpl for MakeTime {
+    fn name(&self) -> &str {
+        "make_time"
+    }
+
+    fn signature(&self) -> &Signature {
+        static OWN: LazyLock<Signature> =
+            LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
+        &OWN
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        let second = match types {
+            [_, _, it] if it.is_floating() || it.is_decimal() => DataType::Float64,
+            [_, _, _] => DataType::Int32,
+            _ => return plan_err!("make_time takes an hour, a minute and a second"),
+        };
+        match types[..2]
+            .iter()
+            .any(|it| it.is_floating() || it.is_decimal())
+        {
+            true => plan_err!("the hour and the minute of make_time must be integers"),
+            false => Ok(vec![DataType::Int32, DataType::Int32, second]),
+        }
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        match types[2].is_floating() {
+            true => MAKE_EXACT_TIME.return_type(types),
+            false => datetime::make_time().return_type(types),
+        }
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        match call.args[2].data_type().is_floating() {
+            true => MAKE_EXACT_TIME.invoke_with_args(call),
+            false => datetime::make_time().invoke_with_args(call),
+        }
+    }
 }

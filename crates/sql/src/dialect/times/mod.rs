@@ -7,7 +7,7 @@
 //! | module | DataFusion alone | here |
 //! |---|---|---|
 //! | `zones` | `AT TIME ZONE` changes the label and not the value | it goes between instants and wall clocks |
-//! | `intervals` | compares months, then days, then nanoseconds | by length |
+//! | `intervals` | compares months, then days, then nanoseconds | by length, in `keys` |
 //! | `arithmetic` | adds only whole days to a date, and cannot multiply an interval | the sum is a timestamp |
 //! | `fields` | `extract` drops fractions, and gives totals of a difference | PostgreSQL's fields |
 //! | `text` | writes ISO 8601, and reads a bare number as months | PostgreSQL's forms |

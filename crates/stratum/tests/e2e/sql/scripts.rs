@@ -152,9 +152,13 @@ macro_rules! scripts {
 scripts!(
     attributes,
     clauses,
+    correlated,
     expressions,
+    functions,
     ids,
+    joins,
     json,
+    keys,
     levels,
     nulls,
     optimizer,
@@ -169,6 +173,6 @@ scripts!(
 
 #[tokio::test]
 #[should_panic(expected = "query result mismatch")]
-async fn known_issue_intervals_of_one_length_can_be_two_groups() {
-    run("interval_keys").await;
+async fn known_issue_a_statistic_of_an_infinity_may_not_be_nan() {
+    run("non_finite").await;
 }

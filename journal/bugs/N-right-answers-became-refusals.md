@@ -1,0 +1,35 @@
+# N: SQL that e3ae1b8 answered rightly was refused
+
+- **State:** partly fixed
+- **Test:** `sql::scripts::joins`, `sql::scripts::functions`, `sql::scripts::samples`
+
+## How it showed
+The fixes of [W03](W03-sql-times-and-intervals.md) and [W09](W09-sql-misread.md) refused more than had been wrong:
+
+- `count(t.*)` beside any outer join, even of the table whose rows are kept;
+- `USING` after a `RIGHT` or `FULL` join, even of another key;
+- `to_char(time AT TIME ZONE ..., '%z')`;
+- `extract(second ...)`, or a quotient of any field, as an argument of `make_time`, `repeat` and others that take integers;
+- a date plus an interval, minus a number of days;
+- a product of two averages of decimals that a subquery supplies;
+- a random value `IN` a list of columns.
+
+## Cause
+A refusal was cheaper than a rewrite, and two results changed their types.
+
+## Fix
+These are answered. `sql::dialect::joins` spells out the key of `USING`, and gives a padded table a column to count. To look for more, we put some 9,000 queries of DataFusion's own tests to both builds.
+
+## Cost
+None.
+
+## Still open
+Some forms that e3ae1b8 took are still refused. PostgreSQL refuses them too, or means something else by them:
+
+- `^` between integers where only an integer will do: it is now a power. Write `XOR`.
+- `AT TIME ZONE '+09:00'`, which had the opposite sign from PostgreSQL's.
+- A date plus an interval, used as a date after it has passed through a subquery, or subtracted from one to give a number. Cast it to `DATE`.
+- A recursion that starts a column with an integer and goes on with floats, even whole ones.
+- A column that is neither grouped nor aggregated, beside a `GROUP BY` of a `row_number()`.
+
+`count(t.*)` of a padded table is also refused beside a `*`, or if that table is in parentheses with others.
