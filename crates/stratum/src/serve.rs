@@ -345,6 +345,7 @@ impl Server {
                 memory_bytes: self.memory_bytes as usize,
                 workers_bytes_max: self.memory_bytes as usize / 5 * 3,
                 shuffle_above_rows: self.flags.shuffle_above,
+                always_spills: self.flags.always_spill,
             }),
         };
         let _runtime = self.background.queries.enter();

@@ -72,6 +72,7 @@ impl Dedicated {
             pool_bytes,
             dir: path,
             is_frugal,
+            always_spills: pool.always_spills,
         };
         Ok((dedicated, how))
     }

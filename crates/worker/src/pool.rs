@@ -36,6 +36,8 @@ pub struct Config {
     /// A large statement that joins or groups so many rows is shared with the other nodes. With 0,
     /// every statement counts as large, which is for tests.
     pub shuffle_above_rows: u64,
+    /// For tests: each operator of a large statement spills, however little it holds.
+    pub always_spills: bool,
 }
 
 /// Starts workers as they are needed. Dropping it kills the idle ones.
@@ -46,6 +48,7 @@ pub struct Pool {
     pub(crate) monitor: Monitor,
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) shuffle_above_rows: u64,
+    pub(crate) always_spills: bool,
     pub(crate) dedicated: Arc<FairSemaphore>,
     shared: Arc<FairSemaphore>,
     /// The last to be released is the first to be taken.
@@ -73,6 +76,7 @@ impl Pool {
             monitor,
             cluster: Arc::new(Cluster::new(peers)),
             shuffle_above_rows: config.shuffle_above_rows,
+            always_spills: config.always_spills,
             dedicated: FairSemaphore::new(affordable.min(4 * cores).max(2)),
             shared: FairSemaphore::new((cores + 1).min(SHARED_WORKERS_MAX).min(affordable).max(2)),
             idle: Mutex::default(),

@@ -140,8 +140,10 @@ pub(crate) struct Settings {
     pub dir: Option<String>,
     /// Whether to plan for little memory and not for speed.
     pub is_frugal: bool,
+    /// Whether each operator is made to spill, for a test.
+    pub always_spills: bool,
 }
-message!(Settings { 1 threads, 2 pool_bytes, 3 dir, 4 is_frugal });
+message!(Settings { 1 threads, 2 pool_bytes, 3 dir, 4 is_frugal, 5 always_spills });
 
 /// All the results of one scan.
 #[derive(Clone)]

@@ -60,6 +60,7 @@ pub fn workers() -> stratum_worker::Config {
         memory_bytes: usize::MAX,
         workers_bytes_max: 300 << 20,
         shuffle_above_rows: u64::MAX,
+        always_spills: false,
     }
 }
 

@@ -8,6 +8,7 @@
 //! at about twice the pool.
 
 use std::{
+    collections::HashSet,
     fmt,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
@@ -16,6 +17,9 @@ use datafusion::{
     common::{Result, resources_err},
     execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation},
 };
+use parking_lot::Mutex;
+
+use crate::protocol::Settings;
 
 /// Any operator may hold so large a part of the pool, however much the others have taken.
 const PARTS: usize = 16;
@@ -29,15 +33,34 @@ pub(super) struct SpillPool {
     /// Whether the plan is the last to be tried. If not, it had better fail early.
     is_frugal: bool,
     reserved: AtomicUsize,
+    /// Only if every operator is to spill: those that have been made to.
+    spilled: Option<Mutex<HashSet<usize>>>,
 }
 
 impl SpillPool {
-    pub fn new(bytes_max: usize, is_frugal: bool) -> Self {
+    pub fn new(how: &Settings) -> Self {
         Self {
-            bytes_max,
-            is_frugal,
+            bytes_max: how.pool_bytes,
+            is_frugal: how.is_frugal,
             reserved: AtomicUsize::new(0),
+            spilled: how.always_spills.then(Mutex::default),
         }
+    }
+
+    /// For a test, each operator is refused once, as soon as it has something to spill.
+    fn forces_spill(&self, reservation: &MemoryReservation) -> bool {
+        let (operator, Some(spilled)) = (reservation.consumer(), &self.spilled) else {
+            return false;
+        };
+        // The joins spill without saying that they can. Some ask before they hold a row.
+        let can_spill = match operator.name().split('[').next() {
+            Some("SMJStream") => true,
+            Some("ExternalSorter" | "NestedLoopJoinLoad" | "SingleHashAggregateStream") => {
+                reservation.size() > 0
+            }
+            _ => operator.can_spill(),
+        };
+        can_spill && spilled.lock().insert(operator.id())
     }
 
     fn grants(&self, held: usize, more: usize, can_spill: bool) -> bool {
@@ -60,7 +83,10 @@ impl MemoryPool for SpillPool {
         let is_long_block = self.is_frugal
             && operator.name().starts_with("NestedLoopJoinLoad")
             && reservation.size().saturating_add(more) > self.bytes_max / BLOCKS;
-        if is_long_block || !self.grants(reservation.size(), more, operator.can_spill()) {
+        if is_long_block
+            || more > 0 && self.forces_spill(reservation)
+            || !self.grants(reservation.size(), more, operator.can_spill())
+        {
             return resources_err!("{} cannot have {more} more bytes", operator.name());
         }
         self.grow(reservation, more);

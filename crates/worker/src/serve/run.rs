@@ -84,13 +84,18 @@ pub(super) fn take_part(node: &Arc<Node>, how: &Settings) -> Result<Report> {
 
 fn planner(how: &Settings) -> Result<Planner> {
     let operators = RuntimeEnvBuilder::new()
-        .with_memory_pool(Arc::new(SpillPool::new(how.pool_bytes, how.is_frugal)))
+        .with_memory_pool(Arc::new(SpillPool::new(how)))
         .with_disk_manager_builder(disk(how.dir.as_deref()));
     let planner = Planner::new(operators.build_arc()?, how.threads);
-    Ok(if how.is_frugal {
+    let planner = if how.is_frugal {
         planner.frugal()
     } else {
         planner
+    };
+    // A sort spills only once it has a second batch.
+    Ok(match how.always_spills {
+        true => planner.with_batches_of(4),
+        false => planner,
     })
 }
 

@@ -105,12 +105,8 @@ impl Target {
         sql: &str,
         given: &[RecordBatch],
     ) -> bool {
-        #[rustfmt::skip]
-        const CORRECTED: &[&str] = &[
-            "ANY(", "AT TIME ZONE", "array_has", "array_length", "array_ndims", "array_position",
-            "array_remove", "array_replace", "cardinality", "date_part", "regexp_match", "regexp_replace",
-            "to_char",
-        ];
+        // Only PostgreSQL can say what these mean. The test that asks it reads the same list.
+        const CORRECTED: &str = include_str!("corrected_constructs.txt");
         let mut state = stratum_sql::with_dialect(plain.state().into()).build();
         stratum_sql::register_functions(&mut state).unwrap();
         let meant = stratum_fuzz::uncounted(|| {
@@ -127,7 +123,7 @@ impl Target {
         let is_alike =
             |at: usize| given[at] == alone[at] || at < 2 * columns && at.is_multiple_of(2);
         meant.is_some_and(|meant| with_heading(&meant) == given)
-            && (CORRECTED.iter().any(|it| sql.contains(it))
+            && (CORRECTED.lines().any(|it| sql.contains(it))
                 || given.len() == alone.len() && (0..given.len()).all(is_alike))
     }
 

@@ -117,6 +117,22 @@ def as_text(rows, is_ordered):
     return lines if is_ordered else sorted(lines)
 
 
+def difference(answer, expected):
+    only = lambda these, those: list((collections.Counter(these) - collections.Counter(those)).elements())[:4]
+    return f"{len(answer)} rows for {len(expected)}; extra {only(answer, expected)}, missing {only(expected, answer)}"
+
+
+def refusal(response):
+    """The verdict on an error."""
+    message = response.json()["error"]
+    if response.status_code == 400 and (named := REFUSAL.match(message)):
+        return f"refused: {named[named.lastindex]}", None
+    # A sort of one batch, or an aggregate of none, has nothing to spill, and fails if it is made to.
+    if response.status_code == 400 and "SPILLS_ARE_FORCED" in os.environ and re.match("the query needs more than|.* ran out of memory with no aggregated groups", message):
+        return "out of memory", None
+    return f"failed: {response.status_code} {re.sub(r'[^A-Za-z ]', '', message)[:28]}", message[:300]
+
+
 def ask_duckdb(start, sql, is_ordered, optimizer, integer):
     """The rows as text, "overflow" or None. This runs in a process of its own, since DuckDB can crash."""
     if integer not in databases:
@@ -134,10 +150,15 @@ def ask_duckdb(start, sql, is_ordered, optimizer, integer):
 
 
 class Judge:
+    generator = random_sql.Generator
+
     def __init__(self, url, start):
         self.url, self.start, self.session = url, start, requests.Session()
         self.session.trust_env = False
         self.duckdb, self.times = processes(1), [timestamp(start + offset) for offset in OFFSETS]
+
+    def close(self):
+        self.duckdb.shutdown()
 
     def expected(self, sql, is_ordered, optimizer="enable", integer="BIGINT"):
         try:
@@ -158,13 +179,10 @@ class Judge:
             return "DuckDB refuses it", None
         response = self.session.post(f"{self.url}/api/v1/sql", json={"sql": restated(sql), "timeout_ms": 300_000})
         if response.status_code != 200:
-            message = response.json()["error"]
-            if response.status_code == 400 and (refusal := REFUSAL.match(message)):
-                return f"refused: {refusal[refusal.lastindex]}", None
             # SQL does not say which rows an expression is worked out for, so either may meet an overflow that the other does not.
-            if response.status_code == 400 and OVERFLOW.match(message) and any(huge in sql for huge in HUGE):
+            if response.status_code == 400 and OVERFLOW.match(response.json()["error"]) and any(huge in sql for huge in HUGE):
                 return "overflow in both" if expected == "overflow" else "overflow in Stratum alone", None
-            return f"failed: {response.status_code} {re.sub(r'[^A-Za-z ]', '', message)[:28]}", message[:300]
+            return refusal(response)
         answer = as_text(response.json()["rows"], is_ordered)
         if expected == "overflow":
             if (expected := self.expected(sql, is_ordered, integer="HUGEINT")) in (None, "overflow"):
@@ -176,12 +194,11 @@ class Judge:
         # DuckDB's optimiser has bugs too.
         if answer == self.expected(sql, is_ordered, "disable"):
             return "agreed, with DuckDB's optimiser off", None
-        only = lambda these, those: list((collections.Counter(these) - collections.Counter(those)).elements())[:4]
-        return "failed: wrong", f"{len(answer)} rows for {len(expected)}; extra {only(answer, expected)}, missing {only(expected, answer)}"
+        return "failed: wrong", difference(answer, expected)
 
     def query(self, seed):
         self.tries_frugal = seed % FRUGAL_EVERY == 0
-        return random_sql.Generator(seed, self.times).statement()
+        return self.generator(seed, self.times).statement()
 
     def shrink(self, query, verdict):
         while less := next((less for less in random_sql.smaller(query) if len(str(less)) < len(str(query)) and self.verdict(less)[0] == verdict), None):
@@ -189,11 +206,11 @@ class Judge:
         return query
 
 
-def start_worker(url, start):
+def start_worker(kind, *arguments):
     global judge
-    judge = Judge(url, start)
+    judge = kind(*arguments)
     # Before this process waits for its children.
-    multiprocessing.util.Finalize(None, lambda: judge.duckdb.shutdown(), exitpriority=100)
+    multiprocessing.util.Finalize(None, judge.close, exitpriority=100)
 
 
 def try_seed(seed):
@@ -206,10 +223,9 @@ def explain(failure):
     return f"seed {seed}: {query}\n    {judge.verdict(query)}"
 
 
-def main(url, first, count):
-    start = (int(time.time()) // 86400 - 1) * 86400 + 3600
-    store(url, make_rows(start))
-    with processes(int(os.environ.get("JOBS", 4)), start_worker, (url, start)) as pool:
+def judge_all(first, count, *judge):
+    """`judge` is a class, and its arguments."""
+    with processes(int(os.environ.get("JOBS", 4)), start_worker, judge) as pool:
         verdicts = list(pool.map(try_seed, range(first, first + count), chunksize=20))
         failures = collections.defaultdict(list)
         for seed, verdict in verdicts:
@@ -219,6 +235,12 @@ def main(url, first, count):
         for text in pool.map(explain, shown):
             print(text, flush=True)
     print(json.dumps(dict(collections.Counter(verdict for _, verdict in verdicts).most_common())))
+
+
+def main(url, first, count):
+    start = (int(time.time()) // 86400 - 1) * 86400 + 3600
+    store(url, make_rows(start))
+    judge_all(first, count, Judge, url, start)
 
 
 if __name__ == "__main__":

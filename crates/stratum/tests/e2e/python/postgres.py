@@ -1,10 +1,11 @@
 """Puts the statements of `postgres_cases` to Stratum and to a PostgreSQL of its own, over the same rows, and compares the answers.
+So too the expressions of `postgres_catalog`, with a tenth as many values, for which any 400 will do.
 
     postgres.py URL SEED COUNT
 
 The store must be empty. Each form of expression is tried with about COUNT choices of edge values. A statement passes if both give the
 same rows, or if Stratum refuses it with a 400 that names what it does not support. Any other is printed. The last line is a tally, in
-JSON, which is empty if PostgreSQL is not installed.
+JSON, which is empty if PostgreSQL is not installed. Each line of `CORRECTED` must be in a statement to which both give one answer, other than NULL.
 """
 
 import collections
@@ -13,6 +14,7 @@ import datetime
 import glob
 import json
 import os
+import pathlib
 import re
 import shutil
 import signal
@@ -25,11 +27,14 @@ from concurrent.futures import ThreadPoolExecutor
 import requests
 
 import postgres_cases
+import postgres_catalog
 import random_sql
 from differential import make_rows, store, timestamp
 
 REFUSAL = re.compile(r"(.+) is not supported: ")
 TIME = re.compile(r"(\d{4}-\d\d-\d\d)T(\d\d:\d\d:\d\d)(\.\d+)?(Z|\+00:00)?")
+# For these, the engine's own fuzzer has no reference but our dialect.
+CORRECTED = pathlib.Path(__file__).parents[4] / "query/src/tests/hostile/corrected_constructs.txt"
 FAILURES_SHOWN = int(os.environ.get("FAILURES_SHOWN", 2))
 # Gives the rows as JSON, or NULL for an error.
 ASK = """CREATE FUNCTION ask(sql text) RETURNS text LANGUAGE plpgsql AS $$
@@ -39,6 +44,8 @@ BEGIN
     RETURN '[' || array_to_string(rows, ',') || ']';
 EXCEPTION WHEN OTHERS THEN RETURN NULL;
 END $$;"""
+# Of the functions that the dialect corrects, PostgreSQL lacks only this one.
+ARRAY_HAS = "CREATE FUNCTION array_has(anycompatiblearray, anycompatible) RETURNS boolean STRICT LANGUAGE sql AS 'SELECT array_position($1, $2) IS NOT NULL';"
 
 
 def quoted(value):
@@ -47,7 +54,7 @@ def quoted(value):
 
 @contextlib.contextmanager
 def postgres(programs):
-    """Yields a function that runs a script. The server listens only on a socket in its own folder."""
+    """Yields the command of a client. The server listens only on a socket in its own folder."""
     # It refuses to run as root.
     user = "nobody" if os.geteuid() == 0 else None
     with tempfile.TemporaryDirectory(dir="/tmp") as folder:
@@ -62,15 +69,32 @@ def postgres(programs):
             while subprocess.run([f"{programs}/pg_isready", "-q", *address]).returncode:
                 assert server.poll() is None, "PostgreSQL did not start"
                 time.sleep(0.1)
-            psql = [f"{programs}/psql", "-XqAt", "-v", "ON_ERROR_STOP=1", *address]
-            yield lambda script: subprocess.run(psql, input=script, stdout=subprocess.PIPE, encoding="utf-8", check=True).stdout
+            yield [f"{programs}/psql", "-XqAt", "-v", "ON_ERROR_STOP=1", *address]
         finally:
             server.send_signal(signal.SIGQUIT)
             server.wait()
 
 
+def installed():
+    """The folder of PostgreSQL's programs, if there is one."""
+    programs = glob.glob("/usr/lib/postgresql/*/bin/initdb") or list(filter(None, [shutil.which("initdb")]))
+    return programs and os.path.dirname(os.path.realpath(max(programs)))
+
+
+def run(psql, lines):
+    return subprocess.run(psql, input="\n".join(lines), stdout=subprocess.PIPE, encoding="utf-8", check=True).stdout
+
+
+def question(sql):
+    return f"SELECT coalesce(ask({quoted(sql)}), 'null');"
+
+
+def rows_of(line):
+    return json.loads(line, object_pairs_hook=lambda pairs: [value for _, value in pairs])
+
+
 def definitions(tables):
-    yield "SET client_encoding = 'UTF8'; CREATE EXTENSION hstore;" + ASK
+    yield "SET client_encoding = 'UTF8'; SET client_min_messages = error; CREATE EXTENSION hstore;" + ASK + ARRAY_HAS
     for table, rows in tables.items():
         stored = [column for column in random_sql.TABLES[table] if "[" not in column.sql]
         types = {random_sql.TIME: "TIMESTAMPTZ", random_sql.TEXT: "TEXT"}
@@ -88,10 +112,10 @@ def comparable(value):
         return str(datetime.datetime.fromisoformat(f"{parts[1]}T{parts[2]}") + datetime.timedelta(microseconds=round(float(parts[3] or 0) * 1e6)))
     if value is None or isinstance(value, bool | str) or isinstance(value, int) and abs(value) > 2**53:
         return value
-    return float(f"{value:.11g}") + 0.0
+    return "Infinity" if value == float("inf") else float(f"{value:.11g}") + 0.0
 
 
-def verdict(session, url, sql, expected):
+def verdict(session, url, sql, expected, is_optional):
     """What became of it, and for a failure, the details."""
     if expected is None:
         return "PostgreSQL refuses it", None
@@ -100,30 +124,39 @@ def verdict(session, url, sql, expected):
         message = response.json()["error"]
         if response.status_code == 400 and (refusal := REFUSAL.match(message)):
             return f"refused: {refusal[1]}", None
+        if response.status_code == 400 and is_optional:
+            return "only PostgreSQL answers it", None
         return "failed: error", message[:200]
     answer, expected = comparable(response.json()["rows"]), comparable(expected)
     return ("agreed", None) if answer == expected else ("failed: wrong", f"{answer} for {expected}"[:400])
 
 
 def main(url, seed, count):
-    if not (programs := glob.glob("/usr/lib/postgresql/*/bin/initdb") or list(filter(None, [shutil.which("initdb")]))):
+    if not (programs := installed()):
         return print("{}")
     tables = make_rows((int(time.time()) // 86400 - 3) * 86400 + 3600)
     store(url, tables)
-    cases = list(postgres_cases.cases(seed, count))
-    with postgres(os.path.dirname(os.path.realpath(max(programs)))) as run:
-        lines = run("\n".join([*definitions(tables), *(f"SELECT coalesce(ask({quoted(case.sql)}), 'null');" for case in cases)]))
-    answers = [json.loads(line, object_pairs_hook=lambda pairs: [value for _, value in pairs]) for line in lines.split("\n")[:-1]]
     session = requests.Session()
     session.trust_env = False
+    names = session.post(f"{url}/api/v1/sql", json={"sql": "SELECT routine_name FROM information_schema.routines", "timeout_ms": 300_000}).json()["rows"]
+    with postgres(programs) as psql:
+        forms = set(postgres_catalog.forms(run(psql, [postgres_catalog.SIGNATURES]), {name for name, in names}))
+        cases = [*postgres_cases.cases(seed, count), *postgres_cases.expressions(sorted(forms), seed, max(1, count // 10))]
+        lines = run(psql, [*definitions(tables), *(question(case.sql) for case in cases)])
+    answers = [rows_of(line) for line in lines.split("\n")[:-1]]
     with ThreadPoolExecutor(3) as pool:
-        verdicts = list(pool.map(lambda pair: verdict(session, url, pair[0].for_stratum, pair[1]), zip(cases, answers, strict=True)))
+        verdicts = list(pool.map(lambda pair: verdict(session, url, pair[0].for_stratum, pair[1], pair[0].form in forms), zip(cases, answers, strict=True)))
     shown = collections.Counter()
     for case, (outcome, details) in zip(cases, verdicts):
         if details and shown[case.form] < FAILURES_SHOWN:
             shown[case.form] += 1
             print(f"{case.for_stratum}\n    {outcome}: {details}")
-    print(json.dumps(dict(collections.Counter(outcome for outcome, _ in verdicts).most_common())))
+    tally = collections.Counter(outcome for outcome, _ in verdicts)
+    compared = [case.sql for case, answer, (outcome, _) in zip(cases, answers, verdicts) if outcome == "agreed" and answer and answer[0][0] is not None]
+    for construct in CORRECTED.read_text().splitlines():
+        if not any(construct in sql for sql in compared):
+            tally[f"failed: nothing with {construct} was compared"] = 1
+    print(json.dumps(dict(tally.most_common())))
 
 
 if __name__ == "__main__":

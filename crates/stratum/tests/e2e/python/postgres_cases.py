@@ -30,8 +30,11 @@ VALUES = {
     "interval": typed("INTERVAL", *LENGTHS) + [f"INTERVAL '{text}'" for text in LENGTHS],
     "int": typed("INT", 0, 1, 2, 3, -1, -7, 10, 100),
     "bigint": typed("BIGINT", 0, 1, 7, -7, 100, 1234567891, 1500000, 2500000),
+    "huge": typed("BIGINT", 9223372036854775807, -9223372036854775808, 4294967296, 64, -1),
+    "bool": typed("BOOLEAN", "true", "false"),
+    "hour": typed("TIME", "00:00:00", "12:30:01.5", "23:59:59"),
     "float": typed("FLOAT", 0, 0.5, 1.5, 2.5, -2.5, 0.1, 1234567.891, 100),
-    "odd": typed("FLOAT", "NaN", "Infinity", "-Infinity", 0, 1, -1),
+    "odd": typed("FLOAT", "NaN", "Infinity", "-Infinity", 0, "-0", 1, -1),
     "decimal": typed("NUMERIC(12, 2)", 0, 0.5, 2, 3, 2.5, -2.5, 0.07, 1234.56),
     "text": typed("TEXT", "", "a", "abc", " a b ", "a,b,,c", "Hello World", "é€x", "one\ntwo", "GET /orders/17", "a%b_c", "12"),
     "part": typed("TEXT", "", "a", "b", ",", " ", "o", "abc"),
@@ -92,6 +95,7 @@ regexp_replace({text}, {regex}, {with}); regexp_replace({text}, {regex}, {with},
 string_to_array({text}, {part}); array_to_string({list}, {part}); array_remove({list}, {int}); array_replace({list}, {int}, 9); array_position({list}, {int}); array_positions({list}, {int})
 array_length({list}, 1); cardinality({list}); array_length(string_to_array({text}, ','), 1) / 2; ({list})[abs({int})]; ({list})[2:3]; array_append({list}, {int}); array_cat({list}, {list})
 {int} = ANY({list}); {int} <> ALL({list}); {int} > ANY({list}); {int} <> ANY({list}); {int} <= ALL({list}); NOT {int} = ANY(ARRAY[{int}, {int}]); {list} = {list}
+array_has({list}, {int}); NOT array_has(ARRAY[{int}, {int}], {int}); array_ndims({list}); date_part({unit}, {time})
 """
 
 COUNTS = "SELECT service, count(*) AS n FROM logs GROUP BY 1"
@@ -187,6 +191,10 @@ SELECT (SELECT max(flags) FROM logs WHERE service = 'a'), (SELECT max(flags) FRO
 SELECT count(*) FROM logs WHERE time > (SELECT min(time) FROM spans WHERE flags = 1) AND time > (SELECT min(time) FROM spans WHERE flags = 17)
 SELECT count(*) FROM (SELECT * FROM generate_series(1, 3) UNION SELECT * FROM generate_series(1, 5)) AS t
 SELECT body FROM logs ORDER BY 1 LIMIT 5000 OFFSET 20
+SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY duration_ns), percentile_cont(0.99) WITHIN GROUP (ORDER BY flags DESC) FROM spans GROUP BY ROLLUP (service) ORDER BY 1, 2
+SELECT corr(DISTINCT flags, severity_number), stddev(DISTINCT flags), var_pop(DISTINCT flags), avg(DISTINCT flags), bit_xor(DISTINCT flags), count(*) FROM logs GROUP BY host IS NULL ORDER BY 6
+SELECT host, grouping(host, service), count(*) FROM logs GROUP BY GROUPING SETS ((host, service), (host), (host), ()) ORDER BY 1, 2, 3
+SELECT n, lag(n, -2) OVER w, lead(n, 1, 0.5) OVER w, sum(n) OVER (ORDER BY n GROUPS BETWEEN 1 FOLLOWING AND 2 FOLLOWING) FROM generate_series(1, 9) AS g(n) WINDOW w AS (ORDER BY n ROWS 1 PRECEDING) ORDER BY n LIMIT 2
 WITH s AS (SELECT time FROM logs WHERE random() < 0.5) SELECT count(*) FROM (SELECT * FROM s EXCEPT ALL SELECT * FROM s) AS t
 WITH RECURSIVE t AS (SELECT 1 AS depth, span_id FROM spans WHERE parent_span_id IS NULL UNION ALL SELECT depth + 1, s.span_id FROM spans AS s JOIN t ON s.parent_span_id = t.span_id WHERE depth < 3) SELECT count(*) FROM t
 """
@@ -199,17 +207,21 @@ class Case:
     for_stratum: str
 
 
-def cases(seed, count):
+def expressions(forms, seed, count):
     pick = random.Random(seed).choice
-    for form in re.split(r"; |\n", FORMS.strip()):
+    for form in forms:
         first, *rest = re.split(r"{(\w+)}", form)
         names, between = rest[::2], rest[1::2]
         for choice in sorted({tuple(pick(VALUES.get(name) or WORDS[name]) for name in names) for _ in range(count)}):
             fill = lambda operands: first + "".join(operand + text for operand, text in zip(operands, between))
-            columns = {f"c{at}": value for at, (name, value) in enumerate(zip(names, choice)) if name in VALUES}
+            columns = {f"c{at}": value for at, (name, value) in enumerate(zip(names, choice)) if name in VALUES and "FROM (VALUES" not in form}
             table = f"SELECT {', '.join(f'{value} AS {name}' for name, value in columns.items())} FROM generate_series(1, 2) LIMIT 2"
             over_columns = f"SELECT {fill(f'c{at}' if f'c{at}' in columns else word for at, word in enumerate(choice))} FROM ({table}) AS t"
             for sql in [f"SELECT {fill(choice)}"] + [over_columns] * bool(columns):
                 yield Case(form, sql, sql)
+
+
+def cases(seed, count):
+    yield from expressions(re.split(r"; |\n", FORMS.strip()), seed, count)
     for sql in QUERIES.strip().split("\n"):
         yield from (Case(sql, sql, it) for it in (sql, frugally(sql)))

@@ -130,6 +130,12 @@ REGEXES = ["a", "^a", "b$", "^a$", "^(a|b)$", "a|b", "^a|b$", ".*", "", "^$", "^
 
 
 class Generator:
+    # What another reference needs otherwise.
+    forms, operands = FORMS, OPERANDS
+    subject_types = [INT, INT, TEXT, TEXT, FLOAT, TIME]
+    joins = ["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN", "LEFT SEMI JOIN", "LEFT ANTI JOIN"]
+    aggregates = {INT: ["count(*)", "count(@)", "count(DISTINCT @)", "sum(@)", "sum(DISTINCT @)"], BOOL: ["bool_and(@)", "bool_or(@)"], FLOAT: ["sum(@)", "median(@)"]}
+
     def __init__(self, seed, times):
         """`times` are the literals of TIMESTAMP, as text."""
         self.random, self.times, self.names, self.with_tables = random.Random(seed), times, 0, {}
@@ -193,8 +199,8 @@ class Generator:
             return self.test(scope, 0) if type == BOOL and self.chance(0.8) else self.literal(type)
         if scope.has_subqueries and self.chance(0.12):
             return self.scalar_subquery(type, scope, depth - 1)
-        first, *rest = self.pick(FORMS[type] if self.chance(0.6) else ANY_TYPE).split("{")
-        operands = [self.expr(OPERANDS.get(part[0], type), scope, depth - 1) for part in rest]
+        first, *rest = self.pick(self.forms[type] if self.chance(0.6) else ANY_TYPE).split("{")
+        operands = [self.expr(self.operands.get(part[0], type), scope, depth - 1) for part in rest]
         return node(type, first + "".join("@" + part[2:] for part in rest), *operands)
 
     def subject(self, scope, depth):
@@ -202,7 +208,7 @@ class Generator:
         if scope.columns and self.chance(0.7):
             column = self.pick(scope.columns)
             return node(column.type, column.sql), column.values
-        return self.expr(self.pick([INT, INT, TEXT, TEXT, FLOAT, TIME] + [BOOL] * (depth > 0)), scope, depth), ()
+        return self.expr(self.pick(self.subject_types + [BOOL] * (depth > 0)), scope, depth), ()
 
     def test(self, scope, depth, subject=None):
         left, values = subject or self.subject(scope, depth)
@@ -264,8 +270,7 @@ class Generator:
         return node(type, "(SELECT @ FROM @@@)", value, source, self.where(inner, depth), having)
 
     def aggregate(self, type, scope, over=None):
-        calls = {INT: ["count(*)", "count(@)", "count(DISTINCT @)", "sum(@)", "sum(DISTINCT @)"], BOOL: ["bool_and(@)", "bool_or(@)"], FLOAT: ["sum(@)", "median(@)"]}
-        calls[TEXT] = ["string_agg(@, ',' ORDER BY @)"] * (over is None and self.chance(0.3))
+        calls = self.aggregates | {TEXT: ["string_agg(@, ',' ORDER BY @)"] * (over is None and self.chance(0.3))}
         call = self.pick(calls.get(type, []) + ["min(@)", "max(@)"])
         plain = scope.plain()
         if self.has_huge and type == INT and "sum" in call:
@@ -336,7 +341,7 @@ class Generator:
             self.unnamed += (alias,)
             lateral = depth > 0 and self.chance(0.06)
             right, more, alias = self.table(depth, tuple(found) if lateral else outer_of_tables, lateral)
-            kind = self.pick(["JOIN", "LEFT JOIN"] + ["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN", "LEFT SEMI JOIN", "LEFT ANTI JOIN"] * (not lateral))
+            kind = self.pick(["JOIN", "LEFT JOIN"] + self.joins * (not lateral))
             on, both = self.equality(found, more), Scope(found + more, (), self.chance(0.1))
             if self.chance(0.4):
                 on = node(BOOL, f"(@ {self.pick(['AND', 'AND', 'AND', 'OR'])} @)", on, self.predicate(both, 1))

@@ -104,19 +104,45 @@ async fn a_span_that_ends_at_the_end_of_time_is_not_negative() {
 
 #[tokio::test]
 async fn random_queries_agree_with_duckdb_or_are_refused_by_name() {
-    agree_with_duckdb(&Bed::single().await, 3000);
+    agree_with_duckdb(&Bed::single().await, 3000, &[]);
 }
 
 /// `make fuzz-sql` tries many more values, from a new seed.
 #[tokio::test]
 async fn expressions_and_queries_agree_with_postgresql_or_are_refused_by_name() {
-    let bed = Bed::single().await;
-    let seed = std::env::var("STRATUM_FUZZ_SEED").ok();
-    let choices = if seed.is_some() { "400" } else { "5" };
+    let choices = variable("STRATUM_FUZZ_SEED").map_or(5, |_| 400);
+    if let Some(tally) = compare(&Bed::single().await, "postgres.py", choices, &[]) {
+        // Or refusing everything would pass.
+        assert!(tally["agreed"] * 10 > tally.values().sum::<u64>() * 9);
+    }
+}
+
+#[tokio::test]
+async fn random_queries_agree_with_postgresql_or_are_refused_by_name() {
+    agree_with_postgresql(&Bed::single().await, 1000, &[]);
+}
+
+fn variable(name: &str) -> Option<u64> {
+    std::env::var(name).ok().map(|text| text.parse().unwrap())
+}
+
+/// `make fuzz-sql` asks many times `count`, from a new seed.
+fn scaled(count: u64) -> u64 {
+    variable("STRATUM_FUZZ_QUERIES").map_or(count, |all| all * count / 3000)
+}
+
+/// Runs a script that compares answers, none of which may be wrong. Returns its tally, if it has a reference.
+fn compare(
+    bed: &Bed,
+    script: &str,
+    count: u64,
+    env: &[(&str, &str)],
+) -> Option<BTreeMap<String, u64>> {
+    let seed = variable("STRATUM_FUZZ_SEED").unwrap_or(0);
     let report = python_with(
-        &[("PYTHONDONTWRITEBYTECODE", "1")],
-        "postgres.py",
-        &[bed.client(0).url(), seed.as_deref().unwrap_or("0"), choices],
+        &[env, &[("PYTHONDONTWRITEBYTECODE", "1")]].concat(),
+        script,
+        &[bed.client(0).url(), &seed.to_string(), &count.to_string()],
     );
     println!("{report}");
     let tally: BTreeMap<String, u64> =
@@ -124,34 +150,38 @@ async fn expressions_and_queries_agree_with_postgresql_or_are_refused_by_name() 
     if tally.is_empty() {
         // Straight to the terminal, since a test that passes shows nothing that it printed.
         let skipped = b"PostgreSQL is not installed, so SQL was not compared with it.\n";
-        return std::io::Write::write_all(&mut std::io::stderr(), skipped).unwrap();
+        std::io::Write::write_all(&mut std::io::stderr(), skipped).unwrap();
+        return None;
     }
     assert!(!tally.keys().any(|verdict| verdict.starts_with("failed")));
-    // Or refusing everything would pass.
-    assert!(tally["agreed"] * 10 > tally.values().sum::<u64>() * 9);
+    Some(tally)
 }
 
-/// Returns how many it asked. `make fuzz-sql` asks many times `count`, from a new seed.
-fn agree_with_duckdb(bed: &Bed, count: u64) -> u64 {
-    let variable = |name| {
-        std::env::var(name)
-            .ok()
-            .map(|text| text.parse::<u64>().unwrap())
-    };
-    let seed = variable("STRATUM_FUZZ_SEED").unwrap_or(0);
-    let count = variable("STRATUM_FUZZ_QUERIES").map_or(count, |all| all * count / 3000);
-    let report = python_with(
-        &[("PYTHONDONTWRITEBYTECODE", "1")],
-        "differential.py",
-        &[bed.client(0).url(), &seed.to_string(), &count.to_string()],
-    );
-    println!("{report}");
-    let tally: BTreeMap<String, u64> =
-        serde_json::from_str(report.lines().last().unwrap()).unwrap();
-    assert!(!tally.keys().any(|verdict| verdict.starts_with("failed")));
-    // Or refusing everything would pass.
-    assert!(tally["agreed"] * 2 > count);
+/// Returns how many it asked.
+fn agree_with_duckdb(bed: &Bed, count: u64, env: &[(&str, &str)]) -> u64 {
+    let count = scaled(count);
+    let tally = compare(bed, "differential.py", count, env).unwrap();
+    assert_few_are_refused(&tally);
     let [both, alone] = ["overflow in both", "overflow in Stratum alone"].map(|it| tally.get(it));
     assert!(count < 3000 || both > alone);
     count
+}
+
+fn agree_with_postgresql(bed: &Bed, count: u64, env: &[(&str, &str)]) {
+    if let Some(tally) = compare(bed, "postgres_random.py", scaled(count), env) {
+        assert_few_are_refused(&tally);
+    }
+}
+
+/// Or refusing everything would pass.
+fn assert_few_are_refused(tally: &BTreeMap<String, u64>) {
+    let refusals = tally.iter().filter(|it| it.0.starts_with("refused"));
+    let (refused, all) = (
+        refusals.map(|it| it.1).sum::<u64>(),
+        tally.values().sum::<u64>(),
+    );
+    assert!(
+        tally["agreed"] * 2 > all && refused * 25 < all,
+        "{refused} of {all}"
+    );
 }

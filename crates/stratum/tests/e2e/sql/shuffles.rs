@@ -6,7 +6,7 @@ use serde_json::json;
 use stratum_lab::{client::Query, s3::Family};
 
 use super::{
-    agree_with_duckdb,
+    agree_with_duckdb, agree_with_postgresql,
     workers::{is_busy, workers_of},
 };
 use crate::bed::{Bed, eventually, metric, node};
@@ -43,8 +43,13 @@ async fn with_rows() -> Bed {
 #[tokio::test(flavor = "multi_thread")]
 async fn random_queries_agree_with_duckdb_when_they_are_shuffled() {
     let bed = cluster().await;
-    let queries = agree_with_duckdb(&bed, 300);
+    let queries = agree_with_duckdb(&bed, 300, &[]);
     assert!(metric(&bed, ANSWERED).await * 5 > queries);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_queries_agree_with_postgresql_when_they_are_shuffled() {
+    agree_with_postgresql(&cluster().await, 100, &[]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 use stratum_lab::client::Query;
 
+use super::{agree_with_duckdb, agree_with_postgresql};
 use crate::bed::{Bed, node};
 use crate::records::{now, numbered};
 
@@ -37,7 +38,12 @@ async fn a_join_without_an_equality_counts_each_row_once_when_it_spills() {
     let bed = with_rows().await;
     // Of these four, the last is near to no row.
     let few = "(SELECT CAST(body AS BIGINT) * 10000 AS n FROM logs WHERE CAST(body AS BIGINT) IN (1, 2, 3, 40))";
-    for (kind, count) in [("LEFT", ROWS), ("INNER", 300), ("RIGHT", 301)] {
+    for (kind, count) in [
+        ("LEFT", ROWS),
+        ("INNER", 300),
+        ("RIGHT", 301),
+        ("FULL", ROWS + 1),
+    ] {
         let sql = format!(
             "SELECT count(*), length(max(text)) FROM {WIDE} AS w {kind} JOIN {few} AS f ON w.n BETWEEN f.n AND f.n + 99"
         );
@@ -69,4 +75,33 @@ async fn the_joins_of_the_frugal_plan_are_right() {
         "SELECT count(*), {FORCES_FRUGAL} FROM logs a WHERE NOT EXISTS (SELECT 1 FROM logs b WHERE a.time = b.time AND a.body = b.body)"
     );
     assert_eq!(rows(&bed, &on_time).await, json!([[0, 2]]));
+}
+
+/// For the scripts: every other query is put to the plan for little memory too.
+const SPILLING: &[(&str, &str)] = &[("SPILLS_ARE_FORCED", "1"), ("FRUGAL_EVERY", "2")];
+
+/// Each operator of every statement spills.
+async fn always_spilling() -> Bed {
+    let node = node("ingest,query,catalog").flag("shuffle-above", 0);
+    Bed::start([node.flag("always-spill", true)]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_queries_agree_with_duckdb_when_they_spill() {
+    let bed = always_spilling().await;
+    agree_with_duckdb(&bed, 100, SPILLING);
+    let sql = "EXPLAIN ANALYZE SELECT a.body || b.body, count(*) FROM logs a, logs b GROUP BY 1 ORDER BY 2";
+    let plan = rows(&bed, sql).await[0][1].as_str().unwrap().to_owned();
+    for operator in ["SortExec", "AggregateExec: mode=Final"] {
+        let line = plan.lines().find(|it| it.contains(operator)).expect(&plan);
+        assert!(
+            line.contains("spill_count=") && !line.contains("spill_count=0"),
+            "{line}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_queries_agree_with_postgresql_when_they_spill() {
+    agree_with_postgresql(&always_spilling().await, 100, SPILLING);
 }
