@@ -11,8 +11,9 @@
 | The test on real data drops equal records from what it expects | Strict again ([E01](E01-equal-events-dropped.md)) |
 | One hostile statement's bound went from 64 to 200 MB | Strict again ([M06](M06-hostile-queries-exhaust-the-node.md)) |
 | The SQL fuzzer steers round `ORDER BY` | It no longer does |
-| It has no lists, decimals or zones | It still has none, but the comparison with PostgreSQL has them ([W09](W09-sql-misread.md)). That compares nothing where PostgreSQL is not installed |
-| It passes 8.7% of its queries as refused | **Open:** 266 of 3,000 in one run, or 8.9%, of which 247 were correlated subqueries. Each refusal names its construct. No test fails for this |
+| It has no lists, decimals or zones | A second run of the generator has them, with PostgreSQL for its reference (`sql::random_queries_agree_with_postgresql_or_are_refused_by_name`). That compares nothing where PostgreSQL is not installed |
+| It passes 8.7% of its queries as refused | Under 1% are now, and the test fails at 4%. Most were correlated subqueries, which are answered (`sql::scripts::correlated`) |
+| `fuzz_sql` has only our own dialect for a reference on 13 constructs | The comparison with PostgreSQL reads the same list, and fails unless both agree on a statement with each. It had lacked `array_has` and `array_ndims` |
 | The sickness judge does not hold a leader that loses its peers to 5 s | **Open:** it would fail, as the simulation shows ([P09](P09-widened-limits.md)). The judge is unchanged |
 | `history_in_any_order` went from 2.4 rewrites and 35 s to 2.6 and 45 for history in order, and from 45 s to 50 for shuffled history | Stricter than before: 2.2 rewrites and 26 s, and 40 s. It took 2.48, 40 s and 47 s, and now takes 2.08, 26 s and 38 s |
 | `month::a_dense_hour_ends_with_each_service_in_a_few_files` allows 8 GETs for 6 | Strict again, and so is the policy's model of that compactor |
@@ -29,16 +30,19 @@ The last two rows had three causes in the merge policy:
 
 Files that are held for their summary count as still arriving. A merge waits only for its own inputs. Files that find no partner by service are paired by size, if need be without the smallest.
 
+A correlated subquery whose conditions cannot be pulled up is joined to the distinct outer values that it refers to, and worked out for each (`sql::dialect::domain`).
+
 Two older bounds are not restored, since b52a41e changed what is simulated. It added the time that summaries take: without that, history in order settles in 18 s, against the 25 s of that day.
 And it lays scattered history out by service, which takes 73 s for 45, but leaves 31 files where 50 were allowed.
 
 ## Cost
 
-None that the simulation shows beyond 0.03 rewrites, and a file more for a query at 120,000 rows a second.
+None that the simulation shows beyond 0.03 rewrites, and a file more for a query at 120,000 rows a second. Such a subquery reads the outer rows twice.
 
 ## Still open
 
-Some SQL, mostly correlated subqueries with a `LIMIT`, a window or an aggregate, is refused by name: write it as a join.
+A few rare subqueries are still refused by name: one in the `ON` of an outer join that refers to both sides, an aggregate of outer columns alone, and a `LIMIT` or window under `NOT IN`
+that depends on a query two levels out. Write them as joins.
 
 Beyond the test's 20 seeds, the model of a compactor of 160 MiB still leaves a service in four files for 2 seeds of 400, where it did for 27. Answers are not affected.
 
