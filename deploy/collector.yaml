@@ -1,6 +1,6 @@
 # The OpenTelemetry Collector (contrib, 0.165) in front of Stratum. docs/collector.md gives the reasons.
 #
-#   otelcol-contrib --config collector.yaml --feature-gates stanza.synchronousLogEmitter
+#   HOSTNAME=$(hostname) otelcol-contrib --config collector.yaml --feature-gates stanza.synchronousLogEmitter
 #
 # The tests run this very file, with only its addresses and folders replaced.
 
@@ -25,16 +25,30 @@ receivers:
     storage: file_storage
     resource:
       service.name: files
+    # For transform/uid, which takes them off again.
+    include_file_path: true
+    include_file_record_offset: true
+    operators:
+      - {type: move, from: 'attributes["log.file.path"]', to: 'attributes["uid.path"]'}
+      - {type: move, from: 'attributes["log.file.record_offset"]', to: 'attributes["uid.offset"]'}
     retry_on_failure:
       enabled: true
       max_elapsed_time: 0
 
 processors:
   # Ahead of the queue, so that a log has the same uid in every try. A uid is the name of the log's
-  # batch, and its place there.
+  # file or batch, and its place there.
   transform/uid:
     error_mode: silent
     log_statements:
+      # A file's last lines are read again after a kill. A line that begins with its date and time is
+      # known by its place, since no later file of that name can have it there. Any other could recur.
+      - conditions: ['log.attributes["uid.path"] != nil']
+        statements:
+          - set(log.cache["is_dated"], IsMatch(log.body, "^(<\\d+>\\d? ?|\\[|(time|ts)=\"?|\\{([^{]*,)? ?\"(@?timestamp|time|ts|@t)\":\\s?\")?(\\d{4}[-/]\\d\\d[-/]\\d\\d[T ]|[A-Z][a-z]{2} [ \\d]\\d )\\d\\d:\\d\\d:\\d\\d"))
+          # Neighbours' uids begin alike, and so are looked up together.
+          - set(log.attributes["log.record.uid"], Concat([XXH128(Concat(["${env:HOSTNAME:-}", log.attributes["uid.path"], log.attributes["uid.offset"] / 1000000], " ")), log.attributes["uid.offset"]], "-")) where log.cache["is_dated"] == true and "${env:HOSTNAME:-}" != ""
+          - delete_matching_keys(log.attributes, "^uid\\.(path|offset)$$")
       # Hashes the batch.
       - shared_cache: true
         statements:

@@ -283,6 +283,50 @@ async fn known_issue_a_batch_with_coarse_times_that_is_sent_to_the_collector_twi
     assert_eq!(rows, 20, "each line is stored once");
 }
 
+/// How many rows there are after a Collector on each of `hosts` has read `lines` from their start.
+async fn rows_after_readings(hosts: &[&str], lines: &[&str]) -> u64 {
+    let bed = Bed::single().await;
+    let mut collector = Collector::new("otlp_http", json!({}));
+    collector.append("app", &(lines.join("\n") + "\n"));
+    let url = format!("http://{}", bed.cluster.nodes[0].http());
+    for host in hosts {
+        collector.start(&url, &[("HOSTNAME", host)]);
+        let sent = async || collector.sent().await;
+        eventually("all is sent", sent, |it| *it >= Some(lines.len() as u64)).await;
+        collector.kill();
+        collector.forget_positions();
+    }
+    let helped = "logs WHERE attributes['uid.path'] IS NOT NULL";
+    assert_eq!(bed.count(helped).await, 0);
+    bed.count("logs").await
+}
+
+#[tokio::test]
+async fn a_dated_line_that_is_read_again_is_stored_once_for_each_host() {
+    let lines = [
+        "2027-01-02T07:00:00Z up",
+        "2027-01-02T07:00:00Z up",
+        "[2027-01-02 07:00:00,123] up",
+        "2027/01/02 07:00:00 up",
+        "Jan  2 07:00:00 web-1 app: up",
+        r#"time="2027-01-02T07:00:00Z" msg=up"#,
+        r#"{"level":"info","time":"2027-01-02T07:00:00Z","msg":"up"}"#,
+    ];
+    let hosts = ["web-1", "web-1", "web-2"];
+    assert_eq!(rows_after_readings(&hosts, &lines).await, 14);
+    // Nothing says that these two are one machine.
+    assert_eq!(rows_after_readings(&["", ""], &lines).await, 14);
+}
+
+/// The next file of its name could have the same line in the same place.
+#[tokio::test]
+#[should_panic(expected = "the line is stored once")]
+async fn known_issue_a_line_without_a_date_that_is_read_again_is_doubled() {
+    let lines = ["built at 2026-12-01 07:00:00"];
+    let rows = rows_after_readings(&["web-1", "web-1"], &lines).await;
+    assert_eq!(rows, 1, "the line is stored once");
+}
+
 /// As logrotate's `copytruncate` can leave at the start of a file.
 #[tokio::test]
 async fn a_long_hole_in_a_file_costs_none_of_its_lines() {

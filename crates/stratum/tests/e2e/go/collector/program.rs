@@ -95,6 +95,11 @@ impl Collector {
         self.daemon = Some(Daemon::start(command, self.folder.path()));
     }
 
+    /// As if it had been killed before it saved any position in a file.
+    pub fn forget_positions(&self) {
+        fs::remove_dir_all(self.folder.path().join("state")).unwrap();
+    }
+
     /// `kill -9`.
     pub fn kill(&mut self) {
         self.daemon = None;
