@@ -1,0 +1,76 @@
+# The checker's runs after the fixes
+
+Every run of `stratum-lab check` since the fixes in [bugs/](bugs/README.md) began, but for [overload](overload.md). Earlier ones are in [checker.md](checker.md).
+
+## Commit 62a37f9
+
+**No record was lost or doubled, no answer was wrong, and no node passed `--memory`. But five of nine long mixed runs failed `DamageNamed`,** for queries that ran out of time.
+The machine's 32 cores were shared with builds, at a load average of 200 to 500. Linux divided them by session, and a run got about 1.5 cores for its five nodes, its bucket and its clients.
+
+| seed | flags | faults | acked records | answers | result |
+|---|---|--:|--:|--:|---|
+| 61000 | `--scenario soak --duration 1h` | 0 | 41.4M | 34,716 | passed |
+| 61001 | `--faults 90` | 90 | 16.5M | 15,022 | **failed** `DamageNamed` |
+| 61002 | the same | 90 | 11.6M | 8,592 | passed |
+| 61003 | the same, `--fan-out-above 16MiB` | 90 | 13.2M | 11,613 | **failed** `DamageNamed` |
+| 61004 | `--faults 90` | 90 | 14.4M | 10,808 | **failed** `DamageNamed` |
+| 61005 | the same | 90 | 12.8M | 8,274 | **failed** `DamageNamed` |
+| 61006 | the same | 90 | 11.2M | 7,830 | passed |
+| 61007 | the same, `--fan-out-above 16MiB` | 90 | 14.3M | 12,022 | **failed** `DamageNamed` |
+| 61008 | `--faults 90` | 90 | 10.8M | 10,918 | passed |
+| 61009 | `--faults 56` | 56 | 6.7M | 5,920 | passed |
+| 61011 | `--scenario accidents --faults 60` | 60 | 8.0M | 8,466 | passed |
+| 61012 | accidents, with `lost-catalog` as in [the guide](../docs/checker.md) | 12 | 1.2M | 1,248 | passed |
+| 61013 | accidents, with `lost-derived` as there | 15 | 2.1M | 2,013 | passed |
+| 61014 | `--scenario accidents --faults 60` | 60 | 7.9M | 7,590 | passed |
+| 61015 | `--scenario accidents --faults 40` | 40 | 5.2M | 5,968 | passed |
+| 61021 | `--scenario shuffles --faults 60` | 60 | 5.9M | 7,935 | passed |
+| 61022 | the same | 60 | 5.3M | 6,879 | passed |
+| 61031 | `--scenario failover --faults 15` | 15 | 1.4M | 1,003 | passed |
+| 61041 | `--scenario sickness` | 8 | 2.6M | 2,458 | passed |
+| 61042 | the same, `--kinds silent-bucket --faults 12` | 12 | 2.3M | 1,035 | passed: no write waited over 3.2 s |
+| 61051 | `--scenario outage --duration 10m` | 1 | 0.3M | 166 | passed |
+| 61061 | `--kinds lost-file,flipped-bytes --alone --faults 16` | 16 | 0.7M | 1,244 | **vacuous**: too short to fill a cache. It broke nothing, nor did e3ae1b8 beside it |
+
+That is 1,135 faults, of which 669 were in runs that passed.
+
+### Why `DamageNamed` failed
+
+While a file is damaged, the checker counts all records, 300,000 at a time. A count that fails eight times must have named the file. In each violation its last try was a 504, at the deadline of 5 s.
+
+- Such a count takes 0.17 s of CPU, and took 0.16 on e3ae1b8. So the fixes did not make it dearer.
+- The nodes' logs of four runs have 3,000 counts that ran out of time. On average each had 45 to 70 ms of CPU, and waited 2.5 s for a core and 1.2 s for the bucket.
+- Beside writes, queries run at niceness 10, and large SQL at 19 ([query-priority.md](query-priority.md)), so they get what the rest of the run leaves.
+- In eight of the nine failures, the tenant whose files were sound had timeouts too. In the ninth, its own counts took 2.3 to 3.5 s.
+- Over 250 queries that did reach a damaged file named it, in a median of 0.3 to 0.6 s.
+
+So the node was [late](starved.md), and the check cannot tell that from an error that names no file. Neither the check nor the server was changed, and the five seeds were not run again.
+**The mixed scenario has yet to pass 1,000 faults on a machine with cores to spare.**
+
+### A false start
+
+At first the soak and seven other runs were started in one session, and so had under three cores between them. The soak went on, and the others were begun again with the same seeds, as above.
+
+| seeds | faults | result |
+|---|--:|---|
+| 61002, 61012, 61013, 61021 | 4 | **failed** `Recovers`, and 61002 `DamageNamed` too. 78 to 97% of their queries failed, and the node without a cache answered none for 90 s |
+| 61031, 61041 | 4 | stopped, having **failed** `Handover` (4.3 s) and `LeadMoves` (7.3 s) |
+| 61001, 61003, 61004, 61011 | 37 | stopped, with nothing broken |
+| 61051 | 0 | stopped during its outage. A fault is recorded when it ends, so its 503s seem to break `QueryStatus` and `HonestCause` |
+
+### Memory
+
+The soak's median MiB in each tenth of the hour, with SQL workers, of 1,024:
+
+| node | |
+|---|---|
+| the leader | 481 582 636 694 687 684 671 686 712 698 |
+| the other with a cache | 410 521 545 566 572 560 557 562 582 561 |
+| the one without | 319 443 463 524 523 518 507 503 519 520 |
+
+The highest peak of any run was 994 MiB, in an overload of seed 61004.
+
+### The test suite
+
+All of its Rust tests ran once, eight at a time on about two cores. Of 1,001, only `faults::every_promise_holds_under_the_faults_of_seed_2` failed, for `DamageNamed` as above:
+58% of its queries were timing out before the damage.
