@@ -215,3 +215,13 @@ On virtual machines of 8 cores whose hosts were shared with a dozen others under
 
 A share far above 100% has a second reason now: the peak is measured in the first 30 s, while records still get ids, and they have stopped by the overload.
 No run since the change has stayed below 125,000 records a second, so none shows a whole overload with those ids on. The peak is still below that of 52141bb.
+
+## With ids throughout
+
+Once the ids of records were always on, acks [fell to 54 to 76% of the peak](bugs/N-acks-fall-under-overload.md). That file has the cause, the fixes and every run. What was tried and not kept:
+
+| option | verdict |
+|---|---|
+| decoding and encoding at niceness 10, and queries at 17 | The leader wrote six times a second throughout. But queries got almost nothing, so the peak rose and the share fell, to 68%. Starved queries also outlived their files, and logged those as lost |
+| no merges of ids while a node is swamped | Not built. It gains about 4% until level 0 is full, and the merges that follow rewrite more. It would help only an overload as short as the test's |
+| answer a refusal before its body has been dropped | Not built. Clients may then close the connection, and would open a new one for each try |

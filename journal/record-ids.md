@@ -24,7 +24,7 @@ The simulation found two faults in the first attempt, both in recovery. A file's
 - **The leader** takes about nine times as many ids at a high rate, of twice the size, and merges them. Its cache holds fewer minutes, so more late records cost a GET.
 - **Measured,** once each and on a machine with a load of 60 to 90, so roughly: 12M of Kestrel's records, sent as fast as one ingester and a leader of its own took them into a folder.
   The ingester used 51 s of processor against e3ae1b8's 38, and the leader 10 against 3.5. `ids/` had 190 MiB, twice, against 70. A leader with `--memory 512MiB` took 30M at 520,000 a second within 370 MiB.
-  One with 256 MiB took 690,000 a second, and peaked at 258 MiB. Later runs give [the wait for an ack](cost-of-fixes.md), and [`--scenario overload`](bugs/N-acks-fall-under-overload.md), which fails.
+  One with 256 MiB took 690,000 a second, and peaked at 258 MiB. Later runs give [the wait for an ack](cost-of-fixes.md), and [`--scenario overload`](bugs/N-acks-fall-under-overload.md).
 - **The list of segments** is one row of the ledger, with about 90 bytes for each million ids, and is written whole whenever it changes. At 100,000 records a second for 14 days that is 11 MB every few seconds (computed).
   At 1.9M a second it would outgrow the leader within a day. The cure is a list in two levels, whose old parts are objects of their own. That is not built.
 - **Upgrading:** a retry that is regrouped across the upgrade is doubled, and there is no way back. [The guide](../docs/guide.md#6-upgrading) says what to do.

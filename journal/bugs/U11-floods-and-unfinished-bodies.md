@@ -1,7 +1,7 @@
 # U11: Many attribute keys, gzip bombs and an unfinished Flight body
 
 - **State:** partly fixed
-- **Test:** `api::tests::a_flight_call_whose_body_never_ends_is_refused`; for the keys, those of M01
+- **Test:** `api::tests::a_flight_call_whose_body_never_ends_is_refused`; `catalog::tests::the_leader_takes_in_only_so_many_ids_at_once`; for the keys, those of M01
 
 ## How it showed
 2.25M different attribute keys took a node to 1,580 MiB of 1,024. Gzip bombs were never charged to a tenant's rate. An unfinished Flight body was still open after 70 s, where 30 are promised.
@@ -14,9 +14,19 @@ In nine exports, the keys took a node of 1 GiB to 537 MiB while it stored them, 
 - With flushes and merges metered (M01), the same keys in 1, 9 and 45 exports peak at 648, 652 and 717 MiB. The single export gets a 413.
 - A bomb is charged for what it was decompressed to (M04). At 1 MiB a second, one of 100 MB gets a 413, and the next three a 429.
 - A Flight call whose body has not ended after 30 s gets `INVALID_ARGUMENT`.
+- The leader bounded the commits that wait for it by their number, 4,096, and not by their ids. So one that fell behind held the ids of all that every ingester had in its memory, and then wrote them as one version, with several copies.
+  Calls that are being answered may now hold a quarter of its memory for ids, and at least 32 MiB. Others are told to come back.
 
 ## Cost
-None of its own.
+A leader that is that far behind is sent the same ids again.
 
 ## Still open
-The leader's growth after floods was seen once, and no attempt has been made to reproduce it since flushes, merges and queries are metered. Leave a node's container room above `--memory`.
+The leader's growth after floods was seen once, and has not been seen again. So the unbounded ids, which were found by reading, may not have been its cause. These were the attempts, on a machine with a load of 250 to 400, which took fewer records than an idle one would:
+
+| build | load | the leader's peak, of 1,536 MiB | afterwards |
+|---|---|--:|---|
+| e3ae1b8 | five floods in a row | 908 | level |
+| 62a37f9 | the same | 989 | level |
+| with the bound | the run that first showed it, ended after 760 s of its 900, by when it had had four floods among its faults | 1,019 | fell |
+
+Leave a node's container room above `--memory`.
