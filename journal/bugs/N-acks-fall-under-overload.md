@@ -1,7 +1,8 @@
 # N: Under fivefold overload, acks fall to 54 to 76% of their peak
 
-- **State:** open
-- **Test:** none in the suite, since it is a rate and would fail by chance; `stratum-lab check --scenario overload --duration 60s --seed 11040` shows it
+- **State:** fixed
+- **Test:** in `dedup`, `index::tests::commits_are_not_refused_while_segments_are_merged` and `a_full_memtable_is_archived_in_a_few_turns`; `catalog::tests::a_commit_that_waits_for_the_archiver_is_not_sent_over_and_over`;
+  `ingest::tests::a_node_that_refuses_most_writes_makes_fewer_files`; `runtimes::tests::decoding_and_encoding_rank_below_the_catalog_and_above_queries`. The rate itself is held by `stratum-lab check --scenario overload --duration 60s`
 
 ## How it showed
 The fixes since e3ae1b8 caused it. The promise is 80%. Each build ran the five seeds side by side on an otherwise idle machine, once. The servers of a run share one core. Thousands of records a second:
@@ -17,14 +18,46 @@ The fixes since e3ae1b8 caused it. The promise is 80%. Each build ran the five s
 No other promise broke: no record was lost or doubled, refusals were retryable, and no node passed its memory.
 
 ## Cause
-Not found yet. e3ae1b8 turned the ids of records off at a high rate, which is why it acked more under overload than at its peak, and why it doubled retries ([E02](E02-cut-retries-on-a-busy-cluster.md)). They are now always on.
-Other suspects are `Retry-After: 2` ([P08](P08-retry-after.md)), and the two seconds after which a slow body loses its reservation ([M04](M04-exports-stop-all-writes.md)), which could let in more requests than can be finished.
+e3ae1b8 turned the ids of records off at a high rate ([E02](E02-cut-retries-on-a-busy-cluster.md)). With them on, the leader needs a fifth of the core, mostly in two serial tasks: the one that writes the catalog, and the one that archives ids.
+The nodes' counters and their threads' times, taken every 5 s, showed that neither got it.
+
+1. **The catalog's threads were equals among some thirty that decode and encode.** The leader wrote 0.4 versions a second, where it had written 5. Acks took up to 10 s, and clients gave up and sent again what was stored: at times half of all records.
+2. **The memtable of ids was not archived while segments were merged,** and one merge took 15 s. After 5 to 10 s the memtable was full, and *no* commit was taken until the merge ended: twice in one run, for over 5 s each.
+3. **That fed itself.** Each refused commit came again four times a second with all its ids, on the archiver's threads. And the archiver yielded to them after every thousand ids.
+4. **Refusing costs about an eighth of the core,** and leaving out bloom filters no longer makes up for that, since they are now only 3%.
+
+The SHA-256 of uploads is 2% of the core, at the peak and in overload alike. Nearly all refusals came before a body was read, and under one file in thirty was discarded.
 
 ## Fix
-Not attempted yet. The fixes stay, since doubled records are worse than a lower rate. The plan is to profile one run, and to undo each suspect alone.
+1. Decoding and encoding have threads of their own, at niceness 5: below the catalog and the connections, and above queries and merges.
+2. A merge stops after each segment that it writes, and archives the memtable if that is due.
+3. A commit waits up to 3 s at the leader for room, instead of being refused. The ids that wait there [are bounded](U11-floods-and-unfinished-bodies.md). The archiver yields after 32,768 ids.
+4. A node that refuses most writes gathers each batch for half a second, and so makes 7 to 15 files a second where it made 40. It judges that over 2 s, which is how long refused clients stay away.
+5. Such a batch nearly always has a retry in it. Once that is answered and taken out, the rest no longer take the slow path of `Selection::of`, which was about 3% of the core.
+
+Every run follows, in order. The checker, its bucket and the compactors had four cores, one of which the servers shared. Other work kept the machine's other cores at a load of 200 to 500.
+Rates are thousands of records a second. A run with `--settle 1s` ends before the bucket is tidy, so it says nothing of `NoOrphans` and `Settles`.
+
+| build | seed | peak | under overload | share | |
+|---|---|--:|--:|--:|---|
+| 62a37f9 | 11041 | 122 | 92 | **76%** | `--settle 1s`, under `perf` |
+| fixes 1 and 3 | 11041, 12040 | | | | Three tries at each were given up: two for a line of debugging that deadlocked, and one because the bucket was on the busy cores |
+| | 11041 | 202 | 163 | 81% | `--settle 1s`, under `perf` |
+| the same, at niceness 10 and 17 | 11041 | 231 | 157 | **68%** | `--settle 1s` |
+| fixes 1 to 4 | 11041 | 72 | 152 | 211% | Says nothing: for the first 55 s the servers had only half of their core |
+| | 11040 | 184 | 181 | 98% | `--settle 1s`, under `perf` |
+| | 11041 | 192 | 185 | 96% | |
+| | 12040 | 224 | 180 | 81% | |
+| | 12070 | 209 | 163 | **78%** | This led to fix 5 |
+| | 13004 | 180 | 185 | 103% | |
+| all five, each with `--settle 1s` | 12070 | 179 | 181 | 101% | |
+| | 12040 | 185 | 189 | 102% | |
+
+No other promise broke, and no node passed its memory. Fix 5 explains only a few points of the last rows' gain. The rest is in the peak, which is the best 7.5 s of a core whose speed wanders by a fifth.
 
 ## Cost
-None.
+Other programs on the same cores now outrank a node's decoding and encoding, and its queries and merges get more beside them than they did. While a node refuses most writes, an ack waits up to half a second longer for its batch.
+The peak is still a third below that of e3ae1b8, which is what the ids cost.
 
 ## Still open
-A cluster that is offered five times what it can take acknowledges 54 to 76% of its peak, where 80% is promised. The rest get a retryable refusal. Size ingesters for bursts, and give clients a queue.
+The margin is small. With the rates above under overload, a peak of 235,000 would fail, and one of 224,000 has been seen. No run was made on an idle machine, or of an overload longer than a minute.

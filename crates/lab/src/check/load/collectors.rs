@@ -115,7 +115,8 @@ impl Load {
         let rng = &mut rng;
         let signal = any_signal(rng);
         let fits = |it: &Batch| {
-            it.identity == Identity::Bytes && it.signal == signal && it.unstorable == 0
+            let is_plain = it.identity == Identity::Bytes && it.unstorable == 0 && !it.json;
+            is_plain && it.signal == signal
         };
         let batches = self.old_batches(2, fits, rng);
         if batches.len() == 2 {
