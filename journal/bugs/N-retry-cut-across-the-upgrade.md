@@ -1,19 +1,17 @@
 # N: A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled
 
-- **State:** open
-- **Test:** `known_issue_a_retry_that_is_cut_across_the_upgrade_is_doubled`
+- **State:** fixed
+- **Test:** `a_retry_that_is_regrouped_across_the_upgrade_from_e3ae1b8_is_stored_once`, `a_retry_that_is_cut_across_the_upgrade_is_known`, `legacy_ids_of_blocks_and_records_last_an_hour_whatever_their_times`
 
 ## How it showed
 e3ae1b8 stored 20 spans. After the upgrade 10 of them came again, which made 30 rows.
 
 ## Cause
-[Ids were redefined](../record-ids.md). Of the old ones, only those of whole requests are still looked up.
+[Ids were redefined](../record-ids.md). Of the old ones, only those of whole requests were still looked up, and the first new leader deleted the rest.
 
 ## Fix
-Not attempted yet. The plan: the leader keeps the old ids of blocks and records for their hour and says so in its heartbeat, and ingesters look those up too for as long as it does.
+The leader keeps the old ids of blocks and records, in segments of their own, for an hour of uptime from when each segment was written. That is as long as e3ae1b8 kept those of blocks, and longer than it kept those of records.
+While it has any, its heartbeat says so, and ingesters work out the old ids too and ask about them. A match counts by today's rule, so one that chance could explain is reported as rejected. The commit then stores the new ids of those rows.
 
 ## Cost
-None.
-
-## Still open
-What e3ae1b8 stored is stored again if it is retried after the upgrade in another grouping; an unchanged request is known. Let the queues of Collectors that batch run empty before you upgrade.
+For about an hour after that upgrade, a batch asks about twice as many ids, and the ingester holds 48 more bytes a record. The heartbeat has one more field.

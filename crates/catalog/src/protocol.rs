@@ -167,6 +167,8 @@ pub struct Heartbeat {
     pub expired_before: Nanos,
     pub totals: Totals,
     pub is_backlogged: bool,
+    /// Whether the leader still has ids that an earlier release gave to blocks and records.
+    pub has_legacy_ids: bool,
     /// Of flushed files, from all ingesters, over about the last ten seconds.
     pub commits_per_second: f64,
     /// As the lease names the leader.
@@ -195,6 +197,7 @@ message!(Heartbeat {
     10 clock_went_back,
     11 commits_per_second,
     12 corroborated,
+    17 has_legacy_ids,
     20 holder,
     21 is_read_only,
     22 peers_digest,

@@ -45,6 +45,11 @@ impl Id {
         Self { time, hash }
     }
 
+    /// Whether it is of 64 bits, as earlier releases made them.
+    pub(crate) fn is_legacy(self) -> bool {
+        (64..128).contains(&{ self.hash }.trailing_zeros())
+    }
+
     /// No row under an id of the kind [`IdKind::Record`] is newer.
     pub fn coarse_time_end(self) -> Nanos {
         let unit = 1 << Self::COARSE_TIME_SHIFT;

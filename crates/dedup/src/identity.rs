@@ -26,7 +26,7 @@ use crate::{
     Id, IdKind, Item, LegacyDigest, Receipt,
     digest::{Hasher, Tag, is_blank},
     evidence::{Row, has_identity, is_certain},
-    legacy::LegacyId,
+    legacy::LegacyIds,
 };
 
 const UID_KEY: &str = "log.record.uid";
@@ -49,6 +49,7 @@ pub struct Identity {
     /// is a key.
     pub doubtful_rows: u32,
     pub(crate) legacy_request: Option<Id>,
+    pub(crate) legacy_parts: Vec<Part>,
     pub(crate) has_idempotency_key: bool,
     pub(crate) rows: Vec<Row>,
     /// For each record that was too old or too new, the rows before it. Another try of the request
@@ -119,14 +120,17 @@ impl Identity {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.parts) + capacity_bytes(&self.rows) + capacity_bytes(&self.refused)
+        capacity_bytes(&self.parts)
+            + capacity_bytes(&self.legacy_parts)
+            + capacity_bytes(&self.rows)
+            + capacity_bytes(&self.refused)
     }
 }
 
 /// Works out an [`Identity`] from a request's records, in the order in which they were sent.
 pub struct IdentityBuilder {
     hasher: Hasher,
-    legacy: LegacyId,
+    legacy: LegacyIds,
     /// Of the blocks that have ended.
     block_hashes: Vec<u128>,
     newest: Option<Nanos>,
@@ -163,7 +167,7 @@ impl IdentityBuilder {
         let key = idempotency_key.unwrap_or_default();
         Self {
             hasher: Hasher::new(tenant, signal, idempotency_key),
-            legacy: LegacyId::new(tenant.as_str(), signal.name(), key),
+            legacy: LegacyIds::new(tenant.as_str(), signal.name(), key),
             block_hashes: Vec::new(),
             newest: None,
             has_block_with_identity: false,
@@ -173,6 +177,7 @@ impl IdentityBuilder {
                 parts: Vec::new(),
                 doubtful_rows: 0,
                 legacy_request: None,
+                legacy_parts: Vec::new(),
                 has_idempotency_key: idempotency_key.is_some(),
                 rows: Vec::new(),
                 refused: Vec::new(),
@@ -180,6 +185,15 @@ impl IdentityBuilder {
                 accepted: Nanos::MIN..=Nanos::MAX,
             },
         }
+    }
+
+    /// Works out the ids that an earlier release gave to blocks and records too, if `are_stored`.
+    #[must_use]
+    pub fn with_legacy_parts(mut self, are_stored: bool) -> Self {
+        if are_stored {
+            self.legacy.want_parts();
+        }
+        self
     }
 
     /// Must come before a record whose scope is not that of the last one.
@@ -259,7 +273,7 @@ impl IdentityBuilder {
 
     /// For a record that is refused whenever it comes, and was not decoded.
     pub fn add_invalid_record(&mut self) {
-        self.legacy.add(LegacyDigest::default(), 0);
+        self.legacy.add_invalid_record();
     }
 
     /// The next record begins another block, and may have another resource. A request that never
@@ -282,6 +296,7 @@ impl IdentityBuilder {
         let ids = usize::from(may_get_ids) * rows.len().min(PARTS_MAX);
         self.identity.memory_bytes()
             + self.hasher.memory_bytes()
+            + self.legacy.memory_bytes()
             + capacity_bytes(&self.block_hashes)
             + capacity_bytes(rows)
             + capacity_bytes(records)
@@ -294,7 +309,8 @@ impl IdentityBuilder {
         if has_id {
             let hash = self.hasher.combine(Tag::Request, self.block_hashes);
             self.identity.request = Some(id(IdKind::Request, self.newest, hash as u64, hash));
-            self.identity.legacy_request = Some(self.legacy.finish());
+            let (request, parts) = self.legacy.finish();
+            (self.identity.legacy_request, self.identity.legacy_parts) = (Some(request), parts);
         }
         self.identity.parts.shrink_to_fit();
         self.identity.rows.shrink_to_fit();
@@ -323,7 +339,7 @@ impl IdentityBuilder {
         row.equals_previous = (block.records.last()).is_some_and(|last| last.hash == record.hash);
         block.rows.push(row);
         block.records.push(record);
-        self.legacy.add(legacy, row.clock);
+        self.legacy.add(legacy, &row, record.is_accepted);
     }
 
     fn add_block(&mut self, block: &mut Block) -> Result<(), TooManyIds> {
@@ -345,6 +361,7 @@ impl IdentityBuilder {
         let refused_before = block.records.iter().take_while(|it| !it.is_accepted);
         let refused_before = refused_before.count() as u32;
         let rows = self.take_accepted(block);
+        self.legacy.end_block(rows.clone(), block_has_identity);
         let group = if self.identity.has_idempotency_key {
             0
         } else {

@@ -13,7 +13,7 @@ use ahash::AHashMap;
 use stratum_wire::message;
 
 use crate::{
-    Id, IdKind, IdSet, Identity, Ids, Item, Receipt, Shape,
+    Id, IdKind, IdSet, Identity, Ids, Item, Part, Receipt, Shape,
     evidence::{Row, cut_pieces},
     legacy,
 };
@@ -105,6 +105,11 @@ impl Selection {
         let legacy = requests.iter().filter_map(|it| it.legacy_request);
         let legacy = legacy.map(|id| (id, Some(Receipt::default())));
         ids[IdKind::Request] = ids[IdKind::Request].iter().chain(legacy).collect();
+        let legacy = requests.iter().flat_map(|it| &it.legacy_parts);
+        let legacy = IdSet::from_ids(legacy.map(|part| part.id));
+        if !legacy.is_empty() {
+            ids[IdKind::Record] = ids[IdKind::Record].merged(&legacy);
+        }
         ids
     }
 }
@@ -211,6 +216,14 @@ impl Batch<'_> {
                 (Some((_, receipt)), Shape::Block { .. }) => leave_out(part.range(), receipt),
             }
         }
+        let is_stored = |part: &&Part| self.stored[part.kind].contains(part.id);
+        for part in request.legacy_parts.iter().filter(is_stored) {
+            match part.shape {
+                Shape::Pair => known_pairs.push(part.range()),
+                Shape::Named | Shape::Block { .. } => leave_out(part.range(), None),
+            }
+        }
+        known_pairs.sort_by_key(|pair| pair.start);
         cut_pieces(rows, known_pairs).for_each(|piece| leave_out(piece, None));
 
         let count = |fate| fates.iter().filter(|it| **it == fate).count() as u32;

@@ -24,6 +24,11 @@ pub(crate) fn newest_row((id, receipt): &Item) -> Nanos {
     receipt.map_or_else(|| id.coarse_time_end(), |receipt| receipt.newest_row)
 }
 
+/// Its time need not be that of any row, so it expires by its age instead.
+pub(crate) fn is_legacy_part((id, receipt): &Item) -> bool {
+    id.is_legacy() && receipt.is_none()
+}
+
 /// Ids of one kind, in order and without repeats.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct IdSet {
@@ -404,9 +409,10 @@ pub struct Ids {
     requests: IdSet,
     blocks: IdSet,
     records: IdSet,
+    /// Only in what an earlier release wrote.
+    legacy_blocks: IdSet,
 }
-// Field 2 held legacy blocks.
-message!(Ids { 1 requests, 3 records, 4 blocks });
+message!(Ids { 1 requests, 2 legacy_blocks, 3 records, 4 blocks });
 
 impl Ids {
     pub fn from_fn(set_of: impl FnMut(IdKind) -> IdSet) -> Self {
@@ -415,11 +421,23 @@ impl Ids {
             requests,
             blocks,
             records,
+            legacy_blocks: IdSet::default(),
         }
     }
 
+    /// Puts legacy blocks with the records, since they have no receipts either. Returns whether
+    /// there is any legacy id of a block or a record.
+    pub(crate) fn gather_legacy_parts(&mut self) -> bool {
+        if !self.legacy_blocks.is_empty() {
+            self.records = self
+                .records
+                .merged(&std::mem::take(&mut self.legacy_blocks));
+        }
+        (self.records.hashes.iter()).any(|&hash| Id { time: 0, hash }.is_legacy())
+    }
+
     pub fn is_empty(&self) -> bool {
-        IdKind::ALL.into_iter().all(|kind| self[kind].is_empty())
+        IdKind::ALL.into_iter().all(|kind| self[kind].is_empty()) && self.legacy_blocks.is_empty()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (IdKind, Id)> {

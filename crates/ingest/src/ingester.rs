@@ -190,7 +190,8 @@ impl Ingester {
             &envelope.tenant,
             envelope.signal,
             envelope.idempotency_key.as_deref(),
-        );
+        )
+        .with_legacy_parts(self.batcher.flusher.catalog.has_legacy_ids());
         let signal = envelope.signal;
         let job = move || {
             let mut intake = Intake::new(signal, clock, identity, memory);

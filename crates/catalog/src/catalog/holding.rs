@@ -21,6 +21,12 @@ impl Catalog {
         Holder(self.link.around.host.random())
     }
 
+    /// Whether to ask about the ids that an earlier release gave to blocks and records too, as for
+    /// an hour after an upgrade.
+    pub fn has_legacy_ids(&self) -> bool {
+        (self.latest().ok()).is_none_or(|heard| heard.heartbeat.has_legacy_ids)
+    }
+
     /// Tells which of `ids` are stored or held by others, and holds the rest for a few seconds. It
     /// makes one attempt. A commit is checked whether or not this was called.
     pub async fn hold(

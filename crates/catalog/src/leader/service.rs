@@ -225,6 +225,7 @@ impl Leader {
             is_read_only: self.leadership.is_read_only(),
             is_merely_slow: self.leadership.is_merely_slow(),
             peers_digest: self.membership.lock().peers_digest,
+            has_legacy_ids: self.ids.has_legacy_parts(),
             is_backlogged: transaction::is_backlogged(state),
         }
     }

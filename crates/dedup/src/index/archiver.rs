@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     IdKind, IdSet,
-    set::{self, Item},
+    set::{self, Item, is_legacy_part},
 };
 
 /// A new leader replays the memtable before it answers, so it is bounded in bytes and in rows of
@@ -86,9 +86,13 @@ impl Archiver {
     /// Makes segments of level 0.
     async fn write(&mut self, memtable: &Memtable, now: Now) -> Result<Vec<Segment>> {
         let mut segments = Vec::new();
-        for kind in IdKind::ALL {
-            let items: Items = Box::new(IdSet::union(memtable.sets(kind)));
+        let legacy = (memtable.has_legacy_parts).then_some((IdKind::Record, true));
+        let usual = IdKind::ALL.map(|kind| (kind, false));
+        for (kind, is_legacy) in usual.into_iter().chain(legacy) {
+            let items = IdSet::union(memtable.sets(kind));
+            let items: Items = Box::new(items.filter(move |it| is_legacy_part(it) == is_legacy));
             let mut output = Output::new(self, kind, 0, now);
+            output.keeps_all = is_legacy;
             output.extend(items).await?;
             segments.extend(output.finish().await?);
         }
@@ -276,6 +280,8 @@ struct Output<'a> {
     kind: IdKind,
     level: u8,
     now: Now,
+    /// Otherwise it drops the ids whose rows are gone.
+    keeps_all: bool,
     page: Vec<Item>,
     writer: Option<SegmentWriter>,
     segments: Vec<Segment>,
@@ -288,6 +294,7 @@ impl<'a> Output<'a> {
             kind,
             level,
             now,
+            keeps_all: false,
             page: Vec::new(),
             writer: None,
             segments: Vec::new(),
@@ -305,7 +312,7 @@ impl<'a> Output<'a> {
             };
         let mut pace = Pace::default();
         for item in items {
-            if set::newest_row(&item) < self.now.dropped_before {
+            if set::newest_row(&item) < self.now.dropped_before && !self.keeps_all {
                 continue;
             }
             self.page.push(item);
@@ -366,7 +373,15 @@ impl<'a> Output<'a> {
         reader
             .footers
             .insert((segment.name, segment.footer.offset), footer);
-        self.segments.push(segment);
+        let written_at = if segment.is_legacy() {
+            self.now.uptime
+        } else {
+            Duration::ZERO
+        };
+        self.segments.push(Segment {
+            written_at,
+            ..segment
+        });
         Ok(())
     }
 }

@@ -13,7 +13,7 @@ use stratum_model::{Nanos, Version};
 use stratum_wire::message;
 
 use super::{objects::SegmentName, segment::Segment};
-use crate::IdKind;
+use crate::{IdKind, legacy};
 
 /// Level 0 is merged when it has this many, and level 1 holds as many full ones.
 pub(super) const FIRST_LEVELS_SEGMENTS: usize = 4;
@@ -60,7 +60,10 @@ impl Manifest {
     }
 
     pub(super) fn expired(&self, now: Now) -> HashSet<SegmentName> {
-        let has_expired = |segment: &&Segment| segment.newest_row < Some(now.dropped_before);
+        let has_expired = |segment: &&Segment| match segment.newest_row {
+            Some(newest_row) => newest_row < now.dropped_before,
+            None => now.uptime.saturating_sub(segment.written_at) > legacy::PARTS_LIFETIME,
+        };
         self.segments
             .iter()
             .filter(has_expired)
@@ -81,7 +84,10 @@ impl Manifest {
 
     /// With how many times its size the level is.
     fn next_merge_of(&self, kind: IdKind, segment_ids: usize) -> Option<(f64, Merge)> {
-        let of_kind = self.segments.iter().filter(|segment| segment.kind == kind);
+        let of_kind = self
+            .segments
+            .iter()
+            .filter(|it| it.kind == kind && !it.is_legacy());
         let mut levels =
             vec![Vec::new(); usize::from(of_kind.clone().map(|it| it.level).max()?) + 2];
         for segment in of_kind.sorted_by_key(|segment| segment.first) {
@@ -164,6 +170,7 @@ mod tests {
             },
             level,
             ids,
+            newest_row: Some(last),
             ..Segment::default()
         };
         let manifest = Manifest {

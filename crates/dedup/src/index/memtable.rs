@@ -22,6 +22,8 @@ pub struct Memtable {
     pub last_version: Version,
     /// The uptime at which this leader first had any of them.
     pub since: Option<Duration>,
+    /// Whether it has any legacy id of a block or a record.
+    pub has_legacy_parts: bool,
 }
 
 impl Memtable {
@@ -36,6 +38,7 @@ impl Memtable {
 
     /// Counts no version.
     pub fn insert(&mut self, mut ids: Ids) {
+        self.has_legacy_parts |= ids.gather_legacy_parts();
         for kind in IdKind::ALL {
             let (sets, mut set) = (
                 &mut self.sets[kind as usize],

@@ -47,8 +47,13 @@ pub use self::{
     objects::{SegmentName, SegmentStore, Unavailable},
     validation::{Lookup, NextPack},
 };
-use self::{memtable::Memtable, objects::Result, reader::Reader, validation::PackList};
-use crate::{IdKind, Ids, Item, set::newest_row};
+use self::{
+    memtable::Memtable, objects::Result, reader::Reader, segment::Segment, validation::PackList,
+};
+use crate::{
+    IdKind, Ids, Item,
+    set::{is_legacy_part, newest_row},
+};
 
 /// Of ids that wait to be written to segments. Within this range, it is a quarter of the index's memory.
 /// The most is seven seconds of the busiest cluster that we design for.
@@ -202,6 +207,15 @@ impl IdIndex {
         unarchived
     }
 
+    /// Whether an earlier release's ids of blocks and records are still kept, and so are worth
+    /// asking for.
+    pub fn has_legacy_parts(&self) -> bool {
+        let tables = self.tables.lock();
+        tables.active.has_legacy_parts
+            || tables.frozen.has_legacy_parts
+            || tables.manifest.segments.iter().any(Segment::is_legacy)
+    }
+
     /// Whether so many ids wait to be archived that no more should be added.
     pub fn is_backlogged(&self) -> bool {
         let (least, most) = UNARCHIVED_BYTES.into_inner();
@@ -267,7 +281,7 @@ impl IdIndex {
                 .flat_map(|set| set.matching(&wanted[kind]))
                 .chain(archived);
             items
-                .filter(|item| newest_row(item) >= dropped_before)
+                .filter(|item| newest_row(item) >= dropped_before || is_legacy_part(item))
                 .collect()
         }))
     }

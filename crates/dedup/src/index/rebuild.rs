@@ -106,7 +106,7 @@ fn footer_extent(trailer: &[u8], end: u64) -> Option<Extent> {
 /// Puts each segment of `kind`, oldest first, into the last level in which it overlaps no other.
 /// Any order of levels gives the same answers; this one leaves little to merge.
 fn assign_levels(segments: &mut [Segment], kind: IdKind) {
-    let is_of_kind = |segment: &Segment| segment.kind == kind;
+    let is_of_kind = |segment: &Segment| segment.kind == kind && !segment.is_legacy();
     let last_level = level_for(segments.iter().filter(|it| is_of_kind(it)).count());
     // The first and the last id of each segment, by level.
     let mut levels = vec![BTreeMap::<Id, Id>::new(); usize::from(last_level) + 1];

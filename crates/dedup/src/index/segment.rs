@@ -8,14 +8,17 @@
 //! The manifest gives the place of the footer, so the last two fields, of 4 bytes each, serve
 //! only to read a segment without it.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
 use stratum_model::{Extent, Nanos};
 use stratum_wire::{Error, decode, encode, message};
 
 use super::objects::SegmentName;
-use crate::{Id, IdKind, IdSet, set::newest_row};
+use crate::{
+    Id, IdKind, IdSet,
+    set::{is_legacy_part, newest_row},
+};
 
 /// Of this kind of object. Version 1 had hashes of 64 bits.
 const VERSION: u32 = 2;
@@ -33,13 +36,20 @@ pub struct Segment {
     pub first: Id,
     pub last: Id,
     pub footer: Extent,
-    /// Of the rows under its ids. `None` for legacy ids of blocks and records, which are of no use.
+    /// Of the rows under its ids. `None` for legacy ids of blocks and records.
     pub newest_row: Option<Nanos>,
+    /// In the leaders' uptime. Only those legacy ids expire by it.
+    pub written_at: Duration,
 }
-// Field 9 held the time at which it was written.
-message!(Segment { 1 name, 2 kind, 3 level, 4 ids, 5 first, 6 last, 7 footer, 8 newest_row });
+message!(Segment { 1 name, 2 kind, 3 level, 4 ids, 5 first, 6 last, 7 footer, 8 newest_row, 9 written_at });
 
 impl Segment {
+    /// Whether it holds legacy ids of blocks and records. It then holds no others, and is never
+    /// merged.
+    pub fn is_legacy(&self) -> bool {
+        self.newest_row.is_none()
+    }
+
     pub fn range(&self) -> RangeInclusive<Id> {
         self.first..=self.last
     }
@@ -87,6 +97,8 @@ impl Footer {
             last: self.pages.last()?.last,
             footer: extent,
             newest_row: self.newest_row,
+            // A recovered catalog's uptime begins anew.
+            written_at: Duration::ZERO,
         })
     }
 }
@@ -162,7 +174,8 @@ impl SegmentWriter {
             self.footer.pages.is_empty() || self.segment.last < first,
             "pages come in order"
         );
-        let newest_row = page.iter().map(|item| newest_row(&item)).max();
+        let rows = page.iter().filter(|item| !is_legacy_part(item));
+        let newest_row = rows.map(|item| newest_row(&item)).max();
         self.segment.newest_row = self.segment.newest_row.max(newest_row);
         self.segment.ids += page.len() as u64;
         let message = (page,);

@@ -277,6 +277,38 @@ async fn each_kind_of_id_lasts_as_long_as_its_rows_and_then_leaves_the_bucket() 
 }
 
 #[tokio::test]
+async fn legacy_ids_of_blocks_and_records_last_an_hour_whatever_their_times() {
+    let legacy = |times: [i64; 2]| {
+        IdSet::from_ids(times.into_iter().map(|time| Id {
+            time,
+            hash: 1 << 64,
+        }))
+    };
+    let (blocks, records, mut wanted) = (legacy([-5, 1]), legacy([2, 900]), Ids::default());
+    wanted[IdKind::Record] = blocks.merged(&records);
+    let mut leader = Leader::new(64 << 10);
+    let pack = (Version(1), (IdSet::default(), blocks, records));
+    leader.ledger.packs.insert(pack.0, encode(&pack));
+    leader.now.dropped_before = 100 << 26;
+    for round in 0..13 {
+        leader = leader.restart();
+        assert!(leader.index.has_legacy_parts());
+        assert_eq!(leader.find(&wanted).await.0, [0, 0, 4]);
+        let mut others = Ids::default();
+        others[IdKind::Record] =
+            ids(10_000 + round * 50..10_050 + round * 50)[IdKind::Record].clone();
+        leader.commit(&others, 300).await;
+    }
+    let (rebuilt, _) = Manifest::rebuild(&*leader.bucket, Version(0))
+        .await
+        .unwrap();
+    assert!(rebuilt.segments.iter().any(Segment::is_legacy));
+    leader.commit(&Ids::default(), 1).await;
+    assert!(!leader.index.has_legacy_parts());
+    assert_eq!(leader.find(&wanted).await.0, [0; 3]);
+}
+
+#[tokio::test]
 async fn either_copy_of_a_segment_serves_and_mends_the_other() {
     let harms: [fn(&Bucket); 3] = [
         |bucket| bucket.objects.lock().clear(),

@@ -197,20 +197,57 @@ fn a_request_that_an_earlier_release_stored_is_known_but_for_what_it_refused() {
     check("span@3 !span@1 !span@2", 1, 3, "-");
 }
 
+fn with_legacy_parts(request: &str) -> Identity {
+    let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+    identity_in(builder.with_legacy_parts(true), request)
+}
+
+/// What an earlier release stored with `request`, but for its own id.
+fn legacy_parts_of(request: &str) -> Ids {
+    let (parts, mut stored) = (with_legacy_parts(request).legacy_parts, Ids::default());
+    stored[IdKind::Record] = IdSet::from_ids(parts.iter().map(|part| part.id));
+    stored
+}
+
 #[test]
-#[should_panic(expected = "a piece of what an earlier release stored is left out")]
-fn known_issue_a_retry_that_is_cut_across_the_upgrade_is_doubled() {
-    let receipt = Receipt {
-        oldest_row: 3,
-        newest_row: 3,
-        ..Receipt::default()
-    };
-    let whole = identity("span@1 span@2 span@3").legacy_request.unwrap();
-    let mut stored = Ids::default();
-    stored[IdKind::Request] = IdSet::from_iter([(whole, Some(receipt))]);
+fn a_retry_that_is_cut_across_the_upgrade_is_known() {
+    let mut stored = legacy_parts_of("span@1 span@2 span@3");
     assert_eq!(
-        store(&mut stored, &[identity("span@1 span@2")]),
+        store(&mut stored, &[with_legacy_parts("span@1 span@2")]),
         ["--"],
         "a piece of what an earlier release stored is left out"
+    );
+    // It has the new ids from then on.
+    assert_eq!(store(&mut stored, &[identity("span@2")]), ["-"]);
+
+    let check = |before, after, expected: &str| {
+        let (request, all) = ([with_legacy_parts(after)], legacy_parts_of(before));
+        let selection = Selection::of(&[&request[0]], &Ids::default());
+        let question = selection.question(&[&request[0]]);
+        let mut stored = Ids::from_fn(|kind| IdSet::from_iter(all[kind].matching(&question[kind])));
+        assert_eq!(store(&mut stored, &request), [expected]);
+    };
+    check("a@1 | b@2 c@3", "d@4 | a@1", "+-1");
+    check("a@1 b@2 c@3", "!x@1 | b@2 c@3 d@4", "--+2");
+    check("a@1 b@2 c@3", "c@3 d@4", "++");
+    check("uid@0 a@0", "b@0 uid@0", "+-");
+    check("a@1000 b@2000", "a@1000 b@2000 | c@1", "+++");
+    check("a@1 b@2!", "a@1 b@2", "++");
+}
+
+/// If this fails, these are no longer the ids that commit e3ae1b8 gave.
+#[test]
+fn legacy_ids_never_change() {
+    let parts = with_legacy_parts("a@1001 a@1001 b@2000 !c@3 d@4 e@0").legacy_parts;
+    let ids = parts
+        .iter()
+        .map(|it| ((it.id.hash >> 64) as u64, it.rows.clone()));
+    assert_eq!(
+        ids.collect_vec(),
+        [
+            (15364694805149818158, 1..3),
+            (17101773415142505849, 3..5),
+            (411429662769932804, 0..5)
+        ]
     );
 }

@@ -4,12 +4,13 @@
 //! do its records below.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use opentelemetry_proto::tonic::trace::v1::{Span, Status, span::Event};
 use serde_json::{Value, json};
-use stratum_lab::client::Export;
+use stratum_lab::client::{Export, Signal};
 use stratum_lab::cluster::Store;
 use stratum_lab::s3::Family;
 
@@ -26,7 +27,10 @@ type Objects = BTreeMap<String, String>;
 
 /// A hundred logs and spans, one a second.
 fn exports(batch: u64) -> [Export; 2] {
-    let numbers = batch * 100 + 1..=batch * 100 + 100;
+    exports_of(batch * 100 + 1..=batch * 100 + 100)
+}
+
+fn exports_of(numbers: RangeInclusive<u64>) -> [Export; 2] {
     let line = |number: u64| LogRecord {
         severity_number: if number.is_multiple_of(10) { 17 } else { 9 },
         trace_id: u128::from(number).to_be_bytes().into(),
@@ -193,6 +197,23 @@ async fn every_sample_can_be_read_and_carried_on() {
         check_answers(&bed).await;
         assert!(![bed.log(0), bed.log(1)].concat().contains("damaged"));
     }
+}
+
+#[tokio::test]
+async fn a_retry_that_is_regrouped_across_the_upgrade_from_e3ae1b8_is_stored_once() {
+    let sample = std::fs::read(samples().join("format-3.json.zst")).unwrap();
+    let json = zstd::decode_all(&*sample).unwrap();
+    let mut bed = restore(&serde_json::from_slice(&json).unwrap()).await;
+    bed.cluster.start_stopped().await.unwrap();
+    for numbers in [1..=10, 91..=110, 200..=200] {
+        bed.store(&exports_of(numbers)[1]).await;
+    }
+    // Messages that are joined make one request with the blocks of both.
+    let joined = [0, 1].map(|batch| exports(batch)[0].body.to_vec()).concat();
+    let joined = Export::protobuf(Signal::Logs, joined);
+    bed.store_again(&joined, 200).await;
+    check_answers(&bed).await;
+    assert_eq!(bed.count("spans").await, 200);
 }
 
 #[tokio::test]
