@@ -13,7 +13,7 @@ lost or doubled records ([E01](bugs/E01-equal-events-dropped.md) to E13). They s
 | a record that occurs twice in a block | the second has another id | one id, so that a stored record cancels any number of equal ones |
 | a verdict that changes between tries | a receipt with the range of times that was stored, revised by compare and swap | a marker id for each refused record, which every retry would have to look up in a second round |
 | when an id expires | by its own time, which is its row's. One without a time has a receipt | a receipt for every id, which triples the leader's memory |
-| stores of e3ae1b8 | their ids of requests are looked up beside the new ones | their ids of blocks and records too: twice the look-ups for ever, for ids that lasted an hour |
+| stores of e3ae1b8 | their ids of requests are looked up beside the new ones, and [for an hour](bugs/N-retry-cut-across-the-upgrade.md) those of blocks and records | all of them always: twice the look-ups for ever, for ids that lasted an hour |
 
 The simulation found two faults in the first attempt, both in recovery. A file's lineage lacked the receipts that its commit had revised. And a row that was stamped on arrival was cut as a repeat of a copy that had expired.
 
@@ -25,6 +25,6 @@ The simulation found two faults in the first attempt, both in recovery. A file's
 - **Measured,** once each and on a machine with a load of 60 to 90, so roughly: 12M of Kestrel's records, sent as fast as one ingester and a leader of its own took them into a folder.
   The ingester used 51 s of processor against e3ae1b8's 38, and the leader 10 against 3.5. `ids/` had 190 MiB, twice, against 70. A leader with `--memory 512MiB` took 30M at 520,000 a second within 370 MiB.
   One with 256 MiB took 690,000 a second, and peaked at 258 MiB. Later runs give [the wait for an ack](cost-of-fixes.md), and [`--scenario overload`](bugs/N-acks-fall-under-overload.md).
-- **The list of segments** is one row of the ledger, with about 90 bytes for each million ids, and is written whole whenever it changes. At 100,000 records a second for 14 days that is 11 MB every few seconds (computed).
-  At 1.9M a second it would outgrow the leader within a day. The cure is a list in two levels, whose old parts are objects of their own. That is not built.
-- **Upgrading:** a retry that is regrouped across the upgrade is doubled, and there is no way back. [The guide](../docs/guide.md#6-upgrading) says what to do.
+- **The list of segments** was one row of the ledger, with about 90 bytes for each million ids. It is now [a tree](bugs/N-the-list-of-id-segments-grows.md), of which that row is the top.
+- **Each segment has a Bloom filter** of 2 bytes for each id, [for ids that are scattered](bugs/N-random-uids-without-a-time.md). That is 4 more stored bytes for each record.
+- **Upgrading:** there is no way back. [The guide](../docs/guide.md#6-upgrading) says what to do.

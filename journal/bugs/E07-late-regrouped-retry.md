@@ -16,4 +16,4 @@ Every id is kept until its rows are gone for good, and all three kinds are merge
 See [record-ids.md](../record-ids.md#what-it-costs).
 
 ## Review
-The run in [E06](E06-cut-block-with-coarse-times.md#review) regrouped blocks after their ids had been archived, though not hours later. The cost of keeping ids so long is [open](N-the-list-of-id-segments-grows.md).
+The run in [E06](E06-cut-block-with-coarse-times.md#review) regrouped blocks after their ids had been archived, though not hours later. Keeping ids so long made [their list grow](N-the-list-of-id-segments-grows.md), which is fixed.

@@ -1,19 +1,26 @@
 # N: The list of id segments grows with every record that is kept
 
-- **State:** open
-- **Test:** `known_issue_the_manifest_grows_with_every_record`
+- **State:** fixed
+- **Test:** `the_manifest_grows_far_slower_than_the_ids`, those in `index::tests::lists`, and the simulation's `the_invariants_hold_while_lists_of_ids_are_lost`
 
 ## How it showed
-By computation, in [record-ids.md](../record-ids.md#what-it-costs). No cluster has been run for long enough.
+By computation: the manifest took 90 bytes for each million ids. At 100,000 records a second for 14 days the leader would rewrite 11 MB every few seconds, and at 1.9M a second the manifest would outgrow it within a day.
 
 ## Cause
-Since [E07](E07-late-regrouped-retry.md), every record's id lasts as long as its row. The manifest lists every segment in one row of the ledger, which is written whole at each change and searched by each look-up.
+Since [E07](E07-late-regrouped-retry.md), every record's id lasts as long as its row. The manifest listed every segment in one row of the ledger, which was written whole at each change and searched by each look-up.
+The hourly sweep and the mender also held a listing of all the segments in memory.
 
 ## Fix
-Not attempted yet. The plan is a list in two levels, whose old parts are objects of their own.
+Each level of segments is now a copy-on-write B-tree. Its top is in the manifest, and its other nodes are *lists*: objects under `ids/` with the entries of about 128 segments or lists. The manifest has at most 128 entries
+for each kind, level and height, and archiving waits for merges once level 0 has 256. So what a leader holds, writes with a flush and reads at a takeover grows with the logarithm of the ids. In the test, 3,900 segments under lists of 8
+took at most 50 entries, 6 GETs for a look-up and 12 PUTs for a flush. The sweep and the mender go through the listing 4,096 names at a time.
+
+A list has two copies and is mended as a segment is. If both are lost, the leader makes it again from the footers of its segments, and writes wait for that for up to 20 s. `stratum recover` lists the segments as before, and folds them into new lists.
+A leader folds the flat manifest of an earlier build in its first step.
 
 ## Cost
-None.
+A look-up of an old id reads up to three lists that are not cached, one after the other. Opening and folding lists adds a few PUTs for each hundred segments. If merges fall 256 segments behind, commits are refused until they catch up.
+A store with more than 4,096 objects under `ids/` is listed at a slice a minute, so a missing copy may be noticed hours later, and a takeover starts the listing anew. Builds up to 62a37f9 cannot lead a store that has lists, and say to upgrade.
 
 ## Still open
-The leader rewrites a list of about 90 bytes for each million stored records every few seconds, and a leader with little memory has a longer one. At 100,000 records a second for 14 days that is 11 MB, and at 1.9M a second it would outgrow the leader within a day (both computed).
+No cluster has been run for long enough to have millions of segments. `stratum recover` itself still holds an entry for each segment, as it does for each data file.

@@ -45,6 +45,10 @@ impl Id {
         Self { time, hash }
     }
 
+    pub(crate) fn is_timeless(self) -> bool {
+        self.time < 0
+    }
+
     /// Whether it is of 64 bits, as earlier releases made them.
     pub(crate) fn is_legacy(self) -> bool {
         (64..128).contains(&{ self.hash }.trailing_zeros())
@@ -71,24 +75,29 @@ pub enum IdKind {
     /// most numerous, and have no receipt: the id's own time tells when they expire.
     Record,
 }
-// 1 stood for legacy blocks, which had no receipts.
-convert!(
-    IdKind as u32,
-    |kind| match kind {
-        IdKind::Request => 0,
-        IdKind::Record => 2,
-        IdKind::Block => 3,
-    },
-    |number| match number {
-        0 => Ok(IdKind::Request),
-        1 | 2 => Ok(IdKind::Record),
-        3 => Ok(IdKind::Block),
-        _ => Err(Error::TooNew("IdKind")),
-    }
-);
+convert!(IdKind as u32, |kind| kind.number(), IdKind::from_number);
 
 impl IdKind {
     pub const ALL: [Self; 3] = [Self::Request, Self::Block, Self::Record];
+
+    /// As it is stored.
+    pub(crate) fn number(self) -> u32 {
+        match self {
+            Self::Request => 0,
+            Self::Record => 2,
+            Self::Block => 3,
+        }
+    }
+
+    /// 1 stood for legacy blocks, which had no receipts.
+    pub(crate) fn from_number(number: u32) -> Result<Self, Error> {
+        match number {
+            0 => Ok(Self::Request),
+            1 | 2 => Ok(Self::Record),
+            3 => Ok(Self::Block),
+            _ => Err(Error::TooNew("IdKind")),
+        }
+    }
 
     pub fn name(self) -> &'static str {
         match self {

@@ -88,22 +88,20 @@ impl IdSet {
     }
 
     pub(crate) fn has_any_in(&self, range: RangeInclusive<Id>) -> bool {
-        let first_run = self
-            .times
-            .partition_point(|&time| time < range.start().time);
-        // The first run may lie wholly before the start, by its hashes.
-        let first = (first_run..self.times.len()).find_map(|run| {
-            let span = self.span(run);
-            let is_before = |&hash: &u128| {
-                Id {
-                    time: self.times[run],
-                    hash,
-                } < *range.start()
-            };
-            let at = span.start + self.hashes[span.clone()].partition_point(is_before);
-            (at < span.end).then(|| self.item(run, at).0)
-        });
-        first.is_some_and(|first| first <= *range.end())
+        self.ids_in(range).next().is_some()
+    }
+
+    /// The ids within `range`.
+    pub(crate) fn ids_in(&self, range: RangeInclusive<Id>) -> impl Iterator<Item = Id> {
+        let first = self.times.partition_point(|&it| it < range.start().time);
+        let end = self.times.partition_point(|&it| it <= range.end().time);
+        (first..end).flat_map(move |run| {
+            let (time, hashes) = (self.times[run], &self.hashes[self.span(run)]);
+            let id = move |&hash: &u128| Id { time, hash };
+            let first = hashes.partition_point(|it| id(it) < *range.start());
+            let end = hashes.partition_point(|it| id(it) <= *range.end());
+            hashes[first..end.max(first)].iter().map(id)
+        })
     }
 
     /// This set's items whose ids are also in `wanted`.

@@ -150,6 +150,8 @@ pub async fn recover(
         let state = rebuilt.state(&remains, &around, settings, now);
         drop(remains);
         let (version, epoch) = (state.version(), around.host.random());
+        let folded = (rebuilt.segments).fold(bucket.id_segments(), version, around.host.random());
+        folded.await.map_err(CatalogError::unavailable)?;
         leadership.until_valid().await?;
         // It fails if the two copies are of different stores, so the old catalog must still work.
         let manifest = manifest.unwrap_or_else(|| ClusterManifest::new(settings));

@@ -8,7 +8,7 @@ use futures::{
     StreamExt, TryFutureExt,
     stream::{self, BoxStream},
 };
-use stratum_dedup::{Manifest, SegmentName, SegmentStore, Unavailable};
+use stratum_dedup::{SegmentName, SegmentStore, Unavailable};
 use stratum_model::{Nanos, ObjectName, SECOND};
 
 use super::{
@@ -16,13 +16,12 @@ use super::{
     ledger::SimulatedLedger,
     oracle::Row,
     rebuilding,
-    rebuilding_ids::{saw_segments, with_lengths},
+    rebuilding_ids::{listed_objects, saw_segments, with_lengths},
     universe::{Place, Universe},
 };
 use crate::{
     Upload,
     error::Result,
-    leader::rows,
     world::{Bucket, Condition, Ledger, OPEN_TIMEOUT, Permit, Tag, within},
 };
 
@@ -264,19 +263,15 @@ impl SegmentStore for SimulatedBucket {
         let delete = move |universe: &Universe| {
             universe.note("deletion of ids");
             let stored = &mut *universe.stored.lock();
-            stored.id_segments.retain(|name, _| !names.contains(name));
-            saw_segments(universe, &stored.id_segments);
-            if let Some(manifest) = stored
-                .ledger
-                .get(&rows::ID_MANIFEST_KEY)
-                .filter(|_| universe.is_judged())
-            {
-                let manifest: Manifest = rows::decode(manifest).unwrap();
+            if universe.is_judged() && !stored.has_lost_id_lists {
+                let listed = listed_objects(stored);
                 assert!(
-                    manifest.names().all(|name| !names.contains(&name)),
+                    listed.iter().all(|name| !names.contains(name)),
                     "deleted ids that are listed"
                 );
             }
+            stored.id_segments.retain(|name, _| !names.contains(name));
+            saw_segments(universe, &stored.id_segments);
         };
         self.request(delete).await.map_err(unavailable)
     }

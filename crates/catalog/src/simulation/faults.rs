@@ -35,6 +35,16 @@ pub async fn story(universe: Arc<Universe>) {
 
 /// Starts a cluster, which works until the token is cancelled.
 pub fn begin(universe: Arc<Universe>, grace: Duration) -> (Cluster, CancellationToken) {
+    // With little, ids are archived and merged every few seconds, and seldom cached.
+    begin_with(universe, grace, &[16 << 10, 64 << 10, 1 << 30])
+}
+
+/// Its leaders have one of `id_memory_bytes`.
+pub fn begin_with(
+    universe: Arc<Universe>,
+    grace: Duration,
+    id_memory_bytes: &[usize],
+) -> (Cluster, CancellationToken) {
     let settings = Settings {
         retention: random_retention(&universe),
         grace,
@@ -49,10 +59,7 @@ pub fn begin(universe: Arc<Universe>, grace: Duration) -> (Cluster, Cancellation
         Cluster::new(universe.clone(), settings),
         CancellationToken::new(),
     );
-    // With little, ids are archived and merged every few seconds, and seldom cached.
-    cluster.id_memory_bytes = universe
-        .pick(&[16 << 10, 64 << 10, 1 << 30])
-        .unwrap_or_default();
+    cluster.id_memory_bytes = universe.pick(id_memory_bytes).unwrap_or_default();
     let mut roles = vec![Role::All; universe.roll(1..4) as usize];
     roles.extend(
         [Role::Query, Role::Ingest]

@@ -19,6 +19,7 @@ mod copies;
 mod faults;
 mod fuzz;
 mod ledger;
+mod lost_lists;
 mod oracle;
 mod process;
 mod rebuilding;

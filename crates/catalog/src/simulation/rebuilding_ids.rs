@@ -17,7 +17,10 @@ use stratum_dedup::{
 };
 use stratum_model::{Nanos, Version};
 
-use super::{oracle::Row, universe::Universe};
+use super::{
+    oracle::Row,
+    universe::{Stored, Universe},
+};
 use crate::{leader::rows, state::Head, world::Batch};
 
 type Key = (IdKind, Id);
@@ -104,18 +107,21 @@ impl IdEvidence {
         }
     }
 
+    fn all_committed(&self) -> Ids {
+        Ids::from_fn(|kind| {
+            let ids = self.committed.keys().filter(|key| key.0 == kind);
+            ids.map(|&(_, id)| (id, None)).collect()
+        })
+    }
+
     fn look_up(&mut self, segments: Segments) {
-        let (segments, mut wanted) = (Arc::new(segments), Ids::default());
+        let segments = Arc::new(segments);
         let rebuilt = Manifest::rebuild(&*segments, Version(0));
-        let (manifest, damaged) = at_once(rebuilt);
+        let (manifest, damaged) = at_once(rebuilt).unwrap();
         assert_eq!(damaged, []);
         let index = IdIndex::new(segments, usize::MAX);
         index.restore(manifest);
-        for kind in IdKind::ALL {
-            let ids = self.committed.keys().filter(|key| key.0 == kind);
-            wanted[kind] = ids.map(|&(_, id)| (id, None)).collect();
-        }
-        let found = at_once(index.find(&wanted, Nanos::MIN));
+        let found = at_once(index.find(&self.all_committed(), Nanos::MIN)).unwrap();
         let is_archived = |(kind, id): Key, committed: &Nanos| {
             let item = found[kind].get(id);
             item.is_some_and(|item| newest_row(item) >= *committed)
@@ -126,14 +132,13 @@ impl IdEvidence {
     }
 }
 
-fn at_once<T>(read: impl Future<Output = Result<T, Unavailable>>) -> T {
+fn at_once<T>(read: impl Future<Output = T>) -> T {
     let read = tokio::task::unconstrained(read);
     let mut read = std::pin::pin!(read);
     // Combinators yield now and then, though nothing here waits.
     std::iter::repeat_with(|| read.as_mut().now_or_never())
         .flatten()
         .next()
-        .unwrap()
         .unwrap()
 }
 
@@ -144,6 +149,53 @@ pub fn saw_segments(universe: &Universe, segments: &BTreeMap<SegmentName, Bytes>
         universe.oracle.lock().evidence.ids.look_up(segments);
         universe.check_rebuild();
     }
+}
+
+/// The index that a new leader would have.
+fn index_of(stored: &Stored) -> IdIndex {
+    let index = IdIndex::new(Arc::new(Segments(stored.id_segments.clone())), usize::MAX);
+    let manifest = stored.ledger.get(&rows::ID_MANIFEST_KEY);
+    index.restore(rows::decode(&manifest.cloned().unwrap_or_default()).unwrap());
+    index
+}
+
+/// The segments and lists beneath the ledger's manifest.
+pub fn listed_objects(stored: &Stored) -> Vec<SegmentName> {
+    at_once(index_of(stored).objects()).unwrap()
+}
+
+/// Those of them that are lists, and are not lost.
+pub fn lists(stored: &Stored) -> Vec<SegmentName> {
+    let all = Segments(stored.id_segments.clone());
+    let (rebuilt, _) = at_once(Manifest::rebuild(&all, Version(0))).unwrap();
+    let segments = HashSet::<_>::from_iter(rebuilt.names());
+    let mut listed = listed_objects(stored);
+    listed.retain(|name| all.0.contains_key(name) && !segments.contains(name));
+    listed
+}
+
+/// A new leader must find every id that was committed and has not expired. Returns false if it could
+/// not look them all up, since a list is lost.
+pub fn check_ledger(universe: &Universe) -> bool {
+    let stored = &*universe.stored.lock();
+    let Some(head) = stored.ledger.get(&rows::HEAD_KEY) else {
+        return true;
+    };
+    let (head, index): (Head, _) = (rows::decode(head).unwrap(), index_of(stored));
+    let versions = (index.manifest().archived_through.0 + 1..=head.version.0).map(Version);
+    for pack in versions.filter_map(|version| stored.ledger.get(&rows::id_pack_key(version))) {
+        index.replay(rows::decode(pack).unwrap());
+    }
+    let evidence = &universe.oracle.lock().evidence.ids;
+    let dropped_before = head.timeline.dropped_before();
+    let Ok(found) = at_once(index.find(&evidence.all_committed(), dropped_before)) else {
+        return false;
+    };
+    for (&(kind, id), &newest_row) in &evidence.committed {
+        let is_found = newest_row < dropped_before || found[kind].contains(id);
+        assert!(is_found, "a new leader would not find {kind:?} {id:?}");
+    }
+    true
 }
 
 pub fn with_lengths(segments: &BTreeMap<SegmentName, Bytes>) -> Vec<(SegmentName, u64)> {
@@ -163,9 +215,8 @@ impl SegmentStore for Segments {
         name: SegmentName,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unavailable> {
-        Ok(Some(
-            self.0[&name].slice(range.start as usize..range.end as usize),
-        ))
+        let object = self.0.get(&name);
+        Ok(object.map(|it| it.slice(range.start as usize..range.end as usize)))
     }
 
     async fn list(&self) -> Result<Vec<(SegmentName, u64)>, Unavailable> {

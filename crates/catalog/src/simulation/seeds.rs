@@ -13,7 +13,7 @@ use super::{
     cluster::{Run, simulate},
     copies,
     faults::story,
-    sickness,
+    lost_lists, sickness,
     universe::Universe,
 };
 
@@ -93,6 +93,25 @@ fn the_invariants_hold_while_nodes_run_on_a_copy_of_the_store() {
     let play = |seed| Some((seed, simulate(seed, copies::story).failure?));
     let failures: Vec<_> = (0..100).into_par_iter().filter_map(play).collect();
     assert_eq!(failures, []);
+}
+
+#[test]
+fn the_invariants_hold_while_lists_of_ids_are_lost() {
+    let play = |seed| (seed, simulate(seed, lost_lists::story));
+    let seeds = seeds()
+        .take(seeds().count().div_ceil(20))
+        .collect::<Vec<_>>();
+    let runs: Vec<_> = seeds.into_par_iter().map(play).collect();
+    let failures = runs
+        .iter()
+        .filter_map(|it| Some((it.0, it.1.failure.as_ref()?)));
+    assert_eq!(Vec::from_iter(failures), []);
+    let remade = runs
+        .iter()
+        .filter(|it| it.1.seen.contains(&"list of ids made again"));
+    let remade = remade.count();
+    println!("a list was made again in {remade} runs of {}", runs.len());
+    assert!(remade >= runs.len() / 10);
 }
 
 fn check<F: Future<Output = ()> + Send + 'static>(

@@ -60,6 +60,8 @@ pub struct Stored {
     /// Otherwise a write that only an ignored condition lets through fails the run.
     pub allows_two_writers: bool,
     pub id_segments: BTreeMap<SegmentName, Bytes>,
+    /// The search for their segments may then take back one that is about to be deleted.
+    pub has_lost_id_lists: bool,
     /// As at a quota, it refuses new objects. If `Some(true)`, it refuses to replace any too.
     pub is_full: Option<bool>,
     /// It is full for this node alone, as if large requests did not get through from there.

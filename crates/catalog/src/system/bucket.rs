@@ -172,7 +172,7 @@ impl Bucket for StoreBucket {
     }
 
     fn id_segments(&self) -> Arc<dyn SegmentStore> {
-        Arc::new(IdSegments::new(self.store.raw()))
+        Arc::new(IdSegments::new(self.store.raw(), self.folder().is_none()))
     }
 
     fn folder(&self) -> Option<&Path> {

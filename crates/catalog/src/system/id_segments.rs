@@ -1,6 +1,6 @@
 //! The store, as the place for segments of ids.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,19 +11,23 @@ use stratum_dedup::{SegmentName, SegmentStore, Unavailable};
 pub struct IdSegments {
     store: Arc<dyn ObjectStore>,
     folder: &'static str,
+    /// As a bucket does, and a folder does not.
+    lists_in_order: bool,
     copies: Option<Box<Self>>,
 }
 
 impl IdSegments {
-    pub fn new(store: Arc<dyn ObjectStore>) -> Self {
+    pub fn new(store: Arc<dyn ObjectStore>, lists_in_order: bool) -> Self {
         let copies = Self {
             store: store.clone(),
             folder: SegmentName::COPIES_FOLDER,
+            lists_in_order,
             copies: None,
         };
         Self {
             store,
             folder: SegmentName::FOLDER,
+            lists_in_order,
             copies: Some(Box::new(copies)),
         }
     }
@@ -71,6 +75,32 @@ impl SegmentStore for IdSegments {
             )
         });
         names.try_collect().await.map_err(unavailable)
+    }
+
+    async fn list_after(
+        &self,
+        after: Option<SegmentName>,
+        limit: usize,
+    ) -> Result<Vec<(SegmentName, u64)>, Unavailable> {
+        let (folder, mut first) = (self.folder.into(), BTreeMap::new());
+        let mut objects = match after {
+            Some(after) => self
+                .store
+                .list_with_offset(Some(&folder), &self.path(after)),
+            None => self.store.list(Some(&folder)),
+        };
+        while !(self.lists_in_order && first.len() == limit)
+            && let Some(object) = objects.try_next().await.map_err(unavailable)?
+        {
+            let path = String::from(object.location);
+            if let Some(name) = SegmentName::parse(&path, self.folder) {
+                first.insert(path, (name, object.size));
+            }
+            if first.len() > limit {
+                first.pop_last();
+            }
+        }
+        Ok(first.into_values().collect())
     }
 
     async fn delete(&self, names: &[SegmentName]) -> Result<(), Unavailable> {

@@ -2,25 +2,28 @@
 //! is no longer listed.
 //!
 //! Invariant: a segment is deleted only when a durable manifest does not list it and no later one
-//! can. A leader lists only segments that were listed before, or that it has just written itself,
-//! and it names those by a version that it knows to be durable. So one that is missing from the
-//! manifest of version V, and is named for an earlier version, was left by a write that failed or
-//! by a leader that has been fenced.
+//! needs it. A leader lists only segments that were listed before, or that it has just written
+//! itself, and it names those by a version that it knows to be durable. So once a leader has listed
+//! all that it wrote, a segment that is missing from its manifest of version V, and is named for an
+//! earlier version, was left by a write that failed or by a leader that has been fenced. The search
+//! for a lost list's segments may take such a one back, but its ids are in others too.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
+use stratum_model::Version;
 use tokio::{sync::oneshot, task::yield_now};
 
 use super::{
     IdIndex, Manifest, Now, Proposal, SegmentName, Unavailable,
+    listing::Listing,
+    lists::{Edit, locate, run_to_fold},
     manifest::{FIRST_LEVELS_SEGMENTS, Merge},
     memtable::Memtable,
     mender::Mender,
-    objects::{LIST_OR_DELETE_TIMEOUT, Result, SWEEP_PERIOD, within},
+    objects::{LIST_OR_DELETE_TIMEOUT, Result, within},
     pace::Pace,
-    reader::timeout_for,
     segment::{Segment, SegmentWriter},
 };
 use crate::{
@@ -40,12 +43,18 @@ const MEMORY_BYTES_PER_SEGMENT_ID: usize = 512;
 /// In a full segment. A page is then 64 KiB of records' ids, which take no longer to fetch than one
 /// byte.
 const PAGES: usize = 256;
+/// In level 0, where every look-up may meet them all. If merges fall so far behind, they go first,
+/// and commits are refused once the memtable is full.
+const UNMERGED_SEGMENTS_MAX: usize = 256;
+/// Archiving waits for the sweep.
+const LOCATE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Keeps an [`IdIndex`] in shape. There must be only one for each.
 pub struct Archiver {
     index: Arc<IdIndex>,
     next_unique: u64,
-    swept_at: Option<Duration>,
+    listing: Listing,
+    do_merges_fail: bool,
     mender: Mender,
     /// What has joined the manifest since the merge under way began.
     archived_meanwhile: Vec<Segment>,
@@ -57,7 +66,8 @@ impl Archiver {
         Self {
             index,
             next_unique: random,
-            swept_at: None,
+            listing: Listing::default(),
+            do_merges_fail: false,
             mender: Mender::default(),
             archived_meanwhile: Vec::new(),
         }
@@ -66,21 +76,31 @@ impl Archiver {
     /// Does what is due, and returns whether anything was. Each change waits for the ledger's next
     /// write, and asks for one only if commits are being refused.
     pub async fn step(&mut self, now: Now) -> Result<bool> {
-        self.mender.step(&self.index, now).await;
-        let frozen = self.freeze_if_due(now);
-        let expired = self.index.manifest().expired(now);
-        let has_archived = frozen.is_some() || !expired.is_empty();
-        if has_archived {
-            let added = self.write(&frozen.clone().unwrap_or_default(), now).await?;
-            let mut manifest = Manifest::clone(&self.index.manifest());
-            manifest.replace(&expired, added);
-            manifest.archived_through =
-                frozen.map_or(manifest.archived_through, |frozen| frozen.last_version);
-            self.install(manifest, now).await?;
+        let relisting = self.mender.step(&self.index, now).await;
+        let mut edit = Edit::of(&self.index.manifest());
+        if let Some(relisting) = relisting {
+            edit.relist(&self.index.reader, relisting).await?;
         }
-        let has_merged = self.merge_what_is_due(now).await?;
+        edit.replace(edit.manifest.expired(now), Vec::new());
+        if let Some((segments, through)) = self.flush_if_due(now).await? {
+            edit.add_flushed(segments, through);
+        }
+        let has_archived = self.install(edit, now).await?;
+        let has_merged = self.merge_what_is_due(now).await;
+        self.do_merges_fail = has_merged.is_err();
         self.report();
-        Ok(has_archived || has_merged)
+        Ok(has_merged? || has_archived)
+    }
+
+    /// Returns new segments, and the last version whose ids they hold.
+    async fn flush_if_due(&mut self, now: Now) -> Result<Option<(Vec<Segment>, Version)>> {
+        let manifest = self.index.manifest();
+        let unmerged = (manifest.segments.iter()).filter(|it| it.level == 0 && !it.is_legacy());
+        let has_room = unmerged.count() < UNMERGED_SEGMENTS_MAX || self.do_merges_fail;
+        let Some(frozen) = has_room.then(|| self.freeze_if_due(now)).flatten() else {
+            return Ok(None);
+        };
+        Ok(Some((self.write(&frozen, now).await?, frozen.last_version)))
     }
 
     /// Makes segments of level 0.
@@ -104,14 +124,12 @@ impl Archiver {
     /// swept here, since no manifest lists those yet.
     fn archive_during_merge(&mut self, now: Now) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
-            let Some(frozen) = self.freeze_if_due(now) else {
+            let Some((added, through)) = self.flush_if_due(now).await? else {
                 return Ok(());
             };
-            let added = self.write(&frozen, now).await?;
-            let mut manifest = Manifest::clone(&self.index.manifest());
-            manifest.replace(&HashSet::new(), added.clone());
-            manifest.archived_through = frozen.last_version;
-            self.make_durable(manifest).await?;
+            let mut edit = Edit::of(&self.index.manifest());
+            edit.add_flushed(added.clone(), through);
+            self.make_durable(edit.manifest).await?;
             self.archived_meanwhile.extend(added);
             Ok(())
         })
@@ -119,10 +137,13 @@ impl Archiver {
 
     /// Moves segments down for as long as that rewrites nothing, and then does one merge that does.
     async fn merge_what_is_due(&mut self, now: Now) -> Result<bool> {
-        let mut manifest = self.index.manifest();
-        let (mut has_changed, mut has_rewritten) = (false, false);
-        while !has_rewritten && let Some(merge) = manifest.next_merge(|kind| self.segment_ids(kind))
+        let (index, mut has_rewritten) = (self.index.clone(), false);
+        let mut edit = Edit::of(&index.manifest());
+        edit.expire_in_lists(&index.reader, now).await?;
+        while !has_rewritten
+            && let Some(choice) = edit.manifest.next_merge(|kind| self.segment_ids(kind))
         {
+            let merge = edit.prepare(&index.reader, choice).await?;
             let added = if let ([only], []) = (&merge.newer[..], &merge.older[..]) {
                 vec![Segment {
                     level: merge.into,
@@ -131,22 +152,19 @@ impl Archiver {
             } else {
                 has_rewritten = true;
                 self.archived_meanwhile.clear();
-                let mut added = self.merge(&merge, now).await?;
-                added.append(&mut self.archived_meanwhile);
-                Arc::make_mut(&mut manifest).archived_through =
-                    self.index.manifest().archived_through;
+                let added = self.merge(&merge, now).await?;
+                let meanwhile = std::mem::take(&mut self.archived_meanwhile);
+                edit.add_flushed(meanwhile, index.manifest().archived_through);
                 added
             };
-            let inputs = merge.newer.iter().chain(&merge.older).map(|it| it.name);
-            Arc::make_mut(&mut manifest).replace(&inputs.collect(), added);
-            has_changed = true;
+            edit.replace(merge.inputs().map(|it| it.name).collect(), added);
+            if run_to_fold(&edit.manifest, index.list_entries()).is_some() {
+                break;
+            }
             // The lease is renewed on these threads.
             yield_now().await;
         }
-        if has_changed {
-            self.install(Arc::unwrap_or_clone(manifest), now).await?;
-        }
-        Ok(has_changed)
+        self.install(edit, now).await
     }
 
     /// Returns the frozen memtable, which an earlier step that failed may have left.
@@ -187,28 +205,25 @@ impl Archiver {
         output.finish().await
     }
 
-    /// Makes the next manifest durable, and then deletes what it no longer lists.
-    async fn install(&mut self, manifest: Manifest, now: Now) -> Result<()> {
-        let listed: HashSet<_> = manifest.names().collect();
-        let before = self.index.manifest();
-        let mut unlisted: HashSet<_> = before.names().filter(|it| !listed.contains(it)).collect();
-
+    /// Makes the next manifest durable, and then deletes what it no longer lists. Returns whether it
+    /// differs from the last.
+    async fn install(&mut self, mut edit: Edit, now: Now) -> Result<bool> {
+        let index = self.index.clone();
+        let entries_max = index.list_entries();
+        (edit.fold(&index.reader, entries_max, &mut || self.new_name())).await?;
+        let Edit {
+            manifest,
+            removed: mut unlisted,
+            has_changed: true,
+        } = edit
+        else {
+            return Ok(false);
+        };
         self.make_durable(manifest).await?;
         self.index.reader.forget(&unlisted);
 
-        let (stores, version) = (self.index.reader.stores(), self.index.tables.lock().version);
-        if self
-            .swept_at
-            .is_none_or(|swept_at| now.uptime >= swept_at + SWEEP_PERIOD)
-        {
-            self.swept_at = Some(now.uptime);
-            for store in &stores {
-                let found = within(LIST_OR_DELETE_TIMEOUT, store.list()).await;
-                let found = found.into_iter().flatten().map(|(name, _)| name);
-                unlisted
-                    .extend(found.filter(|name| name.began < version && !listed.contains(name)));
-            }
-        }
+        let stores = index.reader.stores();
+        unlisted.extend(self.orphans(now).await.into_iter().flatten());
         if !unlisted.is_empty() {
             let names = unlisted.into_iter().sorted().collect_vec();
             let deletions = stores
@@ -218,7 +233,7 @@ impl Archiver {
             within(LIST_OR_DELETE_TIMEOUT, try_join_all(deletions)).await?;
             tracing::info!(objects = names.len(), first = %names[0], "deleted ids that had expired or were merged");
         }
-        Ok(())
+        Ok(true)
     }
 
     async fn make_durable(&self, manifest: Manifest) -> Result<()> {
@@ -228,6 +243,20 @@ impl Archiver {
         is_durable
             .await
             .map_err(|_| Unavailable("the catalog could not be written".into()))
+    }
+
+    /// Those in the next slice of the listing, if one is due. No write may be under way.
+    async fn orphans(&mut self, now: Now) -> Option<BTreeSet<SegmentName>> {
+        let (manifest, version) = (self.index.manifest(), self.index.tables.lock().version);
+        let slices = self.listing.next(&self.index, now).await?;
+        let found = slices.into_iter().flatten().map(|(name, _)| name);
+        let mut names: BTreeSet<_> = found.filter(|name| name.began < version).collect();
+        let listed = locate(&self.index.reader, &manifest, names.clone());
+        let listed = within(LOCATE_TIMEOUT, listed).await.ok()?;
+        for segment in &listed.found {
+            names.remove(&segment.name);
+        }
+        listed.lost.is_none().then_some(names)
     }
 
     fn segment_ids(&self, kind: IdKind) -> usize {
@@ -350,7 +379,7 @@ impl<'a> Output<'a> {
             .get_or_insert_with(|| SegmentWriter::new(archiver.new_name(), *kind, *level));
         let (extent, page) = writer.add(IdSet::from_sorted(self.page.drain(..)));
         // What later merges write is mostly old, and would push out what is recent.
-        if *level <= 1 {
+        if *level <= 1 && !writer.segment.last.is_timeless() {
             archiver
                 .index
                 .reader
@@ -361,27 +390,19 @@ impl<'a> Output<'a> {
     }
 
     async fn end_segment(&mut self) -> Result<()> {
-        let Some((segment, footer, bytes)) = self.writer.take().map(SegmentWriter::finish) else {
+        let Some((written, filter)) = self.writer.take().map(SegmentWriter::finish) else {
             return Ok(());
         };
         let reader = &self.archiver.index.reader;
-        let uploads = (reader.stores().into_iter())
-            .map(|store| store.put(segment.name, bytes.clone()))
-            .collect_vec();
-        let uploaded = within(4 * timeout_for(2 * segment.bytes()), try_join_all(uploads)).await;
-        uploaded.inspect_err(|_| reader.forget(&HashSet::from([segment.name])))?;
-        reader
-            .footers
-            .insert((segment.name, segment.footer.offset), footer);
-        let written_at = if segment.is_legacy() {
-            self.now.uptime
-        } else {
-            Duration::ZERO
-        };
-        self.segments.push(Segment {
-            written_at,
-            ..segment
-        });
+        let mut segment = reader.upload(written).await?;
+        // Ids without a time do not grow old: the next look-up may want any of them.
+        if let Some(extent) = segment.filter.filter(|_| segment.first.is_timeless()) {
+            reader.pages.insert((segment.name, extent.offset), filter);
+        }
+        if segment.is_legacy() {
+            segment.written_at = self.now.uptime;
+        }
+        self.segments.push(segment);
         Ok(())
     }
 }

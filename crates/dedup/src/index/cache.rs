@@ -1,10 +1,11 @@
-//! Decoded pages and footers, within a budget of memory.
+//! Decoded sections of segments, within a budget of memory.
 //!
 //! The oldest goes first, unless it was used since its last turn (the CLOCK policy). Pages are
 //! added as they are written, so a budget that holds less than the hour holds its latest part. It
 //! has no tasks and draws no random numbers, so that a simulation replays.
 
 use std::{
+    any::Any,
     collections::{HashSet, VecDeque},
     sync::Arc,
 };
@@ -24,26 +25,29 @@ type Key = (SegmentName, u64);
 /// What the cache itself spends on an entry.
 const SLOT_BYTES: usize = 256;
 
-pub struct Cache<T> {
+/// A section of any type, and the memory that it takes.
+type Cell = OnceCell<(Arc<dyn Any + Send + Sync>, usize)>;
+
+pub struct Cache {
     bytes_max: usize,
-    state: Mutex<State<T>>,
+    state: Mutex<State>,
 }
 
-struct State<T> {
-    slots: AHashMap<Key, Slot<T>>,
+struct State {
+    slots: AHashMap<Key, Slot>,
     /// The keys of `slots`, in the order of their turns.
     queue: VecDeque<Key>,
     bytes: usize,
 }
 
-struct Slot<T> {
+struct Slot {
     /// Empty while it is being read, so that all who want it share that read.
-    section: Arc<OnceCell<Arc<T>>>,
+    section: Arc<Cell>,
     bytes: usize,
     was_used: bool,
 }
 
-impl<T: Section> Cache<T> {
+impl Cache {
     pub fn new(bytes_max: usize) -> Self {
         Self {
             bytes_max,
@@ -59,30 +63,30 @@ impl<T: Section> Cache<T> {
         self.state.lock().bytes
     }
 
-    pub fn get(&self, key: Key) -> Option<Arc<T>> {
+    pub fn get<T: Section>(&self, key: Key) -> Option<Arc<T>> {
         let mut state = self.state.lock();
         let slot = state.slots.get_mut(&key)?;
         slot.was_used = true;
-        slot.section.get().cloned()
+        slot.section.get()?.0.clone().downcast().ok()
     }
 
-    pub async fn get_or_read(
+    pub async fn get_or_read<T: Section>(
         &self,
         key: Key,
         read: impl Future<Output = Result<T>>,
     ) -> Result<Arc<T>> {
         let cell = self.state.lock().cell(key);
         let section = cell
-            .get_or_try_init(async || read.await.map(Arc::new))
+            .get_or_try_init(async || read.await.map(weighed))
             .await
-            .cloned();
+            .map(|(section, _)| section.clone().downcast().unwrap_or_default());
         self.state.lock().weigh(key, self.bytes_max);
         section
     }
 
-    pub fn insert(&self, key: Key, section: T) {
+    pub fn insert<T: Section>(&self, key: Key, section: T) {
         let mut state = self.state.lock();
-        state.cell(key).set(Arc::new(section)).ok();
+        state.cell(key).set(weighed(section)).ok();
         state.weigh(key, self.bytes_max);
     }
 
@@ -102,8 +106,8 @@ impl<T: Section> Cache<T> {
     }
 }
 
-impl<T: Section> State<T> {
-    fn cell(&mut self, key: Key) -> Arc<OnceCell<Arc<T>>> {
+impl State {
+    fn cell(&mut self, key: Key) -> Arc<Cell> {
         let slot = self.slots.entry(key).or_insert_with(|| {
             self.queue.push_back(key);
             self.bytes += SLOT_BYTES;
@@ -119,11 +123,7 @@ impl<T: Section> State<T> {
     /// Charges what the slot now holds, and evicts others to make room.
     fn weigh(&mut self, key: Key, bytes_max: usize) {
         if let Some(slot) = self.slots.get_mut(&key) {
-            let bytes = SLOT_BYTES
-                + slot
-                    .section
-                    .get()
-                    .map_or(0, |section| section.memory_bytes());
+            let bytes = SLOT_BYTES + slot.section.get().map_or(0, |(_, bytes)| *bytes);
             self.bytes = self.bytes + bytes - std::mem::replace(&mut slot.bytes, bytes);
         }
         while self.bytes > bytes_max
@@ -140,4 +140,9 @@ impl<T: Section> State<T> {
             }
         }
     }
+}
+
+fn weighed<T: Section>(section: T) -> (Arc<dyn Any + Send + Sync>, usize) {
+    let bytes = section.memory_bytes();
+    (Arc::new(section), bytes)
 }

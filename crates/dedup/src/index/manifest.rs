@@ -6,14 +6,14 @@
 //! one segment a level, and a month at 10,000 ids a second has six levels. Since ids mostly come in
 //! the order of their times, a segment often moves on without being rewritten.
 
-use std::{collections::HashSet, time::Duration};
+use std::{collections::HashSet, ops::RangeInclusive, time::Duration};
 
 use itertools::Itertools;
 use stratum_model::{Nanos, Version};
 use stratum_wire::message;
 
 use super::{objects::SegmentName, segment::Segment};
-use crate::{IdKind, legacy};
+use crate::{Id, IdKind, legacy};
 
 /// Level 0 is merged when it has this many, and level 1 holds as many full ones.
 pub(super) const FIRST_LEVELS_SEGMENTS: usize = 4;
@@ -48,7 +48,7 @@ pub(super) struct Merge {
 }
 
 impl Manifest {
-    /// The objects that it lists.
+    /// The objects that it lists itself, without what lies beneath those that are lists.
     pub fn names(&self) -> impl Iterator<Item = SegmentName> {
         self.segments.iter().map(|segment| segment.name)
     }
@@ -59,9 +59,10 @@ impl Manifest {
         self.segments.extend(added);
     }
 
+    /// A list is never among them: it must be opened first.
     pub(super) fn expired(&self, now: Now) -> HashSet<SegmentName> {
         let has_expired = |segment: &&Segment| match segment.newest_row {
-            Some(newest_row) => newest_row < now.dropped_before,
+            Some(newest_row) => newest_row < now.dropped_before && segment.list.is_none(),
             None => now.uptime.saturating_sub(segment.written_at) > legacy::PARTS_LIFETIME,
         };
         self.segments
@@ -72,7 +73,7 @@ impl Manifest {
     }
 
     /// The merge for the level that is furthest over its size, if any is. A full segment has
-    /// `segment_ids`.
+    /// `segment_ids`. Its inputs may be lists.
     pub(super) fn next_merge(&self, segment_ids: impl Fn(IdKind) -> usize) -> Option<Merge> {
         let merges = IdKind::ALL.map(|kind| self.next_merge_of(kind, segment_ids(kind)));
         let fullest = merges
@@ -109,35 +110,65 @@ impl Manifest {
         let level = (0..levels.len() - 1).max_by(|&a, &b| fullness(a).total_cmp(&fullness(b)));
         let level = level.filter(|&level| fullness(level) >= 1.0)?;
 
-        let next = &levels[level + 1];
-        let overlapped_by = |newer: &[&Segment]| {
-            let (first, last) = (
-                newer.iter().map(|it| it.first).min(),
-                newer.iter().map(|it| it.last).max(),
-            );
-            let start = next.partition_point(|older| Some(older.last) < first);
-            &next[start..start + next[start..].partition_point(|older| Some(older.first) <= last)]
-        };
-        let rewritten_per_id = |newer: &[&Segment]| ids(overlapped_by(newer)) / ids(newer);
-        let choices = levels[level].chunks(if level == 0 {
+        let owned = |segments: &[&Segment]| segments.iter().copied().cloned().collect_vec();
+        let (newer, next) = (owned(&levels[level]), owned(&levels[level + 1]));
+        let into = u8::try_from(level + 1).ok()?;
+        let merge = if level == 0 {
             // They are all read at once.
-            let most = (2 * FIRST_LEVELS_SEGMENTS).min(levels[0].len());
+            let most = (2 * FIRST_LEVELS_SEGMENTS).min(newer.len());
             let ids_max = (2 * FIRST_LEVELS_SEGMENTS * segment_ids) as f64;
             let fits = |&count: &usize| ids(&levels[0][..count]) <= ids_max;
-            (1..=most).rfind(fits).unwrap_or(1)
+            Merge::of(&newer[..(1..=most).rfind(fits).unwrap_or(1)], &next, into)
         } else {
-            1
-        });
-        let newer = choices.take(if level == 0 { 1 } else { usize::MAX });
-        let newer = newer.min_by(|a, b| rewritten_per_id(a).total_cmp(&rewritten_per_id(b)))?;
-        let owned = |segments: &[&Segment]| segments.iter().copied().cloned().collect();
-        let merge = Merge {
-            newer: owned(newer),
-            older: owned(overlapped_by(newer)),
-            into: u8::try_from(level + 1).ok()?,
+            Merge::cheapest(&newer, &next, into)?
         };
         Some((fullness(level), merge))
     }
+
+    /// In order.
+    pub(super) fn level(&self, kind: IdKind, level: u8) -> Vec<Segment> {
+        let entries = self.segments.iter();
+        let entries = entries.filter(|it| it.kind == kind && it.level == level && !it.is_legacy());
+        entries.cloned().sorted_by_key(|it| it.first).collect()
+    }
+}
+
+impl Merge {
+    /// Of all of `newer`, into the level that has `next`.
+    pub fn of(newer: &[Segment], next: &[Segment], into: u8) -> Self {
+        Self {
+            newer: newer.to_vec(),
+            older: overlapped_by(newer, next).to_vec(),
+            into,
+        }
+    }
+
+    /// Of the one of `choices` that rewrites the fewest others for each of its ids.
+    pub fn cheapest(choices: &[Segment], next: &[Segment], into: u8) -> Option<Self> {
+        let ids = |segments: &[Segment]| segments.iter().map(|it| it.ids as f64).sum::<f64>();
+        let cost = |newer| ids(overlapped_by(newer, next)) / ids(newer);
+        let newer = choices
+            .chunks(1)
+            .min_by(|a, b| cost(a).total_cmp(&cost(b)))?;
+        Some(Self::of(newer, next, into))
+    }
+
+    pub fn inputs(&self) -> impl Iterator<Item = &Segment> {
+        self.newer.iter().chain(&self.older)
+    }
+}
+
+/// From the first id of `segments` to the last.
+pub(super) fn hull(segments: &[Segment]) -> Option<RangeInclusive<Id>> {
+    let first = segments.iter().map(|it| it.first).min()?;
+    Some(first..=segments.iter().map(|it| it.last).max()?)
+}
+
+/// The entries of a level above 0 that overlap the hull of `newer`.
+pub(super) fn overlapped_by<'a>(newer: &[Segment], level: &'a [Segment]) -> &'a [Segment] {
+    let Some(hull) = hull(newer) else { return &[] };
+    let rest = &level[level.partition_point(|older| older.last < *hull.start())..];
+    &rest[..rest.partition_point(|older| older.first <= *hull.end())]
 }
 
 /// A level that has room for so many full segments.
@@ -151,7 +182,6 @@ pub(super) fn level_for(segments: usize) -> u8 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Id;
 
     /// Each segment is its level, its first and last time, and its ids. A full one has 10.
     fn check(segments: &[(u8, i64, i64, u64)], expected: Option<(&[u64], &[u64])>) {

@@ -1,19 +1,23 @@
-//! Keeps two sound copies of every segment: one under `ids/`, and one under `id-copies/`.
+//! Keeps two sound copies of every segment and list: one under `ids/`, and one under `id-copies/`.
 //!
-//! A segment is in trouble if a read of it failed, or if a listing shows a copy missing or of the
-//! wrong length. The mender reads both copies of such a segment whole, and writes the sound one over
-//! the other. Segments never change, so that is safe whoever else does it.
+//! A segment is in trouble if a read of it failed, or if a listing shows one copy missing or of
+//! another length. The mender reads both copies of such a segment whole, and writes the sound one over
+//! the other. Segments never change, so that is safe whoever else does it. A list with no sound copy
+//! is made again (`relisting`).
 
-use std::{
-    collections::{HashMap, HashSet},
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::HashMap, time::Duration};
+
+use itertools::Itertools;
 
 use super::{
-    IdIndex, Now, SegmentName,
-    objects::{LIST_OR_DELETE_TIMEOUT, Result, SWEEP_PERIOD, within},
-    reader::{Reader, timeout_for},
+    IdIndex, Manifest, Now, SegmentName,
+    listing::Listing,
+    lists::locate,
+    objects::{Result, within},
+    reader::{Reader, lost, timeout_for},
+    relisting::Relisting,
     segment::Segment,
+    troubles::LOOK_UP_TIMEOUT,
 };
 
 /// Before a segment that could not be mended is tried again.
@@ -21,59 +25,77 @@ const RETRY_PAUSE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Mender {
-    listed_at: Option<Duration>,
+    listing: Listing,
     /// When each segment that could not be mended was last tried.
     tried_at: HashMap<SegmentName, Duration>,
+    relisting: Option<Relisting>,
 }
 
 impl Mender {
-    /// Tries at most one segment, since archiving waits for it.
-    pub async fn step(&mut self, index: &IdIndex, now: Now) {
+    /// Tries at most one segment, since archiving waits for it. Returns a lost list once all its
+    /// segments have been found.
+    pub async fn step(&mut self, index: &IdIndex, now: Now) -> Option<Relisting> {
+        if self.relisting.is_none() {
+            self.note_missing_copies(index, now).await;
+            self.relisting = self.mend_next(index, now).await.map(Relisting::of);
+        }
+        let relisting = self.relisting.as_mut()?;
+        match relisting.advance(index).await {
+            Ok(is_done) => self.relisting.take_if(|_| is_done),
+            Err(error) => {
+                tracing::warn!(object = %relisting.list.name, %error, "could not look for the segments of a lost list of ids");
+                None
+            }
+        }
+    }
+
+    async fn note_missing_copies(&mut self, index: &IdIndex, now: Now) {
         let (reader, manifest) = (&index.reader, index.manifest());
-        if self
-            .listed_at
-            .is_none_or(|at| now.uptime >= at + SWEEP_PERIOD)
+        if manifest.segments.is_empty() || reader.store.copies().is_none() {
+            self.listing.skip(now);
+        }
+        // All of one folder may be gone, and is then noted no faster than it is mended.
+        if reader.troubles.names().len() < Listing::slice_names(index)
+            && let Some(slices) = self.listing.next(index, now).await
         {
-            self.listed_at = Some(now.uptime);
-            note_missing_copies(reader, &manifest.segments).await;
+            let copies = slices.into_iter().flatten().counts();
+            let unmatched = copies.into_iter().filter(|(_, copies)| *copies == 1);
+            let listed = locate(reader, &manifest, unmatched.map(|it| it.0.0).collect()).await;
+            for segment in listed.unwrap_or_default().found {
+                reader.troubles.add(segment.name);
+            }
         }
-        let troubled = reader.troubles.names();
-        if troubled.is_empty() {
-            return self.tried_at.clear();
-        }
+    }
+
+    /// Returns its entry if it is a list of which no copy is left.
+    async fn mend_next(&mut self, index: &IdIndex, now: Now) -> Option<Segment> {
+        let troubles = &index.reader.troubles;
+        let troubled = troubles.names();
+        self.tried_at.retain(|name, _| troubled.contains(name));
         // The one that has waited longest, so that those which cannot be mended starve no other.
-        let tried_at = |segment: &&Segment| self.tried_at.get(&segment.name).copied();
-        let segments = manifest.segments.iter().rev();
-        let next = segments
-            .filter(|it| troubled.contains(&it.name))
-            .min_by_key(tried_at);
-        let next = next.filter(|it| tried_at(it).is_none_or(|at| now.uptime >= at + RETRY_PAUSE));
-        if let Some(segment) = next
-            && let Err(error) = mend(reader, segment).await
-        {
-            tracing::warn!(object = %segment.name, %error, "could not mend stored ids");
-            self.tried_at.insert(segment.name, now.uptime);
-        }
+        // Among new ones, those that hold up writes go first.
+        let tried_at = |name: &SegmentName| self.tried_at.get(name).copied();
+        let can_wait = |name| !troubles.has_failed_for(name, Duration::ZERO);
+        let next = (troubled.into_iter())
+            .min_by_key(|&name| (tried_at(&name), can_wait(name), Reverse(name)));
+        let name =
+            next.filter(|it| tried_at(it).is_none_or(|at| now.uptime >= at + RETRY_PAUSE))?;
+        let mended = mend(&index.reader, &index.manifest(), name).await;
+        mended.unwrap_or_else(|error| {
+            tracing::warn!(object = %name, %error, "could not mend stored ids");
+            self.tried_at.insert(name, now.uptime);
+            None
+        })
     }
 }
 
-async fn note_missing_copies(reader: &Reader, segments: &[Segment]) {
-    if segments.is_empty() || reader.store.copies().is_none() {
-        return;
-    }
-    for store in reader.stores() {
-        let Ok(found) = within(LIST_OR_DELETE_TIMEOUT, store.list()).await else {
-            continue;
-        };
-        let found = HashSet::<_>::from_iter(found);
-        let missing = segments
-            .iter()
-            .filter(|it| !found.contains(&(it.name, it.bytes())));
-        missing.for_each(|segment| reader.troubles.add(segment.name));
-    }
-}
-
-async fn mend(reader: &Reader, segment: &Segment) -> Result<()> {
+async fn mend(reader: &Reader, manifest: &Manifest, name: SegmentName) -> Result<Option<Segment>> {
+    let mut located = locate(reader, manifest, [name].into()).await?;
+    let Some(segment) = &located.found.pop() else {
+        located.lost.map_or(Ok(()), |list| Err(lost(list)))?;
+        reader.troubles.remove(name);
+        return Ok(None);
+    };
     let (mut sound, mut unsound, mut failure) = (None, Vec::new(), None);
     for store in reader.stores() {
         match reader.sound_copy(store, segment).await {
@@ -85,12 +107,16 @@ async fn mend(reader: &Reader, segment: &Segment) -> Result<()> {
             }
         }
     }
+    let is_beyond_hope = failure.is_none() || reader.troubles.has_failed_for(name, LOOK_UP_TIMEOUT);
+    if sound.is_none() && segment.list.is_some() && is_beyond_hope {
+        return Ok(Some(segment.clone()));
+    }
     if let (None, Some(error)) = (&sound, failure) {
         return Err(error);
     }
     // Look-ups can read it again. If both copies are damaged, they will say so.
     reader.troubles.remove(segment.name);
-    let Some(bytes) = sound else { return Ok(()) };
+    let Some(bytes) = sound else { return Ok(None) };
     for store in unsound {
         let put = store.put(segment.name, bytes.clone());
         let written = within(4 * timeout_for(segment.bytes()), put).await;
@@ -98,5 +124,5 @@ async fn mend(reader: &Reader, segment: &Segment) -> Result<()> {
         tracing::warn!(object = %segment.name, "a copy of stored ids was lost or damaged, and has been written again from the other");
         metrics::counter!("stratum_catalog_mended_id_segments_total").increment(1);
     }
-    Ok(())
+    Ok(None)
 }

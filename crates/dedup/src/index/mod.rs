@@ -6,7 +6,8 @@
 //! 2. Once it is durable they join the memtable, and look-ups find them.
 //! 3. When the memtable is large or old, the [`Archiver`] writes it to segments: sorted objects
 //!    under `ids/`. A new [`Manifest`] lists those, and goes into the ledger with the next version.
-//!    The packs are then obsolete.
+//!    The packs are then obsolete. The manifest stays short, since it is the root of a tree whose
+//!    other nodes are objects too (`lists`).
 //! 4. A look-up searches the memtable, and the pages of segments whose ranges hold any of its ids.
 //!    Pages are cached as they are written, so a look-up of fresh ids reads little or nothing from
 //!    the bucket.
@@ -15,11 +16,14 @@
 //! fetches pages as they are wanted. A leader that is short of memory forgets nothing, and reads
 //! more.
 //!
-//! Invariant: every id that is durable and has not expired is in the memtables or in a segment of
-//! the manifest, and nothing else is.
+//! Invariant: every id that is durable and has not expired is in the memtables or in a segment
+//! beneath the manifest, and nothing else is.
 
 mod archiver;
 mod cache;
+mod filter;
+mod listing;
+mod lists;
 mod manifest;
 mod memtable;
 mod mender;
@@ -27,6 +31,8 @@ mod objects;
 mod pace;
 mod reader;
 mod rebuild;
+mod relisting;
+mod search;
 mod segment;
 #[cfg(test)]
 mod tests;
@@ -35,7 +41,8 @@ mod validation;
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use stratum_model::{Nanos, Version};
 use stratum_wire::message;
@@ -48,7 +55,8 @@ pub use self::{
     validation::{Lookup, NextPack},
 };
 use self::{
-    memtable::Memtable, objects::Result, reader::Reader, segment::Segment, validation::PackList,
+    memtable::Memtable, objects::Result, reader::Reader, search::Search, segment::Segment,
+    validation::PackList,
 };
 use crate::{
     IdKind, Ids, Item,
@@ -58,6 +66,10 @@ use crate::{
 /// Of ids that wait to be written to segments. Within this range, it is a quarter of the index's memory.
 /// The most is seven seconds of the busiest cluster that we design for.
 const UNARCHIVED_BYTES: RangeInclusive<usize> = 8 << 20..=256 << 20;
+/// With the most, a month of that cluster's segments lie under three tiers of lists. Only tests and
+/// the simulation have so little memory that they get fewer.
+const LIST_ENTRIES: RangeInclusive<usize> = 4..=128;
+const MEMORY_BYTES_PER_LIST_ENTRY: usize = 8 << 10;
 /// A few minutes of that cluster's.
 const WARMED_SEGMENTS_MAX: usize = 512;
 
@@ -126,7 +138,8 @@ impl IdIndex {
     /// Reads ahead what nearly every look-up will want of the newest segments. Any manifest will
     /// do, however old, so this can run while the ledger is being opened.
     pub async fn warm(&self, manifest: &Manifest) {
-        let newest = manifest.segments.iter().rev().take(WARMED_SEGMENTS_MAX);
+        let entries = manifest.segments.iter();
+        let newest = entries.k_largest_by_key(WARMED_SEGMENTS_MAX, |it| it.name);
         join_all(newest.map(|segment| self.reader.warm(segment))).await;
     }
 
@@ -142,7 +155,7 @@ impl IdIndex {
     }
 
     /// Ends when a manifest must be written without waiting for a commit, since commits are refused
-    /// until more ids have been archived.
+    /// until more ids have been archived, or a lost list has been replaced.
     pub async fn needs_write(&self) {
         self.urgent_proposal.notified().await;
     }
@@ -181,7 +194,9 @@ impl IdIndex {
 
     /// Follows each proposal, and each version, which may have left before the proposal was made.
     fn ask_for_write_if_urgent(&self) {
-        if self.is_backlogged() && self.proposal.lock().is_some() {
+        let are_commits_refused = || self.is_backlogged() || self.reader.troubles.is_any_failing();
+        let has_proposal = self.proposal.lock().is_some();
+        if has_proposal && are_commits_refused() {
             self.urgent_proposal.notify_one();
         }
     }
@@ -189,6 +204,19 @@ impl IdIndex {
     /// The newest that is durable.
     pub fn manifest(&self) -> Arc<Manifest> {
         self.tables.lock().manifest.clone()
+    }
+
+    /// Every object beneath the manifest, as far as no list is lost. This reads all the lists.
+    pub async fn objects(&self) -> Result<Vec<SegmentName>> {
+        let manifest = self.manifest();
+        let all = lists::walk(&self.reader, &manifest, &|_| true).await?;
+        Ok(all.found.iter().map(|it| it.name).collect())
+    }
+
+    /// How many entries of one height a level may have in the manifest, and about how many a list has.
+    fn list_entries(&self) -> usize {
+        let (least, most) = LIST_ENTRIES.into_inner();
+        (self.memory_bytes / MEMORY_BYTES_PER_LIST_ENTRY).clamp(least, most)
     }
 
     /// At least those ids, of the versions up to `through`, that are in no segment yet. They mostly
@@ -228,7 +256,10 @@ impl IdIndex {
     pub async fn find(&self, wanted: &Ids, dropped_before: Nanos) -> Result<Ids> {
         match self.find_once(wanted, dropped_before).await {
             // A segment may have been replaced while it was read.
-            Err(_) => self.find_once(wanted, dropped_before).await,
+            Err(_) => {
+                self.ask_for_write_if_urgent();
+                self.find_once(wanted, dropped_before).await
+            }
             found => found,
         }
     }
@@ -250,33 +281,12 @@ impl IdIndex {
 
     async fn find_once(&self, wanted: &Ids, dropped_before: Nanos) -> Result<Ids> {
         let tables = self.tables.lock().clone();
-        let segments = tables
-            .manifest
-            .segments
-            .iter()
-            .filter(|it| wanted[it.kind].has_any_in(it.range()));
-        let searches = segments.map(async |segment| {
-            let is_listed = || {
-                self.tables
-                    .lock()
-                    .manifest
-                    .names()
-                    .any(|name| name == segment.name)
-            };
-            Ok((
-                segment.kind,
-                self.reader
-                    .find(segment, &wanted[segment.kind], &is_listed)
-                    .await?,
-            ))
-        });
-        let archived: Vec<_> = try_join_all(searches).await?;
+        let is_listed = |root| self.manifest().names().any(|name| name == root);
+        let search = Search::new(&self.reader, wanted, &is_listed);
+        let archived = search.run(&tables.manifest).await?;
         Ok(Ids::from_fn(|kind: IdKind| {
             let sets = tables.active.sets(kind).chain(tables.frozen.sets(kind));
-            let archived = archived
-                .iter()
-                .filter(|found| found.0 == kind)
-                .flat_map(|found| found.1.iter().copied());
+            let archived = archived[kind as usize].iter().copied();
             let items = sets
                 .flat_map(|set| set.matching(&wanted[kind]))
                 .chain(archived);

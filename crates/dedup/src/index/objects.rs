@@ -7,8 +7,6 @@ use bytes::Bytes;
 use stratum_model::Version;
 use stratum_wire::message;
 
-/// How often the segments are listed, for what failed writes have left and for copies that are gone.
-pub(super) const SWEEP_PERIOD: Duration = Duration::from_hours(1);
 pub(super) const LIST_OR_DELETE_TIMEOUT: Duration = Duration::from_mins(1);
 
 /// The bucket failed, or did not answer in time. Trying again may help.
@@ -68,6 +66,18 @@ pub trait SegmentStore: Send + Sync {
     async fn get(&self, name: SegmentName, range: Range<u64>) -> Result<Option<Bytes>>;
     /// Each with its length in bytes.
     async fn list(&self) -> Result<Vec<(SegmentName, u64)>>;
+    /// The first `limit` of those whose paths sort after that of `after`, in that order.
+    async fn list_after(
+        &self,
+        after: Option<SegmentName>,
+        limit: usize,
+    ) -> Result<Vec<(SegmentName, u64)>> {
+        let (mut objects, after) = (self.list().await?, after.map(|name| name.to_string()));
+        objects.retain(|(name, _)| Some(name.to_string()) > after);
+        objects.sort_by_cached_key(|(name, _)| name.to_string());
+        objects.truncate(limit);
+        Ok(objects)
+    }
     /// Those that are already gone count as deleted.
     async fn delete(&self, names: &[SegmentName]) -> Result<()>;
     /// Where a second copy of each segment is kept, if anywhere.

@@ -11,11 +11,7 @@
 use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{
-    FutureExt, StreamExt, TryStreamExt,
-    future::{BoxFuture, try_join_all},
-    stream,
-};
+use futures::future::try_join_all;
 use itertools::Itertools;
 use stratum_model::Extent;
 use stratum_wire::Error;
@@ -25,16 +21,16 @@ use super::{
     cache::Cache,
     objects::{Result, SegmentName, SegmentStore, Unavailable, with_copies, within},
     pace::Pace,
-    segment::{Footer, PageEntry, Section, Segment},
+    segment::{Footer, PageEntry, Section, Segment, Written},
     troubles::{LOOK_UP_TIMEOUT, MERGE_TIMEOUT, Troubles},
 };
-use crate::{IdSet, set::Item};
+use crate::IdSet;
 
 /// A new leader reads half a dozen sections of each of several hundred segments.
 const GETS_IN_FLIGHT_MAX: usize = 256;
-/// Of one segment, for one look-up. Scattered ids want nearly every page of every segment, and each
-/// read that waits holds memory, and delays the look-ups behind it.
-const PAGES_AT_ONCE_MAX: usize = 32;
+/// What is left for look-ups that read little, however many others read much (`search`).
+const GETS_IN_FLIGHT_RESERVED: usize = 64;
+pub const BULK_GETS_IN_FLIGHT_MAX: usize = GETS_IN_FLIGHT_MAX - GETS_IN_FLIGHT_RESERVED;
 /// Bytes can be damaged on their way, too.
 const ATTEMPTS: u32 = 3;
 /// For the first attempt at a section: five times S3's p99.
@@ -42,14 +38,13 @@ const TIMEOUT: Duration = Duration::from_millis(750);
 const BYTES_PER_SECOND_MIN: f64 = 5e6;
 const WIDE_PAGE_FACTOR: u64 = 32;
 
-/// Boxed, since the compiler cannot prove a future `Send` that holds their closures.
-type Pages<'a> = Box<dyn Iterator<Item = BoxFuture<'a, Result<Vec<Item>>>> + Send + 'a>;
-
 pub struct Reader {
     pub store: Arc<dyn SegmentStore>,
-    pub footers: Cache<Footer>,
-    pub pages: Cache<IdSet>,
+    pub footers: Cache,
+    /// And filters.
+    pub pages: Cache,
     pub troubles: Troubles,
+    pub bulk_gets: Semaphore,
     gets_in_flight: Semaphore,
 }
 
@@ -64,6 +59,7 @@ impl Reader {
             footers,
             pages,
             troubles: Troubles::default(),
+            bulk_gets: Semaphore::new(BULK_GETS_IN_FLIGHT_MAX),
             gets_in_flight: Semaphore::new(GETS_IN_FLIGHT_MAX),
         }
     }
@@ -73,40 +69,52 @@ impl Reader {
         with_copies(&*self.store)
     }
 
-    /// The items of `segment` whose ids are `wanted`. `is_listed` tells whether the manifest still
-    /// has the segment.
-    pub async fn find(
+    /// Uploads both copies of an object, and caches its footer.
+    pub async fn upload(&self, written: Written) -> Result<Segment> {
+        let Written {
+            segment,
+            footer,
+            bytes,
+        } = written;
+        let uploads = (self.stores().into_iter())
+            .map(|store| store.put(segment.name, bytes.clone()))
+            .collect_vec();
+        let uploaded = within(4 * timeout_for(2 * segment.bytes()), try_join_all(uploads)).await;
+        uploaded.inspect_err(|_| self.forget(&HashSet::from([segment.name])))?;
+        (self.footers).insert((segment.name, segment.footer.offset), footer);
+        Ok(segment)
+    }
+
+    /// The footer of a list, or `None` if that is lost or has long been unreadable. Unlike a lost
+    /// segment's, it is not taken for empty: the mender will make the list again.
+    pub async fn list(
         &self,
-        segment: &Segment,
-        wanted: &IdSet,
+        list: &Segment,
         is_listed: &(dyn Fn() -> bool + Sync),
-    ) -> Result<Vec<Item>> {
-        if self.troubles.has_failed_for(segment.name, LOOK_UP_TIMEOUT) {
-            return Ok(Vec::new());
+    ) -> Result<Option<Arc<Footer>>> {
+        let Segment { name, footer, .. } = *list;
+        if self.troubles.has_failed_for(name, LOOK_UP_TIMEOUT) {
+            return Ok(None);
         }
-        let footer = self
-            .section(&self.footers, segment.name, segment.footer, is_listed)
-            .await?;
-        let pages = footer
-            .pages
-            .iter()
-            .filter(|page| wanted.has_any_in(page.first..=page.last));
-        let found = pages.map(async |page| {
-            let page = self
-                .section(&self.pages, segment.name, page.extent, is_listed)
-                .await?;
-            Ok(page.matching(wanted))
-        });
-        let found: Pages = Box::new(found.map(FutureExt::boxed));
-        let found = stream::iter(found).buffer_unordered(PAGES_AT_ONCE_MAX);
-        found.try_concat().await
+        let read = async {
+            let read = self.try_to_read(name, footer, is_listed).await?;
+            read.ok_or_else(|| lost(name))
+        };
+        match Box::pin(self.footers.get_or_read((name, footer.offset), read)).await {
+            Err(error) if error == lost(name) => {
+                self.troubles
+                    .note_failure(name, footer.offset, true, &error);
+                Ok(None)
+            }
+            read => read.map(Some),
+        }
     }
 
     /// Caches the footer, the last page, and the pages that span far more time than most. Those
     /// hold the few late and early ids, so the ranges of most batches meet them. The segment may be
     /// long gone.
     pub async fn warm(&self, segment: &Segment) -> Result<()> {
-        let footer = self
+        let footer: Arc<Footer> = self
             .section(&self.footers, segment.name, segment.footer, &|| false)
             .await?;
         let span = |page: &PageEntry| page.last.time.abs_diff(page.first.time);
@@ -119,11 +127,10 @@ impl Reader {
             .unwrap_or(0);
         let is_wide =
             |page: &&PageEntry| span(page) / WIDE_PAGE_FACTOR > median || page.last == segment.last;
-        let reads = footer
-            .pages
-            .iter()
-            .filter(is_wide)
-            .map(|page| self.section(&self.pages, segment.name, page.extent, &|| false));
+        let reads =
+            footer.pages.iter().filter(is_wide).map(|page| {
+                self.section::<IdSet>(&self.pages, segment.name, page.extent, &|| false)
+            });
         try_join_all(reads).await.map(drop)
     }
 
@@ -132,12 +139,14 @@ impl Reader {
         if self.troubles.has_failed_for(segment.name, MERGE_TIMEOUT) {
             return Ok(Vec::new());
         }
-        let footer = self
-            .section(&self.footers, segment.name, segment.footer, &|| true)
-            .await?;
+        let footer = self.section(&self.footers, segment.name, segment.footer, &|| true);
+        let footer: Arc<Footer> = footer.await?;
+        let Some(last) = footer.pages.last() else {
+            return Ok(Vec::new());
+        };
         let mut whole = Default::default();
         if let Ok(Some(bytes)) = self
-            .get(&*self.store, segment.name, 0..segment.footer.offset, 1)
+            .get(&*self.store, segment.name, 0..last.extent.range().end, 1)
             .await
         {
             whole = bytes;
@@ -165,9 +174,9 @@ impl Reader {
         segments.iter().for_each(|name| self.troubles.remove(*name));
     }
 
-    async fn section<T: Section>(
+    pub async fn section<T: Section>(
         &self,
-        cache: &Cache<T>,
+        cache: &Cache,
         name: SegmentName,
         extent: Extent,
         is_listed: &(dyn Fn() -> bool + Sync),
@@ -189,6 +198,21 @@ impl Reader {
         extent: Extent,
         is_listed: &(dyn Fn() -> bool + Sync),
     ) -> Result<T> {
+        let section = self.try_to_read(name, extent, is_listed).await?;
+        Ok(section.unwrap_or_else(|| {
+            tracing::error!(object = %name, "stored ids are lost or damaged, so some retries may be stored twice");
+            metrics::counter!("stratum_catalog_damaged_id_reads_total").increment(1);
+            T::default()
+        }))
+    }
+
+    /// `None` if it is lost or damaged in both copies.
+    async fn try_to_read<T: Section>(
+        &self,
+        name: SegmentName,
+        extent: Extent,
+        is_listed: &(dyn Fn() -> bool + Sync),
+    ) -> Result<Option<T>> {
         let mut failure = None;
         for attempt in 1..=ATTEMPTS {
             for (copy, store) in self.stores().into_iter().enumerate() {
@@ -196,7 +220,7 @@ impl Reader {
                     Ok(Some(bytes)) if extent.matches(&bytes) => match T::decode(&bytes) {
                         Ok(section) => {
                             self.troubles.note_success(name, extent.offset, copy > 0);
-                            return Ok(section);
+                            return Ok(Some(section));
                         }
                         Err(error @ Error::TooNew(_)) => {
                             return Err(Unavailable(format!("{name}: {error}")));
@@ -214,15 +238,16 @@ impl Reader {
             }
             // After each attempt, since the caller may not wait for the last.
             if let Some(error) = &failure {
-                let no_segment = self.get(&*self.store, SegmentName::default(), 0..1, 1);
-                let bucket_answers = no_segment.await.is_ok();
+                let bucket_answers = self.does_bucket_answer().await;
                 (self.troubles).note_failure(name, extent.offset, bucket_answers, error);
             }
         }
-        failure.map_or(Ok(()), Err)?;
-        tracing::error!(object = %name, "stored ids are lost or damaged, so some retries may be stored twice");
-        metrics::counter!("stratum_catalog_damaged_id_reads_total").increment(1);
-        Ok(T::default())
+        failure.map_or(Ok(None), Err)
+    }
+
+    pub async fn does_bucket_answer(&self) -> bool {
+        let no_segment = self.get(&*self.store, SegmentName::default(), 0..1, 1);
+        no_segment.await.is_ok()
     }
 
     /// The whole object, if `store` has it and every checksum in it holds.
@@ -250,6 +275,10 @@ impl Reader {
         )
         .await
     }
+}
+
+pub fn lost(name: SegmentName) -> Unavailable {
+    Unavailable(format!("{name} is lost or damaged in both copies"))
 }
 
 pub fn timeout_for(bytes: u64) -> Duration {

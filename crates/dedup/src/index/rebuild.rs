@@ -2,23 +2,27 @@
 //!
 //! Only durable ids are ever written to a segment, so every object under `ids/` tells the truth,
 //! even one that no manifest listed. And a segment is deleted only once its ids have expired or are
-//! in others. So the new manifest simply lists them all.
+//! in others. So the new manifest simply lists them all. It takes none of the old lists, and is
+//! folded into new ones.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use stratum_model::{Extent, Version};
 use stratum_wire::Error;
 
 use super::{
-    Manifest,
+    LIST_ENTRIES, Manifest,
+    listing::Slice,
+    lists::Edit,
     manifest::level_for,
     objects::{Result, SegmentName, SegmentStore, Unavailable, with_copies},
+    reader::Reader,
     segment::{Footer, Section, Segment, TRAILER_BYTES},
 };
 use crate::{Id, IdKind};
 
-const SEGMENTS_AT_ONCE_MAX: usize = 64;
+pub(super) const SEGMENTS_AT_ONCE_MAX: usize = 64;
 
 impl Manifest {
     /// Also returns the segments that are damaged, which it leaves out. Nothing else may be writing to
@@ -27,12 +31,11 @@ impl Manifest {
         store: &dyn SegmentStore,
         archived_through: Version,
     ) -> Result<(Self, Vec<SegmentName>)> {
-        let mut objects = BTreeMap::<_, Vec<_>>::new();
-        for store in with_copies(store) {
-            for (name, bytes) in store.list().await? {
-                objects.entry(name).or_default().push((store, bytes));
-            }
+        let (stores, mut listings) = (with_copies(store), Vec::new());
+        for store in &stores {
+            listings.push(store.list().await?);
         }
+        let objects = copies_by_name(stores, listings);
         let described: Vec<_> = (objects.iter())
             .map(|(name, copies)| describe(*name, copies).boxed())
             .collect();
@@ -41,6 +44,7 @@ impl Manifest {
         let damaged = objects.iter().zip(&described).filter(|it| it.1.is_none());
         let damaged = damaged.map(|((name, _), _)| *name).collect();
         let mut segments: Vec<_> = described.into_iter().flatten().collect();
+        segments.retain(|it| it.list.is_none());
         for kind in IdKind::ALL {
             assign_levels(&mut segments, kind);
         }
@@ -50,10 +54,42 @@ impl Manifest {
         };
         Ok((manifest, damaged))
     }
+
+    /// Writes lists to `store`, so that a leader need not load the entries of all the segments.
+    /// `version` is the first of the new ledger, and `random` keeps the lists' names apart.
+    pub async fn fold(
+        &mut self,
+        store: Arc<dyn SegmentStore>,
+        version: Version,
+        random: u64,
+    ) -> Result<()> {
+        let (mut edit, mut unique) = (Edit::of(self), random);
+        let mut new_name = || {
+            unique = unique.wrapping_add(1);
+            let began = version;
+            SegmentName { began, unique }
+        };
+        (edit.fold(&Reader::new(store, 0), *LIST_ENTRIES.end(), &mut new_name)).await?;
+        *self = edit.manifest;
+        Ok(())
+    }
+}
+
+/// Where each object is, and its length there.
+pub(super) type Copies<'a> = BTreeMap<SegmentName, Vec<(&'a dyn SegmentStore, u64)>>;
+
+pub(super) fn copies_by_name(stores: Vec<&dyn SegmentStore>, listings: Slice) -> Copies<'_> {
+    let mut objects = Copies::new();
+    for (store, listing) in stores.into_iter().zip(listings) {
+        for (name, bytes) in listing {
+            objects.entry(name).or_default().push((store, bytes));
+        }
+    }
+    objects
 }
 
 /// From any of its `copies`, each with its length. `None` if they are all damaged.
-async fn describe(
+pub(super) async fn describe(
     name: SegmentName,
     copies: &[(&dyn SegmentStore, u64)],
 ) -> Result<Option<Segment>> {

@@ -1,31 +1,41 @@
-//! An immutable object of sorted ids of one kind.
+//! An immutable object under `ids/`: a *segment* of sorted ids of one kind, or a *list* of others.
 //!
 //! ```text
-//! page | page | ... | footer | its length | its checksum
+//! page | page | ... | filter | footer | its length | its checksum
 //! ```
 //!
 //! A page is an [`IdSet`]. The footer gives each page's place, checksum, and first and last id.
 //! The manifest gives the place of the footer, so the last two fields, of 4 bytes each, serve
 //! only to read a segment without it.
+//!
+//! A list has no pages and no filter. Its footer has entries like those of the manifest (`lists`).
 
 use std::{ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
-use stratum_model::{Extent, Nanos};
-use stratum_wire::{Error, decode, encode, message};
+use itertools::Itertools;
+use stratum_model::{Extent, Nanos, Version};
+use stratum_wire::{Error, convert, decode, encode, message};
 
-use super::objects::SegmentName;
+use super::{
+    filter::{Filter, Key},
+    objects::SegmentName,
+};
 use crate::{
     Id, IdKind, IdSet,
     set::{is_legacy_part, newest_row},
 };
 
 /// Of this kind of object. Version 1 had hashes of 64 bits.
-const VERSION: u32 = 2;
+const SEGMENT_VERSION: u32 = 2;
+const LIST_VERSION: u32 = 3;
+/// A flag in the number of a kind.
+const LIST_KIND: u32 = 1 << 6;
 /// The footer's length and checksum.
 pub const TRAILER_BYTES: u64 = 8;
 
-/// What the manifest says of a segment.
+/// What the manifest, or a list, says of a segment. If it is itself a list, it is described as one
+/// segment with all the ids beneath it would be.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Segment {
     pub name: SegmentName,
@@ -40,10 +50,91 @@ pub struct Segment {
     pub newest_row: Option<Nanos>,
     /// In the leaders' uptime. Only those legacy ids expire by it.
     pub written_at: Duration,
+    /// Earlier releases wrote none.
+    pub filter: Option<Extent>,
+    pub list: Option<List>,
 }
-message!(Segment { 1 name, 2 kind, 3 level, 4 ids, 5 first, 6 last, 7 footer, 8 newest_row, 9 written_at });
+
+/// What else is known of all that lies beneath a list, without reading it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct List {
+    /// 1 if it lists only segments.
+    pub height: u8,
+    /// The least `newest_row` of a segment.
+    pub first_to_expire: Nanos,
+    /// The least and the greatest version in a name.
+    pub began: (Version, Version),
+}
+message!(List { 1 height, 2 first_to_expire, 3 began });
+
+/// A list has a `kind` that earlier releases refuse. If they passed over its other fields, they would
+/// delete what it lists.
+struct StoredSegment {
+    name: SegmentName,
+    kind: u32,
+    level: u8,
+    ids: u64,
+    first: Id,
+    last: Id,
+    footer: Extent,
+    newest_row: Option<Nanos>,
+    written_at: Option<Duration>,
+    filter: Option<Extent>,
+    list: Option<List>,
+}
+message!(StoredSegment {
+    1 name, 2 kind, 3 level, 4 ids, 5 first, 6 last, 7 footer, 8 newest_row, 9 written_at, 10 filter, 11 list
+});
+convert!(
+    Segment as StoredSegment,
+    |it| StoredSegment {
+        name: it.name,
+        kind: it.kind.number() | it.list.map_or(0, |_| LIST_KIND),
+        level: it.level,
+        ids: it.ids,
+        first: it.first,
+        last: it.last,
+        footer: it.footer,
+        newest_row: it.newest_row,
+        written_at: it.is_legacy().then_some(it.written_at),
+        filter: it.filter,
+        list: it.list,
+    },
+    |it| Ok(Segment {
+        name: it.name,
+        kind: IdKind::from_number(it.kind & !LIST_KIND)?,
+        level: it.level,
+        ids: it.ids,
+        first: it.first,
+        last: it.last,
+        footer: it.footer,
+        newest_row: it.newest_row,
+        written_at: it.written_at.unwrap_or_default(),
+        filter: it.filter,
+        list: it.list,
+    })
+);
 
 impl Segment {
+    /// 0 unless it is a list.
+    pub fn height(&self) -> u8 {
+        self.list.map_or(0, |list| list.height)
+    }
+
+    pub fn overlaps(&self, range: &RangeInclusive<Id>) -> bool {
+        self.first <= *range.end() && *range.start() <= self.last
+    }
+
+    /// Whether `other` is of its kind, and within its range.
+    pub fn encloses(&self, other: &Self) -> bool {
+        self.kind == other.kind && self.first <= other.first && other.last <= self.last
+    }
+
+    /// Whether it is a list, and `name` is of the right age to lie beneath it.
+    pub fn may_list(&self, name: SegmentName) -> bool {
+        (self.list).is_some_and(|it| (it.began.0..=it.began.1).contains(&name.began))
+    }
+
     /// Whether it holds legacy ids of blocks and records. It then holds no others, and is never
     /// merged.
     pub fn is_legacy(&self) -> bool {
@@ -67,6 +158,7 @@ impl Segment {
         };
         let footer = section(self.footer).and_then(|bytes| Footer::decode(bytes).ok());
         whole.ends_with(trailer(self.footer).as_flattened())
+            && self.filter.is_none_or(|filter| section(filter).is_some())
             && footer.is_some_and(|it| it.pages.iter().all(|page| section(page.extent).is_some()))
     }
 }
@@ -82,12 +174,18 @@ pub struct Footer {
     pub pages: Vec<PageEntry>,
     ids: u64,
     newest_row: Option<Nanos>,
+    filter: Option<Extent>,
+    /// Of a list, in order. They have the level of the list, whichever they state.
+    pub entries: Vec<Segment>,
 }
-message!(Footer { 1 version, 2 kind, 3 pages, 4 ids, 5 newest_row });
+message!(Footer { 1 version, 2 kind, 3 pages, 4 ids, 5 newest_row, 6 filter, 7 entries });
 
 impl Footer {
-    /// Its segment, in level 0, unless that has no pages. The footer itself lies at `extent`.
+    /// Its segment or list, in level 0, unless that is empty. The footer itself lies at `extent`.
     pub fn describe(&self, name: SegmentName, extent: Extent) -> Option<Segment> {
+        if !self.entries.is_empty() {
+            return self.describe_list(name, extent);
+        }
         Some(Segment {
             name,
             kind: self.kind,
@@ -99,6 +197,39 @@ impl Footer {
             newest_row: self.newest_row,
             // A recovered catalog's uptime begins anew.
             written_at: Duration::ZERO,
+            filter: self.filter,
+            list: None,
+        })
+    }
+
+    fn describe_list(&self, name: SegmentName, extent: Extent) -> Option<Segment> {
+        let entries = self.entries.iter();
+        let expiry = |it: &Segment| it.list.map(|list| list.first_to_expire).or(it.newest_row);
+        let beneath = entries.clone().filter_map(|it| it.list);
+        let began = beneath.flat_map(|list| <[_; 2]>::from(list.began));
+        let began = began.chain(entries.clone().map(|it| it.name.began));
+        let list = List {
+            height: entries
+                .clone()
+                .map(Segment::height)
+                .max()?
+                .saturating_add(1),
+            first_to_expire: entries.clone().filter_map(expiry).min()?,
+            began: began.minmax().into_option()?,
+        };
+        Some(Segment {
+            name,
+            kind: self.kind,
+            ids: entries
+                .clone()
+                .map(|it| it.ids)
+                .fold(0, u64::saturating_add),
+            first: self.entries.first()?.first,
+            last: self.entries.last()?.last,
+            footer: extent,
+            newest_row: entries.filter_map(|it| it.newest_row).max(),
+            list: Some(list),
+            ..Segment::default()
         })
     }
 }
@@ -111,16 +242,18 @@ pub struct PageEntry {
 }
 message!(PageEntry { 1 first, 2 last, 3 extent });
 
-/// A footer or a page: what is read, verified and cached by itself.
-pub trait Section: Default + Sized {
+/// A footer, a filter or a page: what is read, verified and cached by itself.
+pub trait Section: Default + Send + Sync + 'static {
     fn decode(bytes: &[u8]) -> Result<Self, Error>;
     fn memory_bytes(&self) -> usize;
 }
 
 impl Section for Footer {
     fn decode(bytes: &[u8]) -> Result<Self, Error> {
-        let footer: Self = decode(bytes)?;
-        if footer.version > VERSION {
+        let mut footer: Self = decode(bytes)?;
+        footer.pages.shrink_to_fit();
+        footer.entries.shrink_to_fit();
+        if footer.version > LIST_VERSION {
             Err(Error::TooNew("segment of ids"))
         } else {
             Ok(footer)
@@ -129,6 +262,7 @@ impl Section for Footer {
 
     fn memory_bytes(&self) -> usize {
         self.pages.capacity() * size_of::<PageEntry>()
+            + self.entries.capacity() * size_of::<Segment>()
     }
 }
 
@@ -142,10 +276,18 @@ impl Section for IdSet {
     }
 }
 
+/// A segment or a list that is ready to be uploaded.
+pub struct Written {
+    pub segment: Segment,
+    pub footer: Footer,
+    pub bytes: Bytes,
+}
+
 /// Builds a segment from pages that come in order.
 pub struct SegmentWriter {
     pub segment: Segment,
     pub footer: Footer,
+    keys: Vec<Key>,
     bytes: Vec<u8>,
 }
 
@@ -159,10 +301,11 @@ impl SegmentWriter {
                 ..Segment::default()
             },
             footer: Footer {
-                version: VERSION,
+                version: SEGMENT_VERSION,
                 kind,
                 ..Footer::default()
             },
+            keys: Vec::new(),
             bytes: Vec::new(),
         }
     }
@@ -178,6 +321,7 @@ impl SegmentWriter {
         let newest_row = rows.map(|item| newest_row(&item)).max();
         self.segment.newest_row = self.segment.newest_row.max(newest_row);
         self.segment.ids += page.len() as u64;
+        self.keys.extend(page.iter().map(|(id, _)| Key::of(id)));
         let message = (page,);
         let extent = self.append(&encode(&message));
         self.footer.pages.push(PageEntry {
@@ -189,18 +333,32 @@ impl SegmentWriter {
         (extent, message.0)
     }
 
-    pub fn finish(mut self) -> (Segment, Footer, Bytes) {
+    pub fn finish(mut self) -> (Written, Filter) {
+        let filter = Filter::of(&std::mem::take(&mut self.keys));
+        self.footer.filter = Some(self.append(&filter.encode()));
         (self.footer.ids, self.footer.newest_row) = (self.segment.ids, self.segment.newest_row);
+        (self.seal(), filter)
+    }
+
+    /// A list of `entries`, which are neighbours in one level. There must be some.
+    pub fn list(name: SegmentName, entries: Vec<Segment>) -> Written {
+        let mut writer = Self::new(name, entries[0].kind, entries[0].level);
+        (writer.footer.version, writer.footer.entries) = (LIST_VERSION, entries);
+        writer.seal()
+    }
+
+    fn seal(mut self) -> Written {
         let footer = self.append(&encode(&self.footer));
         self.bytes.extend(trailer(footer).as_flattened());
-        (
-            Segment {
-                footer,
-                ..self.segment
+        let described = self.footer.describe(self.segment.name, footer);
+        Written {
+            segment: Segment {
+                level: self.segment.level,
+                ..described.expect("no object is empty")
             },
-            self.footer,
-            self.bytes.into(),
-        )
+            footer: self.footer,
+            bytes: self.bytes.into(),
+        }
     }
 
     fn append(&mut self, bytes: &[u8]) -> Extent {

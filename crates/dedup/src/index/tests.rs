@@ -1,5 +1,7 @@
 //! The index over a bucket in memory, with the test standing in for the ledger.
 
+mod lists;
+
 use std::{collections::BTreeMap, ops::Range};
 
 use async_trait::async_trait;
@@ -13,6 +15,11 @@ use crate::{Id, IdSet, IdentityBuilder, Receipt, Selection};
 #[derive(Default)]
 struct Bucket {
     objects: Mutex<BTreeMap<SegmentName, Bytes>>,
+    puts: Mutex<usize>,
+    /// Puts and deletions fail once these are used up.
+    writes_left: Mutex<Option<usize>>,
+    /// Of a GET.
+    latency: Mutex<Duration>,
     gets: Mutex<usize>,
     gets_open: Mutex<usize>,
     most_gets_open: Mutex<usize>,
@@ -22,10 +29,29 @@ struct Bucket {
     copies: Option<Box<Bucket>>,
 }
 
+impl Bucket {
+    async fn wait(&self) {
+        let latency = *self.latency.lock();
+        match latency {
+            Duration::ZERO => tokio::task::yield_now().await,
+            _ => tokio::time::sleep(latency).await,
+        }
+    }
+
+    fn count_write(&self) -> Result<()> {
+        if let Some(left) = &mut *self.writes_left.lock() {
+            *left = left.checked_sub(1).ok_or(Unavailable("down".into()))?;
+        }
+        Ok(())
+    }
+}
+
 #[async_trait]
 impl SegmentStore for Bucket {
     async fn put(&self, name: SegmentName, bytes: Bytes) -> Result<()> {
         assert_eq!(SegmentName::parse(&name.to_string(), "ids"), Some(name));
+        self.count_write()?;
+        *self.puts.lock() += 1;
         let earlier = self.objects.lock().insert(name, bytes.clone());
         let was_unreadable = self
             .unreadable
@@ -42,7 +68,7 @@ impl SegmentStore for Bucket {
         *self.gets_open.lock() += 1;
         let most = (*self.most_gets_open.lock()).max(*self.gets_open.lock());
         *self.most_gets_open.lock() = most;
-        tokio::task::yield_now().await;
+        self.wait().await;
         *self.gets_open.lock() -= 1;
         let bytes = self
             .objects
@@ -65,7 +91,10 @@ impl SegmentStore for Bucket {
     }
 
     async fn delete(&self, names: &[SegmentName]) -> Result<()> {
-        self.objects.lock().retain(|name, _| !names.contains(name));
+        self.count_write()?;
+        for name in names {
+            self.objects.lock().remove(name);
+        }
         Ok(())
     }
 
@@ -156,14 +185,21 @@ impl Leader {
     async fn commit(&mut self, ids: &Ids, seconds: u64) {
         self.ledger.write(&self.index, &[ids], self.now);
         self.now.uptime += Duration::from_secs(seconds);
-        let archive = async { while self.archiver.step(self.now).await.unwrap() {} };
+        self.archive().await.unwrap();
+    }
+
+    async fn archive(&mut self) -> Result<()> {
+        let archive = async {
+            while self.archiver.step(self.now).await? {}
+            Ok(())
+        };
         let write = async {
             loop {
                 tokio::task::yield_now().await;
                 self.ledger.write(&self.index, &[], self.now);
             }
         };
-        tokio::select! { biased; () = archive => {}, () = write => {} }
+        tokio::select! { biased; outcome = archive => outcome, never = write => never }
     }
 
     /// How many of each kind are found, and with how many GETs.
@@ -230,7 +266,7 @@ async fn every_id_is_found_through_merges_and_restarts_with_a_read_for_each_leve
     );
     assert!(levels >= 3 && leader.ledger.packs.len() <= 2);
     assert!(itertools::equal(
-        itertools::sorted(manifest.names()),
+        itertools::sorted(leader.index.objects().await.unwrap()),
         leader.bucket.objects.lock().keys().copied()
     ));
     for number in [500, 20_001, 20_003, 50_003] {
@@ -524,8 +560,11 @@ async fn a_look_up_misses_nothing_when_its_segments_are_merged_under_it() {
         }),
     );
     let mut look_up = Box::pin(index.find(&wanted, 0));
-    for _ in 0..2 {
+    // Until it has the three footers, and has asked for a page of each.
+    *leader.bucket.gets.lock() = 0;
+    while *leader.bucket.gets.lock() < 6 {
         assert!(futures::poll!(&mut look_up).is_pending());
+        tokio::task::yield_now().await;
     }
     leader.commit(&ids(300..400), 300).await;
     assert_eq!(look_up.await, Ok(wanted.clone()));
@@ -597,22 +636,24 @@ async fn a_lost_manifest_is_rebuilt_from_the_segments_that_are_sound() {
     assert_eq!(leader.find(&wanted).await.0[0], 3100);
 }
 
+fn logs_with_random_uids(numbers: Range<i64>, state_time: bool) -> Ids {
+    let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+    for number in numbers {
+        let (time, uid) = ((number + 1) << 26, blake3::hash(&number.to_le_bytes()));
+        let log = Log {
+            time: if state_time { time } else { 0 },
+            observed_time: Some(time),
+            attributes: vec![("log.record.uid".into(), Value::Text(uid.to_string().into()))],
+            ..Log::default()
+        };
+        builder.add_log(&Origin::default(), &log, Default::default(), time, Ok(()));
+    }
+    Arc::unwrap_or_clone(Selection::of(&[&builder.finish().unwrap()], &Ids::default()).ids)
+}
+
 /// The GETs that it takes to look up 200 new logs with random uids, after 20,000 such.
 async fn reads_for_random_uids(state_time: bool) -> usize {
-    let ids_of = |numbers: Range<i64>| {
-        let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
-        for number in numbers {
-            let (time, uid) = ((number + 1) << 26, blake3::hash(&number.to_le_bytes()));
-            let log = Log {
-                time: if state_time { time } else { 0 },
-                observed_time: Some(time),
-                attributes: vec![("log.record.uid".into(), Value::Text(uid.to_string().into()))],
-                ..Log::default()
-            };
-            builder.add_log(&Origin::default(), &log, Default::default(), time, Ok(()));
-        }
-        Selection::of(&[&builder.finish().unwrap()], &Ids::default()).ids
-    };
+    let ids_of = |numbers| logs_with_random_uids(numbers, state_time);
     let mut leader = Leader::new(256 << 10);
     for first in (0..20_000).step_by(200) {
         leader.commit(&ids_of(first..first + 200), 0).await;
@@ -621,20 +662,60 @@ async fn reads_for_random_uids(state_time: bool) -> usize {
 }
 
 #[tokio::test]
+async fn random_uids_whose_filters_outgrow_the_cache_cost_a_few_reads_a_segment() {
+    let ids_of = |numbers| logs_with_random_uids(numbers, false);
+    let mut leader = Leader::new(256 << 10);
+    for first in (0..60_000).step_by(2000) {
+        leader.commit(&ids_of(first..first + 2000), 0).await;
+    }
+    let objects = leader.index.objects().await.unwrap().len();
+    for first in [60_000, 65_000, 70_000] {
+        let (found, reads) = leader.find(&ids_of(first..first + 5000)).await;
+        assert!(found == [0; 3] && reads < 3 * objects, "{reads}, {objects}");
+    }
+    assert_eq!(leader.find(&ids_of(0..61_000)).await.0, [0, 60_000, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_look_up_that_reads_little_does_not_wait_behind_those_that_read_much() {
+    let ids_of = |numbers| logs_with_random_uids(numbers, false);
+    let mut leader = Leader::new(1 << 20);
+    leader.commit(&ids(0..1), 300).await;
+    leader.commit(&ids_of(0..40_000), 300).await;
+    let (leader, retries) = (leader.restart(), ids_of(0..40_000));
+    const LATENCY: Duration = Duration::from_millis(100);
+    *leader.bucket.latency.lock() = LATENCY;
+    let little = async {
+        tokio::time::sleep(LATENCY * 7 / 2).await;
+        let ((mut wanted, before), open) = (
+            (Ids::default(), *leader.bucket.gets.lock()),
+            *leader.bucket.gets_open.lock(),
+        );
+        wanted[IdKind::Request] = ids(0..1)[IdKind::Request].clone();
+        let found = tokio::time::timeout(LATENCY * 21 / 10, leader.index.find(&wanted, 0));
+        assert_eq!(found.await, Ok(Ok(wanted.clone())));
+        assert!(
+            open > 150 && *leader.bucket.gets.lock() > before + 150,
+            "{open}"
+        );
+    };
+    let (much, ()) = tokio::join!(leader.index.find(&retries, 0), little);
+    assert_eq!(much.unwrap()[IdKind::Block].len(), 40_000);
+}
+
+#[tokio::test]
 async fn random_uids_of_logs_that_state_a_time_are_looked_up_in_one_place() {
     assert!(reads_for_random_uids(true).await < 20);
 }
 
 #[tokio::test]
-#[should_panic(expected = "a look-up reads a few pages")]
-async fn known_issue_random_uids_of_logs_that_state_no_time_cost_a_read_each() {
+async fn random_uids_of_logs_that_state_no_time_are_ruled_out_by_filters() {
     let reads = reads_for_random_uids(false).await;
     assert!(reads < 20, "a look-up reads a few pages, not {reads}");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the manifest grows far slower than the ids")]
-async fn known_issue_the_manifest_grows_with_every_record() {
+async fn the_manifest_grows_far_slower_than_the_ids() {
     let (mut leader, mut bytes) = (Leader::new(64 << 10), Vec::new());
     for round in 0..80 {
         leader.commit(&ids(round * 100..(round + 1) * 100), 0).await;

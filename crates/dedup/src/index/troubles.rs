@@ -48,6 +48,11 @@ impl Troubles {
         failing.is_some_and(|it| it.last - it.first >= span)
     }
 
+    /// Whether the last read of any segment failed, though the bucket answers.
+    pub fn is_any_failing(&self) -> bool {
+        self.0.lock().values().any(Option::is_some)
+    }
+
     /// The section at `offset` was read, if need be from the second copy.
     pub fn note_success(&self, name: SegmentName, offset: u64, needed_copy: bool) {
         if needed_copy {

@@ -1,0 +1,206 @@
+//! The lists between the manifest and the segments.
+
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::index::lists::walk;
+
+/// So little that a list has four entries, and a segment 32 ids of records.
+const MEMORY_BYTES: usize = 16 << 10;
+
+fn small_leader() -> Leader {
+    let bucket = Bucket {
+        copies: Some(Box::default()),
+        ..Bucket::default()
+    };
+    Leader::over(bucket, MEMORY_BYTES)
+}
+
+impl Leader {
+    async fn fill(&mut self, numbers: Range<i64>) {
+        for first in numbers.step_by(100) {
+            self.commit(&ids(first..first + 100), 300).await;
+        }
+    }
+
+    /// Of all the segments and lists.
+    async fn entries(&self) -> Vec<Segment> {
+        let all = walk(&self.index.reader, &self.index.manifest(), &|_| true).await;
+        all.unwrap().found
+    }
+
+    fn buckets(&self) -> [&Bucket; 2] {
+        [&self.bucket, self.bucket.copies.as_ref().unwrap()]
+    }
+
+    /// Lets the mender and the sweep go through the bucket, and checks that both folders then hold
+    /// just what is listed, and that nothing is listed twice.
+    async fn check_bucket(&mut self, next_number: i64) {
+        let objects = self.buckets().map(|it| it.objects.lock().len());
+        for _ in 0..objects[0].abs_diff(objects[1]) + objects[0].max(objects[1]) / 32 + 2 {
+            self.commit(&ids(next_number..next_number + 1), 3600).await;
+        }
+        let listed = Vec::from_iter(itertools::sorted(self.index.objects().await.unwrap()));
+        for bucket in self.buckets() {
+            assert_eq!(
+                Vec::from_iter(bucket.objects.lock().keys().copied()),
+                listed
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn what_a_leader_loads_reads_and_writes_hardly_grows_with_the_ids() {
+    let (mut leader, mut costs) = (Leader::new(64 << 10), Vec::new());
+    let records = |numbers: Range<i64>| {
+        let mut ids = Ids::default();
+        ids[IdKind::Record] = IdSet::from_ids(numbers.map(|time| Id { time, hash: 1 }));
+        ids
+    };
+    for round in 0..1000 {
+        let (before, first) = (*leader.bucket.puts.lock(), round * 500);
+        leader.commit(&records(first..first + 500), 0).await;
+        let puts = *leader.bucket.puts.lock() - before;
+        if round % 100 == 99 {
+            leader = leader.restart();
+        }
+        let (found, gets) = leader.find(&records(first / 2..first / 2 + 1)).await;
+        assert_eq!(found, [0, 0, 1]);
+        costs.push([leader.index.manifest().segments.len(), gets, puts]);
+    }
+    let [entries, gets, puts] = [0, 1, 2].map(|at| costs.iter().map(|it| it[at]).max().unwrap());
+    assert!(leader.entries().await.len() > 3500);
+    assert!(
+        entries < 80 && gets < 12 && puts < 25,
+        "{entries} entries, {gets} GETs, {puts} PUTs"
+    );
+}
+
+#[tokio::test]
+async fn ids_beneath_lists_expire_and_leave_the_bucket() {
+    let mut leader = small_leader();
+    let record = |number: i64| Id {
+        time: number,
+        hash: 1,
+    };
+    let mut all = Ids::default();
+    for first in (0..6000).step_by(100) {
+        all[IdKind::Record] = IdSet::from_ids((first..first + 100).map(record));
+        leader.commit(&all, 300).await;
+    }
+    all[IdKind::Record] = IdSet::from_ids((0..6000).map(record));
+    assert!(leader.entries().await.iter().any(|it| it.height() > 1));
+    for oldest in [0, 1000, 1001, 5000, 6000] {
+        leader.now.dropped_before = oldest << 26;
+        leader.commit(&Ids::default(), 1).await;
+        assert_eq!(leader.find(&all).await.0[2], 6000 - oldest as usize);
+        let entries = leader.entries().await;
+        assert!(entries.iter().all(|it| it.last.time >= oldest));
+        assert_eq!(leader.bucket.objects.lock().len(), entries.len());
+    }
+}
+
+#[tokio::test]
+async fn a_flat_manifest_is_folded_by_a_recovery_and_by_a_leader() {
+    let mut leader = small_leader();
+    leader.fill(0..6000).await;
+    for is_folded in [false, true] {
+        let version = leader.ledger.version;
+        let (mut manifest, damaged) = Manifest::rebuild(&*leader.bucket, version).await.unwrap();
+        assert!(damaged.is_empty() && manifest.segments.len() > 1000);
+        if is_folded {
+            let folded = manifest.fold(leader.bucket.clone(), version, 1 << 63);
+            folded.await.unwrap();
+            assert!(manifest.segments.len() < 400);
+        }
+        leader.ledger.manifest = encode(&manifest);
+        leader = leader.restart();
+        assert_eq!(leader.find(&ids(0..6000)).await.0, [6000; 3]);
+        leader.check_bucket(6000).await;
+        assert!(leader.index.manifest().segments.len() < 150);
+        assert_eq!(leader.find(&ids(0..6000)).await.0, [6000; 3]);
+    }
+}
+
+#[tokio::test]
+async fn a_folder_that_is_lost_is_filled_again_with_its_lists() {
+    let mut leader = small_leader();
+    leader.fill(0..1500).await;
+    for folder in 0..2 {
+        leader.buckets()[folder].objects.lock().clear();
+        leader = leader.restart();
+        assert_eq!(leader.find(&ids(0..1500)).await.0, [1500; 3]);
+        leader.check_bucket(1500).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lists_that_are_lost_in_both_copies_are_made_again_and_no_id_is_missed_meanwhile() {
+    let harms: [fn(&Bucket, SegmentName); 3] = [
+        |bucket, name| drop(bucket.objects.lock().remove(&name)),
+        |bucket, name| {
+            let mut objects = bucket.objects.lock();
+            let zeros = vec![0; objects[&name].len()];
+            objects.insert(name, zeros.into());
+        },
+        |bucket, name| bucket.unreadable.lock().push(name),
+    ];
+    let (mut leader, wanted) = (small_leader(), ids(0..1500));
+    leader.fill(0..1500).await;
+    // Each harm to one low list and to one tall list, and then to all lists at once.
+    for (heights, harm) in itertools::iproduct!([1..=1, 2..=9, 1..=9], harms) {
+        let mut lists = leader.entries().await;
+        lists.retain(|it| heights.contains(&it.height()));
+        if heights != (1..=9) {
+            lists = vec![lists.pop().unwrap()];
+        }
+        for (bucket, list) in itertools::iproduct!(leader.buckets(), &lists) {
+            harm(bucket, list.name);
+        }
+        leader = leader.restart();
+        let gives_errors = !leader.bucket.unreadable.lock().is_empty();
+        let lost = BTreeSet::from_iter(lists.iter().map(|it| it.name));
+        for second in 0.. {
+            let found = leader.index.find(&wanted, 0).await;
+            assert!(gives_errors || found.is_err() || found == Ok(wanted.clone()));
+            leader.archive().await.ok();
+            let listed = leader.index.objects().await;
+            if listed.is_ok_and(|names| names.iter().all(|name| !lost.contains(name))) {
+                break;
+            }
+            assert!(second < 2000, "{heights:?} {gives_errors}");
+            if gives_errors {
+                tokio::time::advance(Duration::from_secs(1)).await;
+            }
+            leader.now.uptime += Duration::from_secs(1);
+        }
+        assert_eq!(leader.find(&wanted).await.0, [1500; 3]);
+        for bucket in leader.buckets() {
+            bucket.unreadable.lock().clear();
+        }
+        leader.check_bucket(1500).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_id_is_lost_and_no_object_is_left_when_writes_and_deletions_fail() {
+    let mut leader = small_leader();
+    for round in 0..150 {
+        let new = ids(round * 40..round * 40 + 40);
+        leader.ledger.write(&leader.index, &[&new], leader.now);
+        leader.now.uptime += Duration::from_secs(300);
+        *leader.buckets()[round as usize % 2].writes_left.lock() = Some(round as usize % 37);
+        leader.archive().await.ok();
+        for bucket in leader.buckets() {
+            *bucket.writes_left.lock() = None;
+        }
+        if round % 7 == 0 {
+            leader = leader.restart();
+        }
+        let stored = round * 40 + 40;
+        let (found, _) = leader.find(&ids(0..stored + 40)).await;
+        assert_eq!(found, [stored as usize; 3]);
+    }
+    leader.check_bucket(6000).await;
+}
