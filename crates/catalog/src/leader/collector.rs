@@ -115,7 +115,7 @@ impl Collector {
         });
 
         if !removed.is_empty() {
-            let (ids, settings) = (self.ids.unarchived(floor), self.around.settings);
+            let (ids, settings) = (self.ids.archive_through(floor).await, self.around.settings);
             Checkpoint::save(&*self.around.bucket, &state, ids, settings).await?;
         }
         let deleted = self.delete_removed(&state, removed).await;

@@ -25,6 +25,9 @@ use crate::{
 
 /// How often the archiver looks for work. Looking costs no request.
 const ARCHIVER_PAUSE: Duration = Duration::from_millis(500);
+/// That pause, an upload and a write of the ledger, with room to spare.
+const HURRY_TIMEOUT: Duration = Duration::from_secs(3);
+const HURRY_LOOK_PERIOD: Duration = Duration::from_millis(100);
 /// Only a hint of what to read ahead. It may be missing, or older than the manifest in the ledger.
 const MANIFEST_COPY_PATH: &str = "ids/manifest";
 const COPY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -120,8 +123,17 @@ impl StoredIds {
         Reply::Known(Box::new(Known { stored, held }))
     }
 
-    /// For a checkpoint, since the files that name them are about to be deleted.
-    pub fn unarchived(&self, through: Version) -> Vec<Ids> {
+    /// Archives the ids up to `through`, since the files that name them are about to be deleted.
+    /// Returns those that are left for the checkpoint to keep: a bucket that is full takes no
+    /// segment until something has been deleted.
+    pub async fn archive_through(&self, through: Version) -> Vec<Ids> {
+        self.index.hurry(through);
+        let archived = async {
+            while self.index.is_hurrying() {
+                sleep(HURRY_LOOK_PERIOD).await;
+            }
+        };
+        timeout(HURRY_TIMEOUT, archived).await.ok();
         self.index.unarchived(through)
     }
 

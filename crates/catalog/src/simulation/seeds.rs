@@ -4,15 +4,17 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
 use rayon::prelude::*;
+use tokio::time::sleep;
 
 use super::{
     accidents,
     cluster::{Run, simulate},
     copies,
-    faults::story,
+    faults::{self, story},
     lost_lists, sickness,
     universe::Universe,
 };
@@ -112,6 +114,23 @@ fn the_invariants_hold_while_lists_of_ids_are_lost() {
     let remade = remade.count();
     println!("a list was made again in {remade} runs of {}", runs.len());
     assert!(remade >= runs.len() / 10);
+}
+
+/// Otherwise a recovery that has lost the checkpoints too would forget them.
+#[test]
+fn without_faults_ids_are_archived_before_their_files_are_deleted() {
+    async fn calm(universe: Arc<Universe>) {
+        let (cluster, quiet) =
+            faults::begin_with(universe.clone(), Duration::from_secs(2), &[1 << 30]);
+        universe.network.lock().flakiness = 0.0;
+        sleep(Duration::from_secs(30)).await;
+        faults::end(&cluster, &quiet, Duration::ZERO).await;
+    }
+    for run in (0..5).map(|seed| simulate(seed, calm)) {
+        assert_eq!(run.failure, None);
+        assert!(run.seen.contains(&"deletion"));
+        assert!(!run.seen.contains(&"rebuild with ids from a checkpoint"));
+    }
 }
 
 fn check<F: Future<Output = ()> + Send + 'static>(

@@ -173,6 +173,7 @@ impl Archiver {
         let active = &tables.active;
         let is_due = active.memory_bytes() >= MEMTABLE_BYTES_MAX.min(self.index.memory_bytes / 8)
             || active.versions >= MEMTABLE_VERSIONS_MAX
+            || (tables.hurry_through).is_some_and(|through| active.has_any_through(through))
             || active
                 .since
                 .is_some_and(|since| now.uptime >= since + MEMTABLE_AGE_MAX);

@@ -53,6 +53,11 @@ impl Memtable {
         }
     }
 
+    /// Whether `version`, or an earlier one, added to it.
+    pub fn has_any_through(&self, version: Version) -> bool {
+        self.versions > 0 && self.first_version <= version
+    }
+
     pub fn into_ids(mut self) -> Ids {
         Ids::from_fn(|kind| {
             let sets = self.sets[kind as usize]

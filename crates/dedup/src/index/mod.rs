@@ -116,6 +116,8 @@ struct Tables {
     active: Memtable,
     /// On its way into segments.
     frozen: Memtable,
+    /// The ids of the versions up to this one are to be archived without delay.
+    hurry_through: Option<Version>,
     manifest: Arc<Manifest>,
     /// The packs that are yet to be published.
     later: Arc<PackList>,
@@ -155,7 +157,7 @@ impl IdIndex {
     }
 
     /// Ends when a manifest must be written without waiting for a commit, since commits are refused
-    /// until more ids have been archived, or a lost list has been replaced.
+    /// until more ids have been archived or a lost list has been replaced, or after [`Self::hurry`].
     pub async fn needs_write(&self) {
         self.urgent_proposal.notified().await;
     }
@@ -194,9 +196,10 @@ impl IdIndex {
 
     /// Follows each proposal, and each version, which may have left before the proposal was made.
     fn ask_for_write_if_urgent(&self) {
-        let are_commits_refused = || self.is_backlogged() || self.reader.troubles.is_any_failing();
+        let is_awaited =
+            || self.is_backlogged() || self.is_hurrying() || self.reader.troubles.is_any_failing();
         let has_proposal = self.proposal.lock().is_some();
-        if has_proposal && are_commits_refused() {
+        if has_proposal && is_awaited() {
             self.urgent_proposal.notify_one();
         }
     }
@@ -219,11 +222,24 @@ impl IdIndex {
         (self.memory_bytes / MEMORY_BYTES_PER_LIST_ENTRY).clamp(least, most)
     }
 
+    /// Has the ids of the versions up to `through` archived now, however few they are.
+    pub fn hurry(&self, through: Version) {
+        self.tables.lock().hurry_through = Some(through);
+        self.ask_for_write_if_urgent();
+    }
+
+    /// Whether any of those is in no segment yet.
+    pub fn is_hurrying(&self) -> bool {
+        let tables = self.tables.lock();
+        let has_any = |it| tables.frozen.has_any_through(it) || tables.active.has_any_through(it);
+        tables.hurry_through.is_some_and(has_any)
+    }
+
     /// At least those ids, of the versions up to `through`, that are in no segment yet. They mostly
     /// all are, once that version is a few minutes old.
     pub fn unarchived(&self, through: Version) -> Vec<Ids> {
         let Tables { active, frozen, .. } = self.tables.lock().clone();
-        let is_needed = |it: &Memtable| it.versions > 0 && it.first_version <= through;
+        let is_needed = |it: &Memtable| it.has_any_through(through);
         let mut unarchived = Vec::new();
         for memtable in [frozen, active].into_iter().filter(is_needed) {
             for kind in IdKind::ALL {
