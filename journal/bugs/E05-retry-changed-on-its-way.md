@@ -18,4 +18,4 @@ If those are random, each look-up reads another page of the index, which is slow
 
 ## Review
 A second engineer found two ways to lose a log in silence, and both are closed. Events without a body that shared a uid and a time were taken for one, whatever their names. And a uid of empty bytes, or an empty array or map, counted as a uid.
-A sender that reuses a uid with the same body, and states no time, still has one log stored for all of them. [Random uids without a time](N-random-uids-without-a-time.md) make writes slow.
+A sender that reuses a uid with the same body, and states no time, still has one log stored for all of them. [Random uids without a time](N-random-uids-without-a-time.md) make writes slow once there are millions.

@@ -1,7 +1,7 @@
 # N: Logs with random uids and no stated time slow writes down as they accumulate
 
-- **State:** open
-- **Test:** `known_issue_random_uids_of_logs_that_state_no_time_cost_a_read_each`
+- **State:** partly fixed
+- **Test:** `random_uids_of_logs_that_state_no_time_are_ruled_out_by_filters`, `random_uids_whose_filters_outgrow_the_cache_cost_a_few_reads_a_segment`, `a_look_up_that_reads_little_does_not_wait_behind_those_that_read_much`, `commits_are_not_refused_while_segments_are_merged`
 
 ## How it showed
 Eight clients sent requests of 5,000 logs, each with a random `log.record.uid` and only an observed time, to a node with 256 MiB. Within 2.3 million logs, acks went from 0.2 s to 10 s, and the leader made 1.2 million GETs.
@@ -12,11 +12,17 @@ The fix of [E05](E05-retry-changed-on-its-way.md) leaves the observed time out o
 If those are random, each log is looked up in another page of the index, which is a GET once the index has outgrown the leader's cache.
 
 ## Fix
-A look-up now reads at most 32 pages of a segment at once (`a_look_up_that_wants_every_page_reads_a_few_at_a_time`). The node then peaked at 208 MiB, in a run of 1.6 million logs, but acks still took up to 17 s.
-With 8 pages, writes with scattered times were three times slower. To order these ids by the observed time would double a log that is read again, which is worse. The plan is a Bloom filter for each segment of ids without a time, so that a new id costs no page.
+- Each segment has a Bloom filter of 16 bits for each id. The leader caches those of ids without a time in place of their pages, which holds 26 times as many. One new id in a thousand then costs a page of each segment whose range holds it.
+- If a filter is not cached, a look-up reads it in place of many pages.
+- Beyond its first 64 reads, a look-up takes turns with others at three quarters of the GETs in flight. So one that reads little does not wait behind it.
+- Such ids overlap every segment, so their merges are long, and commits were refused while the archiver was busy with one. It now archives the memtable between the segments of a merge.
+
+To order these ids by the observed time would double a log that is read again, which is worse.
 
 ## Cost
-A look-up that wants every page of a segment takes up to eight rounds of GETs.
+Four more stored bytes for each record, with the copy, and a hash of each id whenever a segment is written. Segments of earlier builds have no filter until they are merged.
 
 ## Still open
-If logs have random uids, such as UUIDs of version 4, and no `time_unix_nano`, their acks get slower as more are stored, and each log can cost a GET. Set that time, as `deploy/collector.yaml` does for the logs to which it gives uids, or use ULIDs or UUIDs of version 7.
+The filters of a node with all roles and 256 MiB hold about five million such logs, and those of a catalog node with 16 GiB several billion. Beyond that, each batch reads the filters that do not fit, so acks again get slower as more are stored.
+No exact index can tell that a random id is new without either some memory for each stored one, or a read. Merges rewrite each such id about eight times for each level, and commits are refused if they fall 256 segments behind.
+Set `time_unix_nano`, as `deploy/collector.yaml` does for the logs to which it gives uids, or use ULIDs or UUIDs of version 7.

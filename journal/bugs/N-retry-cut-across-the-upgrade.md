@@ -15,3 +15,6 @@ While it has any, its heartbeat says so, and ingesters work out the old ids too 
 
 ## Cost
 For about an hour after that upgrade, a batch asks about twice as many ids, and the ingester holds 48 more bytes a record. The heartbeat has one more field.
+
+## Still open
+What e3ae1b8 would itself have doubled is still doubled: a cut retry of records that it had stored over five minutes before, or at a rate at which it gave them no ids. A store that 62a37f9 has led has lost the old ids already.
