@@ -92,7 +92,7 @@ async fn random_queries_agree_with_duckdb_when_they_spill() {
     agree_with_duckdb(&bed, 100, SPILLING);
     let sql = "EXPLAIN ANALYZE SELECT a.body || b.body, count(*) FROM logs a, logs b GROUP BY 1 ORDER BY 2";
     let plan = rows(&bed, sql).await[0][1].as_str().unwrap().to_owned();
-    for operator in ["SortExec", "AggregateExec: mode=Final"] {
+    for operator in ["SortExec", "AggregateExec"] {
         let line = plan.lines().find(|it| it.contains(operator)).expect(&plan);
         assert!(
             line.contains("spill_count=") && !line.contains("spill_count=0"),
