@@ -151,7 +151,13 @@ def main(url, seed, count):
         if details and shown[case.form] < FAILURES_SHOWN:
             shown[case.form] += 1
             print(f"{case.for_stratum}\n    {outcome}: {details}")
-    tally = collections.Counter(outcome for outcome, _ in verdicts)
+    # Nobody chose the catalog's forms, so more of them are refused. They have a tally of their own, and a lower bound.
+    tally, of_catalog = collections.Counter(), collections.Counter()
+    for case, (outcome, details) in zip(cases, verdicts):
+        (of_catalog if case.form in forms and not details else tally)[outcome] += 1
+    print(json.dumps(dict(of_catalog.most_common())))
+    if of_catalog["agreed"] * 2 < of_catalog.total():
+        tally["failed: most of the catalog was not compared"] = 1
     compared = [case.sql for case, answer, (outcome, _) in zip(cases, answers, verdicts) if outcome == "agreed" and answer and answer[0][0] is not None]
     for construct in CORRECTED.read_text().splitlines():
         if not any(construct in sql for sql in compared):
