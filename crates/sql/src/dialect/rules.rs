@@ -15,9 +15,10 @@ use datafusion::{
     optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule},
     physical_optimizer::{PhysicalOptimizerRule, optimizer::PhysicalOptimizer},
     physical_plan::{
-        ExecutionPlan,
+        ExecutionPlan, ExecutionPlanProperties, Partitioning,
         limit::GlobalLimitExec,
-        sorts::sort::SortExec,
+        repartition::RepartitionExec,
+        sorts::{sort::SortExec, sort_preserving_merge::SortPreservingMergeExec},
         windows::{BoundedWindowAggExec, WindowAggExec},
     },
 };
@@ -101,6 +102,7 @@ pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Syn
         Arc::new(EachOperator::if_frugal("merge_join", frugal::merge_join)),
     );
     let check = rules.pop();
+    rules.push(Arc::new(EachOperator::always("keep_order", keep_order)));
     rules.push(Arc::new(GuardNestedLoops));
     rules.push(Arc::new(EachOperator::always("whole_window", whole_window)));
     rules.push(Arc::new(EachOperator::if_frugal(
@@ -175,6 +177,20 @@ impl OptimizerRule for QualifyJoinKeys {
 fn limit_after_sort(step: &Step) -> Result<Option<Step>> {
     let rows = step.downcast_ref().and_then(SortExec::fetch);
     Ok(rows.map(|rows| Arc::new(GlobalLimitExec::new(step.clone(), 0, Some(rows))) as _))
+}
+
+/// To share out the work of a filter or a projection, DataFusion deals sorted batches out to several
+/// partitions, and may then gather them in any order. So they stay in one.
+fn keep_order(step: &Step) -> Result<Option<Step>> {
+    fn is_sorted(step: &Step) -> bool {
+        step.is::<SortExec>()
+            || step.is::<SortPreservingMergeExec>()
+            || step.maintains_input_order() == [true] && is_sorted(step.children()[0])
+    }
+    let dealer = step.downcast_ref::<RepartitionExec>();
+    let dealer = dealer.filter(|it| matches!(it.partitioning(), Partitioning::RoundRobinBatch(_)));
+    let input = dealer.map(|it| it.input().clone());
+    Ok(input.filter(|it| it.output_partitioning().partition_count() == 1 && is_sorted(it)))
 }
 
 /// The frame of a row whose key is NULL has all such rows. If the frame ends before the current row,

@@ -77,6 +77,14 @@ async fn the_joins_of_the_frugal_plan_are_right() {
     assert_eq!(rows(&bed, &on_time).await, json!([[0, 2]]));
 }
 
+#[tokio::test]
+async fn a_long_subquery_keeps_its_order_under_a_filter() {
+    let sorted = "(SELECT value FROM range(60000) ORDER BY 1 DESC LIMIT 50000) AS t";
+    let sql = format!("SELECT value FROM {sorted} WHERE value % {FORCES_FRUGAL} = 0");
+    let expected = Vec::from_iter((10_000..60_000).step_by(2).rev().map(|it| [it]));
+    assert!(rows(&Bed::single().await, &sql).await == json!(expected));
+}
+
 /// For the scripts: every other query is put to the plan for little memory too.
 const SPILLING: &[(&str, &str)] = &[("SPILLS_ARE_FORCED", "1"), ("FRUGAL_EVERY", "2")];
 
