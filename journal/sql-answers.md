@@ -93,7 +93,42 @@ columns, and some 90 whole queries, each also by the plan for little memory. It 
 With 400 choices of values for each form, 48,177 of 49,303 statements agree and none is wrong. PostgreSQL refuses 650, and 476 are refused by name, 472 of them for a zone that is an
 offset in text. Of 24,000 random queries from seed 5,000,000, one in 11 also by the plan for little memory, none differs from DuckDB's answer, and 2,015 are refused by name.
 
+## Every type on every plan
+
+`postgres_random.py` gives the generator intervals, dates, zones, decimals, lists, NaN and `-0`, with PostgreSQL for its reference. Correlated subqueries are now answered by the general unnesting that the table above
+turned down, but only where their conditions cannot be pulled up. With the hidden flag `--always-spill`, batches have four rows and each operator is refused memory once.
+
+| plan | against DuckDB, from seed | against PostgreSQL, from seed | wrong |
+|---|--:|--:|--:|
+| As it comes, and one in 23 for little memory too | 20,000 from 7,000,000 | 20,000 from 8,000,000 | 0 |
+| Each for little memory too | 1,500 from 7,500,000 | 1,500 from 8,500,000 | 0 |
+| Spills forced, every other one by both plans | 1,200 from 7,600,000 | 1,600 from 8,600,000 | 4 |
+| On three nodes, which shuffle about a quarter | 2,000 from 7,700,000 | 2,400 from 8,700,000 | 0 |
+
+That is 50,200, and not the 100,000 on each plan that we meant to run. Those of the four that we cut down were [one bug](bugs/N-a-long-subquery-loses-its-order.md), which was fixed after this run.
+On one more, seed 8007083, the two differ and we follow the standard: in a `ROLLUP`'s total, PostgreSQL 15 does not make NULL of a key that it has folded into a constant.
+
+| | | share |
+|---|--:|--:|
+| Agree | 48,246 | 96.1% |
+| The reference refuses it | 1,558 | 3.1% |
+| An overflow, in both or only here | 166 | 0.33% |
+| Refused: a subquery in an outer join's `ON` that refers to both sides | 73 | 0.15% |
+| Refused: an aggregate that cannot slide over a window | 49 | 0.10% |
+| Refused: a `LIMIT` or window that two nested subqueries depend on | 30 | 0.06% |
+| Refused: aggregates with conflicting orders | 19 | 0.04% |
+| Refused: an ambiguous name, or an aggregate of outer columns alone | 11 | 0.02% |
+| Made to spill with nothing to spill | 36 | 0.07% |
+| [A 400 that names nothing](bugs/N-rare-statements-fail-unnamed.md) | 7 | 0.01% |
+| Differ, as above | 5 | 0.01% |
+
+`postgres_catalog.py` makes a form of each function, aggregate, operator and cast in PostgreSQL's catalog whose name we have too. With 200 choices of values, 55,134 of 63,969 statements agree. PostgreSQL refuses 5,637,
+2,933 have signatures that we lack, 261 are refused by name, and 4 are [wrong](bugs/N-functions-at-the-edges.md).
+
+We also searched DataFusion's reports of wrong results, tried some 130 statements modelled on them, and put 9,081 queries of its own tests to Stratum, to commit e3ae1b8 and to PostgreSQL. That found
+[a missing sort](bugs/N-a-sort-by-time-of-day-is-left-out.md), [ignored `DISTINCT`s](bugs/N-distinct-is-ignored.md), [guards that do not guard](bugs/N-a-guard-does-not-guard.md) and an inexact `percentile_cont`.
+
 ## Not covered
 
-Between them the two have about 100 of DataFusion's 250 scalar functions, and no structs or maps. Arithmetic in the arguments of `range` and `generate_series` is refused
-unless it plainly fits, since DataFusion folds those before we see them. Their tables are small, so nothing spills: `sql::spills` has a few statements that do.
+Functions that PostgreSQL lacks are compared only with DataFusion itself, and the generators make no structs or maps. Statistics get only finite values of moderate size. Arithmetic in the arguments of `range` and
+`generate_series` is refused unless it plainly fits, since DataFusion folds those before we see them.

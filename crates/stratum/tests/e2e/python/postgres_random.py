@@ -26,7 +26,7 @@ LITERALS = {
 # Beside the letters of `random_sql`: V for an interval, Y for a date, N for a decimal and L for a list. Of equal intervals a group may
 # show any, so none is added to a time or written as text. Nor is a float, since zeros differ in that way too.
 MORE_FORMS = {
-    INT: ["CAST({N} AS BIGINT)", "CAST({Y} - {Y} AS BIGINT)", "CAST(cardinality({L}) AS BIGINT)", "({L})[1]", "CAST(extract(hour FROM {D} AT TIME ZONE 'Asia/Kolkata') AS BIGINT)"],
+    INT: ["CAST({N} AS BIGINT)", "CAST({Y} - {Y} AS BIGINT)", "CAST(cardinality({L}) AS BIGINT)", "(({L})[1])", "CAST(extract(hour FROM {D} AT TIME ZONE 'Asia/Kolkata') AS BIGINT)"],
     TEXT: ["CAST({Y} AS VARCHAR)", "to_char({D}, 'HH24:MI')", "array_to_string({L}, ',')"],
     BOOL: ["({V} < {V})", "({V} = {V})", "({D} - {D} >= {V})", "({N} = {I})", "({N} < {F})", "({Y} < {D})", "({I} = ANY(CAST({L} AS BIGINT[])))", "({L} < {L})"],
     FLOAT: ["CAST({N} AS DOUBLE)", "({F} - {F})", "greatest({F}, {F})", "CAST(extract(epoch FROM {D} - {D}) AS DOUBLE)"],

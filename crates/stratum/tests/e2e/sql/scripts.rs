@@ -176,3 +176,15 @@ scripts!(
 async fn known_issue_a_statistic_of_an_infinity_may_not_be_nan() {
     run("non_finite").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_a_list_contains_one_that_is_null() {
+    run("null_lists").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "No field named")]
+async fn known_issue_a_list_cannot_hold_an_outer_column() {
+    run("outer_items").await;
+}
