@@ -29,5 +29,5 @@ Each is corrected in `sql::dialect`. The test now takes its forms from `pg_proc`
 Where their input has an infinity or NaN, `stddev_pop`, `corr`, `regr_sxy` and their like can give 0, an infinity or NULL where PostgreSQL gives NaN, and `regr_avgx` NaN for an infinity.
 We tried restating them in terms of each other, which cured some cases and spoilt others. They need accumulators of our own. The comparison with PostgreSQL gives these functions only finite values.
 
-`list @> NULL` is true, and `list && NULL` false, where both should be NULL, if no row of the batch has an item on the right. DataFusion has a shortcut for that case. It was found last, and no fix has been tried:
+`list @> NULL` is true, and `array_has_any(list, NULL)` false, where both should be NULL, if no row of the batch has an item on the right. DataFusion has a shortcut for that case. It was found last, and no fix has been tried:
 a `CASE` on both lists, as `calls::null_flags` has, should do.
