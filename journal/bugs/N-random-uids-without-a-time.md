@@ -1,7 +1,7 @@
 # N: Logs with random uids and no stated time slow writes down as they accumulate
 
 - **State:** partly fixed
-- **Test:** `random_uids_of_logs_that_state_no_time_are_ruled_out_by_filters`, `random_uids_whose_filters_outgrow_the_cache_cost_a_few_reads_a_segment`, `a_look_up_that_reads_little_does_not_wait_behind_those_that_read_much`, `commits_are_not_refused_while_segments_are_merged`
+- **Test:** `random_uids_of_logs_that_state_no_time_are_ruled_out_by_filters`, `random_uids_whose_filters_outgrow_the_cache_cost_a_few_reads_a_segment`, `a_look_up_that_reads_little_does_not_wait_behind_those_that_read_much`, `commits_are_not_refused_while_segments_are_merged`; for what is open, `known_issue_random_uids_cost_more_reads_once_their_filters_outgrow_the_cache`
 
 ## How it showed
 Eight clients sent requests of 5,000 logs, each with a random `log.record.uid` and only an observed time, to a node with 256 MiB. Within 2.3 million logs, acks went from 0.2 s to 10 s, and the leader made 1.2 million GETs.

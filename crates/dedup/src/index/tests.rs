@@ -662,6 +662,18 @@ async fn reads_for_random_uids(state_time: bool) -> usize {
 }
 
 #[tokio::test]
+#[should_panic(expected = "a look-up reads a few objects")]
+async fn known_issue_random_uids_cost_more_reads_once_their_filters_outgrow_the_cache() {
+    let ids_of = |numbers| logs_with_random_uids(numbers, false);
+    let mut leader = Leader::new(64 << 10);
+    for first in (0..20_000).step_by(2000) {
+        leader.commit(&ids_of(first..first + 2000), 0).await;
+    }
+    let (_, reads) = leader.find(&ids_of(20_000..20_200)).await;
+    assert!(reads < 20, "a look-up reads a few objects, not {reads}");
+}
+
+#[tokio::test]
 async fn random_uids_whose_filters_outgrow_the_cache_cost_a_few_reads_a_segment() {
     let ids_of = |numbers| logs_with_random_uids(numbers, false);
     let mut leader = Leader::new(256 << 10);
