@@ -28,3 +28,16 @@ The simulation found two faults in the first attempt, both in recovery. A file's
 - **The list of segments** was one row of the ledger, with about 90 bytes for each million ids. It is now [a tree](bugs/N-the-list-of-id-segments-grows.md), of which that row is the top.
 - **Each segment has a Bloom filter** of 2 bytes for each id, [for ids that are scattered](bugs/N-random-uids-without-a-time.md). That is 4 more stored bytes for each record.
 - **Upgrading:** there is no way back. [The guide](../docs/guide.md#6-upgrading) says what to do.
+
+## Under the checker
+
+`stratum-lab check --scenario retries --duration 1h --rate 1000 --memory 2GiB --seed 44001` was run once, against 62a37f9, and passed. It offers 250,000 records a second while the leader is killed and the bucket loses replies,
+then is calm for an hour, and then does the same again. Of 33M acked records, none was lost or doubled, and no innocent repeat was left out in silence. No node took over 1,250 MiB.
+
+| repeats that were acked | in all | of records first acked at over 187,500 a second | the latest came after |
+|---|--:|--:|--:|
+| regrouped | 8,097 | 1,963 | 3,700 s |
+| cut | 3,707 | 1,420 | 3,698 s |
+| innocent | 7,196 | 357 | 3,686 s |
+
+e3ae1b8 forgot cut retries after five minutes, and regrouped ones after an hour. The scenario has not been run against it. Three late retries were never sent, because the checker chose gRPC for a batch in JSON, which it no longer does.

@@ -52,12 +52,16 @@ Rates are thousands of records a second. A run with `--settle 1s` ends before th
 | | 13004 | 180 | 185 | 103% | |
 | all five, each with `--settle 1s` | 12070 | 179 | 181 | 101% | |
 | | 12040 | 185 | 189 | 102% | |
+| | 14001 | 199 | 184 | 92% | |
+| | 11040 | 220 | 179 | 82% | |
+| | 14002 | 214 | 173 | 81% | |
+| | 11041 | 198 | 187 | 94% | |
 
-No other promise broke, and no node passed its memory. Fix 5 explains only a few points of the last rows' gain. The rest is in the peak, which is the best 7.5 s of a core whose speed wanders by a fifth.
+No other promise broke, and no node passed its memory. Fix 5 can explain only a few points. The shares differ mostly by their peaks, each of which is the best 7.5 s of a core whose speed wanders by a fifth.
 
 ## Cost
 Other programs on the same cores now outrank a node's decoding and encoding, and its queries and merges get more beside them than they did. While a node refuses most writes, an ack waits up to half a second longer for its batch.
 The peak is still a third below that of e3ae1b8, which is what the ids cost.
 
 ## Still open
-The margin is small. With the rates above under overload, a peak of 235,000 would fail, and one of 224,000 has been seen. No run was made on an idle machine, or of an overload longer than a minute.
+The margin is small. With the rates above under overload, a peak of about 230,000 would fail, and one of 224,000 has been seen. No run was made on an idle machine, or of an overload longer than a minute.
