@@ -141,8 +141,10 @@ pub(super) fn compare(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         Expr::AggregateFunction(call) => {
             let (name, params) = (call.func.name(), &mut call.params);
             let is_extreme = matches!(name, "min" | "max");
-            let is_sorted =
-                !params.distinct && use_flat_keys(sorted_by(&mut params.order_by), schema);
+            // A constant sorts nothing.
+            let varying = sorted_by(&mut params.order_by)
+                .filter(|it| !params.distinct && it.any_column_refs());
+            let is_sorted = use_flat_keys(varying, schema);
             match &mut params.args[..] {
                 [value]
                     if is_extreme && (has_intervals(value, schema) || is_nested(value, schema)) =>
@@ -239,7 +241,7 @@ pub(super) fn order_windows(mut expr: Expr, schema: &DFSchema) -> Result<Transfo
         for key in sorted_by(&mut call.params.order_by) {
             if key.get_type(schema).is_ok_and(|it| is_interval(&it)) {
                 (*key, is_changed) = (LENGTH.call([std::mem::take(key)]), true);
-            } else if is_nested(key, schema) {
+            } else if is_nested(key, schema) && key.any_column_refs() {
                 is_changed |= use_flat_keys([key], schema);
             }
         }
