@@ -28,8 +28,8 @@ pub use bloom::Bloom;
 pub use column::{AttributeMap, Column, Fixed, Storage};
 pub use data::{
     Described, Footer, Group, GroupReader, MergeOptions, Segment, check_file, describe,
-    encode_file, encode_flush, index_and_roll_up, merge_files, rows_by_service, sample_times,
-    verify_checksums, visit_file, without_repeats,
+    encode_file, encode_flush, index_and_roll_up, lineage_in, merge_files, rows_by_service,
+    sample_times, verify_checksums, visit_file, without_repeats,
 };
 pub use encoded::EncodedFile;
 pub use error::FormatError;

@@ -35,7 +35,11 @@ pub(crate) fn seal(kind: Kind, footer: &impl Message) -> Vec<u8> {
 
 /// Whether a footer is within the size that readers accept of an object with so many `rows`.
 pub(crate) fn can_be_opened(sealed: &[u8], rows: u64) -> bool {
-    compression::plain_length(&sealed[1..], opened_bytes_max(rows)).is_ok()
+    can_be_decompressed(&sealed[1..], rows)
+}
+
+pub(crate) fn can_be_decompressed(compressed: &[u8], rows: u64) -> bool {
+    compression::plain_length(compressed, opened_bytes_max(rows)).is_ok()
 }
 
 fn opened_bytes_max(rows: u64) -> u64 {

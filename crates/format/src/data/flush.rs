@@ -74,5 +74,5 @@ pub(super) fn encode(
     // They serve only to find the rows of an id.
     let of_ids = places.iter().filter(|_| !lineage.ids.is_empty());
     let positions = of_ids.map(|place| firsts[place.source as usize] + place.row);
-    writer.finish(&lineage::seal(lineage, positions))
+    writer.finish(&lineage::seal(lineage, places.len() as u64, positions)?)
 }

@@ -19,19 +19,32 @@ pub struct Described {
     /// As an ingester would commit it.
     pub entry: Entry,
     pub lineage: Lineage,
+    /// From which [`lineage_in`] reads it again.
+    pub lineage_at: Extent,
     /// For each row of a file that has ids: its position among the rows that were given.
     pub positions: Vec<u32>,
 }
 
 /// Neighbouring rows were mostly given together, so positions are stored as the steps between them.
-pub(super) fn seal(lineage: &Lineage, positions: impl Iterator<Item = u32>) -> Vec<u8> {
+/// The file has at least so many `rows`. Its ids also tell of the records that were refused or left
+/// out, so those rows do not bound them.
+pub(super) fn seal(
+    lineage: &Lineage,
+    rows: u64,
+    positions: impl Iterator<Item = u32>,
+) -> Result<Vec<u8>, FormatError> {
     let mut before = 0;
     let steps = positions.map(|position| {
         let step = i64::from(position) - i64::from(std::mem::replace(&mut before, position));
         (step << 1 ^ step >> 63) as u64
     });
     let lineage = Bytes::from(sealed::compress(lineage));
-    stratum_wire::encode(&(lineage, Packed::new(steps)))
+    if !sealed::can_be_decompressed(&lineage, rows) {
+        return Err(FormatError::Encode(
+            "no reader would accept a lineage so large".into(),
+        ));
+    }
+    Ok(stratum_wire::encode(&(lineage, Packed::new(steps))))
 }
 
 /// Reads a `whole` data file without its entry in the catalog.
@@ -40,15 +53,24 @@ pub fn describe(object: &ObjectName, whole: &Bytes) -> Result<Described, FormatE
     let part = |extent: Extent| verified(object, whole, extent);
     let footer = container::find_footer(whole).map_err(damaged)?;
     let contents: Contents = sealed::open_unlisted(object, whole.len() as u64, &part(footer)?)?;
-    let entry = contents
-        .describe(whole.clone(), footer)
-        .entry(object.clone());
+    let file = contents.describe(whole.clone(), footer);
+    let entry = Entry {
+        token_version: contents.token_version,
+        ..file.entry(object.clone())
+    };
     let (lineage, positions) = open(&part(contents.lineage)?, entry.rows).map_err(damaged)?;
     Ok(Described {
         entry,
         lineage,
+        lineage_at: contents.lineage,
         positions,
     })
+}
+
+/// `bytes` are those at [`Described::lineage_at`], and have been verified.
+pub fn lineage_in(entry: &Entry, bytes: &[u8]) -> Result<Lineage, FormatError> {
+    let opened = open(bytes, entry.rows);
+    opened.map(|it| it.0).map_err(|it| it.of(&entry.object))
 }
 
 /// A flushed file again, as if merged, less the rows that are `repeats`. Those are in the order in
@@ -86,7 +108,7 @@ mod tests {
     #[test]
     fn a_flush_of_any_number_of_rows_can_be_described() {
         let rows = (8 << 20) + 1;
-        let sealed = seal(&Lineage::default(), 0..rows);
+        let sealed = seal(&Lineage::default(), rows.into(), 0..rows).unwrap();
         let (_, positions) = open(&sealed, rows.into()).unwrap();
         assert!(positions.into_iter().eq(0..rows));
         assert!(open(&sealed, 100).is_err());

@@ -86,7 +86,7 @@ pub fn merge_files(
     let cover = (!first.covered).then(Cover::whole);
     let mut outputs = Outputs {
         schema: &schema,
-        lineage: lineage::seal(&lineage, std::iter::empty()),
+        lineage: lineage::seal(&lineage, 0, std::iter::empty())?,
         options,
         cover,
         open: BTreeMap::new(),
