@@ -84,15 +84,15 @@ Its first version failed 14 seeds in error, since it expected a retry's row wher
 `catalog/src/catalog/recovering.rs` lists its steps. Three choices:
 
 - **It never reads the old catalog,** even if that looks sound. A stale one can look sound too, and one path is easier to trust than two.
-- **Its first write is a checkpoint** of a version 2^30 beyond any in the bucket. That makes nodes refuse the old catalog, whatever is left of it, and is where
+- **Its first write is a commit's copy** of a version 2^30 beyond any in the bucket. That makes nodes refuse the old catalog, whatever is left of it. The checkpoint that follows is where
   a second attempt starts. The gap keeps a snapshot's number from ever meaning two things.
 - **A file that is cut is written as a merge** of the original, since a rebuild already ignores merges after its checkpoint.
 
 The command is tested end to end (`accidents::recovery`), and under load by the checker's `lost-catalog`. Its three seeds, 14001 to 14003, all failed until ingesters always asked first, and then passed.
-The simulation has the rebuild, but not the writing.
+The simulation runs all of it too ([accidents.md](accidents.md#copies-suspensions-and-recoveries)).
 
-Not done: it downloads each file of the last quarter
-of an hour whole and holds all their ids in memory, which at 1.9M records a second would be about 80 GB to read and 20 GB to hold (computed). It has not been run at that size.
+It downloads each file of the last quarter of an hour whole, which at 1.9M records a second would be about 80 GB (computed). It has not been run at that size.
+It keeps few of their ids in memory: see [U03](bugs/U03-recover-memory-and-snapshot.md).
 
 ## When more than the catalog is lost
 

@@ -21,7 +21,7 @@ bear the token too. No URL is compared, so other endpoints, mounts and moved sto
 
 A node that cannot write compares the lease instead. That is weaker, so it may only read the catalog, and checks again every 5 s.
 
-The proof holds for the life of the process: an endpoint that is pointed at another bucket under a running node is not noticed.
+An endpoint that is pointed at a copy later is [found out at the next commit](N-endpoint-pointed-at-a-copy.md).
 
 ## Cost
 

@@ -21,7 +21,7 @@ applies its operations again. That is right whether the write was lost or a cras
 ## Cost
 
 One more PUT and one DELETE for each version of the catalog, which is about $13 a month on S3 for each version a second (computed). A commit takes the slower of two PUTs, and its ids are uploaded twice, with up to 16 kB of files' names.
-A takeover makes one more listing, beside the others, and if the old leader died in a write, one more read and write. While the bucket refuses deletes, the copies pile up.
+A takeover makes one more listing, beside the others, and if the old leader died in a write, one more read and write. While the bucket refuses deletes, the copies [pile up](N-copies-of-commits-pile-up.md).
 
 ## Review
 

@@ -16,6 +16,9 @@ Every error of SlateDB's counted as retryable.
 Errors that SlateDB attributes to its data are counted (`catalog/src/system/damage.rs`). One may be a damaged reply. But after four openings in a row have met one, the next fails for good, and names `stratum recover`:
 a starting node exits with 1, and a running one says so in its 503s and tries again after a minute. A compactor that fails so three times in a row logs the same as an error, while the node goes on serving for as long as it can.
 
+Two kinds are known only by the text of the error: a manifest, and a compactor's state, that do not decode. SlateDB 0.18 keeps the type of its errors private, and gives these two the same kinds as its own bugs and a caller's mistakes.
+If a later release changed the text, the node would retry as it did before this fix, and destroy nothing. The end-to-end test damages both objects.
+
 ## Cost
 
 A network that damages replies in four openings in a row stops a starting node, and rests a running one for a minute.

@@ -1,7 +1,7 @@
 # N: A recovered log without a time may expire early
 
-- **State:** partly fixed
-- **Test:** `rebuild::tests::of_two_tries_of_a_request_the_later_is_kept_unless_it_is_damaged`, `rebuild::tests::known_issue_of_two_tries_that_overlapped_the_earlier_stamp_may_be_kept`
+- **State:** fixed
+- **Test:** `rebuild::tests::of_two_tries_the_one_that_was_committed_is_kept`, `of_two_tries_that_overlapped_the_later_stamp_is_kept`, and the oracle of `simulation::salvage`
 
 ## How it showed
 
@@ -9,16 +9,16 @@ The guarantees admitted it. A log without a time is stamped on arrival. If its f
 
 ## Cause
 
-Of two uploads that share a row, the older kept it.
+Of two uploads that share a row, the older kept it. Preferring the newer by name was not enough, since two flushes can overlap.
 
 ## Fix
 
-A file that some merge has read was committed, and keeps its rows. Otherwise the newer upload does. What is left needs the stamp of each request in the lineage, and the choice made by request and not by file.
+The last commit's copy now names [every live file](N-a-flush-lost-with-the-commits.md), so the try that was committed is known, and keeps its rows. The log has the very stamp that it had before.
 
 ## Cost
 
-None.
+None beyond that of those names.
 
 ## Still open
 
-If two tries of a log without a time were being flushed at once, and the catalog is lost before either is merged, `stratum recover` may keep the earlier stamp. The log then expires that much sooner, by about the length of a flush. Give logs a time to avoid it.
+With `commits/` lost too, the recovery exits with 3. It then prefers a file that a merge has read, and else the one with the newer rows, which may hold the earlier stamp of some request.

@@ -42,6 +42,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         Instant::now(),
         Config {
             may_lead: false,
+            checks_uploads: false,
             holds_files: command == ["read"],
             ..Config::default()
         },

@@ -27,6 +27,9 @@ pub struct Config {
     pub new_store: Settings,
     /// Otherwise a place that holds no store is an error.
     pub may_create_store: bool,
+    /// Whether to have the leader look for this node's uploads before it adds them. Only tests that
+    /// commit invented entries go without.
+    pub checks_uploads: bool,
     /// What a leader may spend on ids. An hour of blocks takes about 9 bytes each. With less it
     /// forgets nothing, but late and retried blocks cost reads of the bucket.
     pub id_memory_bytes: usize,
@@ -45,6 +48,7 @@ impl Default for Config {
             holds_files: true,
             new_store: Settings::default(),
             may_create_store: true,
+            checks_uploads: true,
             id_memory_bytes: 256 << 20,
             backlog: Arc::new(|_, _, _| 0),
         }

@@ -58,6 +58,6 @@ pub use catalog::{
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
 pub use protocol::Node;
-pub use rebuild::{Doubt, Upload};
+pub use rebuild::{Doubt, Lineages, Upload};
 pub use settings::Settings;
 pub use state::{Fingerprint, Snapshot, Totals};

@@ -1,6 +1,6 @@
 //! What a node asks of the leader, and what it hears back. Every request may safely be sent twice.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stratum_dedup::{Ids, Known};
@@ -23,8 +23,10 @@ pub struct Call {
     /// The versions that the caller builds on. A leader whose history lacks one does nothing.
     pub known: Vec<Revision>,
     pub request: Request,
+    /// Objects that the request adds. A leader whose bucket lacks one does nothing.
+    pub uploads: Vec<ObjectName>,
 }
-message!(Call { 1 place, 2 known, 3 request });
+message!(Call { 1 place, 2 known, 3 request, 40 uploads });
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -110,7 +112,8 @@ pub enum Reply {
         read_time: Option<Duration>,
         is_in_touch: bool,
     },
-    /// The leader has this other token, so it may be another copy's.
+    /// The leader has this token, and may be another copy's: the caller has another token, or has
+    /// uploaded an object that the leader does not find.
     Elsewhere(u64),
     Object(Option<Bytes>),
     /// The store has been restored or recovered since the caller last heard of it.
@@ -246,6 +249,20 @@ oneof!(Change {
     4 Rederive(object),
     5 Withdraw(object),
 });
+
+impl Change {
+    /// The new objects that it adds.
+    pub fn uploads(&self) -> Vec<ObjectName> {
+        let (added, removed) = match self {
+            Self::Commit { entry, .. } => (entry.as_slice(), &[][..]),
+            Self::Swap { remove, add } => (&add[..], &remove[..]),
+            Self::Rederive(_) | Self::SetRetention(_) | Self::Withdraw(_) => return Vec::new(),
+        };
+        let removed: HashSet<_> = removed.iter().map(|it| &it.object).collect();
+        let added = added.iter().map(|it| &it.object);
+        added.filter(|it| !removed.contains(it)).cloned().collect()
+    }
+}
 
 /// What became of an operation. The ledger keeps it, to answer a copy alike.
 #[derive(Clone, Debug, PartialEq, Eq)]

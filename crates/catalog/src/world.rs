@@ -58,12 +58,15 @@ pub trait Bucket: Send + Sync {
     /// `None` if the condition did not hold, which this write's own hidden first attempt may have
     /// caused.
     async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>>;
+    async fn has(&self, object: &ObjectName) -> Result<bool>;
     /// Every data file, index and rollup.
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>>;
     /// The data file whose name holds the highest version.
     async fn newest_data_file(&self) -> Result<Option<ObjectName>>;
     /// The paths in a folder of a few control objects, in order.
     async fn list(&self, folder: &str) -> Result<Vec<String>>;
+    /// Those that sort `after` a path, however many come before it.
+    async fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>>;
     /// Deletes a control object, if it is there.
     async fn remove(&self, path: &str) -> Result<()>;
     async fn delete(&self, objects: &[ObjectName]) -> Result<()>;
@@ -76,6 +79,10 @@ pub trait Bucket: Send + Sync {
     /// Fences every ledger that was opened before: what they wrote is visible in this one, or never
     /// will be anywhere. Gives up after [`OPEN_TIMEOUT`], unless it is getting through a long log.
     async fn open_ledger(&self, now: Nanos, permit: Arc<dyn Permit>) -> Result<Arc<dyn Ledger>>;
+    /// Sets the ledger aside, and gives the one of `version` an empty place. Returns where the old
+    /// one now is, if there was one.
+    async fn replace_ledger(&self, version: Version, permit: &dyn Permit)
+    -> Result<Option<String>>;
     fn id_segments(&self) -> Arc<dyn SegmentStore>;
     fn folder(&self) -> Option<&Path>;
     /// Fails if the store is a folder that is no longer at its path.

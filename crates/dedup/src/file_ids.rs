@@ -12,7 +12,11 @@
 //! Under the id of a request or a block, places count the refused records too, since two tries of
 //! it may have had different ones refused.
 
-use std::{collections::HashMap, iter::repeat, ops::Range};
+use std::{
+    collections::HashMap,
+    iter::repeat,
+    ops::{Range, RangeInclusive},
+};
 
 use bytes::Bytes;
 use itertools::{Itertools, izip};
@@ -48,8 +52,10 @@ struct RequestIds {
     refused: Vec<u32>,
     /// Of every row, unless no part needs them and no stamped row can expire before the others.
     details: Rows,
+    /// The first and last of [`Identity::accepted`], if any record was refused. Legacy files lack it.
+    accepted: Option<(Nanos, Nanos)>,
 }
-message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details });
+message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted });
 
 /// A request's parts, after its own id as if that were a block's. Their groups are not kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -195,6 +201,8 @@ impl FileIds {
                 ids: Parts(own.into_iter().chain(parts).collect()),
                 refused: request.refused.clone(),
                 details: Rows(details.unwrap_or_default()),
+                accepted: (!request.refused.is_empty())
+                    .then(|| request.accepted.clone().into_inner()),
             }
         };
         let requests = izip!(requests, &selection.kept_rows, &selection.equal_rows);
@@ -212,12 +220,22 @@ impl FileIds {
 
     /// All that the file's commit stored, or found to be stored.
     pub fn to_ids(&self) -> Ids {
+        self.to_ids_beside(&Ids::default())
+    }
+
+    /// The same, for a file that is kept beside another try of its requests, which it did not know of.
+    /// Its receipts also cover what those that are `stored` do.
+    pub fn to_ids_beside(&self, stored: &Ids) -> Ids {
         Ids::from_fn(|wanted| {
             let items = self.requests.iter().flat_map(|request| {
                 let parts = request.ids.0.iter().filter(move |part| part.kind == wanted);
-                parts.map(|part| match part.kind {
-                    IdKind::Request => (part.id, Some(request.receipt)),
-                    IdKind::Block | IdKind::Record => part.item(&request.details.0),
+                parts.map(move |part| {
+                    let (id, own) = match part.kind {
+                        IdKind::Request => (part.id, Some(request.receipt)),
+                        IdKind::Block | IdKind::Record => part.item(&request.details.0),
+                    };
+                    let unite = |own| stored[wanted].get(id)?.1?.united(own, &request.accepted());
+                    (id, own.and_then(unite).or(own))
                 })
             });
             items.chain(self.revised[wanted].iter()).collect()
@@ -254,6 +272,15 @@ fn needs_details(part: &Part) -> bool {
 }
 
 impl RequestIds {
+    /// No record of these times was refused.
+    fn accepted(&self) -> RangeInclusive<Nanos> {
+        match self.accepted {
+            Some((first, last)) => first..=last,
+            None if self.refused.is_empty() => Nanos::MIN..=Nanos::MAX,
+            None => self.receipt.oldest_row..=self.receipt.newest_row,
+        }
+    }
+
     fn is_kept(&self, row: usize) -> bool {
         self.kept.get(row).is_none_or(|&is_kept| is_kept)
     }
@@ -277,18 +304,21 @@ impl RequestIds {
     }
 }
 
-/// For each id of some files: at which of its places those files hold a row.
+/// For each of some ids: at which of its places the files that were added hold a row.
 pub struct HeldRows {
     dropped_before: Nanos,
     by_id: HashMap<(IdKind, Id), Vec<bool>>,
 }
 
 impl HeldRows {
-    /// Rows before `dropped_before` count as not held.
-    pub fn new(dropped_before: Nanos) -> Self {
+    /// It follows only the ids of `files`, so others take no memory when they are added. Rows before
+    /// `dropped_before` count as not held.
+    pub fn of_ids_in(files: &[FileIds], dropped_before: Nanos) -> Self {
+        let requests = files.iter().flat_map(|file| &file.requests);
+        let parts = requests.flat_map(|request| &request.ids.0);
         Self {
             dropped_before,
-            by_id: HashMap::new(),
+            by_id: parts.map(|it| ((it.kind, it.id), Vec::new())).collect(),
         }
     }
 
@@ -315,7 +345,9 @@ impl HeldRows {
                 row.is_some_and(|row| row.time < self.dropped_before)
             };
             for part in &request.ids.0 {
-                let of_id = self.by_id.entry((part.kind, part.id)).or_default();
+                let Some(of_id) = self.by_id.get_mut(&(part.kind, part.id)) else {
+                    continue;
+                };
                 for (row, place) in request.places(part) {
                     of_id.resize(of_id.len().max(place + 1), false);
                     of_id[place] |= held[row] || (request.is_kept(row) && !is_gone(row));
@@ -328,7 +360,7 @@ impl HeldRows {
     fn held_of(&self, request: &RequestIds) -> Vec<bool> {
         let known = request.ids.0.iter().filter_map(|part| {
             let of_id = self.by_id.get(&(part.kind, part.id))?;
-            Some((part, of_id))
+            (!of_id.is_empty()).then_some((part, of_id))
         });
         let pairs = known.clone().filter(|(part, _)| part.shape == Shape::Pair);
         let mut is_in_piece = vec![false; request.rows as usize];
@@ -353,8 +385,7 @@ mod tests {
 
     /// Each file is a request, and what was stored when it was flushed. Its repeats are marked `-`.
     fn check(files: &[(&str, &str)], expected: &[&str]) {
-        let mut held = HeldRows::new(Nanos::MIN);
-        let marks = files.iter().map(|(request, stored)| {
+        let files = files.iter().map(|(request, stored)| {
             let stored = Selection::of(&[&identity(stored)], &Ids::default()).ids;
             let requests = [&identity(request)];
             let file = FileIds::of(&requests, &Selection::of(&requests, &stored), None);
@@ -362,7 +393,12 @@ mod tests {
                 stratum_wire::decode(&stratum_wire::encode(&file)).as_ref(),
                 Ok(&file)
             );
-            let repeats = held.add(&file);
+            file
+        });
+        let files = files.collect_vec();
+        let mut held = HeldRows::of_ids_in(&files, Nanos::MIN);
+        let marks = files.iter().map(|file| {
+            let repeats = held.add(file);
             repeats
                 .iter()
                 .map(|&it| if it { '-' } else { '+' })

@@ -77,17 +77,19 @@ impl Receipt {
             return self;
         }
         let new = Self::of(rows);
+        self.united(new, accepted).unwrap_or(new)
+    }
+
+    /// What this and `new` cover, if the try of `new` refused no record within `accepted`. `None` if a
+    /// record that both tries refused may lie between theirs, and so would pass for stored.
+    pub(crate) fn united(self, new: Self, accepted: &RangeInclusive<Nanos>) -> Option<Self> {
         let has_gap = *accepted.start() > self.newest_row.saturating_add(1)
             || *accepted.end() < self.oldest_row.saturating_sub(1);
-        if has_gap {
-            // A record that both tries refused may lie between theirs, and must not pass for stored.
-            return new;
-        }
-        Self {
+        (!has_gap).then(|| Self {
             oldest_row: self.oldest_row.min(new.oldest_row),
             newest_row: self.newest_row.max(new.newest_row),
             ..self
-        }
+        })
     }
 
     /// Of two receipts for one id, the one for which this is greater is the later. It is either a

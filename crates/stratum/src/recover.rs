@@ -1,17 +1,17 @@
 //! `stratum recover`: the catalog does the work, and this reads data files for it and reports.
 
-use std::{fmt::Display, process::ExitCode, sync::Arc, time::Duration};
+use std::{collections::HashMap, fmt::Display, process::ExitCode, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use stratum_catalog::{
-    CatalogError, DataFiles, InDoubt, Opened, Progress, Recovery, Result, Upload,
+    CatalogError, DataFiles, InDoubt, Lineages, Opened, Progress, Recovery, Result, Upload,
 };
 use stratum_format::{FormatError, verify_checksums};
-use stratum_model::{Entry, Kind, ObjectName};
-use stratum_store::{Store, without_echo};
+use stratum_model::{Entry, Extent, Kind, ObjectName};
+use stratum_store::{Reads, Store, without_echo};
 use tokio::time::Instant;
 
 use crate::flags::STORE_DEFAULT;
@@ -27,8 +27,8 @@ pub struct Args {
     /// The store. No node may be running on it
     #[arg(long, env = "STRATUM_STORE", value_name = "URL", default_value = STORE_DEFAULT)]
     store: String,
-    /// Goes on even if data files or checkpoints are lost too, and keeps every record that any sound
-    /// file holds. Some may then be there twice, in which case it exits with 3
+    /// Goes on even if data files, checkpoints or commits/ are lost too, and keeps every record that
+    /// any sound file holds. If some may then be missing or there twice, it exits with 3
     #[arg(long)]
     keep_all: bool,
 }
@@ -51,7 +51,8 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         true => InDoubt::KeepAll,
         false => InDoubt::Stop,
     };
-    let recovery = stratum_catalog::recover(store.clone(), &Files(store), in_doubt, &show).await?;
+    let files = Files(store.clone(), Mutex::default());
+    let recovery = stratum_catalog::recover(store, &files, in_doubt, &show).await?;
     report(&recovery);
     Ok(match recovery.doubts.is_empty() {
         true => ExitCode::SUCCESS,
@@ -86,8 +87,10 @@ fn report(recovery: &Recovery) {
         println!(
             "The retention is {retention}, which hides nothing, because commits/ does not say what it last was. Set it with `stratum retention`."
         );
+    }
+    if recovery.checkpoint.is_none() && !recovery.doubts.is_empty() {
         println!(
-            "Nor does it say how many records there were, so the loss of a data file that no checkpoint or merge names would go unnoticed."
+            "A lost checkpoint may have held the ids of the last minutes' requests. If so, their retries will be stored again."
         );
     }
     if recovery.has_new_settings {
@@ -128,7 +131,8 @@ fn list(heading: &str, objects: &[impl Display]) {
     }
 }
 
-struct Files(Store);
+/// With the place of the lineage in each file that has been opened.
+struct Files(Store, Mutex<HashMap<ObjectName, Extent>>);
 
 fn unavailable(error: impl ToString) -> CatalogError {
     CatalogError::Unavailable(without_echo(&error.to_string()))
@@ -148,12 +152,23 @@ impl Files {
 }
 
 #[async_trait]
+impl Lineages for Files {
+    async fn ids(&self, Upload { entry, .. }: &Upload) -> Result<Bytes> {
+        let (extents, reads) = ([self.1.lock()[&entry.object]], Reads::default());
+        let read = self.0.read_uncached(&entry.object, &extents, &reads).await;
+        let lineage = stratum_format::lineage_in(entry, &read.map_err(unavailable)?[0]);
+        Ok(lineage.map_err(unusable)?.ids)
+    }
+}
+
+#[async_trait]
 impl DataFiles for Files {
     async fn open(&self, file: &ObjectName) -> Result<Opened> {
         let mut upload = None;
         for _ in 0..ATTEMPTS {
             let whole = self.download(file).await?;
             let checked = stratum_format::describe(file, &whole).and_then(|described| {
+                self.1.lock().insert(file.clone(), described.lineage_at);
                 let (entry, lineage) = (Arc::new(described.entry), described.lineage);
                 verify_checksums(&upload.insert(Upload { entry, lineage }).entry, &whole).map(drop)
             });

@@ -279,6 +279,7 @@ impl Server {
             roles: roles.map(Role::name).collect(),
             may_lead: flags.has(Role::Catalog),
             may_create_store: true,
+            checks_uploads: true,
             holds_files: flags.roles.iter().any(|role| *role != Role::Ingest),
             new_store: Settings {
                 retention: flags.retention,

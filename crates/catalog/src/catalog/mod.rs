@@ -5,6 +5,8 @@ mod clock;
 mod handle;
 mod health;
 mod holding;
+mod last_commit;
+mod recovered_ids;
 mod recovering;
 mod status;
 #[cfg(test)]
@@ -15,6 +17,8 @@ pub use claiming::Claim;
 pub use clock::Clock;
 pub use handle::Catalog;
 pub use holding::Holder;
+#[cfg(test)]
+pub(crate) use recovering::recover_in;
 pub use recovering::{DataFiles, InDoubt, Opened, Progress, Recovery, recover};
 pub use status::Status;
 pub use writing::{CommitOutcome, Committed, SwapOutcome};

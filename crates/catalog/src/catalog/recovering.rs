@@ -5,10 +5,11 @@
 //! 2. Work out the live files and the stored ids, from the newest checkpoint and the uploads since
 //!    (`rebuild`). If that leaves a doubt, stop, unless told to go on. Nothing has changed so far.
 //! 3. Files that repeat some rows of another are written again without them.
-//! 4. Save the outcome as a commit's copy and a checkpoint, of a version far beyond any in the
-//!    bucket. From here on nodes refuse the old catalog as out of date, and a second attempt starts
-//!    from this outcome.
-//! 5. Move the old catalog aside, and write the new one under a path of its own, its head last.
+//! 4. Write a commit's copy, of a version far beyond any in the bucket. From here on nodes refuse
+//!    the old catalog as out of date.
+//! 5. Gather the ids (`recovered_ids`), and save the outcome as a checkpoint. A second attempt starts
+//!    from that.
+//! 6. Move the old catalog aside, and write the new one under a path of its own, its head last.
 //!    Nodes refuse a catalog without a head too.
 //!
 //! So it can be killed at any step and run again. It deletes no data file: those that it leaves out
@@ -25,16 +26,20 @@ use stratum_net::Peers;
 use stratum_store::Store;
 use tokio::time::sleep;
 
+use super::{last_commit::LastCommit, recovered_ids::RecoveredIds};
 use crate::{
     config::Config,
     election::{self, Claim, Elector, Found},
     error::{CatalogError, Result},
     leader::{self, CommitCopy, CopyName, Leadership, Mark, Surroundings, UNKNOWN_PATH, rows},
-    rebuild::{Checkpoint, Doubt, Survey, Upload, files_to_open, files_to_search, rebuild},
+    rebuild::{
+        Checkpoint, Doubt, Flushed, Lineages, Survey, Upload, files_to_open, files_to_search,
+        rebuild,
+    },
     settings::Settings,
     state::{Head, Position, Record, State, Timeline},
-    system::{ClusterManifest, Process, StoreBucket, replace_ledger},
-    world::{Batch, Bucket, Condition},
+    system::{ClusterManifest, Process, StoreBucket},
+    world::{Batch, Bucket, Condition, Ledger},
 };
 
 /// Ten years. It stands in for a retention that is not known, and so must hide nothing, now or later.
@@ -50,7 +55,7 @@ const RECORDS_PER_WRITE: usize = 50_000;
 
 /// What a recovery needs done to data files, of whose insides the catalog knows nothing.
 #[async_trait]
-pub trait DataFiles: Send + Sync {
+pub trait DataFiles: Lineages {
     /// Reads all of the file.
     async fn open(&self, file: &ObjectName) -> Result<Opened>;
     /// Uploads as `output` the rows of `input` that are not `repeats`. Its lineage must be that of
@@ -118,17 +123,26 @@ pub async fn recover(
     in_doubt: InDoubt,
     progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<Recovery> {
-    let bucket = Arc::new(StoreBucket::new(store.clone()));
-    let manifest = ClusterManifest::find(&*bucket).await?;
-    let known_settings = manifest.as_ref().map(|it| it.settings);
     let around = Surroundings {
         host: Arc::new(Process::new(Peers::new(""))),
-        bucket,
+        bucket: Arc::new(StoreBucket::new(store)),
         replica: Arc::default(),
         config: Arc::new(Config::default()),
-        settings: known_settings.unwrap_or_default(),
+        settings: Settings::default(),
         is_new_store: false,
     };
+    recover_in(around, files, in_doubt, progress).await
+}
+
+pub(crate) async fn recover_in(
+    mut around: Surroundings,
+    files: &dyn DataFiles,
+    in_doubt: InDoubt,
+    progress: &(dyn Fn(Progress) + Sync),
+) -> Result<Recovery> {
+    let manifest = ClusterManifest::find(&*around.bucket).await?;
+    let known_settings = manifest.as_ref().map(|it| it.settings);
+    around.settings = known_settings.unwrap_or_default();
     if manifest.is_none() && around.bucket.objects().try_next().await?.is_none() {
         return Err(CatalogError::no_store());
     }
@@ -148,21 +162,32 @@ pub async fn recover(
         progress(Progress::Writing);
         let now = bucket.now().await?;
         let state = rebuilt.state(&remains, &around, settings, now);
-        drop(remains);
         let (version, epoch) = (state.version(), around.host.random());
-        let folded = (rebuilt.segments).fold(bucket.id_segments(), version, around.host.random());
-        folded.await.map_err(CatalogError::unavailable)?;
         leadership.until_valid().await?;
         // It fails if the two copies are of different stores, so the old catalog must still work.
         let manifest = manifest.unwrap_or_else(|| ClusterManifest::new(settings));
         manifest.restore(bucket).await?;
-        let copy = CommitCopy::of(state.head(), settings, now);
+        let mut copy = CommitCopy::of(state.head(), settings, now);
+        copy.has_doubts = !rebuilt.recovery.doubts.is_empty();
+        remains.last_commit.hand_on(&mut copy);
         CopyName { version, epoch }.write(bucket, &copy).await?;
-        Checkpoint::save(bucket, &state, rebuilt.ids.clone(), settings).await?;
-        rebuilt.recovery.set_aside = replace_ledger(&store, version, &*leadership).await?;
+
+        let segments = remains.segments.clone();
+        let ids = RecoveredIds::new(&around, segments, remains.newest, remains.dropped_before());
+        let saved = remains.checkpoint.as_ref().map_or(&[][..], |it| &it.ids);
+        let (segments, ids) = ids.add_all(saved, &rebuilt.flushed, files).await?;
+        let mut segments = Arc::unwrap_or_clone(segments);
+        let folded = segments.fold(bucket.id_segments(), version, around.host.random());
+        folded.await.map_err(CatalogError::unavailable)?;
+        leadership.until_valid().await?;
+        Checkpoint::save(bucket, &state, ids.clone(), settings).await?;
+        let mut recovery = rebuilt.recovery;
+        recovery.set_aside = bucket.replace_ledger(version, &*leadership).await?;
         // Its times are in the lost catalog's uptime.
         bucket.remove(UNKNOWN_PATH).await?;
-        rebuilt.write(&around, &leadership, &state, now).await
+        let ledger = bucket.open_ledger(now, leadership.clone()).await?;
+        write(&*ledger, &state, &segments, ids).await?;
+        Ok(recovery)
     };
     let outcome = tokio::select! {
         biased;
@@ -202,10 +227,7 @@ struct Remains {
     damaged: Vec<String>,
     /// The highest version of which there is any trace.
     newest: Version,
-    /// The sound copies of the highest commit. Only a deposed leader's attempt makes a second.
-    last_commits: Vec<CommitCopy>,
-    /// Whether those tell of the last version that anybody has seen.
-    is_current: bool,
+    last_commit: LastCommit,
 }
 
 impl Remains {
@@ -230,24 +252,20 @@ impl Remains {
             .chain(last_copied)
             .chain(Checkpoint::newest_version(bucket).await?)
             .fold(version_min, Ord::max);
-        let (mut last_commits, mut is_current) = (Vec::new(), last_copied == Some(newest));
-        for name in copies.iter().filter(|it| Some(it.version) == last_copied) {
-            let copy = name.read(bucket).await?;
-            is_current &= copy.is_some();
-            last_commits.extend(copy);
-        }
+        let last_commit = LastCommit::read(bucket, &copies, newest, checkpoint.as_ref()).await?;
         let present = objects.into_iter().filter(|it| it.kind == Kind::Data);
         Ok(Self {
             checkpoint,
             survey: Survey {
                 present: present.collect(),
+                committed: last_commit.committed(),
+                knows_all_commits: last_commit.names_all_files(),
                 ..Survey::default()
             },
             segments,
             damaged,
             newest,
-            last_commits,
-            is_current,
+            last_commit,
         })
     }
 
@@ -261,7 +279,7 @@ impl Remains {
         loop {
             let mut to_open = files_to_open(checkpoint, &self.survey);
             if to_open.is_empty() && in_doubt == InDoubt::KeepAll {
-                to_open = files_to_search(checkpoint, &self.survey, self.dropped_before())?;
+                to_open = files_to_search(checkpoint, &self.survey, self.dropped_before());
             }
             if to_open.is_empty() {
                 return Ok(());
@@ -274,7 +292,9 @@ impl Remains {
                 if is_damaged || upload.is_none() {
                     self.survey.damaged.insert(file);
                 }
-                self.survey.uploads.extend(upload);
+                self.survey
+                    .uploads
+                    .extend(upload.map(Upload::without_ids).transpose()?);
                 done += 1;
                 progress(Progress::Reading { files: done, of });
             }
@@ -283,59 +303,50 @@ impl Remains {
 
     /// It only grows, so an old checkpoint's is safe.
     fn dropped_before(&self) -> Nanos {
-        let copied = self.last_commits.iter().map(|it| it.dropped_before).min();
+        let copied = self
+            .last_commit
+            .copies
+            .iter()
+            .map(|it| it.dropped_before)
+            .min();
         let saved = self.checkpoint.iter().map(|it| it.dropped_before);
         saved
-            .chain(copied.filter(|_| self.is_current))
+            .chain(copied.filter(|_| self.last_commit.is_current))
             .fold(Nanos::MIN, Ord::max)
-    }
-
-    /// A flushed file that is lost before its merge leaves no trace but in the last commit. `found`
-    /// may include rows that were never committed, so the count alone could miss it.
-    fn losses(&self, found: u64) -> Vec<Doubt> {
-        let named = self.last_commits.iter().flat_map(|it| &it.unmerged);
-        let missing = named
-            .filter(|it| !self.survey.present.contains(it))
-            .unique();
-        let mut doubts = missing.cloned().map(Doubt::Missing).collect_vec();
-        let expected = self.last_commits.iter().map(|it| it.rows).min();
-        let expected = expected.filter(|it| found < *it);
-        doubts.extend(expected.map(|expected| Doubt::Shortfall { expected, found }));
-        doubts
     }
 
     /// They never change.
     fn settings(&self) -> Option<Settings> {
-        let copied = self.last_commits.first().map(|it| it.settings);
+        let copied = self.last_commit.copies.first().map(|it| it.settings);
         copied.or(self.checkpoint.as_ref().and_then(|it| it.settings))
     }
 }
 
 /// All that goes into the new catalog.
-struct Rebuilt {
+struct Rebuilt<'a> {
     recovery: Recovery,
-    segments: Manifest,
-    /// Those that may not be in the segments.
-    ids: Vec<Ids>,
+    flushed: Flushed<'a>,
 }
 
-impl Rebuilt {
+impl<'a> Rebuilt<'a> {
     async fn from(
-        remains: &Remains,
+        remains: &'a Remains,
         around: &Surroundings,
         files: &dyn DataFiles,
         in_doubt: InDoubt,
     ) -> Result<Self> {
         let (checkpoint, survey) = (remains.checkpoint.as_ref(), &remains.survey);
-        let mut plan = rebuild(checkpoint, survey, remains.dropped_before())?;
-        if remains.is_current && plan.doubts.is_empty() {
-            plan.doubts = remains.losses(plan.rows_found());
+        let mut plan = rebuild(checkpoint, survey, files, remains.dropped_before()).await?;
+        if !remains.last_commit.is_current {
+            plan.doubts.push(Doubt::CommitsLost);
+        } else if plan.doubts.is_empty() {
+            plan.doubts = (remains.last_commit).losses(checkpoint, survey, plan.rows_found());
         }
         if in_doubt == InDoubt::Stop && !plan.doubts.is_empty() {
             return Err(refusal(&plan.doubts));
         }
+        plan.keep_uncommitted_if_in_doubt();
 
-        let ids = plan.ids(checkpoint)?;
         let checkpoint = checkpoint.filter(|_| !plan.ignores_checkpoint);
         let mut recovery = Recovery {
             version: Version(remains.newest.0.saturating_add(Version::RECOVERY_GAP)),
@@ -375,9 +386,8 @@ impl Rebuilt {
             }
         }
         Ok(Self {
-            ids,
             recovery,
-            segments: remains.segments.clone(),
+            flushed: plan.flushed,
         })
     }
 
@@ -392,9 +402,9 @@ impl Rebuilt {
         let Recovery {
             version, ref live, ..
         } = self.recovery;
-        let copied = remains.last_commits.iter().map(|it| it.retention);
+        let copied = remains.last_commit.copies.iter().map(|it| it.retention);
         let mut retention = copied.max().unwrap_or_default();
-        if !remains.is_current {
+        if !remains.last_commit.is_current {
             let oldest = live.iter().map(|it| it.times.hull().min);
             let days = now.saturating_sub(oldest.fold(now, Ord::min)) / DAY + 366;
             let saved = remains.checkpoint.iter().map(|it| it.retention);
@@ -426,43 +436,37 @@ impl Rebuilt {
             ..Head::clone(state.head())
         }));
         self.recovery.retention = retention;
-        self.recovery.is_retention_known = remains.is_current;
+        self.recovery.is_retention_known = remains.last_commit.is_current;
         state
     }
+}
 
-    async fn write(
-        self,
-        around: &Surroundings,
-        leadership: &Arc<Leadership>,
-        state: &State,
-        now: Nanos,
-    ) -> Result<Recovery> {
-        let ledger = around.bucket.open_ledger(now, leadership.clone()).await?;
-        let records = state.records_from(Position::FIRST).collect_vec();
-        let records = records.chunks(RECORDS_PER_WRITE).map(|records| {
-            let row = |it: &&Record| (rows::record_key(it.position()), Some(rows::encode(*it)));
-            records.iter().map(row).collect()
-        });
-        // As if versions of the gap had added them.
-        let first = state.version().0 - self.ids.len() as u64;
-        let packs = self.ids.into_iter().zip(first..).map(|(ids, version)| {
-            let pack = Pack {
-                version: Version(version),
-                ids,
-            };
-            (rows::id_pack_key(pack.version), Some(rows::encode(&pack)))
-        });
-        let last = Batch::from([
-            (rows::ID_MANIFEST_KEY, Some(rows::encode(&self.segments))),
-            (rows::HEAD_KEY, Some(rows::encode(&**state.head()))),
-        ]);
-        let batches = records.chain([packs.collect(), last]);
-        for batch in batches.filter(|batch: &Batch| !batch.is_empty()) {
-            ledger.write(batch).await?;
-        }
-        ledger.close().await;
-        Ok(self.recovery)
+async fn write(
+    ledger: &dyn Ledger,
+    state: &State,
+    segments: &Manifest,
+    ids: Vec<Ids>,
+) -> Result<()> {
+    let records = state.records_from(Position::FIRST).collect_vec();
+    for records in records.chunks(RECORDS_PER_WRITE) {
+        let row = |it: &&Record| (rows::record_key(it.position()), Some(rows::encode(*it)));
+        ledger.write(records.iter().map(row).collect()).await?;
     }
+    // As if the last versions of the gap had added them.
+    let first = state.version().0 - ids.len() as u64;
+    let packs = ids.into_iter().zip(first..).map(|(ids, version)| {
+        let pack = Pack {
+            version: Version(version),
+            ids,
+        };
+        (rows::id_pack_key(pack.version), Some(rows::encode(&pack)))
+    });
+    let mut last = Batch::from_iter(packs);
+    last.insert(rows::ID_MANIFEST_KEY, Some(rows::encode(segments)));
+    last.insert(rows::HEAD_KEY, Some(rows::encode(&**state.head())));
+    ledger.write(last).await?;
+    ledger.close().await;
+    Ok(())
 }
 
 fn refusal(doubts: &[Doubt]) -> CatalogError {
@@ -473,8 +477,8 @@ fn refusal(doubts: &[Doubt]) -> CatalogError {
     CatalogError::Unusable(format!(
         "more than its catalog is lost, so a recovery could lack records or hold some twice:\n  {}\n\
          Nothing has been changed. If the bucket keeps versions, or there is a backup, put back \
-         those files and the newest object of checkpoints/, and run this again. Otherwise run it \
-         with --keep-all, which keeps every record that any sound file holds, even if twice",
+         those files and the newest objects of checkpoints/ and commits/, and run this again. \
+         Otherwise run it with --keep-all, which keeps every record that any sound file holds, even if twice",
         lines.join("\n  ")
     ))
 }

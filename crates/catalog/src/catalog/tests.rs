@@ -25,6 +25,7 @@ async fn join(store: &Store, config: Config) -> Catalog {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config = Config {
         advertise: listener.local_addr().unwrap().to_string(),
+        checks_uploads: false,
         ..config
     };
     let catalog = Catalog::start(store.clone(), config, CancellationToken::new())

@@ -202,6 +202,12 @@ impl Renewal<'_> {
                 return Ok(leadership.is_valid());
             }
         };
+        if content.serial < self.sound_serial && asked > self.landed {
+            tracing::warn!(
+                "the lease has gone back: the store was restored, or is now another copy"
+            );
+            return Ok(false);
+        }
         if content.serial > self.sound_serial {
             let is_probed = is_write && self.lease.begins.is_some() && leadership.is_confirmed();
             if !leadership.is_valid() && !is_probed {

@@ -28,7 +28,9 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use stratum_model::{Kind, ObjectName, Version};
 
-use super::{clocks::Clocks, ids::StoredIds, surroundings::Surroundings};
+use super::{
+    clocks::Clocks, commit_copy::CommitCopies, ids::StoredIds, surroundings::Surroundings,
+};
 use crate::{
     error::Result,
     identity,
@@ -96,7 +98,7 @@ impl Collector {
         }
     }
 
-    pub async fn sweep(&mut self, state: State) -> Result<()> {
+    pub async fn sweep(&mut self, state: State, copies: &CommitCopies) -> Result<()> {
         let floor = state.head().timeline.commit_floor;
         // Each with whether the listing has shown it.
         let (mut retained, mut removed) = (HashMap::new(), Vec::new());
@@ -117,6 +119,7 @@ impl Collector {
         if !removed.is_empty() {
             let (ids, settings) = (self.ids.archive_through(floor).await, self.around.settings);
             Checkpoint::save(&*self.around.bucket, &state, ids, settings).await?;
+            copies.rely_on_checkpoint(state.version());
         }
         let deleted = self.delete_removed(&state, removed).await;
         // Entries must not pile up while the bucket refuses to delete. Their objects become

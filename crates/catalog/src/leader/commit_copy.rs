@@ -13,6 +13,10 @@
 //! Invariant: every version that anybody has seen has a copy, or a later one has. So the highest copy
 //! is out of date if any object's name holds a later version. Otherwise it tells `stratum recover`
 //! the retention, and which files and how many records there must be.
+//!
+//! Invariant: every live data file is named by the newest checkpoint, by the highest copy, or by an
+//! earlier copy that it refers to. When a copy has named many files, it is kept until the next
+//! checkpoint, and later ones refer to it in place of those files.
 
 use std::{
     sync::{
@@ -46,7 +50,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Bytes can be damaged on their way, too.
 const READS_MAX: usize = 3;
 /// Half a minute of flushes, or 16 kB of a copy. Compaction takes them within ten seconds.
-const UNMERGED_MAX: usize = 512;
+const FILES_MAX: usize = if cfg!(test) { 8 } else { 512 };
 /// Superseded copies that wait for their removal. Any others are left to the next sweep.
 const SUPERSEDED_MAX: usize = 32;
 
@@ -63,10 +67,16 @@ pub struct CommitCopy {
     pub dropped_before: Nanos,
     /// Of the live data files.
     pub rows: u64,
-    /// The newest flushed files that no merge has taken yet, and so no other file names.
-    pub unmerged: Vec<ObjectName>,
+    /// The live data files that are in neither `earlier` nor `checkpoint`.
+    pub files: Vec<ObjectName>,
+    pub earlier: Vec<CopyName>,
+    pub checkpoint: Option<Version>,
+    /// Whether the version is that of a recovery which could not be sure of its outcome.
+    pub has_doubts: bool,
+    /// Otherwise `files` are only some of those, as in a legacy copy.
+    pub names_all_files: bool,
 }
-message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 unmerged });
+message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files });
 
 impl CommitCopy {
     /// With no operations or files.
@@ -78,7 +88,11 @@ impl CommitCopy {
             retention: head.retention,
             dropped_before: head.timeline.dropped_before(),
             rows: head.totals.rows,
-            unmerged: Vec::new(),
+            files: Vec::new(),
+            earlier: Vec::new(),
+            checkpoint: None,
+            has_doubts: false,
+            names_all_files: false,
         }
     }
 }
@@ -89,11 +103,20 @@ pub struct CopyName {
     pub version: Version,
     pub epoch: u64,
 }
+message!(CopyName { 1 version, 2 epoch });
 
 impl CopyName {
     /// Lowest first.
     pub async fn list(bucket: &dyn Bucket) -> Result<Vec<Self>> {
         let paths = bucket.list(FOLDER).await?;
+        Ok(paths.iter().filter_map(|path| Self::parse(path)).collect())
+    }
+
+    /// Those of `version` and above. The others pile up while the bucket refuses deletes.
+    pub async fn list_from(bucket: &dyn Bucket, version: Version) -> Result<Vec<Self>> {
+        let paths = bucket
+            .list_after(FOLDER, &format!("{FOLDER}/{:020}", version.0))
+            .await?;
         Ok(paths.iter().filter_map(|path| Self::parse(path)).collect())
     }
 
@@ -151,13 +174,28 @@ pub struct CommitCopies {
     stored: Watched<Vec<CopyName>>,
     /// Whether the bucket may hold others, which only a listing will find.
     has_leftovers: AtomicBool,
-    /// Oldest first, as of a version.
-    unmerged: Mutex<(Vec<Arc<Entry>>, Option<Version>)>,
+    named: Mutex<Named>,
+}
+
+/// What names the data files that are live at a version. See [`CommitCopy::files`].
+#[derive(Default)]
+struct Named {
+    through: Option<Version>,
+    /// Each with the version that added it.
+    files: Vec<(Version, Arc<Entry>)>,
+    earlier: Vec<CopyName>,
+    checkpoint: Option<Version>,
 }
 
 impl CommitCopies {
-    /// `found` are those in the bucket, lowest first.
-    pub fn new(around: Surroundings, epoch: u64, opened: Nanos, found: &[CopyName]) -> Self {
+    /// `found` are the highest in the bucket, lowest first, and `checkpoint` is its newest.
+    pub fn new(
+        around: Surroundings,
+        epoch: u64,
+        opened: Nanos,
+        found: &[CopyName],
+        checkpoint: Option<Version>,
+    ) -> Self {
         let stored = Watched::<Vec<_>>::default();
         stored.update(|it| it.extend(found.rchunks(SUPERSEDED_MAX).next().unwrap_or_default()));
         Self {
@@ -165,8 +203,11 @@ impl CommitCopies {
             epoch,
             opened,
             stored,
-            unmerged: Mutex::default(),
-            has_leftovers: (found.len() > SUPERSEDED_MAX).into(),
+            named: Mutex::new(Named {
+                checkpoint,
+                ..Named::default()
+            }),
+            has_leftovers: (!found.is_empty()).into(),
         }
     }
 
@@ -200,25 +241,38 @@ impl CommitCopies {
     /// `state` is what the `operations` lead to.
     pub async fn write(&self, state: &State, operations: Vec<Arc<Operation>>) -> Result<()> {
         let head = state.head();
-        let copy = CommitCopy {
+        let mut copy = CommitCopy {
             operations,
-            unmerged: self.unmerged_in(state),
+            names_all_files: true,
             ..CommitCopy::of(head, self.around.settings, self.opened)
         };
+        self.name_files(state, &mut copy);
         self.name(head).write(&*self.around.bucket, &copy).await
     }
 
-    fn unmerged_in(&self, state: &State) -> Vec<ObjectName> {
-        let (files, through) = &mut *self.unmerged.lock();
-        let since = through.replace(state.version());
-        let since = since.unwrap_or(state.head().timeline.commit_floor);
-        let added = state.records_from(Position::after(since));
-        let added = added.filter(|it| it.removed.is_none()).map(|it| &it.entry);
-        let is_flushed = |it: &&Arc<Entry>| it.object.kind == Kind::Data && it.merges == 0;
-        files.retain(|it| state.file_index().find(it).is_some());
-        files.extend(added.filter(is_flushed).cloned());
-        files.drain(..files.len().saturating_sub(UNMERGED_MAX));
-        files.iter().map(|it| it.object.clone()).collect()
+    fn name_files(&self, state: &State, copy: &mut CommitCopy) {
+        let named = &mut *self.named.lock();
+        let since = named.through.replace(state.version()).max(named.checkpoint);
+        let added = state.records_from(since.map_or(Position::FIRST, Position::after));
+        let added = added.filter(|it| it.removed.is_none() && it.entry.object.kind == Kind::Data);
+        let files = &mut named.files;
+        files.retain(|(_, entry)| state.file_index().find(entry).is_some());
+        files.extend(added.map(|it| (it.added, it.entry.clone())));
+        copy.files = files.iter().map(|it| it.1.object.clone()).collect();
+        (copy.earlier, copy.checkpoint) = (named.earlier.clone(), named.checkpoint);
+        if files.len() >= FILES_MAX {
+            files.clear();
+            named.earlier.push(self.name(state.head()));
+        }
+    }
+
+    /// Once a checkpoint of `version` is in the bucket.
+    pub fn rely_on_checkpoint(&self, version: Version) {
+        let named = &mut *self.named.lock();
+        named.checkpoint = Some(version);
+        named.files.retain(|(added, _)| *added > version);
+        let released = named.earlier.extract_if(.., |it| it.version <= version);
+        self.has_leftovers.fetch_or(released.count() > 0, Relaxed);
     }
 
     /// Once the version of `head` is durable too.
@@ -244,7 +298,8 @@ impl CommitCopies {
             (count > 0).then(|| Vec::from_iter(stored.drain(..count)))
         };
         loop {
-            let names = self.stored.wait(superseded).await;
+            let mut names = self.stored.wait(superseded).await;
+            self.spare_needed(&mut names);
             join_all(names.into_iter().map(|name| self.remove(name))).await;
         }
     }
@@ -254,15 +309,31 @@ impl CommitCopies {
         if !self.has_leftovers.load(Relaxed) {
             return Ok(());
         }
-        let last = self.stored.read(|it| it.last().map(|it| it.version));
+        // Its predecessor's last copy may refer to any of them.
+        let last = self.stored.read(|it| it.last().copied());
+        let Some(last) = last.filter(|it| it.epoch == self.epoch) else {
+            return Ok(());
+        };
+        // There is no such copy. But while deletes are refused, a listing would only take ever longer.
+        self.remove(CopyName {
+            version: Version(0),
+            ..last
+        })
+        .await?;
         let mut names = CopyName::list(&*self.around.bucket).await?;
         self.has_leftovers.store(false, Relaxed);
-        names.retain(|name| Some(name.version) < last);
+        names.retain(|name| name.version < last.version);
+        self.spare_needed(&mut names);
         for names in names.chunks(SUPERSEDED_MAX) {
             let removals = join_all(names.iter().map(|name| self.remove(*name))).await;
             removals.into_iter().collect::<Result<()>>()?;
         }
         Ok(())
+    }
+
+    fn spare_needed(&self, names: &mut Vec<CopyName>) {
+        let named = self.named.lock();
+        names.retain(|name| !named.earlier.contains(name));
     }
 
     async fn remove(&self, name: CopyName) -> Result<()> {

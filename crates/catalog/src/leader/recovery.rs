@@ -56,14 +56,14 @@ pub struct Known {
     pub version_min: Version,
 }
 
-/// `now` is the bucket's time. Also lists the copies of commits, none of which is more than one
-/// version ahead of the ledger.
+/// `now` is the bucket's time. Also returns the copies of the ledger's last version and of the next,
+/// and the version of the newest checkpoint.
 pub async fn recover(
     around: &Surroundings,
     ledger: &dyn Ledger,
     known: Known,
     now: Nanos,
-) -> Result<(State, Epochs, Vec<CopyName>)> {
+) -> Result<(State, Epochs, Vec<CopyName>, Option<Version>)> {
     let (bucket, epoch) = (&*around.bucket, around.host.random());
     let Some(head) = ledger.get(&rows::HEAD_KEY).await? else {
         check_new(bucket, known.version_min).await?;
@@ -71,6 +71,7 @@ pub async fn recover(
             empty_state(around, now),
             Epochs::read(ledger, Version(0), epoch).await?,
             Vec::new(),
+            None,
         ));
     };
     let head: Arc<Head> = Arc::new(rows::decode(&head)?);
@@ -85,7 +86,7 @@ pub async fn recover(
     let (epochs, marks, copies, checkpoint, file, _, state) = futures::try_join!(
         Epochs::read(ledger, version, epoch),
         Mark::list(bucket),
-        CopyName::list(bucket),
+        CopyName::list_from(bucket, version),
         Checkpoint::newest_version(bucket),
         newest_file,
         identity::check_unmixed(bucket),
@@ -128,7 +129,7 @@ pub async fn recover(
                 .into(),
         ));
     }
-    Ok((state, epochs, copies))
+    Ok((state, epochs, copies, checkpoint))
 }
 
 async fn read(ledger: &dyn Ledger, known: Option<State>, head: Arc<Head>) -> Result<State> {

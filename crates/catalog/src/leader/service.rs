@@ -26,6 +26,7 @@ const PAGE_RECORDS_MAX: usize = if cfg!(test) { 16 } else { 20_000 };
 
 /// A leadership that lapsed because this node stalled is confirmed again within a round trip.
 const LAPSE_HOLD: Duration = Duration::from_millis(150);
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// After a suspension, the bucket's clock is read again within two.
 const READING_HOLD: Duration = Duration::from_millis(400);
 
@@ -94,6 +95,12 @@ impl Leader {
             return reply;
         }
         Reply::NotLeader
+    }
+
+    /// By the last request for its lease.
+    pub fn has_slow_bucket(&self) -> bool {
+        let round_trip = (self.leadership.confirmation).read(|it| it.map(|it| it.round_trip));
+        round_trip > Some(SLOW_ROUND_TRIP)
     }
 
     /// How long since any other node was in touch.

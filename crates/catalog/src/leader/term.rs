@@ -83,9 +83,15 @@ pub async fn lead(
     let serve = async {
         let recovery = recover(&around, &*ledger, known, reading.time);
         let recovery = futures::future::try_join(recovery, ids.recover(&*ledger));
-        let ((state, epochs, copies), ()) =
+        let ((state, epochs, copies, checkpoint), ()) =
             within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
-        let copies = CommitCopies::new(around.clone(), epochs.own_id, reading.time, &copies);
+        let copies = CommitCopies::new(
+            around.clone(),
+            epochs.own_id,
+            reading.time,
+            &copies,
+            checkpoint,
+        );
         let copies = Arc::new(copies);
         let again = copies.to_apply_again(state.version());
         let again = within(OPEN_TIMEOUT, "reading the last commit", again).await?;
@@ -227,7 +233,7 @@ async fn collect(
     sleep(around.settings.sweep_period() / 8).await;
     while let Some(state) = around.replica.get() {
         let swept = match watermark.check_and_tidy().await {
-            Ok(()) => collector.sweep(state).await,
+            Ok(()) => collector.sweep(state, copies).await,
             Err(error) if error.is_retryable() => Err(error),
             Err(_) => return tracing::warn!("another node has led since this one began to"),
         };

@@ -12,7 +12,7 @@ use super::{
 use crate::{
     error::{CatalogError, Result},
     leader::{Leader, Surroundings},
-    protocol::{Call, FOLLOW_HOLD, Heartbeat, Node, Reply, Request},
+    protocol::{Call, Change, FOLLOW_HOLD, Heartbeat, Node, Reply, Request},
     state::Revision,
     watched::Watched,
 };
@@ -157,8 +157,13 @@ impl Link {
             version: heartbeat.version,
             epoch: heartbeat.epoch,
         });
+        let uploads = match &request {
+            Request::Apply(it) if self.around.config.checks_uploads => it.change.uploads(),
+            _ => Vec::new(),
+        };
         Call {
             place: standing.token,
+            uploads,
             known: heard
                 .into_iter()
                 .chain(self.around.replica.revision())
@@ -238,7 +243,23 @@ impl Link {
                 is_in_touch: !self.is_out_of_touch(),
             },
             request => match timeout(OPENING_HOLD, self.local_leader()).await {
-                Ok(Some(leader)) => leader.answer(&call.known, request).await,
+                Ok(Some(leader)) => {
+                    let is_flush = matches!(&request, Request::Apply(it) if matches!(it.change, Change::Commit { .. }));
+                    let look = place::has_all(&self.around, &call.uploads);
+                    let answer = leader.answer(&call.known, request);
+                    // One more slow request in a row would cost acks their deadline. Unlike a swap,
+                    // a flush replaces nothing.
+                    let checked = if is_flush && leader.has_slow_bucket() {
+                        let (found, reply) = futures::join!(look, answer);
+                        found.map(|has_all| has_all.then_some(reply))
+                    } else {
+                        match look.await {
+                            Ok(true) => Ok(Some(answer.await)),
+                            found => found.map(|_| None),
+                        }
+                    };
+                    checked.map_or(Reply::NotLeader, |it| it.unwrap_or(Reply::Elsewhere(token)))
+                }
                 Ok(None) | Err(_) => Reply::NotLeader,
             },
         }

@@ -16,6 +16,10 @@
 //! takeover needs no new proofs. If the leader finds nothing, the node goes on as if that leader
 //! were dead, and so may take the lead of its own copy.
 //!
+//! An endpoint may be pointed at a copy later. So before another node's operation adds objects, the
+//! leader looks for them, and a node whose upload it lacks must prove its place again. A leader whose
+//! own endpoint has moved finds an older lease, which it reads before every ack, and ends its term.
+//!
 //! A node that cannot write, as at a quota or with credentials for reading only, has weaker
 //! evidence: that it and the leader read the same lease. A copy that was made a moment ago would
 //! pass too. So such a node is an *observer*: it reads the catalog, changes nothing, is given no
@@ -24,6 +28,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
+use stratum_model::ObjectName;
 use stratum_net::Peers;
 use tokio::time::{sleep, timeout};
 
@@ -65,6 +71,8 @@ pub struct Standing {
 struct Stranger {
     address: String,
     token: u64,
+    /// Whether it has turned this node away though they share that token.
+    has_objected: bool,
 }
 
 impl Standing {
@@ -107,9 +115,12 @@ impl Place {
 
     /// Asks for a proof, against the leader at `address` whose token this is.
     pub fn question(&self, address: &str, token: u64) {
-        let address = address.to_owned();
-        self.unproven
-            .update(|it| *it = Some(Stranger { address, token }));
+        let leader = Stranger {
+            address: address.to_owned(),
+            token,
+            has_objected: token == self.standing().token,
+        };
+        self.unproven.update(|it| *it = Some(leader));
     }
 }
 
@@ -120,11 +131,14 @@ pub async fn prove_places(link: &Link) {
         let asked = timeout(RECHECK_PERIOD, place.unproven.wait(Option::take)).await;
         let Standing { token, is_observer } = place.standing();
         let current = || {
-            link.leader_address()
-                .map(|address| Stranger { address, token })
+            link.leader_address().map(|address| Stranger {
+                address,
+                token,
+                has_objected: false,
+            })
         };
-        let Some(leader) =
-            (asked.ok().or_else(current)).filter(|it| is_observer || it.token != token)
+        let Some(leader) = (asked.ok().or_else(current))
+            .filter(|it| is_observer || it.has_objected || it.token != token)
         else {
             continue;
         };
@@ -173,6 +187,7 @@ async fn prove(link: &Link, leader: &Stranger) -> Result<Option<Standing>> {
             place: token,
             known: Vec::new(),
             request: Request::ReadBack { nonce },
+            uploads: Vec::new(),
         };
         match within(REQUEST_TIMEOUT, "a call", host.call(&leader.address, &call)).await? {
             Reply::Object(content) => Ok(content),
@@ -205,6 +220,21 @@ async fn prove(link: &Link, leader: &Stranger) -> Result<Option<Standing>> {
         before = after;
     }
     Ok(None)
+}
+
+/// Whether a peer's `uploads` are in this node's bucket.
+pub async fn has_all(around: &Surroundings, uploads: &[ObjectName]) -> Result<bool> {
+    let finds = try_join_all(uploads.iter().map(|it| around.bucket.has(it)));
+    let found = within(REQUEST_TIMEOUT, "looking for uploads", finds).await?;
+    // An older one may have been collected, and is refused for its age.
+    let floor = || {
+        around
+            .replica
+            .get()
+            .map(|it| it.head().timeline.commit_floor)
+    };
+    let mut found = uploads.iter().zip(found);
+    Ok(found.all(|(object, is_there)| is_there || Some(object.began) < floor()))
 }
 
 /// The object that was written for a `nonce`, or without one the lease.

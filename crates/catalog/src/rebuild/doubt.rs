@@ -1,6 +1,6 @@
 //! Why a rebuild cannot vouch for having every acknowledged record once.
 
-use stratum_model::ObjectName;
+use stratum_model::{ObjectName, Version};
 
 /// A reason why a recovered store may lack records, or hold some twice.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -16,9 +16,20 @@ pub enum Doubt {
     },
     #[error("{0} is gone or damaged, so a second upload of its requests cannot be recognised")]
     Incomparable(ObjectName),
+    #[error(
+        "{0} is from before an upgrade, so a second upload of its requests cannot be recognised"
+    )]
+    Legacy(ObjectName),
     /// Ingesters do ask first.
     #[error("{0} was written without asking which of its requests were stored")]
     Unasked(ObjectName),
     #[error("the store had {expected} records, and its files have only {found}: some file is gone")]
     Shortfall { expected: u64, found: u64 },
+    /// Commit e3ae1b8 wrote none.
+    #[error("commits/ is gone, damaged or old, so nothing says which data files there must be")]
+    CommitsLost,
+    #[error("the checkpoint of snapshot {0} is gone or damaged, in checkpoints/ and in spare/")]
+    CheckpointLost(Version),
+    #[error("the last recovery had doubts, and this one starts from its outcome")]
+    Inherited,
 }

@@ -2,7 +2,8 @@
 //!
 //! Such an output may have the only copy of some rows, so it is always kept. It is kept *in place
 //! of* the inputs that remain only if the merge is complete: its outputs in the bucket are sound,
-//! and have as many rows as the inputs had. Otherwise both are kept.
+//! and have as many rows as the inputs had. Otherwise both are kept, but for an input that is
+//! damaged: it would only make queries fail. A merge that dropped expired rows looks incomplete too.
 //!
 //! Even so there is a doubt. The merge may never have been committed, and the files of the one that
 //! was may have been merged again and deleted, which leaves nothing to show that the two share rows.
@@ -64,7 +65,12 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
         let is_consumed = merge.outputs.iter().any(|it| replaced.contains(&it.object));
         if merge.inputs.iter().any(|it| is_lost(it)) || is_consumed && merge.is_complete {
             added.extend(merge.outputs.iter().map(|it| Recovered::whole(it, true)));
-            replaced.extend(merge.inputs.iter().copied().filter(|_| merge.is_complete));
+            let has_rows = |it: &ObjectName| survey.is_sound(it) || replaced.contains(it);
+            let has_rows = merge.outputs.iter().any(|it| has_rows(&it.object));
+            // One that the checkpoint lists may yet be found elsewhere.
+            let is_useless = |it| has_rows && !survey.is_sound(it) && !standing.live.contains(it);
+            let inputs = merge.inputs.iter().copied();
+            replaced.extend(inputs.filter(|it| merge.is_complete || is_useless(it)));
         }
     }
     plan.files.extend(added);

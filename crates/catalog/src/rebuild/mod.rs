@@ -9,9 +9,9 @@
 //!    never committed.
 //! 3. Pass over every other merged file, provided that its inputs are there and sound. They will be
 //!    merged again.
-//! 4. That leaves flushed files that may have been committed. Drop those that a later file of their
-//!    batch names as refused. Keep the others, one by one, less the rows that a file kept before
-//!    holds too.
+//! 4. That leaves flushed files that may have been committed. Keep those that are known to have been.
+//!    Drop those that a later file of their batch names as refused. Keep the others, one by one,
+//!    less the rows that a file kept before holds too (`flushes`).
 //!
 //! So every acknowledged record is kept once. A record that was uploaded and never acknowledged may
 //! be kept too, as its sender was told that it might.
@@ -27,24 +27,25 @@
 
 mod checkpoint;
 mod doubt;
+mod flushes;
 mod merges;
 mod survey;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
-use std::{cmp::Reverse, collections::HashSet, sync::Arc};
+use std::{collections::HashSet, sync::Arc};
 
-use stratum_dedup::{HeldRows, Ids};
 use stratum_model::{Entry, Kind, Nanos, ObjectName};
 
-#[cfg(test)]
-pub(crate) use self::checkpoint::FOLDERS;
 use self::survey::Standing;
 pub use self::{
     checkpoint::Checkpoint,
     doubt::Doubt,
-    survey::{Survey, Upload},
+    flushes::{Flushed, ids_of},
+    survey::{Lineages, Survey, Upload},
 };
+#[cfg(test)]
+pub(crate) use self::{checkpoint::FOLDERS, survey::InSurvey};
 use crate::error::Result;
 
 /// An object for the new catalog to list.
@@ -78,28 +79,64 @@ pub struct Plan<'a> {
     pub repeats: u64,
     /// Whether the checkpoint's list of files was of no use.
     pub ignores_checkpoint: bool,
-    /// The files whose ids count as stored.
-    flushed: Vec<&'a Upload>,
+    pub flushed: Flushed<'a>,
+    /// Sound legacy files that are left out, because the last commit does not know them.
+    uncommitted: Vec<&'a Upload>,
     /// The files of the checkpoint that cannot be read, and that no merged file replaces.
     lost: Vec<Arc<Entry>>,
 }
 
 impl Plan<'_> {
+    fn starting_from(
+        checkpoint: Option<&Checkpoint>,
+        survey: &Survey,
+        dropped_before: Nanos,
+    ) -> Self {
+        let listed = checkpoint.into_iter().flat_map(|it| &it.live);
+        let listed =
+            listed.filter(|it| !is_unreadable(it, survey) || it.times.hull().max >= dropped_before);
+        Self {
+            files: listed.map(|it| Recovered::whole(it, false)).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Notes each file that cannot be read, and falls back on merged files where there are any.
+    fn check_premise(&mut self, standing: &Standing, survey: &Survey) {
+        // Whatever one of these was, its rows may be nowhere else.
+        let unread = survey.undescribed().filter(|it| standing.is_undecided(it));
+        let kept = self
+            .files
+            .iter()
+            .filter(|it| is_unreadable(&it.entry, survey));
+        for file in unread.chain(kept.map(|it| &it.entry.object)) {
+            self.doubts.push(match survey.damaged.contains(file) {
+                true => Doubt::Damaged(file.clone()),
+                false => Doubt::Missing(file.clone()),
+            });
+        }
+        merges::replace_lost_inputs(self, standing, survey);
+        let kept = self.files.iter().map(|it| &it.entry);
+        let lost =
+            kept.filter(|it| is_unreadable(it, survey) && standing.live.contains(&it.object));
+        self.lost = lost.cloned().collect();
+        self.doubts.sort();
+    }
+
+    /// Once all doubts are in. Such a file may after all be the input of a merge that is lost.
+    pub fn keep_uncommitted_if_in_doubt(&mut self) {
+        for upload in self.uncommitted.extract_if(.., |_| !self.doubts.is_empty()) {
+            self.files.push(Recovered::whole(&upload.entry, true));
+            self.flushed.in_question.push(upload);
+        }
+    }
+
     /// The rows of its data files, before any repeat is left out.
     pub fn rows_found(&self) -> u64 {
         let data = self.files.iter();
         let data = data.filter(|it| it.entry.object.kind == Kind::Data);
         let cut = |it: &Recovered| it.repeats.iter().filter(|it| **it).count() as u64;
         self.repeats + data.map(|it| it.entry.rows - cut(it)).sum::<u64>()
-    }
-
-    /// The stored ids that may be in no segment. Some come twice.
-    pub fn ids(&self, checkpoint: Option<&Checkpoint>) -> Result<Vec<Ids>> {
-        let mut ids = checkpoint.map(|it| it.ids.clone()).unwrap_or_default();
-        for upload in &self.flushed {
-            ids.extend(Some(upload.ids()?.to_ids()).filter(|ids| !ids.is_empty()));
-        }
-        Ok(ids)
     }
 }
 
@@ -122,28 +159,42 @@ pub fn files_to_search(
     checkpoint: Option<&Checkpoint>,
     survey: &Survey,
     dropped_before: Nanos,
-) -> Result<Vec<ObjectName>> {
+) -> Vec<ObjectName> {
     let standing = Standing::by(checkpoint);
-    let lost = plan(checkpoint, survey, dropped_before)?.lost;
-    let wants_all = may_be_elsewhere(&lost, &standing, survey);
-    Ok(survey.unopened(|file| wants_all || !lost.is_empty() && !standing.live.contains(file)))
+    let mut plan = Plan::starting_from(checkpoint, survey, dropped_before);
+    plan.check_premise(&standing, survey);
+    let wants_all = may_be_elsewhere(&plan.lost, &standing, survey);
+    survey.unopened(|file| wants_all || !plan.lost.is_empty() && !standing.live.contains(file))
+}
+
+/// Those of the `committed` files that a rebuild needs and lacks, and of which the checkpoint does not
+/// know.
+pub fn missing_among<'a>(
+    committed: impl Iterator<Item = &'a ObjectName>,
+    checkpoint: Option<&Checkpoint>,
+    survey: &Survey,
+) -> Vec<Doubt> {
+    let standing = Standing::by(checkpoint);
+    let missing = committed.filter(|it| standing.is_undecided(it) && !survey.present.contains(it));
+    missing.cloned().map(Doubt::Missing).collect()
 }
 
 /// A store has no `checkpoint` until it first deletes something. A request whose rows are all before
 /// `dropped_before` counts as not stored.
-pub fn rebuild<'a>(
+pub async fn rebuild<'a>(
     checkpoint: Option<&Checkpoint>,
     survey: &'a Survey,
+    lineages: &dyn Lineages,
     dropped_before: Nanos,
 ) -> Result<Plan<'a>> {
-    let first = plan(checkpoint, survey, dropped_before)?;
+    let first = plan(checkpoint, survey, lineages, dropped_before).await?;
     if first.lost.is_empty() || !may_be_elsewhere(&first.lost, &Standing::by(checkpoint), survey) {
         return Ok(first);
     }
     Ok(Plan {
         doubts: first.doubts,
         ignores_checkpoint: true,
-        ..plan(None, survey, dropped_before)?
+        ..plan(None, survey, lineages, dropped_before).await?
     })
 }
 
@@ -161,103 +212,19 @@ fn may_be_elsewhere(lost: &[Arc<Entry>], standing: &Standing, survey: &Survey) -
     })
 }
 
-fn plan<'a>(
+async fn plan<'a>(
     checkpoint: Option<&Checkpoint>,
     survey: &'a Survey,
+    lineages: &dyn Lineages,
     dropped_before: Nanos,
 ) -> Result<Plan<'a>> {
-    let (standing, mut plan) = (Standing::by(checkpoint), Plan::default());
-    let listed = checkpoint.into_iter().flat_map(|it| &it.live);
-    let is_unreadable = |it: &Entry| it.object.kind == Kind::Data && !survey.is_sound(&it.object);
-    let listed = listed.filter(|it| !is_unreadable(it) || it.times.hull().max >= dropped_before);
-    plan.files = listed.map(|it| Recovered::whole(it, false)).collect();
-    add_flushes(&mut plan, &standing, survey, dropped_before)?;
-
-    // Whatever one of these was, its rows may be nowhere else.
-    let unread = survey.undescribed().filter(|it| standing.is_undecided(it));
-    let kept = plan.files.iter().filter(|it| is_unreadable(&it.entry));
-    for file in unread.chain(kept.map(|it| &it.entry.object)) {
-        plan.doubts.push(match survey.damaged.contains(file) {
-            true => Doubt::Damaged(file.clone()),
-            false => Doubt::Missing(file.clone()),
-        });
-    }
-    merges::replace_lost_inputs(&mut plan, &standing, survey);
-    let kept = plan.files.iter().map(|it| &it.entry);
-    let lost = kept.filter(|it| is_unreadable(it) && standing.live.contains(&it.object));
-    plan.lost = lost.cloned().collect();
-    plan.doubts.sort();
+    let standing = Standing::by(checkpoint);
+    let mut plan = Plan::starting_from(checkpoint, survey, dropped_before);
+    flushes::add(&mut plan, &standing, survey, lineages, dropped_before).await?;
+    plan.check_premise(&standing, survey);
     Ok(plan)
 }
 
-/// Step 4.
-fn add_flushes<'a>(
-    plan: &mut Plan<'a>,
-    standing: &Standing,
-    survey: &'a Survey,
-    dropped_before: Nanos,
-) -> Result<()> {
-    let inputs = survey.uploads.iter().flat_map(|it| &it.lineage.inputs);
-    let merged: HashSet<_> = inputs.collect();
-    // No sound file gives way to one whose rows can be read nowhere.
-    let is_readable = |file| survey.is_sound(file) || merged.contains(file);
-    let readable = survey
-        .uploads
-        .iter()
-        .filter(|it| is_readable(&it.entry.object));
-    let refused: HashSet<_> = readable.flat_map(|it| &it.lineage.replaces).collect();
-    let (mut held, mut undecided) = (HeldRows::new(dropped_before), Vec::new());
-    for upload in survey.uploads.iter().filter(|it| it.is_flushed()) {
-        let file = &upload.entry.object;
-        if standing.recent.contains(file) {
-            if is_readable(file) {
-                held.add(&upload.ids()?);
-            }
-            plan.flushed.push(upload);
-        } else if standing.is_undecided(file) && !refused.contains(file) {
-            undecided.push(upload);
-        }
-    }
-
-    // Only what was committed is ever merged. Any other file may be a second try of one that the
-    // checkpoint knows, and cannot be compared with one that is gone.
-    let tenants = undecided.iter().map(|it| &it.entry.object);
-    let tenants = tenants.filter(|it| !merged.contains(it));
-    let tenants: HashSet<_> = tenants.map(|it| &it.tenant).collect();
-    let described: HashSet<_> = survey.uploads.iter().map(|it| &it.entry.object).collect();
-    let gone = standing.recent.iter().filter(|it| !described.contains(*it));
-    let gone = gone.filter(|it| tenants.contains(&it.tenant) && !standing.live.contains(*it));
-    plan.doubts
-        .extend(gone.map(|it| Doubt::Incomparable((*it).clone())));
-
-    // The first to have a row keeps it: a readable file, one that is known to have been committed,
-    // or else the newer. A second try is uploaded only if the first had not been committed, and a log
-    // without a time must not expire by the earlier of its two stamps.
-    undecided.sort_by_key(|it| {
-        let (file, newest_row) = (&it.entry.object, it.entry.times.hull().max);
-        let age = Reverse((file.began, newest_row, file.unique));
-        (!is_readable(file), !merged.contains(file), age)
-    });
-    for upload in undecided {
-        let (file, ids) = (&upload.entry.object, upload.ids()?);
-        plan.flushed.push(upload);
-        let mut repeats = held.add(&ids);
-        if !repeats.is_empty() && !repeats.contains(&false) {
-            plan.repeats += upload.entry.rows;
-            continue;
-        }
-        if !repeats.contains(&true) || !survey.is_sound(file) {
-            repeats = Vec::new();
-        }
-        plan.repeats += repeats.iter().filter(|it| **it).count() as u64;
-        let may_repeat_old = standing.floor.is_some_and(|it| ids.asked_after < Some(it));
-        let is_doubtful = may_repeat_old && !ids.is_empty();
-        plan.doubts
-            .extend(is_doubtful.then(|| Doubt::Unasked(file.clone())));
-        plan.files.push(Recovered {
-            repeats,
-            ..Recovered::whole(&upload.entry, is_doubtful)
-        });
-    }
-    Ok(())
+fn is_unreadable(entry: &Entry, survey: &Survey) -> bool {
+    entry.object.kind == Kind::Data && !survey.is_sound(&entry.object)
 }

@@ -2,6 +2,8 @@
 
 use std::{collections::HashSet, sync::Arc};
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use stratum_dedup::FileIds;
 use stratum_model::{Entry, Lineage, ObjectName, Version};
 
@@ -20,12 +22,42 @@ impl Upload {
         self.lineage.inputs.is_empty()
     }
 
-    pub(super) fn ids(&self) -> Result<FileIds> {
-        let what = || format!("the lineage of {}", self.entry.object);
-        let ids: FileIds = stratum_wire::decode(&self.lineage.ids)
-            .map_err(|error| CatalogError::undecodable(&what(), error))?;
-        let fitting = Some(ids).filter(|ids| ids.fits(self.entry.rows));
-        fitting.ok_or_else(|| CatalogError::damaged(&what(), "it has other rows than the file"))
+    /// Whether commit e3ae1b8 wrote it, which gave the same records other ids.
+    pub(super) fn is_legacy(&self) -> bool {
+        self.entry.token_version == 0
+    }
+
+    /// Checks its ids, and lets go of them. [`Lineages`] reads them again.
+    pub fn without_ids(mut self) -> Result<Self> {
+        decode_ids(&self.entry, &std::mem::take(&mut self.lineage.ids))?;
+        Ok(self)
+    }
+}
+
+pub(super) fn decode_ids(entry: &Entry, bytes: &[u8]) -> Result<FileIds> {
+    let what = || format!("the lineage of {}", entry.object);
+    let ids: FileIds =
+        stratum_wire::decode(bytes).map_err(|error| CatalogError::undecodable(&what(), error))?;
+    let fitting = Some(ids).filter(|ids| ids.fits(entry.rows));
+    fitting.ok_or_else(|| CatalogError::damaged(&what(), "it has other rows than the file"))
+}
+
+/// Where the ids of flushed files come from, which are too many to be kept in a [`Survey`].
+#[async_trait]
+pub trait Lineages: Send + Sync {
+    /// The [`Lineage::ids`] of a file that has been opened.
+    async fn ids(&self, file: &Upload) -> Result<Bytes>;
+}
+
+/// For a survey whose uploads still have their ids.
+#[cfg(test)]
+pub struct InSurvey;
+
+#[cfg(test)]
+#[async_trait]
+impl Lineages for InSurvey {
+    async fn ids(&self, file: &Upload) -> Result<Bytes> {
+        Ok(file.lineage.ids.clone())
     }
 }
 
@@ -37,6 +69,10 @@ pub struct Survey {
     pub uploads: Vec<Upload>,
     /// Those that were opened, and failed a checksum. Some could still describe themselves.
     pub damaged: HashSet<ObjectName>,
+    /// Some that are known to have been committed.
+    pub committed: HashSet<ObjectName>,
+    /// Whether those are all that were live at the last commit, but for the checkpoint's.
+    pub knows_all_commits: bool,
 }
 
 impl Survey {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use itertools::Itertools;
-use stratum_dedup::{FileIds, IdentityBuilder, LegacyDigest, Selection};
+use stratum_dedup::{FileIds, IdentityBuilder, Ids, LegacyDigest, Selection};
 use stratum_model::{
     Entry, Extent, Kind, Lineage, Log, Nanos, ObjectName, Origin, Part, Signal, Tenant, TimeRange,
     Version,
@@ -57,6 +57,10 @@ fn checkpoint(live: &[&str]) -> Checkpoint {
     }
 }
 
+fn plan_of<'a>(checkpoint: Option<&Checkpoint>, survey: &'a Survey) -> Plan<'a> {
+    futures::executor::block_on(rebuild(checkpoint, survey, &InSurvey, Nanos::MIN)).unwrap()
+}
+
 /// A merged file is followed by its inputs, and a damaged one begins with `!`.
 fn plan_for<T>(checkpoint: Option<&Checkpoint>, bucket: &[&str], read: impl Fn(Plan) -> T) -> T {
     let (mut survey, mut uploads) = (Survey::default(), Vec::new());
@@ -70,10 +74,10 @@ fn plan_for<T>(checkpoint: Option<&Checkpoint>, bucket: &[&str], read: impl Fn(P
     loop {
         let mut files = files_to_open(checkpoint, &survey);
         if files.is_empty() {
-            files = files_to_search(checkpoint, &survey, Nanos::MIN).unwrap();
+            files = files_to_search(checkpoint, &survey, Nanos::MIN);
         }
         if files.is_empty() {
-            return read(rebuild(checkpoint, &survey, Nanos::MIN).unwrap());
+            return read(plan_of(checkpoint, &survey));
         }
         for (upload, is_damaged) in uploads.extract_if(.., |it| files.contains(&it.0.entry.object))
         {
@@ -120,6 +124,13 @@ fn a_merge_replaces_the_inputs_that_remain_only_if_it_is_complete() {
     check(None, &bucket, &["3:bc", "5:ad"], false);
 }
 
+/// Here `a` had expired.
+#[test]
+fn a_damaged_input_gives_way_to_a_merge_that_has_fewer_rows() {
+    let bucket = ["!1:ab", "2:c", "3:bc 1:ab 2:c"];
+    check(None, &bucket, &["2:c", "3:bc"], false);
+}
+
 #[test]
 fn of_two_tries_of_a_merge_one_is_kept() {
     check(None, &["3:abX 1:a 2:b", "3:abY 1:a 2:b"], &["3:abX"], false);
@@ -157,7 +168,11 @@ fn nothing_derived_outlasts_a_covered_file_that_is_replaced() {
 
 /// A flush of one request with a key, whose log has no time and is stamped with `now`.
 fn try_of_a_request(file: &str, now: Nanos) -> Upload {
-    let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"key"));
+    flush_with_key(file, b"key", now)
+}
+
+pub fn flush_with_key(file: &str, key: &[u8], now: Nanos) -> Upload {
+    let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(key));
     let (origin, legacy) = (Origin::default(), LegacyDigest::default());
     builder.add_log(&origin, &Log::default(), legacy, now, Ok(()));
     let identity = builder.finish().unwrap();
@@ -185,7 +200,7 @@ fn survey_of(uploads: impl IntoIterator<Item = Upload>) -> Survey {
 fn of_two_tries_of_a_request_the_later_is_kept_unless_it_is_damaged() {
     let mut survey = survey_of([try_of_a_request("1:a", 10), try_of_a_request("2:a", 20)]);
     let times = |survey: &Survey| {
-        let files = rebuild(None, survey, Nanos::MIN).unwrap().files;
+        let files = plan_of(None, survey).files;
         files
             .iter()
             .map(|it| it.entry.times.hull().max)
@@ -198,30 +213,58 @@ fn of_two_tries_of_a_request_the_later_is_kept_unless_it_is_damaged() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier stamp is kept")]
-fn known_issue_of_two_tries_that_overlapped_the_earlier_stamp_may_be_kept() {
+fn of_two_tries_that_overlapped_the_later_stamp_is_kept() {
     let survey = survey_of([try_of_a_request("2:a", 10), try_of_a_request("1:a", 20)]);
-    let kept = &rebuild(None, &survey, Nanos::MIN).unwrap().files[0].entry;
+    let kept = &plan_of(None, &survey).files[0].entry;
     assert!(kept.times.hull().max == 20, "the earlier stamp is kept");
 }
 
-/// Those of a file that has been merged are mostly in segments by then.
+/// The other may have another request's rows, of any time.
 #[test]
-#[should_panic(expected = "the ids of every flush are in memory at once")]
-fn known_issue_the_memory_of_a_recovery_grows_with_the_rate_of_writes() {
-    let flushes = (1..=2000).map(|it| try_of_a_request(&format!("{it}:a"), it));
-    let mut uploads = flushes.collect_vec();
-    uploads.push(Upload {
-        entry: entry("2001:a"),
-        lineage: Lineage::of_merge(uploads.iter().map(|it| &it.entry)),
-    });
-    let survey = survey_of(uploads);
-    let ids = rebuild(None, &survey, Nanos::MIN)
-        .unwrap()
-        .ids(None)
-        .unwrap();
-    assert!(
-        ids.len() < 2000,
-        "the ids of every flush are in memory at once"
+fn of_two_tries_the_one_that_was_committed_is_kept() {
+    for committed in [10, 20] {
+        let mut survey = survey_of([10, 20].map(|it| try_of_a_request(&format!("{it}:a"), it)));
+        let file = entry(&format!("{committed}:a")).object.clone();
+        survey.committed.insert(file.clone());
+        let kept = plan_of(None, &survey).files;
+        assert!(kept.iter().map(|it| &it.entry.object).eq([&file]));
+    }
+}
+
+/// The first try was uploaded before an upgrade, and has other ids than the second.
+#[test]
+fn a_legacy_try_that_was_never_committed_is_left_out_or_doubted() {
+    let mut legacy = flush_with_key("1:a", b"as it was hashed then", 10);
+    Arc::make_mut(&mut legacy.entry).token_version = 0;
+    let retry = try_of_a_request("2:a", 20);
+    let [old, new] = [&legacy, &retry].map(|it| it.entry.object.clone());
+    let mut survey = survey_of([legacy, retry]);
+    let outcome = |survey: &Survey, doubt: Option<Doubt>| {
+        let mut plan = plan_of(None, survey);
+        plan.doubts.extend(doubt);
+        plan.keep_uncommitted_if_in_doubt();
+        let with_ids = plan.flushed.committed.len() + plan.flushed.in_question.len();
+        (plan.files.len(), with_ids, plan.doubts)
+    };
+    survey.committed.insert(new);
+    assert_eq!(
+        outcome(&survey, None),
+        (2, 2, vec![Doubt::Legacy(old.clone())])
     );
+    survey.knows_all_commits = true;
+    assert_eq!(outcome(&survey, None), (1, 1, vec![]));
+    assert_eq!(
+        outcome(&survey, Some(Doubt::Inherited)),
+        (2, 2, vec![Doubt::Inherited])
+    );
+    survey.committed.insert(old);
+    assert_eq!(outcome(&survey, None), (2, 2, vec![]));
+}
+
+/// They are compared a batch at a time.
+#[test]
+fn of_any_number_of_tries_one_is_kept() {
+    let survey = survey_of((1..=200).map(|it| try_of_a_request(&format!("{it}:a"), it)));
+    let plan = plan_of(None, &survey);
+    assert_eq!((plan.files.len(), plan.repeats), (1, 199));
 }

@@ -9,7 +9,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use stratum_dedup::{SegmentName, SegmentStore, Unavailable};
-use stratum_model::{Nanos, ObjectName, SECOND};
+use stratum_model::{Nanos, ObjectName, SECOND, Version};
 
 use super::{
     accidents,
@@ -77,11 +77,19 @@ impl SimulatedBucket {
         written
     }
 
+    fn reached(&self) -> Arc<Universe> {
+        let repointed = &self.universe.network.lock().repointed;
+        repointed
+            .get(&self.route.0)
+            .unwrap_or(&self.universe)
+            .clone()
+    }
+
     async fn request<T: Send + 'static>(
         &self,
         serve: impl FnOnce(&Universe) -> T + Send + 'static,
     ) -> Result<T> {
-        let universe = self.universe.clone();
+        let universe = self.reached();
         self.universe
             .exchange(self.route, 5..60, async move { Ok(serve(&universe)) })
             .await
@@ -144,6 +152,12 @@ impl Bucket for SimulatedBucket {
         self.put(name, put).await
     }
 
+    async fn has(&self, object: &ObjectName) -> Result<bool> {
+        let object = object.clone();
+        self.request(move |universe| universe.oracle.lock().objects.contains_key(&object))
+            .await
+    }
+
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {
         let list = self.request(|universe| {
             let mut objects = Vec::from_iter(universe.oracle.lock().objects.keys().cloned());
@@ -161,15 +175,17 @@ impl Bucket for SimulatedBucket {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let folder = format!("{folder}/");
+        self.list_after(folder, "").await
+    }
+
+    async fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>> {
+        let (folder, after) = (format!("{folder}/"), after.to_owned());
         self.request(move |universe| {
-            let stored = universe.stored.lock();
-            stored
-                .control
-                .keys()
-                .filter(|path| path.starts_with(&folder))
-                .cloned()
-                .collect()
+            let stored = &mut *universe.stored.lock();
+            let is_listed = |it: &&String| it.starts_with(&folder) && **it > after;
+            let paths = Vec::from_iter(stored.control.keys().filter(is_listed).cloned());
+            stored.longest_listing = stored.longest_listing.max(paths.len());
+            paths
         })
         .await
     }
@@ -210,9 +226,26 @@ impl Bucket for SimulatedBucket {
     async fn open_ledger(&self, _: Nanos, permit: Arc<dyn Permit>) -> Result<Arc<dyn Ledger>> {
         let open = async {
             permit.wait().await?;
-            SimulatedLedger::open(self.universe.clone(), self.route).await
+            SimulatedLedger::open(self.reached(), self.route).await
         };
         Ok(Arc::new(within(OPEN_TIMEOUT, "opening", open).await?))
+    }
+
+    async fn replace_ledger(
+        &self,
+        version: Version,
+        permit: &dyn Permit,
+    ) -> Result<Option<String>> {
+        permit.wait().await?;
+        self.request(move |universe| {
+            let stored = &mut *universe.stored.lock();
+            if version > stored.generation {
+                (stored.generation, stored.ledger, stored.log) =
+                    (version, Default::default(), vec![]);
+            }
+            None
+        })
+        .await
     }
 
     fn id_segments(&self) -> Arc<dyn SegmentStore> {
@@ -263,7 +296,9 @@ impl SegmentStore for SimulatedBucket {
         let delete = move |universe: &Universe| {
             universe.note("deletion of ids");
             let stored = &mut *universe.stored.lock();
-            if universe.is_judged() && !stored.has_lost_id_lists {
+            // Nodes refuse what an earlier attempt at a recovery has written.
+            let is_served = !universe.oracle.lock().is_recovering;
+            if universe.is_judged() && is_served && !stored.has_lost_id_lists {
                 let listed = listed_objects(stored);
                 assert!(
                     listed.iter().all(|name| !names.contains(name)),

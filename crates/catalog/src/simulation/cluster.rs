@@ -75,27 +75,10 @@ impl Cluster {
         if let Some(earlier) = self.members.lock().remove(&node) {
             earlier.process.kill();
         }
-        let process = Arc::new(Process::new(
-            self.universe.clone(),
-            self.listeners.clone(),
-            node,
-        ));
+        let (process, mut around) = self.surroundings(node, is_new_store);
         let bucket = Arc::new(SimulatedBucket::new(self.universe.clone(), node));
-        let (may_lead, holds_files) = (role == Role::All, role != Role::Ingest);
-        let around = Surroundings {
-            host: process.clone(),
-            bucket: bucket.clone(),
-            replica: Arc::default(),
-            config: Arc::new(Config {
-                advertise: node.to_string(),
-                may_lead,
-                holds_files,
-                id_memory_bytes: self.id_memory_bytes,
-                ..Config::default()
-            }),
-            settings: self.settings,
-            is_new_store,
-        };
+        let config = Arc::make_mut(&mut around.config);
+        (config.may_lead, config.holds_files) = (role == Role::All, role != Role::Ingest);
         let catalog = Catalog::start_in(around, UNUSED_PEERS.clone(), &CancellationToken::new());
         self.listeners
             .lock()
@@ -113,6 +96,25 @@ impl Cluster {
         };
         self.members.lock().insert(node, member.clone());
         member
+    }
+
+    /// Of a new process at `node`.
+    pub fn surroundings(&self, node: usize, is_new_store: bool) -> (Arc<Process>, Surroundings) {
+        let process = Process::new(self.universe.clone(), self.listeners.clone(), node);
+        let process = Arc::new(process);
+        let around = Surroundings {
+            host: process.clone(),
+            bucket: Arc::new(SimulatedBucket::new(self.universe.clone(), node)),
+            replica: Arc::default(),
+            config: Arc::new(Config {
+                advertise: node.to_string(),
+                id_memory_bytes: self.id_memory_bytes,
+                ..Config::default()
+            }),
+            settings: self.settings,
+            is_new_store,
+        };
+        (process, around)
     }
 
     pub fn nodes(&self) -> Vec<usize> {

@@ -20,6 +20,7 @@ use super::{
 use crate::{CommitOutcome, Result};
 
 const ON_COPY: usize = 10;
+const REPOINTED: usize = 15;
 
 /// Replaces all that is stored. No oracle judges what is done to it from then on.
 fn copy_store(from: &Universe, to: &Universe) {
@@ -78,21 +79,28 @@ async fn count_files(cluster: &Cluster, node: usize) -> usize {
         .count()
 }
 
-/// The usual faults, while nodes of every role work on a copy that was made among them.
+/// The usual faults, while nodes of every role work on a copy that was made among them. The endpoint
+/// of one that began on the original is then pointed at the copy too.
 pub async fn story(universe: Arc<Universe>) {
     let (original, quiet) = faults::begin(universe.clone(), seconds(2));
+    let keep_committing = |cluster: &Cluster, node, role| {
+        let (member, cluster) = (cluster.start(node, role), cluster.clone());
+        member.keep_doing(1000, &quiet, move |_| {
+            let cluster = cluster.clone();
+            async move { commit(&cluster, node).await.map(drop) }
+        });
+    };
+    let spared = original.on_the_same_network(universe.clone());
+    keep_committing(&spared, REPOINTED, Role::Ingest);
     let work_on_a_copy = async {
         sleep(universe.millis(0..30_000)).await;
         let copy = copy_of(&original);
         for (node, role) in (ON_COPY..).zip([Role::Ingest, Role::All]) {
-            let member = copy.start(node, role);
-            let copy = copy.clone();
-            member.keep_doing(1000, &quiet, move |_| {
-                let copy = copy.clone();
-                async move { commit(&copy, node).await.map(drop) }
-            });
+            keep_committing(&copy, node, role);
             sleep(universe.millis(0..8000)).await;
         }
+        let repointed = (Place::Node(REPOINTED), copy.universe.clone());
+        universe.network.lock().repointed = [repointed].into();
         copy
     };
     let (copy, ()) = futures::join!(work_on_a_copy, faults::strike_all(&original, &quiet));
@@ -229,5 +237,36 @@ fn nodes_that_outlive_a_restore_answer_from_the_restored_store() {
         sleep(seconds(3)).await;
         assert_eq!(commit(&cluster, INGEST).await, Ok(true));
         assert_eq!(count_files(&cluster, QUERY).await, before + since + 1);
+    });
+}
+
+#[test]
+fn a_node_whose_endpoint_is_pointed_at_a_copy_adds_nothing_to_the_original() {
+    check(10, |original| async move {
+        let (before, copy) = (count_files(&original, LEADER).await, copy_of(&original));
+        let repointed = [INGEST, QUERY].map(|it| (Place::Node(it), copy.universe.clone()));
+        original.universe.network.lock().repointed = repointed.into();
+        assert!(commit(&original, INGEST).await.is_err());
+        for _ in 0..5 {
+            original.member(QUERY).worker.compact().await.ok();
+        }
+        sleep(seconds(1)).await;
+        assert_eq!(count_files(&original, LEADER).await, before);
+        let catalog = original.member(INGEST).worker.catalog;
+        assert!(catalog.set_retention(seconds(1)).await.is_err());
+    });
+}
+
+/// Or the store is restored under it. What it wrote there would follow commits that are missing.
+#[test]
+fn a_leader_whose_endpoint_is_pointed_at_an_older_copy_acknowledges_nothing() {
+    check(10, |cluster| async move {
+        let (backup, stored) = (copy_of(&cluster), &cluster.universe.stored);
+        let log = stored.lock().log.clone();
+        assert_eq!(commit(&cluster, INGEST).await, Ok(true));
+        sleep(seconds(2)).await;
+        copy_store(&backup.universe, &cluster.universe);
+        stored.lock().log = log;
+        assert!(commit(&cluster, LEADER).await.is_err());
     });
 }

@@ -25,7 +25,7 @@ const FAULTS_BEGIN_WITHIN_MILLIS: u64 = 40_000;
 const FAULT_MILLIS_MAX: u64 = 16_000;
 /// Messages that were delayed have arrived, and writers that stalled have woken.
 const STRAGGLERS: Duration = Duration::from_secs(45);
-const RECOVERY: Duration = Duration::from_secs(25);
+pub const RECOVERY: Duration = Duration::from_secs(25);
 
 pub async fn story(universe: Arc<Universe>) {
     let (cluster, quiet) = begin(universe, Duration::from_secs(2));

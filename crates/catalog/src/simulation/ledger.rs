@@ -14,6 +14,7 @@ use futures::{
 };
 use imbl::OrdMap;
 use parking_lot::Mutex;
+use stratum_model::Version;
 
 use super::universe::{Place, Universe};
 use crate::{
@@ -26,6 +27,7 @@ pub struct SimulatedLedger {
     universe: Arc<Universe>,
     route: (Place, Place),
     epoch: u64,
+    generation: Version,
     /// The object of the log that it writes next.
     next: Arc<Mutex<usize>>,
     view: Mutex<OrdMap<Bytes, Bytes>>,
@@ -44,6 +46,7 @@ impl SimulatedLedger {
                 universe: opened.clone(),
                 route,
                 epoch,
+                generation: stored.generation,
                 next: Arc::new(Mutex::new(stored.log.len())),
                 view,
             })
@@ -84,11 +87,15 @@ impl Ledger for SimulatedLedger {
 
     async fn write(&self, batch: Batch) -> Result<()> {
         let (universe, next, written) = (self.universe.clone(), self.next.clone(), batch.clone());
-        let writer = self.route.0;
+        let (writer, generation) = (self.route.0, self.generation);
         let apply = async move {
             universe.check_room(writer, true)?;
             let stored = &mut *universe.stored.lock();
             let position = *next.lock();
+            // Nobody reads a log that was set aside, or beyond a gap.
+            if generation < stored.generation || position > stored.log.len() {
+                return Ok(());
+            }
             if position < stored.log.len() {
                 if stored.ignores_conditions_since.is_none() {
                     universe.note("fenced write");
@@ -134,7 +141,7 @@ impl Ledger for SimulatedLedger {
             .filter(|(key, _)| rows::is_obsolete(key, horizon))
         {
             view.remove(key);
-            if stored.ledger_epoch == self.epoch {
+            if (stored.ledger_epoch, stored.generation) == (self.epoch, self.generation) {
                 stored.ledger.remove(key);
             }
         }

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::rebuilding::{Evidence, Expected};
 use crate::{
-    Clock,
+    Clock, Recovery,
     leader::rows,
     settings::Settings,
     state::{Head, Record, Snapshot},
@@ -58,7 +58,20 @@ pub struct Oracle {
     /// Objects that no node uploaded, and when they appeared.
     strangers: HashMap<ObjectName, Instant>,
     pub objects: BTreeMap<ObjectName, Vec<Row>>,
+    /// Each with whether it can still describe itself.
+    pub damaged: BTreeMap<ObjectName, bool>,
     pub evidence: Evidence,
+    /// In a story that really loses the catalog.
+    pub skips_rebuilds: bool,
+    /// Until [`Self::recovered`].
+    pub is_recovering: bool,
+    /// The version of the last recovery.
+    recovered: Version,
+    /// A recovery that lacks `commits/` may set that horizon back, which brings no row back.
+    ever_dropped_before: Nanos,
+    acknowledged_events: BTreeSet<u64>,
+    /// Events that a recovery has doubled, or whose ids were lost.
+    may_be_doubled: HashSet<u64>,
     last_rebuilt: (usize, Option<Version>, usize, Nanos, u64),
     versions: BTreeMap<Version, Truth>,
     /// The time of each event's latest row, and the version that stored it.
@@ -139,14 +152,14 @@ impl Oracle {
     /// Checks that the version this write makes holds each row exactly once, and has lost none but
     /// to expiry.
     pub fn became_durable(&mut self, batch: &Batch, now: Nanos) {
-        let Some(Some(head)) = batch.get(&rows::HEAD_KEY) else {
+        let Some(Some(head)) = batch.get(&rows::HEAD_KEY).filter(|_| !self.is_recovering) else {
             return;
         };
         let head: Head = rows::decode(head).unwrap();
         let (version, expired_before) = (head.version, head.expired_before());
         assert_eq!(
             version.0,
-            self.versions.len() as u64 + 1,
+            self.recovered.0.max(1) + self.versions.len() as u64,
             "versions must follow each other"
         );
         self.check_horizons(&head, now);
@@ -213,7 +226,8 @@ impl Oracle {
             {
                 let earlier = self.stored.insert(row.event, (row.time, version));
                 assert!(
-                    earlier.is_none_or(|(time, _)| time < dropped_before),
+                    earlier.is_none_or(|(time, _)| time < dropped_before)
+                        || self.may_be_doubled.contains(&row.event),
                     "{version} holds {row:?} twice"
                 );
             }
@@ -229,6 +243,67 @@ impl Oracle {
                 durable_at: Instant::now(),
             },
         );
+    }
+
+    /// Checks what a recovery has kept, and goes on from its version.
+    pub fn recovered(&mut self, head: &Head, recovery: &Recovery, has_lost_ids: bool) {
+        let (version, is_sure) = (head.version, recovery.doubts.is_empty());
+        let dropped_before = head.timeline.dropped_before();
+        let last = self.versions.values().next_back().expect("nodes have run");
+        assert!(
+            dropped_before <= last.expired_before,
+            "dropped rows that had not expired"
+        );
+        let kept_since = (dropped_before.max(last.dropped_before)).max(self.ever_dropped_before);
+        self.ever_dropped_before = kept_since;
+        let rows = recovery
+            .live
+            .iter()
+            .flat_map(|it| &self.objects[&it.object]);
+        let rows = rows.sorted_by_key(|row| row.time).collect_vec();
+        let copies = rows.iter().filter(|row| row.time >= kept_since);
+        let copies = copies.counts_by(|row| row.event);
+        let newest: HashMap<_, _> = rows.iter().map(|row| (row.event, row.time)).collect();
+        for event in &self.acknowledged_events {
+            let (time, copies) = (self.stored[event].0, copies.get(event).copied());
+            assert!(
+                time < kept_since || copies.is_some() || !is_sure && newest.contains_key(event),
+                "a recovery lost event {event}"
+            );
+            if is_sure && !self.may_be_doubled.contains(event) {
+                assert!(copies <= Some(1), "a recovery doubled event {event}");
+                let stamp = newest.get(event).copied().filter(|_| time >= kept_since);
+                assert!(
+                    stamp.is_none_or(|it| it >= time),
+                    "event {event} would expire early"
+                );
+            }
+        }
+
+        self.stored
+            .retain(|event, (time, _)| *time < kept_since || newest.contains_key(event));
+        for (&event, &time) in &newest {
+            let stored = self.stored.entry(event).or_insert((time, version));
+            stored.0 = time;
+        }
+        if has_lost_ids || !is_sure {
+            self.may_be_doubled.extend(self.stored.keys());
+        }
+        let truth = Truth {
+            live: (recovery
+                .live
+                .iter()
+                .map(|it| (it.object.clone(), it.clone())))
+            .collect(),
+            expired_before: head.expired_before(),
+            dropped_before,
+            uptime: head.uptime,
+            durable_at: Instant::now(),
+        };
+        (self.versions, self.recovered) = ([(version, truth)].into(), version);
+        self.refused.clear();
+        self.read_until.clear();
+        self.is_recovering = false;
     }
 
     /// No row may be hidden early by the true time and this version's retention, unless it has been
@@ -284,6 +359,7 @@ impl Oracle {
     }
 
     pub fn acknowledged(&mut self, event: u64) {
+        self.acknowledged_events.insert(event);
         let (_, version) = *self
             .stored
             .get(&event)
@@ -299,6 +375,10 @@ impl Oracle {
 
     /// A writer was told whether the new object that it uploaded was added.
     pub fn told(&mut self, object: &ObjectName, was_added: bool) {
+        // A recovery keeps whatever may have been committed.
+        if object.began < self.recovered {
+            return;
+        }
         assert_eq!(
             self.ever_listed.contains(object),
             was_added,
@@ -313,6 +393,9 @@ impl Oracle {
     /// timeout.
     pub fn read(&mut self, snapshot: &Snapshot, asked: Instant, settings: &Settings) {
         let version = snapshot.version();
+        if version < self.recovered {
+            return;
+        }
         let truth = self
             .versions
             .get(&version)
@@ -374,7 +457,7 @@ impl Oracle {
     pub fn check_expiry(&self, version: Version, asked: Instant, settings: &Settings) {
         let has_lasted = asked.elapsed().mul_f64(DRIFT) >= settings.snapshot_lifetime;
         assert!(
-            has_lasted || self.clocks_may_stop,
+            has_lasted || self.clocks_may_stop || version < self.recovered,
             "snapshot {version} expired after {:?}",
             asked.elapsed()
         );
@@ -423,7 +506,7 @@ impl Oracle {
         );
     }
 
-    fn live(&self) -> OrdMap<ObjectName, Arc<Entry>> {
+    pub fn live(&self) -> OrdMap<ObjectName, Arc<Entry>> {
         self.versions
             .values()
             .next_back()

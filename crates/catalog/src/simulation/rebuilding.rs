@@ -6,11 +6,18 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
+use futures::TryStreamExt;
+use stratum_dedup::FileIds;
 use stratum_model::{Nanos, ObjectName, Version};
 
-use super::{oracle::Row, rebuilding_ids::IdEvidence, universe::Universe};
+use super::{
+    oracle::Row,
+    rebuilding_ids::{IdEvidence, at_once},
+    universe::Universe,
+};
 use crate::rebuild::{
-    Checkpoint, Doubt, FOLDERS, Recovered, Survey, Upload, files_to_open, files_to_search, rebuild,
+    Checkpoint, Doubt, FOLDERS, InSurvey, Plan, Recovered, Survey, Upload, files_to_open,
+    files_to_search, ids_of, rebuild,
 };
 
 /// One step in so many is also checked with more lost than the catalog.
@@ -37,7 +44,7 @@ pub struct Expected<'a> {
 
 /// It was written, or with `None` removed.
 pub fn saw_control_object(universe: &Universe, path: &str, bytes: Option<&Bytes>) {
-    if FOLDERS.iter().any(|it| path.starts_with(it)) && universe.is_judged() {
+    if FOLDERS.iter().any(|it| path.starts_with(it)) && universe.checks_rebuilds() {
         let mut oracle = universe.oracle.lock();
         let evidence = &mut oracle.evidence;
         match bytes.map(|it| Checkpoint::decode(it).unwrap()) {
@@ -65,10 +72,13 @@ impl Evidence {
     pub fn check(&self, expected: &Expected) -> Vec<&'static str> {
         let checkpoint = self.newest();
         let survey = self.survey(checkpoint, expected, Harm::None);
-        let plan = rebuild(checkpoint, &survey, expected.dropped_before).unwrap();
+        let plan = expected.plan(checkpoint, &survey);
         let is_excused = |it: &Doubt| matches!(it, Doubt::Unasked(_));
         assert!(plan.doubts.iter().all(is_excused), "{:?}", plan.doubts);
-        let (files, ids) = (&plan.files, plan.ids(checkpoint).unwrap());
+        let (files, mut ids) = (&plan.files, checkpoint.map_or(vec![], |it| it.ids.clone()));
+        let flushed = [&plan.flushed.committed[..], &plan.flushed.in_question].concat();
+        let flushed: Vec<_> = at_once(ids_of(&InSurvey, &flushed).try_collect()).unwrap();
+        ids.extend(flushed.iter().map(FileIds::to_ids));
         let copies = expected.copies(files);
         // A retry is stamped anew, though the row that it repeats may have expired.
         let has_expired = |event| {
@@ -109,7 +119,7 @@ impl Evidence {
     /// With the checkpoints gone too, nothing is lost, and nothing is doubled without a doubt.
     fn check_without_checkpoints(&self, expected: &Expected) {
         let survey = self.survey(None, expected, Harm::None);
-        let plan = rebuild(None, &survey, expected.dropped_before).unwrap();
+        let plan = expected.plan(None, &survey);
         for (event, doubts) in expected.copies(&plan.files) {
             let is_sound = doubts.len() == 1 || doubts.contains(&true) && !plan.doubts.is_empty();
             assert!(
@@ -144,7 +154,7 @@ impl Evidence {
             Some(file) => Harm::Damaged(file),
         };
         let survey = self.survey(checkpoint, expected, harm);
-        let mut plan = rebuild(checkpoint, &survey, expected.dropped_before).unwrap();
+        let mut plan = expected.plan(checkpoint, &survey);
         let listed = plan.files.len();
         plan.files.retain(|it| survey.is_sound(&it.entry.object));
         assert!(
@@ -171,7 +181,7 @@ impl Evidence {
         loop {
             let mut files = files_to_open(checkpoint, &survey);
             if files.is_empty() && !is_intact {
-                files = files_to_search(checkpoint, &survey, expected.dropped_before).unwrap();
+                files = files_to_search(checkpoint, &survey, expected.dropped_before);
             }
             if files.is_empty() {
                 return survey;
@@ -195,6 +205,10 @@ enum Harm<'a> {
 }
 
 impl Expected<'_> {
+    fn plan<'a>(&self, checkpoint: Option<&Checkpoint>, survey: &'a Survey) -> Plan<'a> {
+        at_once(rebuild(checkpoint, survey, &InSurvey, self.dropped_before)).unwrap()
+    }
+
     /// For each event, whether each copy of it is doubtful. Panics if one that is stored has
     /// none.
     fn copies(&self, files: &[Recovered]) -> BTreeMap<u64, Vec<bool>> {

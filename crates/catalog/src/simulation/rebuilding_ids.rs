@@ -132,7 +132,7 @@ impl IdEvidence {
     }
 }
 
-fn at_once<T>(read: impl Future<Output = T>) -> T {
+pub fn at_once<T>(read: impl Future<Output = T>) -> T {
     let read = tokio::task::unconstrained(read);
     let mut read = std::pin::pin!(read);
     // Combinators yield now and then, though nothing here waits.
@@ -144,7 +144,7 @@ fn at_once<T>(read: impl Future<Output = T>) -> T {
 
 /// One was written or deleted, and these are all that there are now.
 pub fn saw_segments(universe: &Universe, segments: &BTreeMap<SegmentName, Bytes>) {
-    if universe.is_judged() {
+    if universe.checks_rebuilds() {
         let segments = Segments(segments.clone());
         universe.oracle.lock().evidence.ids.look_up(segments);
         universe.check_rebuild();

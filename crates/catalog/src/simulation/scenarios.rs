@@ -3,9 +3,10 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
 use rayon::prelude::*;
-use stratum_model::{Kind, Lineage, ObjectName, Signal, Tenant, TimeRange};
+use stratum_model::{Kind, Lineage, ObjectName, Signal, Tenant, TimeRange, Version};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -371,6 +372,33 @@ async fn add_copies_of_deposed_leaders(cluster: &Cluster) {
         let name = CopyName { epoch, ..last };
         name.write(bucket, &copy).await.unwrap();
     }
+}
+
+/// A week of them would take longer to list than a takeover may last.
+#[test]
+fn copies_of_commits_that_could_not_be_deleted_do_not_slow_a_takeover() {
+    check_with(soon_collected(), 2, |cluster| async move {
+        let (stored, version) = (&cluster.universe.stored, Version(1));
+        stored.lock().refuses_deletes = true;
+        let old = (0..2000).map(|epoch| (CopyName { version, epoch }.path(), Bytes::new()));
+        stored.lock().control.extend(old);
+        cluster.member(LEADER).process.kill();
+        cluster.expect_service(INGEST, seconds(6)).await;
+        sleep(seconds(60)).await;
+        assert!(stored.lock().longest_listing < 100);
+
+        let copies = || {
+            stored
+                .lock()
+                .control
+                .keys()
+                .filter_map(|it| CopyName::parse(it))
+                .count()
+        };
+        stored.lock().refuses_deletes = false;
+        sleep(seconds(300)).await;
+        assert!(copies() < 5);
+    });
 }
 
 /// A recovery would put that copy's retention in force.

@@ -15,7 +15,7 @@ use super::{
     cluster::{Run, simulate},
     copies,
     faults::{self, story},
-    lost_lists, sickness,
+    lost_lists, salvage, sickness,
     universe::Universe,
 };
 
@@ -62,8 +62,12 @@ const ACCIDENTS: [&str; 6] = [
 const RUNS_MAX: usize = 8000;
 
 fn seeds() -> Range<u64> {
+    seeds_or(0..1000)
+}
+
+fn seeds_or(usual: Range<u64>) -> Range<u64> {
     let Ok(range) = std::env::var("STRATUM_SIMULATION_SEEDS") else {
-        return 0..1000;
+        return usual;
     };
     let bounds = range
         .split_once("..")
@@ -93,7 +97,7 @@ fn the_invariants_hold_while_links_are_slow_and_the_bucket_is_full() {
 #[test]
 fn the_invariants_hold_while_nodes_run_on_a_copy_of_the_store() {
     let play = |seed| Some((seed, simulate(seed, copies::story).failure?));
-    let failures: Vec<_> = (0..100).into_par_iter().filter_map(play).collect();
+    let failures: Vec<_> = seeds_or(0..100).into_par_iter().filter_map(play).collect();
     assert_eq!(failures, []);
 }
 
@@ -133,6 +137,31 @@ fn without_faults_ids_are_archived_before_their_files_are_deleted() {
     }
 }
 
+#[test]
+fn the_invariants_hold_across_recoveries_whatever_else_is_lost() {
+    let play = |seed| (seed, simulate(seed, salvage::story));
+    let runs: Vec<_> = seeds_or(0..40).into_par_iter().map(play).collect();
+    assert_all_passed(&runs);
+    for event in salvage::EVENTS {
+        let count = runs.iter().filter(|it| it.1.seen.contains(&event)).count();
+        println!("{count} runs of {} had a {event}", runs.len());
+        assert!(count > 0 || runs.len() < 40, "no run had a {event}");
+    }
+}
+
+fn assert_all_passed(runs: &[(u64, Run)]) {
+    let failures: Vec<_> = runs
+        .iter()
+        .filter_map(|(seed, run)| Some((seed, run.failure.as_ref()?)))
+        .collect();
+    assert!(
+        failures.is_empty(),
+        "{} seeds failed, first: {:#?}",
+        failures.len(),
+        &failures[..failures.len().min(5)]
+    );
+}
+
 fn check<F: Future<Output = ()> + Send + 'static>(
     story: fn(Arc<Universe>) -> F,
     events: BTreeSet<&str>,
@@ -149,16 +178,7 @@ fn check<F: Future<Output = ()> + Send + 'static>(
         let next = seeds().start + runs.len() as u64;
         runs.par_extend(run(next..next + 1000));
     }
-    let failures: Vec<_> = runs
-        .iter()
-        .filter_map(|(seed, run)| Some((seed, run.failure.as_ref()?)))
-        .collect();
-    assert!(
-        failures.is_empty(),
-        "{} seeds failed, first: {:#?}",
-        failures.len(),
-        &failures[..failures.len().min(5)]
-    );
+    assert_all_passed(&runs);
 
     let mut runs_with = BTreeMap::new();
     for event in runs.iter().flat_map(|(_, run)| &run.seen) {

@@ -16,7 +16,7 @@ use imbl::OrdMap;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use stratum_dedup::SegmentName;
-use stratum_model::{DAY, Nanos, ObjectName, nanos};
+use stratum_model::{DAY, Nanos, ObjectName, Version, nanos};
 use tokio::{
     sync::oneshot,
     task::AbortHandle,
@@ -47,6 +47,8 @@ pub struct Network {
     /// Each way, in place of the usual, which is far slower than SlateDB.
     pub ledger_opening_millis: Option<Range<u64>>,
     pub bucket_requests: u64,
+    /// The nodes whose endpoint now leads to another store, but for a ledger that they have open.
+    pub repointed: BTreeMap<Place, Arc<Universe>>,
 }
 
 /// The bucket's control objects. Its data files are with the oracle, which has to know of each.
@@ -55,6 +57,10 @@ pub struct Stored {
     pub control: BTreeMap<String, Bytes>,
     pub ledger: OrdMap<Bytes, Bytes>,
     pub ledger_epoch: u64,
+    /// Of control objects.
+    pub longest_listing: usize,
+    /// The version of the last recovery. An earlier ledger is not fenced, but is read no more.
+    pub generation: Version,
     /// The objects of the ledger's write-ahead log, each with what the ledger held before it.
     pub log: Vec<(OrdMap<Bytes, Bytes>, Batch)>,
     /// Otherwise a write that only an ignored condition lets through fails the run.
@@ -141,7 +147,7 @@ impl Universe {
 
     /// For after every change to what a rebuild would read, or have to find.
     pub fn check_rebuild(&self) {
-        if self.is_judged() {
+        if self.checks_rebuilds() {
             let seen = self.oracle.lock().check_rebuild();
             self.seen.lock().extend(seen);
         }
@@ -169,6 +175,10 @@ impl Universe {
 
     pub fn is_judged(&self) -> bool {
         self.garbling.get().is_none()
+    }
+
+    pub fn checks_rebuilds(&self) -> bool {
+        self.is_judged() && !self.oracle.lock().skips_rebuilds
     }
 
     pub fn millis(&self, range: Range<u64>) -> Duration {

@@ -20,6 +20,9 @@ type Request = (Identity, Vec<Row>);
 #[derive(Default)]
 pub struct Clients {
     pub senders: Senders,
+    /// Whether ingesters name a file and then ask about its ids, as the real ones do. A recovery relies
+    /// on that, though a commit must not.
+    pub always_asks: bool,
     answers: Vec<(Version, Instant)>,
 }
 
@@ -38,11 +41,20 @@ impl Worker {
         let (universe, holder) = (&self.universe, self.catalog.new_holder());
         let clock = self.catalog.current_clock().await?;
         let (mut requests, mut was_refused) = (self.next_batch(clock), false);
-        let mut refused = Vec::new();
+        let mut refused = Vec::<ObjectName>::new();
         loop {
+            let always_asks = self.clients.lock().always_asks;
+            let name = always_asks.then(|| self.new_object()).transpose()?;
+            if let Some((name, first)) = name.as_ref().zip(refused.first())
+                && name.began.may_be_recovered_since(first.began)
+            {
+                return Err(CatalogError::unavailable(
+                    "a refused file may have been kept",
+                ));
+            }
             // The commit must be right without asking first, and whoever holds its ids.
             let (mut known, mut asked_after) = (Known::default(), None);
-            if was_refused || universe.chance(0.5) {
+            if always_asks || was_refused || universe.chance(0.5) {
                 let ids = select(&requests, &known.stored).ids;
                 asked_after = self.catalog.version();
                 known = self
@@ -62,7 +74,7 @@ impl Worker {
                 return Ok(false);
             }
             let (outcome, had_rows) = self
-                .commit(&requests, &known.stored, asked_after, &mut refused)
+                .commit(&requests, &known.stored, name, asked_after, &mut refused)
                 .await?;
             match outcome {
                 CommitOutcome::Committed(_) => {
@@ -112,6 +124,7 @@ impl Worker {
         &self,
         requests: &[Request],
         stored: &Ids,
+        name: Option<ObjectName>,
         asked_after: Option<Version>,
         refused: &mut Vec<ObjectName>,
     ) -> Result<(CommitOutcome, bool)> {
@@ -142,7 +155,8 @@ impl Worker {
         if rows.is_empty() {
             return Ok((self.catalog.commit_ids(ids).await?, false));
         }
-        let entry = self.upload(rows, lineage).await?;
+        let name = name.map_or_else(|| self.new_object(), Ok)?;
+        let entry = self.upload_as(name, rows, lineage).await?;
         let outcome = self.catalog.commit(entry.clone(), ids).await?;
         let is_added = matches!(outcome, CommitOutcome::Committed(_));
         self.universe.oracle.lock().told(&entry.object, is_added);
@@ -276,10 +290,23 @@ impl Worker {
         Ok(())
     }
 
+    fn new_object(&self) -> Result<ObjectName> {
+        self.catalog.new_object(&Tenant::default(), Kind::Data)
+    }
+
     pub async fn upload(&self, rows: Vec<Row>, lineage: Lineage) -> Result<Entry> {
+        self.upload_as(self.new_object()?, rows, lineage).await
+    }
+
+    async fn upload_as(
+        &self,
+        object: ObjectName,
+        rows: Vec<Row>,
+        lineage: Lineage,
+    ) -> Result<Entry> {
         let merges = u8::from(!lineage.inputs.is_empty());
         let entry = Entry {
-            object: self.catalog.new_object(&Tenant::default(), Kind::Data)?,
+            object,
             signal: Signal::Logs,
             bytes: 1,
             rows: rows.len() as u64,

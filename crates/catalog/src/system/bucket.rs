@@ -8,9 +8,9 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{Error, ObjectMeta, ObjectStoreExt, PutMode, UpdateVersion};
 use stratum_dedup::{SegmentName, SegmentStore};
-use stratum_model::{Kind, Nanos, ObjectName};
+use stratum_model::{Kind, Nanos, ObjectName, Version};
 use stratum_store::Store;
 
 use super::{damage::Damage, generation, id_segments::IdSegments, replay::Replay, slate::Slate};
@@ -44,6 +44,15 @@ impl StoreBucket {
         let damage = Arc::default();
         Self { store, damage }
     }
+}
+
+async fn sorted_paths(
+    listing: BoxStream<'_, object_store::Result<ObjectMeta>>,
+) -> Result<Vec<String>> {
+    let paths = listing.map_ok(|it| it.location.to_string()).try_collect();
+    let mut paths: Vec<_> = paths.await.map_err(CatalogError::unavailable)?;
+    paths.sort();
+    Ok(paths)
 }
 
 #[async_trait]
@@ -85,6 +94,14 @@ impl Bucket for StoreBucket {
         }
     }
 
+    async fn has(&self, object: &ObjectName) -> Result<bool> {
+        match self.store.raw().head(&object.to_string().into()).await {
+            Ok(_) => Ok(true),
+            Err(Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(CatalogError::unavailable(error)),
+        }
+    }
+
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {
         stream::select_all(Kind::ALL.map(|kind| self.store.list(kind)))
             .map_err(CatalogError::unavailable)
@@ -106,13 +123,12 @@ impl Bucket for StoreBucket {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let listing = self.store.raw().list(Some(&folder.into()));
-        let paths = listing
-            .map_ok(|object| object.location.to_string())
-            .try_collect();
-        let mut paths: Vec<_> = paths.await.map_err(CatalogError::unavailable)?;
-        paths.sort();
-        Ok(paths)
+        sorted_paths(self.store.raw().list(Some(&folder.into()))).await
+    }
+
+    async fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>> {
+        let (folder, after) = (folder.into(), after.into());
+        sorted_paths(self.store.raw().list_with_offset(Some(&folder), &after)).await
     }
 
     async fn remove_unfinished(&self, age: Duration) -> Result<()> {
@@ -169,6 +185,14 @@ impl Bucket for StoreBucket {
             opened = opening => Ok(Arc::new(opened.map_err(CatalogError::unavailable)??)),
             error = replay.until_hopeless() => Err(error),
         }
+    }
+
+    async fn replace_ledger(
+        &self,
+        version: Version,
+        permit: &dyn Permit,
+    ) -> Result<Option<String>> {
+        generation::replace_ledger(&self.store, version, permit).await
     }
 
     fn id_segments(&self) -> Arc<dyn SegmentStore> {

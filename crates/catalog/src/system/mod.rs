@@ -22,7 +22,6 @@ mod table_cache;
 mod table_scan;
 
 pub use bucket::StoreBucket;
-pub use generation::replace_ledger;
 pub use host::Process;
 pub use manifest::ClusterManifest;
 pub use peers::routes;

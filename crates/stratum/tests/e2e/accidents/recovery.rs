@@ -198,9 +198,14 @@ async fn a_folder_is_recovered_from_its_data_files_alone_and_an_empty_one_is_ref
     keep_only("data");
     let (has_succeeded, said) = try_recover(&cluster.nodes[0]).await;
     assert!(
-        has_succeeded && said.contains("settings were lost"),
+        !has_succeeded && said.contains("commits/ is gone"),
         "{said}"
     );
+    let output = command(&cluster.nodes[0]).arg("--keep-all").output().await;
+    let (status, said) = output
+        .map(|it| (it.status, String::from_utf8(it.stdout)))
+        .unwrap();
+    assert!(status.code() == Some(3) && said.unwrap().contains("settings were lost"));
     cluster.start_stopped().await.unwrap();
     cluster.fleet("ingest").send(&export).await.unwrap();
     let census = cluster.fleet("query").sql(CENSUS).await.unwrap();

@@ -15,6 +15,7 @@ use crate::operation::starting::check_refusal;
 use crate::records::{CENSUS, DAY, SECOND, census_of, log, logs_of, now};
 
 const UNMERGING: &str = "ingest,query,catalog";
+const COMMITS_LOST: &str = "commits/ is gone, damaged or old";
 
 /// The exit code of a command, and what it said.
 async fn run(bed: &Bed, command: &str, args: &[&str]) -> (i32, String) {
@@ -108,7 +109,7 @@ async fn the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing
         let mut store = without(&store, &["commits/"]);
         store.extend(commits);
         let bed = holding(&store).await;
-        let said = recover(&bed).await;
+        let said = recover_in_doubt(&bed, COMMITS_LOST).await;
         assert!(said.contains("10years, which hides nothing"), "{said}");
         assert_eq!(census(bed).await, census_of(2));
     };
@@ -377,18 +378,23 @@ async fn commands_on_a_stopped_folder_log_no_errors() {
 
 /// Only `commits/` names a flushed file that is in no checkpoint or merge yet.
 #[tokio::test]
-#[should_panic(expected = "a recovery that lacks acknowledged records exits with 0")]
-async fn known_issue_a_flush_that_is_lost_with_the_copies_of_commits_goes_unnoticed() {
+async fn a_flush_that_is_lost_with_the_copies_of_commits_is_not_passed_over() {
     let mut bed = Bed::start([node(UNMERGING)]).await;
     store_batch(&bed, 0).await;
     store_batch(&bed, 1).await;
     stop(&mut bed).await;
     let store = without(&copy_of(&bed, "").await, &["catalog/", "commits/"]);
     let flushed = copy_of(&bed, "data/").await.into_keys().next().unwrap();
-    let bed = holding(&without(&store, &[&flushed])).await;
-    let (code, said) = run(&bed, "recover", &[]).await;
-    assert!(
-        code != 0,
-        "a recovery that lacks acknowledged records exits with 0: {said}"
-    );
+    let check = async |lost: &[&str], records| {
+        let bed = holding(&without(&store, lost)).await;
+        recover_in_doubt(&bed, COMMITS_LOST).await;
+        let (code, said) = run(&bed, "recover", &[]).await;
+        assert!(
+            code != 0,
+            "a recovery that lacks acknowledged records exits with 0: {said}"
+        );
+        assert_eq!(census(bed).await[0][0], records);
+    };
+    let (one, all) = ([&flushed[..]], ["data/"]);
+    tokio::join!(check(&one, 10), check(&all, 0));
 }

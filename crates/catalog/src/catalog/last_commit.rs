@@ -1,0 +1,113 @@
+//! What `commits/` tells a recovery: the retention, and which files there must be.
+//!
+//! A flushed file that is lost before its merge leaves no other trace. So a recovery that lacks a
+//! current copy of the last commit cannot be sure of having every record.
+
+use std::collections::HashSet;
+
+use itertools::Itertools;
+use stratum_model::{ObjectName, Version};
+
+use crate::{
+    error::Result,
+    leader::{CommitCopy, CopyName},
+    rebuild::{Checkpoint, Doubt, Survey, missing_among},
+    world::Bucket,
+};
+
+/// The highest version that has a copy.
+pub struct LastCommit {
+    /// Those that are sound. Only a deposed leader's attempt makes a second.
+    pub copies: Vec<CommitCopy>,
+    /// Whether they tell of the last version that anybody has seen.
+    pub is_current: bool,
+    /// For each copy: the files that it and its earlier ones name, unless one of those is lost.
+    files: Vec<Option<HashSet<ObjectName>>>,
+}
+
+impl LastCommit {
+    /// `names` are all the copies, and `newest` is the highest version of which there is any trace.
+    pub async fn read(
+        bucket: &dyn Bucket,
+        names: &[CopyName],
+        newest: Version,
+        checkpoint: Option<&Checkpoint>,
+    ) -> Result<Self> {
+        let (last, saved) = (names.last(), checkpoint.map(|it| it.version));
+        let last = last.map(|it| it.version);
+        let (mut copies, mut files, mut is_current) = (vec![], vec![], last == Some(newest));
+        for name in names.iter().filter(|it| Some(it.version) == last) {
+            let Some(copy) = name.read(bucket).await? else {
+                is_current = false;
+                continue;
+            };
+            let mut named = Some(HashSet::from_iter(copy.files.iter().cloned()));
+            for name in copy.earlier.iter().filter(|it| Some(it.version) > saved) {
+                let earlier = match names.contains(name) {
+                    true => name.read(bucket).await?,
+                    false => None,
+                };
+                named = named.zip(earlier).map(|(mut named, earlier)| {
+                    named.extend(earlier.files);
+                    named
+                });
+            }
+            copies.push(copy);
+            files.push(named);
+        }
+        Ok(Self {
+            copies,
+            is_current,
+            files,
+        })
+    }
+
+    /// Files that were committed, whichever of the copies is the true one.
+    pub fn committed(&self) -> HashSet<ObjectName> {
+        let named = self.files.iter().flatten().filter(|_| self.is_current);
+        let common = named.cloned().reduce(|all, it| &all & &it);
+        common.unwrap_or_default()
+    }
+
+    /// Whether a file that is not [`Self::committed`] was not live at this version.
+    pub fn names_all_files(&self) -> bool {
+        let mut copies = self.copies.iter().zip(&self.files);
+        self.is_current && copies.all(|(copy, files)| copy.names_all_files && files.is_some())
+    }
+
+    /// Of a plan that has `found` so many rows, and has no doubt of its own.
+    pub fn losses(
+        &self,
+        checkpoint: Option<&Checkpoint>,
+        survey: &Survey,
+        found: u64,
+    ) -> Vec<Doubt> {
+        let named = self.files.iter().flatten().flatten().unique();
+        let mut doubts = missing_among(named, checkpoint, survey);
+        doubts.sort();
+        let expected = self.copies.iter().map(|it| it.rows).min();
+        let expected = expected.filter(|it| found < *it);
+        doubts.extend(expected.map(|expected| Doubt::Shortfall { expected, found }));
+
+        let relied_on = self.copies.iter().map(|it| it.checkpoint).max().flatten();
+        let lost = relied_on.filter(|it| Some(*it) > checkpoint.map(|it| it.version));
+        doubts.extend(lost.map(Doubt::CheckpointLost));
+        if self.files.iter().all(Option::is_none) {
+            doubts.push(Doubt::CommitsLost);
+        }
+        if self.copies.iter().any(|it| it.has_doubts) {
+            doubts.push(Doubt::Inherited);
+        }
+        doubts
+    }
+
+    /// Has the `new` copy name what these did, for a second attempt to check again.
+    pub fn hand_on(&self, new: &mut CommitCopy) {
+        let whole = self.copies.iter().zip(&self.files);
+        let mut whole = whole.filter(|it| it.1.is_some() && self.is_current);
+        if let Some((copy, _)) = whole.next() {
+            new.files = self.committed().into_iter().sorted().collect();
+            (new.checkpoint, new.names_all_files) = (copy.checkpoint, self.names_all_files());
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Step 4 of a rebuild: which flushed files to keep, and which of their rows.
+//!
+//! The leader has checked the ids of every file that it committed, so two files that are known to
+//! have been committed share no row. Only the others are *in question*: mostly the few that were
+//! under way when the nodes died. Each is compared with the files that rank before it.
+//!
+//! A legacy file cannot be compared with a newer one. But no leader that makes copies of commits has
+//! ever added a legacy file, so any such copy tells for good whether it was committed.
+//!
+//! The ids of all these files would not fit in memory. So those in question are taken a batch at a
+//! time, and the ids of the others are read again and matched against the batch (a block nested loop
+//! join).
+
+use std::{cmp::Reverse, collections::HashSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use stratum_dedup::{FileIds, HeldRows};
+use stratum_model::{Nanos, ObjectName};
+
+use super::{Doubt, Lineages, Plan, Recovered, Survey, Upload, survey::Standing};
+use crate::error::Result;
+
+/// Of a batch, whose ids then take up to 200 MB. Tests must meet several batches too.
+const BATCH_ROWS_MAX: u64 = if cfg!(test) { 50 } else { 1 << 20 };
+const READS_AT_ONCE_MAX: usize = 16;
+
+/// The files whose ids count as stored.
+#[derive(Default)]
+pub struct Flushed<'a> {
+    pub committed: Vec<&'a Upload>,
+    pub in_question: Vec<&'a Upload>,
+}
+
+/// The ids of each of the `files`, in order.
+pub fn ids_of<'a>(
+    lineages: &'a dyn Lineages,
+    files: &'a [&'a Upload],
+) -> stream::BoxStream<'a, Result<FileIds>> {
+    let read = move |at: usize| async move {
+        let entry = &files[at].entry;
+        super::survey::decode_ids(entry, &lineages.ids(files[at]).await?)
+    };
+    let reads = stream::iter(0..files.len()).map(read);
+    reads.buffered(READS_AT_ONCE_MAX).boxed()
+}
+
+pub(super) async fn add<'a>(
+    plan: &mut Plan<'a>,
+    standing: &Standing<'_>,
+    survey: &'a Survey,
+    lineages: &dyn Lineages,
+    dropped_before: Nanos,
+) -> Result<()> {
+    let (mut ranked, in_question) = sort(plan, standing, survey);
+    let mut rest = &in_question[..];
+    while let [first, others @ ..] = rest {
+        let mut rows = first.entry.rows;
+        let fitting = others.iter().take_while(|it| {
+            rows += it.entry.rows;
+            rows <= BATCH_ROWS_MAX
+        });
+        let batch;
+        (batch, rest) = rest.split_at(1 + fitting.count());
+
+        let own: Vec<_> = ids_of(lineages, batch).try_collect().await?;
+        let mut held = HeldRows::of_ids_in(&own, dropped_before);
+        let tenants: HashSet<_> = batch.iter().map(|it| &it.entry.object.tenant).collect();
+        let mut rivals = ranked.clone();
+        rivals.retain(|it| tenants.contains(&it.entry.object.tenant));
+        let mut rivals = ids_of(lineages, &rivals);
+        while let Some(ids) = rivals.try_next().await? {
+            held.add(&ids);
+        }
+        for (upload, ids) in batch.iter().zip(&own) {
+            let may_repeat_old = standing.floor.is_some_and(|it| ids.asked_after < Some(it));
+            let is_doubtful = may_repeat_old && !ids.is_empty();
+            keep(plan, survey, upload, held.add(ids), is_doubtful);
+        }
+        ranked.extend(batch);
+    }
+    Ok(())
+}
+
+/// Keeps the files that are known to have been committed. Returns those, and the ones in question
+/// in the order of their rank.
+fn sort<'a>(
+    plan: &mut Plan<'a>,
+    standing: &Standing,
+    survey: &'a Survey,
+) -> (Vec<&'a Upload>, Vec<&'a Upload>) {
+    let inputs = survey.uploads.iter().map(|it| &it.lineage.inputs);
+    let merged: HashSet<_> = inputs.clone().flatten().collect();
+    // Only what was committed is ever merged. But a file that a recovery has cut looks like a merge
+    // of one input.
+    let mut committed: HashSet<_> = inputs.filter(|it| it.len() > 1).flatten().collect();
+    committed.extend(&survey.committed);
+    // No sound file gives way to one whose rows can be read nowhere.
+    let is_readable = |file: &ObjectName| survey.is_sound(file) || merged.contains(file);
+    let readable = survey.uploads.iter();
+    let readable = readable.filter(|it| is_readable(&it.entry.object));
+    let refused: HashSet<_> = readable.flat_map(|it| &it.lineage.replaces).collect();
+
+    let is_upgraded = !survey.uploads.iter().all(Upload::is_legacy);
+
+    let (mut settled, mut in_question) = (Vec::new(), Vec::new());
+    for upload in survey.uploads.iter().filter(|it| it.is_flushed()) {
+        let file = &upload.entry.object;
+        if standing.recent.contains(file) {
+            settled.extend(is_readable(file).then_some(upload));
+        } else if !standing.is_undecided(file) {
+            continue;
+        } else if committed.contains(file) && is_readable(file) {
+            plan.files.push(Recovered::whole(&upload.entry, false));
+            settled.push(upload);
+        } else if refused.contains(file) {
+            continue;
+        } else if survey.knows_all_commits && !committed.contains(file) && !is_readable(file) {
+            // It was never committed, and would only make queries fail.
+            plan.doubts.push(Doubt::Damaged(file.clone()));
+            continue;
+        } else if upload.is_legacy() && !merged.contains(file) && survey.knows_all_commits {
+            plan.uncommitted.push(upload);
+            continue;
+        } else {
+            let is_unmatched = upload.is_legacy() && !merged.contains(file) && is_upgraded;
+            plan.doubts
+                .extend(is_unmatched.then(|| Doubt::Legacy(file.clone())));
+            in_question.push(upload);
+            continue;
+        }
+        plan.flushed.committed.push(upload);
+    }
+    plan.flushed.in_question.clone_from(&in_question);
+
+    // One in question may be a second try of a file that the checkpoint knows, and cannot be compared
+    // with one that is gone.
+    let tenants = in_question.iter().map(|it| &it.entry.object);
+    let tenants = tenants.filter(|it| !merged.contains(it));
+    let tenants: HashSet<_> = tenants.map(|it| &it.tenant).collect();
+    let described: HashSet<_> = survey.uploads.iter().map(|it| &it.entry.object).collect();
+    let gone = standing.recent.iter().filter(|it| !described.contains(*it));
+    let gone = gone.filter(|it| tenants.contains(&it.tenant) && !standing.live.contains(*it));
+    plan.doubts
+        .extend(gone.map(|it| Doubt::Incomparable((*it).clone())));
+
+    // The first to have a row keeps it. A log without a time is stamped anew at each try, and must
+    // not expire by the earlier stamp.
+    in_question.sort_by_key(|it| {
+        let (file, newest_row) = (&it.entry.object, it.entry.times.hull().max);
+        let age = Reverse((newest_row, file.began, file.unique));
+        (!is_readable(file), !merged.contains(file), age)
+    });
+    (settled, in_question)
+}
+
+fn keep(
+    plan: &mut Plan,
+    survey: &Survey,
+    Upload { entry, .. }: &Upload,
+    mut repeats: Vec<bool>,
+    is_doubtful: bool,
+) {
+    if !repeats.is_empty() && !repeats.contains(&false) {
+        plan.repeats += entry.rows;
+        return;
+    }
+    if !repeats.contains(&true) || !survey.is_sound(&entry.object) {
+        repeats = Vec::new();
+    }
+    plan.repeats += repeats.iter().filter(|it| **it).count() as u64;
+    plan.doubts
+        .extend(is_doubtful.then(|| Doubt::Unasked(entry.object.clone())));
+    plan.files.push(Recovered {
+        repeats,
+        ..Recovered::whole(entry, is_doubtful)
+    });
+}

@@ -1,0 +1,364 @@
+//! The random story, ended three times over by the loss of the catalog, and taken up again after the
+//! real `stratum recover`.
+//!
+//! Any mix of checkpoints, copies of commits, marks, ids and data files is lost, old or damaged too.
+//! A recovery may be killed and run again, and a suspended leader may sleep through it.
+//!
+//! One that is sure must have every acknowledged event once, under the last retention. One that
+//! refuses must have changed nothing. It must then succeed once the objects are put back, or else
+//! lose nothing when told to keep all. The oracle goes on judging the store that it leaves.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use itertools::Itertools;
+use stratum_dedup::SegmentName;
+use stratum_model::{Entry, Lineage, ObjectName, TimeRange, TimeRanges};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    bucket::SimulatedBucket,
+    cluster::{Cluster, Member},
+    faults::{self, put_to_work},
+    oracle::Row,
+    scenarios::seconds,
+    universe::Universe,
+};
+use crate::{
+    CatalogError, DataFiles, InDoubt, Lineages, Opened, Recovery, Result, Upload,
+    catalog::recover_in,
+    leader::{CopyName, rows},
+    state::Head,
+};
+
+const ROUNDS: usize = 3;
+const GRACE: Duration = Duration::from_secs(2);
+/// The node at which `stratum recover` is run.
+const OPERATOR: usize = 20;
+/// Each must happen in some run.
+pub const EVENTS: [&str; 8] = [
+    "killed recovery",
+    "overlooked leader",
+    "recovery after a put back",
+    "recovery that cuts a file",
+    "recovery that is sure",
+    "recovery that is sure despite harm",
+    "recovery that keeps all",
+    "recovery that writes segments",
+];
+
+pub async fn story(universe: Arc<Universe>) {
+    universe.oracle.lock().skips_rebuilds = true;
+    let (cluster, quiet) = faults::begin(universe.clone(), GRACE);
+    cluster.clients.lock().always_asks = true;
+    let (flakiness, mut backups) = (universe.network.lock().flakiness, Vec::new());
+    for _ in 0..ROUNDS {
+        universe.network.lock().flakiness = flakiness;
+        let backup = async {
+            sleep(universe.millis(0..30_000)).await;
+            backups.push(Contents::of(&universe));
+        };
+        futures::join!(backup, faults::strike_all(&cluster, &quiet));
+        // Or nothing need show that a backup is old, and the store might as well be all of it.
+        for _ in 0..3 {
+            cluster.expect_service(0, faults::RECOVERY).await;
+        }
+        let sleeper = stop(&cluster).await;
+        lose_and_recover(&cluster, &backups).await;
+        resume(&cluster, sleeper, &quiet).await;
+    }
+    faults::end(&cluster, &quiet, GRACE).await;
+}
+
+/// In the middle of their work, and perhaps of a takeover. Returns a leader that is only suspended.
+async fn stop(cluster: &Cluster) -> Option<usize> {
+    let universe = &cluster.universe;
+    if let Some(leader) = (universe.pick(&cluster.leaders())).filter(|_| universe.chance(0.3)) {
+        cluster.member(leader).process.kill();
+    }
+    sleep(universe.millis(0..5000)).await;
+    let sleeper = (universe.pick(&cluster.leaders())).filter(|_| universe.chance(0.3));
+    for node in cluster.nodes() {
+        let Member { process, .. } = cluster.member(node);
+        match Some(node) == sleeper {
+            true => process.pause(),
+            false => process.kill(),
+        }
+    }
+    // Requests that were on their way arrive.
+    sleep(seconds(9)).await;
+    sleeper
+}
+
+async fn resume(cluster: &Cluster, sleeper: Option<usize>, quiet: &CancellationToken) {
+    let restart = |node| put_to_work(cluster.start(node, cluster.member(node).role), quiet);
+    let others = cluster.nodes().into_iter();
+    others.filter(|it| Some(*it) != sleeper).for_each(restart);
+    if let Some(node) = sleeper {
+        cluster.universe.note("overlooked leader");
+        sleep(cluster.universe.millis(0..5000)).await;
+        cluster.member(node).process.wake_from_suspension();
+        sleep(seconds(10)).await;
+        restart(node);
+    }
+}
+
+/// All that is in the bucket outside `catalog/`.
+#[derive(Clone, PartialEq)]
+struct Contents {
+    control: BTreeMap<String, Bytes>,
+    segments: BTreeMap<SegmentName, Bytes>,
+    files: BTreeMap<ObjectName, Vec<Row>>,
+    /// Each with whether it can still describe itself.
+    damaged: BTreeMap<ObjectName, bool>,
+}
+
+impl Contents {
+    /// Without the lease, and the probes that come with taking it.
+    fn of(universe: &Universe) -> Self {
+        let (stored, oracle) = (universe.stored.lock(), universe.oracle.lock());
+        let mut control = stored.control.clone();
+        control.retain(|path, _| !is_of_lease(path));
+        Self {
+            control,
+            segments: stored.id_segments.clone(),
+            files: oracle.objects.clone(),
+            damaged: oracle.damaged.clone(),
+        }
+    }
+
+    fn put(&self, universe: &Universe) {
+        let (mut stored, mut oracle) = (universe.stored.lock(), universe.oracle.lock());
+        stored.control.retain(|path, _| is_of_lease(path));
+        stored.control.extend(self.control.clone());
+        stored.id_segments = self.segments.clone();
+        (oracle.objects, oracle.damaged) = (self.files.clone(), self.damaged.clone());
+    }
+
+    /// Spares the only copy of every row.
+    fn harmed(&self, universe: &Universe, backups: &[Self]) -> Self {
+        let (mut harmed, chance) = (self.clone(), universe.pick(&[0.0, 0.1, 0.3]).unwrap());
+        let backup = || &backups[universe.roll(0..backups.len() as u64) as usize];
+        let folders: [&[_]; 5] = [
+            &["checkpoints/"],
+            &["checkpoints/", "spare/"],
+            &["commits/"],
+            &["watermark/"],
+            &["cluster/", "catalog/"],
+        ];
+        for folders in folders.into_iter().filter(|_| universe.chance(chance)) {
+            let is_in = |path: &String| folders.iter().any(|it| path.starts_with(it));
+            // A damaged manifest is refused until it is deleted.
+            let may_damage = folders[0] != "cluster/";
+            harm(
+                universe,
+                &mut harmed.control,
+                &backup().control,
+                is_in,
+                may_damage,
+            );
+        }
+        if universe.chance(chance) {
+            harm(
+                universe,
+                &mut harmed.segments,
+                &backup().segments,
+                |_| true,
+                true,
+            );
+        }
+        let live = universe.oracle.lock().live();
+        let others = self.files.keys().filter(|it| !live.contains_key(it));
+        let others = others.collect_vec();
+        for _ in (0..3).filter(|_| universe.chance(chance)) {
+            match (universe.pick(&others), universe.roll(0..3)) {
+                (None, _) => {}
+                (Some(file), 0) => drop(harmed.files.remove(file)),
+                (Some(file), how) => drop(harmed.damaged.insert(file.clone(), how == 1)),
+            }
+        }
+        harmed
+    }
+}
+
+fn is_of_lease(path: &str) -> bool {
+    path.starts_with("cluster/lease") || path.starts_with("probe/")
+}
+
+/// The objects that are `chosen` are lost, put back from a `backup`, or damaged. Or one of them is.
+fn harm<K: Ord + Clone>(
+    universe: &Universe,
+    objects: &mut BTreeMap<K, Bytes>,
+    backup: &BTreeMap<K, Bytes>,
+    chosen: impl Fn(&K) -> bool,
+    may_damage: bool,
+) {
+    let how = universe.roll(0..if may_damage { 5 } else { 1 });
+    let mut names = objects
+        .keys()
+        .filter(|it| chosen(it))
+        .cloned()
+        .collect_vec();
+    if how >= 3 {
+        names = Vec::from_iter(universe.pick(&names));
+    }
+    for name in names {
+        let mut bytes = objects.remove(&name).expect("it was listed").to_vec();
+        if matches!(how, 2 | 3) && !bytes.is_empty() {
+            let at = universe.roll(0..bytes.len() as u64) as usize;
+            bytes[at] ^= 0x10;
+            objects.insert(name, bytes.into());
+        }
+    }
+    if how == 1 {
+        objects.extend(backup.clone().into_iter().filter(|it| chosen(&it.0)));
+    }
+}
+
+async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
+    let universe = &cluster.universe;
+    let retentions = possible_retentions(universe).await;
+    universe.oracle.lock().is_recovering = true;
+    universe.stored.lock().ledger.clear();
+    let intact = Contents::of(universe);
+    let harmed = intact.harmed(universe, backups);
+    let mut worst = harmed.clone();
+    let live = universe.oracle.lock().live().keys().cloned().collect_vec();
+    if let Some(file) = universe.pick(&live).filter(|_| universe.chance(0.25)) {
+        worst.files.remove(&file);
+    }
+    if universe.chance(0.1) {
+        (universe.stored.lock().control).retain(|path, _| !is_of_lease(path));
+    }
+
+    worst.put(universe);
+    let mut outcome = recover(cluster, InDoubt::Stop).await;
+    let mut has_lost_ids = harmed.segments != intact.segments;
+    if let Err(refusal) = &outcome {
+        assert!(worst != intact, "only the catalog was lost, but: {refusal}");
+        assert!(
+            worst == Contents::of(universe),
+            "a refusal changed the store"
+        );
+        if universe.chance(0.3) {
+            universe.note("recovery after a put back");
+            intact.put(universe);
+            (outcome, has_lost_ids) = (recover(cluster, InDoubt::Stop).await, false);
+        } else {
+            universe.note("recovery that keeps all");
+            harmed.put(universe);
+            outcome = recover(cluster, InDoubt::KeepAll).await;
+        }
+    } else if worst == intact {
+        universe.note("recovery that is sure");
+    } else {
+        universe.note("recovery that is sure despite harm");
+    }
+
+    let recovery = outcome.unwrap();
+    let Recovery { retention, .. } = recovery;
+    assert!(
+        retentions.contains(&retention)
+            || !recovery.doubts.is_empty() && retention > Duration::from_hours(10_000),
+        "the retention is {retention:?}, and was one of {retentions:?}"
+    );
+    // Queries fail until the files that it names are put back.
+    for file in &recovery.unreadable {
+        assert_ne!(recovery.doubts, []);
+        let mut oracle = universe.oracle.lock();
+        oracle.damaged.remove(file);
+        (oracle.objects).insert(file.clone(), intact.files[file].clone());
+    }
+    let stored = universe.stored.lock();
+    if (stored.id_segments.keys()).any(|it| !intact.segments.contains_key(it)) && !has_lost_ids {
+        universe.note("recovery that writes segments");
+    }
+    let head: Head = rows::decode(&stored.ledger[&rows::HEAD_KEY]).unwrap();
+    (universe.oracle.lock()).recovered(&head, &recovery, has_lost_ids);
+}
+
+/// The last that was acknowledged, and any that was proposed since.
+async fn possible_retentions(universe: &Arc<Universe>) -> Vec<Duration> {
+    let bucket = SimulatedBucket::new(universe.clone(), OPERATOR);
+    let (names, mut retentions) = (CopyName::list(&bucket).await.unwrap(), Vec::new());
+    for name in names
+        .iter()
+        .filter(|it| it.version == names[names.len() - 1].version)
+    {
+        retentions.push(name.read(&bucket).await.unwrap().unwrap().retention);
+    }
+    retentions
+}
+
+/// Perhaps after an attempt that is killed.
+async fn recover(cluster: &Cluster, in_doubt: InDoubt) -> Result<Recovery> {
+    let universe = &cluster.universe;
+    let attempt = async |limit| {
+        let (process, around) = cluster.surroundings(OPERATOR, false);
+        let files = Files(universe.clone());
+        let (done, outcome) = oneshot::channel();
+        around.host.clone().spawn(Box::pin(async move {
+            drop(done.send(recover_in(around, &files, in_doubt, &|_| {}).await))
+        }));
+        let outcome = timeout(limit, outcome).await;
+        process.kill();
+        outcome.ok().map(|it| it.expect("the run has failed"))
+    };
+    if universe.chance(0.4) {
+        match attempt(universe.millis(3000..9000)).await {
+            Some(outcome) => return outcome,
+            None => universe.note("killed recovery"),
+        }
+    }
+    let outcome = attempt(seconds(600)).await;
+    outcome.expect("a recovery never ended")
+}
+
+struct Files(Arc<Universe>);
+
+#[async_trait]
+impl Lineages for Files {
+    async fn ids(&self, file: &Upload) -> Result<Bytes> {
+        let uploads = &self.0.oracle.lock().evidence.uploads;
+        Ok(uploads[&file.entry.object].lineage.ids.clone())
+    }
+}
+
+#[async_trait]
+impl DataFiles for Files {
+    async fn open(&self, file: &ObjectName) -> Result<Opened> {
+        sleep(self.0.millis(5..60)).await;
+        let oracle = self.0.oracle.lock();
+        let damage = oracle.damaged.get(file);
+        Ok(Opened {
+            upload: (damage != Some(&false)).then(|| oracle.evidence.uploads[file].clone()),
+            is_damaged: damage.is_some(),
+        })
+    }
+
+    async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry> {
+        self.0.note("recovery that cuts a file");
+        let bucket = SimulatedBucket::new(self.0.clone(), OPERATOR);
+        let rows = bucket.download(input.object.clone()).await?;
+        let rows = rows.ok_or_else(|| CatalogError::unavailable("it is gone"))?;
+        let rows = rows.into_iter().zip(repeats).filter(|it| !it.1);
+        let rows = rows.map(|it| it.0).collect_vec();
+        let entry = Entry {
+            object: output,
+            rows: rows.len() as u64,
+            times: TimeRanges::covering(rows.iter().map(|row| TimeRange::at(row.time))),
+            ..Entry::clone(input)
+        };
+        let upload = Upload {
+            entry: Arc::new(entry.clone()),
+            lineage: Lineage::of_merge([input]),
+        };
+        bucket.upload(upload, rows).await?;
+        Ok(entry)
+    }
+}
