@@ -197,3 +197,37 @@ that was already limited to `dropped_before`. So when the two horizons were unde
 | the uptime runs 15% fast | 199 |
 | the id of a request with a key expires by the time that it states | 138 |
 | the id of a request with times is forgotten at once | 191 |
+
+## Copies, suspensions and recoveries
+
+Three stories add these to the random faults, under load:
+
+- `simulation/copies.rs` copies the running store, starts nodes on the copy, and points a running node at it.
+- `simulation/faults.rs` suspends nodes, the leader most often.
+- `simulation/salvage.rs` changes the retention, loses the catalog, and runs the real `stratum recover`, three times over with writes in between. Any mix of checkpoints, `commits/`, marks, ids and
+  merged files is lost, old or damaged too, and sometimes a live file. The recovery may be killed, and a suspended leader may sleep through it.
+
+Each bug below was planted alone, and none was committed.
+
+| planted bug | caught by |
+|---|---|
+| a node follows a leader that did not read its object back | four scenarios. In the story only with the next as well, which is a second defence |
+| the leader does not look for uploads | the story of copies, and a scenario |
+| a leader goes on after its lease has gone back | a scenario |
+| an ack does not wait for a new reading of the lease | a scenario |
+| time spent suspended does not age a lease | both stories that suspend, in 42 of their 400 runs, and two scenarios |
+| a lost or old `commits/` is no doubt | 10 runs of 40 |
+| the files that it names are not looked for | 6 |
+| a copy does not refer to the earlier ones | 4 |
+| the checkpoint's retention is put in force | 14 |
+| an upload is not compared with the committed files | 31 |
+| a merged file does not stand in for lost inputs | 9 |
+| the ids of flushed files are forgotten | 30 |
+| the receipts of two tries are not united | 1 |
+| a second recovery forgets the first one's doubts | **none**. Only an end-to-end test asserts that |
+| the files that `commits/` names do not rank first | **none**, since the order by time nearly always agrees. A unit test asserts the order |
+
+The last story found [one bug](bugs/N-recover-forgets-part-of-a-receipt.md). Its first oracle was wrong in four ways, all about a recovery that had declared its doubts or was run twice: it expected rows that had been dropped before
+an earlier recovery, the later of two stamps, and no damaged file in the list; and it protected the ids that an abandoned attempt had listed.
+
+Records near every limit of size and count are flushed, merged, derived from and read back in `compact/src/tests/limits.rs`. Writing its cases showed that a flush could seal a lineage too large for any reader, which is now refused.
