@@ -1,7 +1,7 @@
 # N: After `recover --keep-all` without checkpoints, recent retries are stored again
 
 - **State:** open
-- **Test:** none yet
+- **Test:** `accidents::salvage::known_issue_the_newest_ids_are_lost_with_the_checkpoints`
 
 ## How it showed
 In a check from outside, on a store whose lifetimes were cut to seconds. It lost `catalog/`, `checkpoints/` and `spare/`. The recovery kept every record once and exited with 3, and five requests that were then sent again were doubled.
