@@ -1,6 +1,6 @@
 # N: A running node whose endpoint is pointed at a copy destroys records of the original
 
-- **State:** fixed
+- **State:** partly fixed
 - **Test:** `simulation::copies::a_node_whose_endpoint_is_pointed_at_a_copy_adds_nothing_to_the_original`, `a_leader_whose_endpoint_is_pointed_at_an_older_copy_acknowledges_nothing`, `simulation::seeds::the_invariants_hold_while_nodes_run_on_a_copy_of_the_store`
 
 ## How it showed
@@ -18,4 +18,7 @@ A leader already reads its lease before every ack. If that is older than one tha
 A HEAD for each object that another node adds, before its commit. So the acks of every node but the leader are one small request later, and cost $1 a month more for each flush a second (computed). Calls have one more field, which 62a37f9 skips.
 
 ## Still open
+While the leader's requests to the bucket take over half a second, it looks for a flushed file beside the commit, not before it: one more round trip made `a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` fail.
+If a node is repointed just then, its write gets no ack, but the catalog lists the file, and queries name it as missing until it is copied over.
+
 A leader cannot tell a copy that has its very latest lease, as a replica that lags by under a second would. An endpoint that sends some of the *leader's* requests to each copy is not noticed either.

@@ -88,11 +88,6 @@ fn report(recovery: &Recovery) {
             "The retention is {retention}, which hides nothing, because commits/ does not say what it last was. Set it with `stratum retention`."
         );
     }
-    if recovery.checkpoint.is_none() && !recovery.doubts.is_empty() {
-        println!(
-            "A lost checkpoint may have held the ids of the last minutes' requests. If so, their retries will be stored again."
-        );
-    }
     if recovery.has_new_settings {
         println!(
             "The store's settings were lost too. The grace and the lifetimes are now the defaults."

@@ -175,7 +175,7 @@ impl Bucket for SimulatedBucket {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>> {
-        self.list_after(folder, "").await
+        Bucket::list_after(self, folder, "").await
     }
 
     async fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>> {

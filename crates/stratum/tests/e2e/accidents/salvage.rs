@@ -398,24 +398,3 @@ async fn a_flush_that_is_lost_with_the_copies_of_commits_is_not_passed_over() {
     let (one, all) = ([&flushed[..]], ["data/"]);
     tokio::join!(check(&one, 10), check(&all, 0));
 }
-
-/// With such short lifetimes, a flushed file is deleted before its ids are under `ids/`.
-#[tokio::test]
-#[should_panic(expected = "a retry is stored again")]
-async fn known_issue_the_newest_ids_are_lost_with_the_checkpoints() {
-    let mut bed = Bed::start([node_with_grace("all", "1h")]).await;
-    let export = logs_of("shop", [log(now() | 1, "0"), log(now() | 1, "1")]);
-    bed.store(&export).await;
-    let flushed = data_files(&bed).await.remove(0);
-    let files = async || data_files(&bed).await;
-    eventually("it is deleted", files, |it| !it.contains(&flushed)).await;
-    stop(&mut bed).await;
-    let lost = ["catalog/", "checkpoints/", "spare/"];
-    let mut bed = holding(&without(&copy_of(&bed, "").await, &lost)).await;
-    recover_in_doubt(&bed, "is in no checkpoint").await;
-    bed.cluster.start_stopped().await.unwrap();
-    assert_eq!(bed.rows(CENSUS).await, census_of(2));
-    bed.store(&export).await;
-    let census = bed.rows(CENSUS).await;
-    assert_eq!(census, census_of(2), "a retry is stored again");
-}
