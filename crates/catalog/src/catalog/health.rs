@@ -39,9 +39,10 @@ impl Catalog {
     /// Fails while a write is known to be hopeless.
     pub fn check_writable(&self) -> Result<()> {
         if self.link.is_read_only() {
-            return Err(CatalogError::unavailable(
-                "the bucket refuses the leader's writes, as it would at its quota",
-            ));
+            return Err(CatalogError::unavailable(match self.link.is_refused() {
+                true => "the bucket refuses the leader's writes, as it would at its quota",
+                false => "the bucket fails the leader's writes, or takes too long over them",
+            }));
         }
         let obstacle = self.link.health.read(Health::obstacle_to_writes);
         obstacle.map_or(Ok(()), |it| Err(CatalogError::Unavailable(it)))

@@ -8,7 +8,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     task::Poll,
     time::Duration,
@@ -67,6 +67,8 @@ pub struct Leadership {
     /// The time led, and when it was last added to.
     counted: Mutex<(Duration, Instant)>,
     pub ledger_failed: CancellationToken,
+    /// Whether the bucket has refused a plain write since. A ledger may also fail by itself.
+    pub lacks_room: AtomicBool,
     pub ended: CancellationToken,
     /// The catalog had durably reached this version when the leadership began.
     pub version_min: Version,
@@ -87,6 +89,7 @@ impl Leadership {
             version_min,
             confirmation: Watched::default(),
             ledger_failed: ended.child_token(),
+            lacks_room: AtomicBool::new(false),
             ended,
         }
     }
@@ -176,7 +179,7 @@ impl Leadership {
     }
 
     pub fn is_read_only(&self) -> bool {
-        self.ledger_failed.is_cancelled()
+        self.lacks_room.load(SeqCst)
             || (self.confirmation).read(|it| it.is_some_and(|it| it.is_read_only))
     }
 

@@ -1,12 +1,12 @@
 //! Finds out whether a bucket that has refused writes, as at its quota, takes them again.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
 
-use super::surroundings::Surroundings;
+use super::{leadership::Leadership, surroundings::Surroundings};
 use crate::{
     error::Result,
     world::{Condition, within},
@@ -37,8 +37,8 @@ pub async fn probe(around: &Surroundings) -> Result<()> {
 }
 
 /// Probes overlap, so that neither a slow link nor a lost request holds this up.
-pub async fn until_writable(around: &Surroundings) {
-    let (mut probes, mut has_warned) = (FuturesUnordered::new(), false);
+pub async fn until_writable(around: &Surroundings, leadership: &Leadership) {
+    let mut probes = FuturesUnordered::new();
     loop {
         probes.push(probe(around));
         let mut period = Box::pin(sleep(PROBE_PERIOD));
@@ -49,7 +49,7 @@ pub async fn until_writable(around: &Surroundings) {
                 () = &mut period => break,
             } {
                 Ok(()) => return,
-                Err(_) if std::mem::replace(&mut has_warned, true) => {}
+                Err(_) if leadership.lacks_room.swap(true, SeqCst) => {}
                 Err(error) => {
                     tracing::error!(%error, "the bucket takes no writes: serving only queries until it does")
                 }

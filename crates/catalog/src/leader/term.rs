@@ -155,7 +155,7 @@ pub async fn lead(
             .run_until_cancelled(sequencer.run(queue));
         let result = stopped.await.unwrap_or(Ok(()));
         leadership.ledger_failed.cancel();
-        until_writable(&around).await;
+        until_writable(&around, &leadership).await;
         leadership.until_lease_could_be_taken().await;
         result
     };

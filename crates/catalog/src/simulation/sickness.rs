@@ -383,7 +383,38 @@ async fn expect_refusal(cluster: &Cluster, limit: Duration, cause: &str, fault: 
 fn a_write_that_is_under_way_when_the_bucket_fills_is_soon_told_so() {
     check(10, |cluster| async move {
         let fill = || cluster.universe.stored.lock().is_full = Some(true);
-        expect_refusal(&cluster, seconds(6), "as it would at its quota", fill).await;
+        expect_refusal(&cluster, seconds(1), "as it would at its quota", fill).await;
+    });
+}
+
+/// As when its compactor has stalled.
+#[test]
+fn a_catalog_that_fails_by_itself_is_not_blamed_on_the_quota() {
+    check(20, |cluster| async move {
+        let catalog = cluster.member(INGEST).worker.catalog;
+        let fence = || {
+            let stored = &mut *cluster.universe.stored.lock();
+            stored.log.push((stored.ledger.clone(), Default::default()));
+        };
+        let fail = async {
+            for _ in 0..5 {
+                fence();
+                catalog.set_retention(cluster.settings.retention).await.ok();
+            }
+        };
+        let watch = async {
+            loop {
+                catalog.link.heartbeat(seconds(1)).await.ok();
+                let refusal = format!("{:?}", catalog.check_writable());
+                assert!(!refusal.contains("quota"), "{refusal}");
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = watch => {}
+            () = fail => {}
+        }
     });
 }
 
