@@ -103,9 +103,13 @@ impl Leader {
         round_trip > Some(SLOW_ROUND_TRIP)
     }
 
-    /// How long since any other node was in touch.
+    /// When any other node was last in touch.
+    pub fn last_company(&self) -> Instant {
+        self.membership.lock().last_company
+    }
+
     pub fn time_alone(&self) -> Duration {
-        self.around.host.since(self.membership.lock().last_company)
+        self.around.host.since(self.last_company())
     }
 
     fn is_in_history(&self, known: Revision) -> bool {

@@ -1,7 +1,6 @@
 //! Finds the leader whenever this node is out of touch, and takes the lead if it is free.
 //!
-//! A node that is in touch asks the bucket nothing, so the size of the cluster does not show in the
-//! bill.
+//! A node that is in touch does not read the lease, so the size of the cluster puts no load on it.
 //!
 //! A node that has lost its leader pings it again, itself and through a few peers, as in SWIM. If
 //! none of them gets an answer it takes the lease at once. If one does, or no peer can be asked,
@@ -257,6 +256,9 @@ async fn hold(
         () = leadership.ended.cancelled() => ("the catalog could not be read or written", REST_AFTER_FAILURE),
         kept = kept => {
             obstacle = kept.err();
+            if obstacle.is_none() {
+                link.lease_changed.update(|it| *it = Some(host.now()));
+            }
             ("this node no longer has the lease", Duration::ZERO)
         }
         () = unreachable => ("other nodes cannot reach this one: check --advertise", REST_AFTER_COMPLAINT),

@@ -56,6 +56,8 @@ pub struct Contact {
     pub confirmed: Option<Heard>,
     /// When a call first failed, if one has since the last heartbeat.
     pub failing_since: Option<Instant>,
+    /// When another node was last in touch: the leader, or if this node led, a follower.
+    pub company: Option<Instant>,
 }
 
 pub struct Link {
@@ -353,8 +355,9 @@ impl Link {
             asked,
             answered: self.around.host.now(),
         };
+        let company = self.leader().map_or(heard.answered, |it| it.last_company());
         self.contact.update(|contact| {
-            contact.failing_since = None;
+            (contact.failing_since, contact.company) = (None, Some(company));
             if contact
                 .latest
                 .is_none_or(|latest| latest.heartbeat.version <= heartbeat.version)

@@ -454,12 +454,13 @@ fn known_issue_a_leader_that_dies_while_the_bucket_is_full_has_no_successor() {
 }
 
 #[test]
-#[should_panic(expected = "an idle node without the bucket is still ready")]
-fn known_issue_an_idle_node_that_has_lost_the_bucket_stays_ready() {
-    check(1, |cluster| async move {
-        silence(&cluster, to_bucket(INGEST));
+fn an_idle_node_that_has_lost_the_bucket_is_not_ready_within_five_seconds() {
+    check(50, |cluster| async move {
+        let node = cluster.universe.pick(&cluster.nodes()).unwrap();
+        silence(&cluster, to_bucket(node));
+        expect(seconds(5), "it is sick", || sick_nodes(&cluster) == [node]).await;
         sleep(seconds(120)).await;
-        let is_sick = sick_nodes(&cluster) == [INGEST];
+        let is_sick = sick_nodes(&cluster) == [node];
         assert!(is_sick, "an idle node without the bucket is still ready");
     });
 }
@@ -478,9 +479,8 @@ fn reads_that_take_about_as_long_as_their_timeout_move_no_lead() {
 }
 
 #[test]
-#[should_panic(expected = "a leader without its peers is still ready")]
-fn known_issue_a_leader_that_loses_its_peers_is_ready_for_over_five_seconds() {
-    check(20, |cluster| async move {
+fn a_leader_that_loses_its_peers_is_not_ready_within_five_seconds() {
+    check(100, |cluster| async move {
         silence(&cluster, cluster.routes_to_nodes(Place::Node(LEADER)));
         expect(
             seconds(5),

@@ -9,8 +9,8 @@
 //! 3. `verdict` draws the conclusion from this round and those before it.
 //!
 //! Rounds run only while there is cause: a slow request, a slow lease, a silent leader, or an
-//! earlier bad round. A cluster that is well sends nothing. No promise rests on any of this; a wrong
-//! verdict only moves work.
+//! earlier bad round. A node that is well only makes one small read now and then, in case it has no
+//! requests. A wrong verdict only moves work.
 
 mod timer;
 mod verdict;
@@ -26,10 +26,14 @@ use self::{
 };
 pub use self::{timer::Timer, verdict::Health};
 use super::link::Link;
-use crate::protocol::{Reply, Request};
+use crate::protocol::{Node, Reply, Request};
 
 const ROUND_PERIOD: Duration = Duration::from_secs(1);
 const LOOK_PERIOD: Duration = Duration::from_millis(500);
+/// With the read's timeout and two rounds, under the 5 s in which a node must step aside. It costs
+/// $0.70 a month for each node at S3's list price.
+const IDLE_READ_PERIOD: Duration = Duration::from_millis(1500);
+const IDLE_READ_TIMEOUT: Duration = Duration::from_millis(600);
 const PEER_TIMEOUT: Duration = READ_TIMEOUT.saturating_add(Duration::from_millis(250));
 const PEERS_ASKED_MAX: usize = 4;
 /// Three heartbeats.
@@ -41,17 +45,37 @@ const SLOW_LEASE: Duration = Duration::from_millis(400);
 const OVERRUN_MAX: Duration = Duration::from_millis(500);
 
 pub async fn watch_health(link: &Link) {
-    let host = &link.around.host;
     metrics::gauge!("stratum_node_sick").set(0);
     // All nodes of a folder reach it alike.
     if link.around.bucket.folder().is_some() {
         return;
     }
-    let mut is_large = false;
+    futures::join!(play_rounds(link), keep_reading(link));
+}
+
+/// A leader's renewals do as well.
+async fn keep_reading(link: &Link) {
     loop {
-        let doubt = timeout(LOOK_PERIOD, link.timer.doubt.wait(Option::take))
-            .await
-            .ok();
+        sleep(IDLE_READ_PERIOD).await;
+        if link.health.read(Health::is_well) && !link.leads() {
+            let read = timeout(IDLE_READ_TIMEOUT, link.timer.read_nothing(&link.around));
+            if !matches!(read.await, Ok(Ok(()))) {
+                link.timer.raise_doubt(false);
+            }
+        }
+    }
+}
+
+async fn play_rounds(link: &Link) {
+    let (host, mut is_large) = (&link.around.host, false);
+    loop {
+        let until_lost = SILENCE_MAX.saturating_sub(silence(link)) + Duration::from_millis(1);
+        let doubt = timeout(
+            LOOK_PERIOD.min(until_lost),
+            link.timer.doubt.wait(Option::take),
+        )
+        .await
+        .ok();
         let is_well = link.health.read(Health::is_well);
         let lease = link
             .leader()
@@ -75,8 +99,22 @@ pub async fn watch_health(link: &Link) {
 }
 
 fn has_lost_leader(link: &Link) -> bool {
-    let latest = link.contact.read(|contact| contact.latest);
-    latest.is_some_and(|heard| link.around.host.since(heard.answered) > SILENCE_MAX)
+    silence(link) > SILENCE_MAX
+}
+
+/// How long since this node heard from the leader. A leader always hears itself, so it goes by its
+/// followers, if it has had any of late. It need not be deposed before it begins to count.
+fn silence(link: &Link) -> Duration {
+    let own_address = &link.around.config.advertise;
+    let has_peers = |peers: &Vec<Node>| peers.iter().any(|it| it.address != *own_address);
+    let contact = link.contact.read(|contact| *contact);
+    let company = match link.leader() {
+        Some(leader) => link.peers.read(has_peers).then(|| leader.last_company()),
+        None => contact.company,
+    };
+    let heard = contact.latest.map(|heard| heard.answered);
+    let earliest = heard.into_iter().chain(company).min();
+    earliest.map_or(Duration::ZERO, |it| link.around.host.since(it))
 }
 
 async fn play_round(link: &Link, is_large: bool) -> Round {

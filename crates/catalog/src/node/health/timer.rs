@@ -84,7 +84,7 @@ impl Timer {
         *self.answered.lock() >= Some(moment)
     }
 
-    async fn read_nothing(&self, around: &Surroundings) -> Result<(), CatalogError> {
+    pub(super) async fn read_nothing(&self, around: &Surroundings) -> Result<(), CatalogError> {
         let (reply, replied) = oneshot::channel();
         let (bucket, host, answered) = (
             around.bucket.clone(),

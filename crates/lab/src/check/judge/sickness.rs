@@ -106,7 +106,7 @@ fn judge(watch: &Watch, facts: &Facts, findings: &mut Findings) -> Sickness {
     );
     if matches!(
         kind,
-        FollowerLosesBucket | IsolatedFollower | LeaderLosesBucket
+        FollowerLosesBucket | IsolatedFollower | LeaderLosesBucket | LeaderLosesPeers
     ) {
         expect(
             Promise::StepsAside,
