@@ -1,7 +1,7 @@
 # P09: Limits that were widened after a run had missed them
 
 - **State:** partly fixed
-- **Test:** `regexes::tests::a_long_search_is_left_soon_after_it_is_told_to` in `extract`, `search::tests::a_search_for_a_word_boundary_in_a_long_text_is_answered_and_can_be_left` in `scan`, `simulation::sickness::an_overloaded_standby_replaces_a_dead_leader_in_six`; open: `simulation::sickness::known_issue_a_leader_that_loses_its_peers_is_ready_for_over_five_seconds`, `simulation::sickness::known_issue_a_leader_that_loses_a_bucket_that_was_slow_is_not_replaced_in_four`
+- **Test:** `regexes::tests::a_long_search_is_left_soon_after_it_is_told_to` in `extract`, `search::tests::a_search_for_a_word_boundary_in_a_long_text_is_answered_and_can_be_left` in `scan`, `simulation::sickness::an_overloaded_standby_replaces_a_dead_leader_in_six`, `a_leader_that_loses_its_peers_is_not_ready_within_five_seconds`, `a_leader_that_loses_a_bucket_that_was_slow_is_replaced_in_four`, `a_write_that_is_under_way_when_the_bucket_fills_is_soon_told_so` and `however_slow_the_bucket_a_leader_counts_on_its_lease_for_under_2300_ms`
 
 ## How it showed
 
@@ -9,12 +9,12 @@ The guarantees were reworded to fit runs that had missed them. Each is held here
 
 | | earlier limit | where it stands |
 |---|---|---|
-| 1 | A node that is cut off is not ready within 5 s | **Open** for a leader: 5.1 to 6.5 s, simulated |
-| 2 | Acks stop for at most 4 s when the leader loses the bucket | **Open** if the bucket had been slow: 6.2 to 7.0 s, simulated, after round trips of 700 ms. That also passes the widened limit of 6 s |
-| 3 | A full bucket's 503 comes at once | Nearly met since [P02](P02-writes-wait-at-a-full-bucket.md): 0.6 to 0.8 s, simulated. On real nodes, on a busy machine, no write of 12,800 in three rounds waited over 2.1 s, and a refusal took 1.4 s. No test shows the rest, since the simulation is within a second |
+| 1 | A node that is cut off is not ready within 5 s | Met, simulated, and the checker holds a leader to it. It was 5.1 to 6.5 s |
+| 2 | Acks stop for at most 4 s when the leader loses the bucket | Met, simulated, a second after round trips of up to 1.2 s. It was 6.2 to 7.0 s |
+| 3 | A full bucket's 503 comes at once | Nearly met since [P02](P02-writes-wait-at-a-full-bucket.md): 0.6 to 0.8 s, simulated. On real nodes, on a busy machine, no write of 12,800 in three rounds waited over 2.1 s, and a refusal took 1.4 s. The simulation is held to a second |
 | 4 | Acks resume within 6 s, with no allowance for an overloaded standby | Met: 4.0 to 5.2 s, simulated. The simulation does not starve the standby of processor |
-| 5 | A suspended leader is stale for 0.6 s | Met if its wall clock shows the suspension ([L08](L08-a-suspended-leader.md)). **Open** [if it does not](N-a-frozen-leader-confirms-an-old-snapshot.md) |
-| 6 | Two nodes can lead for 2.3 s | Not measured, and no test. By the code a confirmation lasts 1.2 s, but 3 s if the bucket was slow, so it can be missed then |
+| 5 | A suspended leader is stale for 0.6 s | Met: it is never stale unsaid, whether its wall clock shows the suspension ([L08](L08-a-suspended-leader.md)) or [not](N-a-frozen-leader-confirms-an-old-snapshot.md) |
+| 6 | Two nodes can lead for 2.3 s | Met: a confirmation lasts 2.2 s at most. It was 3 s if the bucket was slow |
 | 7 | A node stays under `--memory` | Met since [M02](M02-ordinary-queries-exhaust-the-node.md), by [the smallest node](N-smallest-node-passes-its-memory.md) too. The run that reached 9.3 GB peaked at 4,053 MiB when [repeated at a smaller scale](../memory-runs.md) |
 | 8 | A recovered log does not expire early | [Partly fixed](N-recovered-log-expires-early.md) |
 | 9 | A query's work ends at its deadline | Met: a node took 0.05 s of CPU after eight searches of long texts had run out of time |
@@ -29,19 +29,19 @@ Of 9: only the DFA can be left half way, and it gives up at a Unicode `\b` in a 
 
 ## Fix
 
+For 1, a leader that no follower has called for 1.5 s begins its rounds at once.
+
+For 2 and 6, each write of the lease states a validity that follows the measured round trip, from 1.2 to 2.2 s, and a successor waits out just that. Once the bucket is quick again it is 1.7 s at most.
+However long it is, a leader that gets no reply for a second lapses, and so tells its followers.
+
 For 9, the library's searches cannot be left, so they get only what is sure to be brief. In a long text its lazy DFAs find the match, and it finds the groups within that. Where they give up, or the match
 itself is long, `extract::pike` steps through the library's automaton, and can be left at any byte. It is checked against the library on random patterns. No text is refused for its length any more.
 That search forgoes the library's shortcuts, so it can be many times slower on a long line. `has_token` now takes one pass however its matches overlap.
 
-Not attempted yet for 1, 2 and 6.
-
-For 1, a leader that no follower calls any more could begin its rounds at once. For 2 and 6, the longer lease is what lets a bucket with reads of 1.5 s have a leader at all
-([sick nodes](../sick-nodes.md)), so it would have to follow the measured round trip.
-
 ## Cost
 
-None.
+The lease has a new field, `validity_ms`; earlier releases ignore it and wait longer. A leader whose reads take over 2 s can no longer keep its lease, where 2.8 s once did. Its writes already timed out at 1.5 s, so this costs only fresh queries.
 
 ## Still open
 
-A leader that loses its peers stays ready for up to 7 s, not 5, and if the bucket had just been slow, losing the leader stops acks for about 7 s, not 4: let clients retry for longer than that. The first writes to a full bucket can wait a second or two for their 503.
+The first writes to a full bucket can wait a second or two for their 503.

@@ -5,8 +5,8 @@
 //! in two steps. It writes itself in as the successor, which ends the holder's yeses, and opens the
 //! ledger. A little more than that *after* its write, it writes itself in as the leader, and only then answers.
 //! Hence leaderships never overlap while monotonic clocks run within 8% of each other, and a
-//! suspension shows on the wall clock. If they do overlap, a read may be stale, but the ledger's
-//! fencing still keeps every commit.
+//! suspension shows on the wall clock. Even if they do overlap, no answer is wrong: an ack, a fresh
+//! snapshot and a deletion each wait for a yes of their own.
 //!
 //! When to replace it is only a matter of not disturbing a working leader: at once if its
 //! followers agree that they have lost it, and otherwise when it has not changed for
@@ -51,11 +51,12 @@ pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 const PROBE_VALIDITY: Duration = Duration::from_secs(1);
 const PROBE_LEAD: Duration = Duration::from_millis(600);
 
-/// It is also how long a takeover lasts, so it is short unless the holder says that the bucket is
-/// too slow for that.
-pub fn validity(is_slow: bool) -> Duration {
-    Duration::from_millis(if is_slow { 3000 } else { 1200 })
-}
+/// How long the holder counts on a yes is also how long a takeover lasts. So it is this short, unless
+/// the lease says that the bucket is too slow for that.
+pub(super) const VALIDITY_MIN: Duration = Duration::from_millis(1200);
+/// Of a lease that says only that the bucket is slow, as earlier releases wrote it.
+const VALIDITY_IF_SLOW: Duration = Duration::from_secs(3);
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Content {
@@ -170,6 +171,7 @@ impl Lease {
             was_absent: self.seen.is_none(),
             successor: None,
             is_slow: false,
+            validity_ms: None,
         };
         let tag = self.seen.as_ref().map(|(tag, _)| tag.clone());
         (content, tag.map_or(Condition::Absent, Condition::Unchanged))
@@ -202,9 +204,10 @@ impl Lease {
         let is_lost = claim == Claim::HeldBy(content.holder) && host.age(asked) < QUICK_READ;
         let is_left =
             content.address.is_none() && content.successor.is_none() && !content.was_absent;
+        let validity = content.validity();
         // A successor writes nothing while it waits.
         let patience = match content.successor {
-            Some(_) => TAKEOVER_WAIT + validity(content.is_slow) - validity(false),
+            Some(_) => TAKEOVER_WAIT + validity - VALIDITY_MIN,
             None => TAKEOVER_WAIT,
         };
         let rival = content
@@ -225,12 +228,10 @@ impl Lease {
                 let (mut own, condition) = self.next(true);
                 if !is_left {
                     own.successor = std::mem::replace(&mut own.address, content.address);
-                    own.is_slow = content.is_slow;
+                    own.set_validity(validity);
                 }
                 if self.replace((own, condition)).await? {
-                    return self
-                        .won(sent, (!is_left).then(|| validity(content.is_slow)))
-                        .await;
+                    return self.won(sent, (!is_left).then_some(validity)).await;
                 }
             }
         }
@@ -263,7 +264,7 @@ impl Lease {
         let confirmation = Confirmation {
             asked: sent,
             round_trip: host.since(sent),
-            validity: validity(false),
+            validity: VALIDITY_MIN,
             has_begun: predecessor.is_none(),
             is_read_only: false,
             renewals_land: true,

@@ -2,7 +2,12 @@
 //!
 //! Either confirms the leadership. A read costs a twelfth as much, may overlap others when the
 //! bucket is slow, and still works when the bucket is full. Together they cost $12 a month at S3's
-//! list price. It is also read beside each commit, which adds $15 a month under steady load.
+//! list price. It is also read beside each commit, which adds $15 a month under steady load, and
+//! before each query. Demands that come close together share a read.
+//!
+//! A confirmation must outlast the round trip of the next. So each write states a validity that
+//! follows the recent round trips, and the holder counts on no more than any write that a rival may
+//! replace has stated.
 
 use std::time::Duration;
 
@@ -11,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     conditions,
-    lease::{Content, Lease, REQUEST_TIMEOUT, validity},
+    lease::{Content, Lease, REQUEST_TIMEOUT, VALIDITY_MIN},
 };
 use crate::{
     error::Result,
@@ -21,16 +26,29 @@ use crate::{
 
 /// Some stores refuse to write one name more than once a second.
 const WRITE_PERIOD: Duration = Duration::from_millis(1150);
-/// The age of the latest confirmation at which the lease is read.
+/// The age of the latest confirmation at which the lease is read, and by which the reply should have
+/// come.
 const READ_AFTER: Duration = Duration::from_millis(600);
+const READ_BY: Duration = Duration::from_millis(800);
+/// Between reads on demand, and as much again for each request that is under way. That makes at most
+/// about 80 a second on S3, however many queries there are.
+const DEMAND_GAP: Duration = Duration::from_millis(5);
 /// Between reads, while none brings a newer confirmation than that.
 const READ_PERIOD: Duration = Duration::from_millis(200);
 /// Only a condition would keep a write on an older confirmation from a rival's lease.
 const WRITE_WITHIN: Duration = Duration::from_secs(2);
-/// A request that takes this long, or a confirmation that grows this much older than `READ_AFTER`,
-/// makes the lease say for a while that the bucket is slow.
-const SLOW_REQUEST: Duration = Duration::from_millis(500);
+/// What a validity allows beyond a round trip: a `READ_PERIOD`, and the next one's being slower.
+const VALIDITY_MARGIN: Duration = Duration::from_millis(500);
+/// A slow round trip lengthens the validity for this long, but only so far that a takeover still ends
+/// within 4 s.
 const SLOW_SPELL: Duration = Duration::from_secs(5);
+const SPELL_VALIDITY_MAX: Duration = Duration::from_millis(1700);
+/// While round trips are longer even than that allows. Two nodes can lead for this long if the bucket
+/// ignores a condition.
+const VALIDITY_MAX: Duration = Duration::from_millis(2200);
+/// However long the validity, a leader that gets no reply for this long lapses, and so tells its
+/// followers.
+const SILENCE_MAX: Duration = Duration::from_millis(1000);
 const FAILED_WRITES_MAX: u32 = 2;
 /// Writes that are only slow land more often than this.
 const LANDING_GAP_MAX: Duration = Duration::from_millis(3500);
@@ -51,9 +69,11 @@ struct Renewal<'a> {
     /// Rises with each write that times out while writes land, and falls with each that does not time out.
     lateness: u32,
     next_write: Instant,
-    slow_until: Instant,
-    /// Every write from this serial on has said that the bucket is slow.
-    slow_from: Option<u64>,
+    round_trip: Duration,
+    /// The longest round trip of late, and until when it counts.
+    slowest: (Duration, Instant),
+    /// For the writes up to each serial, the least validity that they or any later one have stated.
+    stated: Vec<(u64, Duration)>,
 }
 
 /// Returns once another node has the lease, and fails if the bucket ignores conditions.
@@ -65,14 +85,15 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
         sound_serial: lease.serial,
         landed: won,
         next_write: lease.begins.unwrap_or(won + WRITE_PERIOD),
+        stated: vec![(lease.serial, VALIDITY_MIN)],
         lease,
         leadership,
         confirmed: won,
         demands_met: 0,
         failed_writes: 0,
         lateness: 0,
-        slow_until: won,
-        slow_from: None,
+        round_trip: Duration::ZERO,
+        slowest: (Duration::ZERO, won),
     };
     let (mut requests, mut last_sent, mut is_writing) = (FuturesUnordered::new(), won, false);
     let mut demands_sent = 0;
@@ -83,11 +104,12 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
         let may_write = !is_writing && age < WRITE_WITHIN;
         let demands = leadership.demands();
         let next_read = if demands > demands_sent {
-            now
+            last_sent + DEMAND_GAP * (requests.len() as u32 + 1)
         } else if demands > renewal.demands_met {
             last_sent + READ_PERIOD
         } else {
-            (now + READ_AFTER.saturating_sub(age)).max(last_sent + READ_PERIOD)
+            let read_after = READ_AFTER.min(READ_BY.saturating_sub(renewal.slowest.0));
+            (now + read_after.saturating_sub(age)).max(last_sent + READ_PERIOD)
         };
         let next = if may_write {
             next_read.min(renewal.next_write)
@@ -162,22 +184,27 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
 impl Renewal<'_> {
     fn next_content(&mut self, now: Instant) -> (Content, Condition) {
         let (mut content, condition) = self.lease.next(true);
-        if now > self.confirmed + READ_AFTER + SLOW_REQUEST {
-            self.slow_until = now + SLOW_SPELL;
-        }
-        content.is_slow = now < self.slow_until;
-        self.slow_from = self
-            .slow_from
-            .or(Some(content.serial))
-            .filter(|_| content.is_slow);
-        if !content.is_slow {
-            // A rival that replaces this write will wait no longer.
-            let shorten = |it: &mut Confirmation| it.validity = validity(false);
-            self.leadership
-                .confirmation
-                .update(|it| it.as_mut().map(shorten));
-        }
+        // The read that is overdue has taken this long already.
+        let overdue = (now - self.confirmed).saturating_sub(READ_AFTER);
+        self.note_slowness(overdue, now);
+        let needed = (self.slowest.0 + VALIDITY_MARGIN)
+            .clamp(VALIDITY_MIN, SPELL_VALIDITY_MAX)
+            .max(VALIDITY_MAX.min(self.round_trip + VALIDITY_MARGIN));
+        // In tenths of a second, so that there are few of them.
+        let validity = Duration::from_millis(needed.as_millis() as u64 / 100 * 100);
+        content.set_validity(validity);
+        self.stated.retain(|(_, earlier)| *earlier < validity);
+        self.stated.push((content.serial, validity));
+        // A rival that replaces this write will wait no longer.
+        let shorten = |it: &mut Confirmation| it.validity = it.validity.min(validity);
+        (self.leadership.confirmation).update(|it| it.as_mut().map(shorten));
         (content, condition)
+    }
+
+    fn note_slowness(&mut self, round_trip: Duration, now: Instant) {
+        if round_trip >= self.slowest.0 || now >= self.slowest.1 {
+            self.slowest = (round_trip, now + SLOW_SPELL);
+        }
     }
 
     /// Takes note of what the lease held at some time after `asked`. Returns whether it may still
@@ -222,15 +249,16 @@ impl Renewal<'_> {
         if is_overtaken {
             return Ok(true);
         }
-        if now > asked + SLOW_REQUEST {
-            self.slow_until = now + SLOW_SPELL;
-        }
+        self.round_trip = now - asked;
+        self.note_slowness(self.round_trip, now);
+        let stated = self.stated.iter().find(|it| it.0 >= content.serial);
+        let validity = stated.map_or(VALIDITY_MIN, |it| it.1);
         (self.confirmed, self.demands_met) = (asked, demands.max(self.demands_met));
         self.lease.begins.take_if(|_| content.successor.is_none());
         let confirmation = Confirmation {
             asked,
-            validity: validity(self.slow_from.is_some_and(|first| content.serial >= first)),
-            round_trip: now - asked,
+            validity: validity.min(VALIDITY_MIN.max(self.round_trip + SILENCE_MAX)),
+            round_trip: self.round_trip,
             has_begun: self.lease.begins.is_none(),
             demands: self.demands_met,
             is_read_only: self.failed_writes >= FAILED_WRITES_MAX,

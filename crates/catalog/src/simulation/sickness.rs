@@ -493,19 +493,46 @@ fn a_leader_that_loses_its_peers_is_not_ready_within_five_seconds() {
 
 /// A leader whose renewals were slow asks rivals to wait longer for it.
 #[test]
-#[should_panic(expected = "acks stop for over 4 s")]
-fn known_issue_a_leader_that_loses_a_bucket_that_was_slow_is_not_replaced_in_four() {
-    check(1, |cluster| async move {
+fn a_leader_that_loses_a_bucket_that_was_slow_is_replaced_in_four() {
+    check(100, |cluster| async move {
+        let universe = &cluster.universe;
+        let round_trip = match universe.chance(0.3) {
+            true => Duration::from_millis(700),
+            false => universe.millis(400..1200),
+        };
         for node in cluster.nodes() {
-            slow_down(&cluster, node, Duration::from_millis(700));
+            slow_down(&cluster, node, round_trip);
         }
         sleep(seconds(20)).await;
-        cluster.universe.network.lock().delays.clear();
+        universe.network.lock().delays.clear();
         sleep(seconds(1)).await;
-        let began = Instant::now();
-        let fault = || silence(&cluster, to_bucket(LEADER));
-        expect_commit(&cluster, seconds(8), fault).await;
-        assert!(began.elapsed() < seconds(4), "acks stop for over 4 s");
+        let (began, mut routes) = (Instant::now(), to_bucket(LEADER));
+        if universe.chance(0.5) {
+            routes.extend(cluster.routes_to_nodes(Place::Node(LEADER)));
+        }
+        expect_commit(&cluster, seconds(8), || silence(&cluster, routes)).await;
+        let took = began.elapsed();
+        assert!(took < seconds(4), "acks stop for over 4 s: {took:?}");
+    });
+}
+
+/// So long can it lead beside another, if its lease is overwritten.
+#[test]
+fn however_slow_the_bucket_a_leader_counts_on_its_lease_for_under_2300_ms() {
+    check(30, |cluster| async move {
+        cluster.member(STANDBY).process.kill();
+        let slowest = cluster.universe.millis(500..2600);
+        for step in 1..=4 {
+            slow_down(&cluster, LEADER, slowest * step / 4);
+            sleep(seconds(5)).await;
+        }
+        silence(&cluster, vec![(Place::Node(LEADER), Place::Bucket)]);
+        // The last request that will be answered arrives.
+        sleep(slowest / 2 + Duration::from_millis(60)).await;
+        let left = Duration::from_millis(2300) - slowest / 2;
+        sleep(left).await;
+        let link = cluster.member(LEADER).worker.catalog.link;
+        assert!(link.heartbeat(Duration::from_millis(1)).await.is_err());
     });
 }
 
