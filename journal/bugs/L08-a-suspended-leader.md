@@ -34,3 +34,4 @@ may refuse a query that it would have answered as stale.
 
 A second engineer read the code, and staged no further suspension. Two gaps remain, by that reading. A leader that wakes while the bucket refuses writes cannot read the bucket's clock, and
 goes on with the time at which it slept. And deletes, unlike acks, rest on the clocks: a machine that was frozen with all of them may go on with a sweep until it next reads its lease, within 0.6 s and a round trip.
+Both have been [closed since](N-a-frozen-leader-confirms-an-old-snapshot.md).

@@ -1,7 +1,7 @@
 # N: A leader that was frozen with all its clocks confirms an old snapshot
 
-- **State:** open
-- **Test:** `simulation::suspension::known_issue_a_leader_that_was_frozen_with_all_its_clocks_confirms_an_old_snapshot`
+- **State:** fixed
+- **Test:** `simulation::suspension::a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot`, `a_leader_that_was_frozen_with_all_its_clocks_deletes_nothing`, `a_leader_has_the_time_with_its_first_snapshot_after_waking` and `queries_that_come_together_share_reads_of_the_lease`
 
 ## How it showed
 
@@ -13,12 +13,21 @@ No clock of the machine shows that time has passed, so the lease looks valid for
 
 ## Fix
 
-Acks no longer depend on it (L08). For queries, not attempted yet: only a read of the lease for every query would close it, which adds a round trip to the bucket to each.
+Such a machine cannot tell by itself that anything has happened, so it must ask. Acks already waited for a read of the lease (L08). Now these do too:
+
+- A query's snapshot, as with Raft's ReadIndex. The node takes the leader's version, and then asks that leader to read its lease. If that fails, it asks the next leader, or answers stale. The simulation's oracle no longer excuses an old snapshot from a frozen leader.
+- Each deletion of data files, of ids and of older checkpoints.
+- Each version that only counts time.
+
+The `Date` of that reply shows the freeze (`catalog/src/freezes.rs`), and the leader then reads the bucket's clock as after a suspension. While the bucket refuses the write that this takes, the dates stand in for it.
+
+Until a date arrives, an answer that is marked stale may be older than `--stale-limit`: nothing has told the machine otherwise.
+
+A machine can still be frozen between that read and the DELETE. That is the same as a DELETE that is slow on its way, which no bucket fences. What it deletes was garbage when the lease was read, and only a recovery in between could make it live.
+SlateDB's own collector still goes by the clocks, since a recovered catalog has another path.
 
 ## Cost
 
-None.
+On S3, one more round trip to the leader and one GET before each query that does not name its snapshot. Queries share those reads: at most about 80 a second, or $85 a month (computed). A folder needs none.
 
-## Still open
-
-If a hypervisor freezes the leader's machine without its wall clock showing it afterwards, and another node takes over, the old leader can answer from its old snapshot, not marked stale, for up to 1.2 s after it wakes (3 s if the bucket was slow). Have the hypervisor set the guest's clock when it resumes it, or stop the node first.
+The protocol has a new request, and the heartbeat a new field. Under a leader of an earlier release a node takes the heartbeat's word, as before.

@@ -1,7 +1,7 @@
 # U05: After a folder's clock steps back, logs without a time are stamped ahead of `now`
 
-- **State:** open
-- **Test:** `simulation::suspension::known_issue_logs_are_stamped_ahead_of_now_once_every_clock_has_stepped_back`
+- **State:** fixed
+- **Test:** `accidents::present::a_range_that_ends_now_finds_logs_that_were_stamped_by_a_later_clock`, `simulation::suspension::no_log_is_stamped_after_the_present_once_every_clock_has_stepped_back`
 
 ## How it showed
 
@@ -17,13 +17,15 @@ A query's `now` follows the node's clock where the bucket's agrees with it, and 
 
 ## Fix
 
-Not attempted yet. Stamping by the machine's clock would cure it, but a clock that is wrongly set back by more than the retention would then lose those logs. Taking the later
-time for `now` would hide every log that states the machine's time. The plan is for a range that ends at `now` to end at the later time, and still start from the earlier.
+No single `now` is right. Stamping by the machine's clock would lose those logs if it is wrongly set back by more than the retention, and taking the later time for `now` would hide every log
+that states the machine's time. So the catalog gives two times, the likeliest and the latest that a log may be stamped with (`query/src/present.rs`). If the tenant has records between them:
+
+- A search that ends at `now`, and Jaeger's dependencies, end at the later time and still start from the earlier. The reply gives those bounds.
+- Any other answer whose range may end near `now` is marked stale: a search to `now-1m`, or SQL that uses `now()` other than in `time > now() - …`. SQL has one `now()`, which cannot be both.
+
+That also covers a bucket whose clock is ahead, which stamps logs in the same way.
 
 ## Cost
 
-None.
-
-## Still open
-
-If the clock of a machine with a folder store is set back by over five minutes, logs that state no time are stamped ahead by as much, for as long as `--grace`. A range that ends at `now`, as the web UI's do, misses the newest of them without saying so. Leave out `to`, end the range in the future, or give logs a time.
+Nothing while the clocks agree. While they do not, and such records exist, "the last 15 minutes" spans more than that, and Flight SQL, which cannot say that an answer is stale, refuses a statement whose range may end at `now()`.
+The test for that reads the statement's words, so it also flags some that miss nothing.

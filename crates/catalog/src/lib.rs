@@ -13,8 +13,8 @@
 //! 4. An object is deleted only when no readable snapshot lists it and no operation can still add
 //!    it.
 //! 5. No wall clock can lose a row, and the bucket's only if it is wrong for the grace period.
-//!    Freshness, and how long a snapshot stays readable, assume that monotonic clocks run at about
-//!    the same rate. The rest holds even if they stop.
+//!    How old a stale snapshot can be, and how long one stays readable, assume that monotonic
+//!    clocks run at about the same rate. The rest holds even if they stop.
 //! 6. Rows that expire, and objects that no entry accounts for, are kept for the grace period.
 //! 7. A catalog that is known not to be the newest is neither served nor collected from.
 //!
@@ -24,6 +24,7 @@
 //! |---|---|
 //! | `state` | the catalog at one version, as plain data |
 //! | `protocol` | what nodes say to the leader |
+//! | `freezes` | notices that this machine's clocks have all stood still |
 //! | `world` | all that the catalog needs from outside, as traits |
 //! | `identity` | tells one store from two in the same place |
 //! | `rebuild` | checkpoints, and which files are live if the ledger is lost |
@@ -38,6 +39,7 @@ mod catalog;
 mod config;
 mod election;
 mod error;
+mod freezes;
 mod identity;
 mod leader;
 mod node;
@@ -52,8 +54,8 @@ mod watched;
 mod world;
 
 pub use catalog::{
-    Catalog, Claim, Clock, CommitOutcome, Committed, DataFiles, Holder, InDoubt, Opened, Progress,
-    Recovery, Status, SwapOutcome, recover,
+    Catalog, Claim, Clock, CommitOutcome, Committed, DataFiles, Holder, InDoubt, Now, Opened,
+    Progress, Recovery, Status, SwapOutcome, recover,
 };
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};

@@ -69,6 +69,8 @@ pub enum Request {
     ReadBack {
         nonce: Option<u64>,
     },
+    /// Asks for a heartbeat, once the leader has read its lease again.
+    Confirm,
 }
 oneof!(Request {
     1 Apply(operation),
@@ -84,6 +86,7 @@ oneof!(Request {
     11 PingLeader,
     12 TimeBucket { 1 is_large },
     30 ReadBack { 1 nonce },
+    50 Confirm,
 });
 
 #[derive(Clone, Debug)]
@@ -186,6 +189,8 @@ pub struct Heartbeat {
     pub epoch: u64,
     /// How far the bucket's clock is known to have jumped.
     pub jumped: Nanos,
+    /// The epoch of the leader that answers.
+    pub term: u64,
 }
 // Field 8 said whether single records got ids.
 message!(Heartbeat {
@@ -207,6 +212,7 @@ message!(Heartbeat {
     30 epoch,
     31 jumped,
     32 is_merely_slow,
+    50 term,
 });
 
 #[derive(Clone, Debug)]

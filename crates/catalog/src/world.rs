@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::{
     error::{CatalogError, Result},
+    freezes::Freezes,
     protocol::{Call, Reply},
 };
 
@@ -24,14 +25,21 @@ pub const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 pub trait Host: Send + Sync {
     /// A monotonic clock, which stands still while the machine is suspended.
     fn now(&self) -> Instant;
-    /// For how long it may have stood still since `earlier`. That may be far too much.
-    fn suspended_since(&self, earlier: Instant) -> Duration;
+    /// How much the wall clock has gained on it since `earlier`.
+    fn slept_since(&self, earlier: Instant) -> Duration;
+    fn freezes(&self) -> &Freezes;
     /// Only as a second opinion on the bucket's clock.
     fn wall_clock(&self) -> Nanos;
     fn random(&self) -> u64;
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// May never return.
     async fn call(&self, address: &str, call: &Call) -> Result<Reply>;
+
+    /// For how long the monotonic clock may have stood still since `earlier`. That may be far too
+    /// much.
+    fn suspended_since(&self, earlier: Instant) -> Duration {
+        (self.slept_since(earlier)).saturating_add(self.freezes().since(earlier))
+    }
 
     /// At least this long has passed, which is what a wait needs to know.
     fn since(&self, earlier: Instant) -> Duration {
@@ -54,6 +62,10 @@ pub trait Host: Send + Sync {
 pub trait Bucket: Send + Sync {
     /// The bucket's clock, or a little less.
     async fn now(&self) -> Result<Nanos>;
+    /// That clock, as the latest reply told it.
+    fn last_date(&self) -> Option<Nanos> {
+        None
+    }
     async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>>;
     /// `None` if the condition did not hold, which this write's own hidden first attempt may have
     /// caused.

@@ -253,7 +253,9 @@ impl Client {
 
     fn note_staleness(&self, is_stale: bool) {
         if !self.was_stale.swap(is_stale, Relaxed) && is_stale {
-            warn("STALE: this node cannot reach the catalog, so the newest records may be missing");
+            warn(
+                "STALE: this node cannot reach the catalog or cannot tell the time, so the newest records may be missing",
+            );
         }
     }
 

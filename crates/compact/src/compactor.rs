@@ -127,7 +127,7 @@ impl Compactor {
         let catalog = &self.worker.catalog;
         // In this order, another compactor's inputs are either claimed or gone.
         let mut claimed = catalog.claimed().await;
-        let snapshot = catalog.snapshot(None).await?;
+        let snapshot = catalog.recent_snapshot().await?;
         let (now, keep_since, limits) = (
             catalog.clock()?.now,
             snapshot.dropped_before(),

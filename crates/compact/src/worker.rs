@@ -217,7 +217,7 @@ impl Worker {
     /// How fast the store has taken rows on the job's day. A job of late rows could not tell from its
     /// own how dense their neighbours are.
     async fn rows_per_second(&self, job: &Job) -> Result<f64, CatalogError> {
-        let (first, snapshot) = (&job.inputs[0], self.catalog.snapshot(None).await?);
+        let (first, snapshot) = (&job.inputs[0], self.catalog.recent_snapshot().await?);
         let day = TimeRange::window(first.times.hull().min, DAY);
         let (mut rows, mut times) = (0, TimeRange::EMPTY);
         for file in snapshot.entries(&first.object.tenant, first.signal, Kind::Data, day) {

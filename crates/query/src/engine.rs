@@ -34,6 +34,7 @@ use tracing::Instrument;
 use crate::{
     interest::Interest,
     newest, prefetch,
+    present::{self, Reliance},
     progress::{Progress, Watch},
     session::{Scanner, Scans, Session, Table, answer_bytes_max},
     slow_log::Stopwatch,
@@ -139,6 +140,7 @@ struct Asker {
     /// The snapshot of the request's answer that was stale. A later query that names a snapshot asks
     /// no leader, and would otherwise pass for fresh.
     stale_snapshot: Option<Arc<OnceLock<Version>>>,
+    reliance_on_now: Option<Arc<OnceLock<Reliance>>>,
 }
 
 struct Inner {
@@ -258,6 +260,7 @@ impl Engine {
             person,
             regexes: Some(Arc::default()),
             stale_snapshot: Some(Arc::default()),
+            reliance_on_now: Some(Arc::default()),
         };
         Self(self.0.clone(), asker)
     }
@@ -406,6 +409,9 @@ impl Engine {
         watch: Option<Watch>,
     ) -> Result<Batches> {
         let now = self.now().await?;
+        if let Some(may_end) = present::may_end_at_now(sql) {
+            self.rely_on_now(now.timestamp_nanos_opt().filter(|_| may_end));
+        }
         let now = watch.map_or(now, |watch| watch.now(now));
         match &self.0.sql {
             SqlRunner::InProcess(planner) => planner.plan(session.clone(), sql, now).await?.start(),
@@ -437,8 +443,17 @@ impl Engine {
         sql: &str,
         consume: impl FnOnce(Batches) -> F,
     ) -> Result<Answer<T>> {
-        let work =
-            |session| async move { consume(self.start_sql(&session, sql, None).await?).await };
+        let work = |session: Arc<Session>| async move {
+            let batches = self.start_sql(&session, sql, None).await?;
+            if self.may_miss_by_now(&session.query) {
+                return Err(QueryError::Invalid(
+                    "the clocks of this node and the bucket disagree, so a range that is reckoned \
+                     from now() may miss records: give absolute times, or set the clocks right"
+                        .to_owned(),
+                ));
+            }
+            consume(batches).await
+        };
         let terms = Terms {
             options: QueryOptions {
                 timeout: Duration::MAX,
@@ -505,8 +520,27 @@ impl Engine {
             catalog.snapshot(None).await?;
         }
         Ok(DateTime::from_timestamp_nanos(
-            catalog.now_for_query().await?,
+            catalog.now_for_query().await?.time,
         ))
+    }
+
+    /// Where a range that ends at `now` ends. That is later if clocks disagree, and records have been
+    /// stamped by the later.
+    pub async fn end_of_present(&self, tenant: &Tenant, now: Nanos) -> Result<Nanos> {
+        present::end(&self.0.catalog, tenant, now).await
+    }
+
+    /// Tells that the request reckons its times from `now`, so that its answers are stale if that may
+    /// be wrong. `end` is what it took `now` for at the end of its range, if that depends on it.
+    pub fn rely_on_now(&self, end: Option<Nanos>) {
+        if let Some(reliance) = &self.1.reliance_on_now {
+            reliance.get_or_init(|| Reliance::new(end));
+        }
+    }
+
+    fn may_miss_by_now(&self, query: &Execution) -> bool {
+        let reliance = self.1.reliance_on_now.as_ref().and_then(|it| it.get());
+        reliance.is_some_and(|it| it.may_miss(&self.0.catalog, &query.snapshot, &query.tenant))
     }
 
     async fn answer<T, F: Future<Output = Result<T>>>(
@@ -552,19 +586,14 @@ impl Engine {
         let _admitted = admitted.try_take(owner.clone(), 1).ok_or_else(overloaded)?;
         let stopwatch = Stopwatch::start(self.0.slow_query, tenant, terms.kind, &terms.text);
         let run = async {
-            // It may wait out a takeover, and must not keep a place meanwhile from queries that can
-            // be stale.
-            let fresh = if terms.never_stale {
-                Some(catalog.fresh_snapshot().await.map_err(cut_off)?)
-            } else {
-                None
+            // It waits for the bucket, and may wait out a takeover, so it must not keep a place
+            // meanwhile.
+            let snapshot = match options.arrived_after {
+                _ if terms.never_stale => catalog.fresh_snapshot().await.map_err(cut_off)?,
+                None => catalog.snapshot(options.snapshot).await?,
+                Some(after) => catalog.arrivals(after, options.snapshot).await?,
             };
             let _running = running.acquire(&owner.tenant, &owner.person).await;
-            let snapshot = match (fresh, options.arrived_after) {
-                (Some(fresh), _) => fresh,
-                (None, None) => catalog.snapshot(options.snapshot).await?,
-                (None, Some(after)) => catalog.arrivals(after, options.snapshot).await?,
-            };
             metrics::histogram!("stratum_query_wait_seconds", "kind" => terms.kind)
                 .record(started.elapsed());
             let partial_at = options
@@ -605,7 +634,7 @@ impl Engine {
                 snapshot: query.snapshot.version(),
                 partial: query.is_partial(),
                 progress: options.watch.is_some().then_some(1.0),
-                stale: self.is_stale(&query),
+                stale: self.is_stale(&query) || self.may_miss_by_now(&query),
                 stats: query.stats(started.elapsed()),
             })
         };

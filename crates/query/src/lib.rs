@@ -8,6 +8,7 @@ mod engine;
 mod interest;
 mod newest;
 mod prefetch;
+mod present;
 mod progress;
 mod session;
 mod slow_log;

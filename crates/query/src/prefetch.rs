@@ -28,7 +28,7 @@ pub(crate) async fn follow(catalog: Catalog, resources: Arc<Resources>, interest
     while changes.changed().await.is_ok() {
         let tenants = interest.tenants();
         if !tenants.is_empty()
-            && let (Ok(snapshot), Ok(clock)) = (catalog.snapshot(None).await, catalog.clock())
+            && let (Ok(snapshot), Ok(clock)) = (catalog.recent_snapshot().await, catalog.clock())
         {
             for (tenant, signal) in iproduct!(&tenants, Signal::ALL) {
                 let times = TimeRange::since(clock.now - newest::AGE_MAX);

@@ -12,6 +12,7 @@ use object_store::{
 use tokio::runtime::Handle;
 
 use crate::{
+    date::{LastDate, NoteDate},
     error::{Result, StoreError},
     folder::{Folder, Root},
     foreign::SkipForeignKeys,
@@ -23,6 +24,8 @@ pub(crate) struct Backend {
     pub data: Arc<dyn ObjectStore>,
     /// Retries a few times by itself.
     pub control: Arc<dyn ObjectStore>,
+    /// Of the replies to `control`.
+    pub last_date: LastDate,
     pub folder: Option<Arc<Root>>,
     /// How long a first attempt may stay silent before it is given up.
     pub timeout: Duration,
@@ -57,6 +60,7 @@ impl Backend {
             name: objects.to_string(),
             data: objects.clone(),
             control: objects,
+            last_date: LastDate::default(),
             folder: None,
             // Five times S3's p99 for a first byte: by then a new attempt is likelier to answer
             // than the old one.
@@ -111,11 +115,13 @@ impl Backend {
             .with_allow_http(true);
         // A connection is served by the runtime that opened it, and a lease must not meet one of a
         // busier runtime.
+        let last_date = LastDate::default();
         let listings = SkipForeignKeys(ReqwestConnector::default());
-        let mut control = builder.clone().with_http_connector(listings);
+        let dated = NoteDate(listings, last_date.clone());
+        let mut control = builder.clone().with_http_connector(dated);
         if let Ok(runtime) = Handle::try_current() {
             let listings = SkipForeignKeys(SpawnedReqwestConnector::new(runtime));
-            control = control.with_http_connector(listings);
+            control = control.with_http_connector(NoteDate(listings, last_date.clone()));
         }
         let control = client(control, 3)?;
         // Requests for data have deadlines that fit their size.
@@ -129,6 +135,7 @@ impl Backend {
         Ok(Self {
             name: format!("s3://{location}"),
             control,
+            last_date,
             ..Self::of(data)
         })
     }
@@ -202,6 +209,27 @@ mod tests {
                 assert!(StoreError::from(put.unwrap_err()).is_retryable());
             }
         }
+    }
+
+    #[tokio::test]
+    async fn the_date_of_a_reply_is_noted() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let builder = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_skip_signature(true);
+        let backend = Backend::s3(builder, "bucket", 4).unwrap();
+        let answer = async {
+            let mut connection = listener.accept().await.unwrap().0;
+            assert!(connection.read(&mut [0; 4096]).await.unwrap() > 0);
+            let reply =
+                b"HTTP/1.1 200 OK\r\ndate: Thu, 01 Jan 1970 00:01:40 GMT\r\ncontent-length: 0\r\n\r\n";
+            connection.write_all(reply).await.unwrap();
+            connection
+        };
+        let path = Path::from("object");
+        let (head, _open) = tokio::join!(backend.control.head(&path), answer);
+        head.unwrap();
+        assert_eq!(*backend.last_date.lock(), Some(100_000_000_000));
     }
 
     #[tokio::test]

@@ -11,6 +11,7 @@ mod backend;
 mod bucket;
 mod budget;
 mod cache;
+mod date;
 mod error;
 pub mod faulty;
 mod folder;
@@ -125,6 +126,12 @@ impl Store {
     /// a second.
     pub async fn now(&self) -> Result<Nanos> {
         probe::now(&self.bucket.backend).await
+    }
+
+    /// The bucket's time in its latest reply to a request of [`Store::raw`], in whole seconds. A
+    /// folder gives none.
+    pub fn last_date(&self) -> Option<Nanos> {
+        *self.bucket.backend.last_date.lock()
     }
 
     /// Stores an object durably. After an error it may or may not exist.

@@ -61,8 +61,8 @@ export function Caveats({ answers }: { answers: ({ partial?: boolean; stale?: bo
       {answers.some((answer) => answer?.stale) && (
         <div className="caveat stale" role="alert">
           <Icon name="warning" />
-          <b>Stale result.</b> This node is cut off from the others, so the newest records may be missing. Try another
-          node.
+          <b>Stale result.</b> This node is cut off from the others or cannot tell the time, so the newest records may
+          be missing. Try another node, or absolute times.
         </div>
       )}
     </>

@@ -70,9 +70,13 @@ pub async fn search(
         let answer = match ids.as_slice() {
             [] => {
                 let now = catalog.now_for_query().await;
+                let now = || {
+                    queries.engine.rely_on_now(None);
+                    Ok(now?.time)
+                };
                 queries
                     .engine
-                    .search_traces(&tenant, parameters.search(|| Ok(now.clone()?))?)
+                    .search_traces(&tenant, parameters.search(now)?)
                     .await?
             }
             ids => queries.engine.traces(&tenant, ids).await?,

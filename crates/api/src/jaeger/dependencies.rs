@@ -45,8 +45,12 @@ pub async fn dependencies(
     let parameters = Parameters::parse(text.as_deref());
     let catalog = node.catalog()?.clone();
     let query = async move |queries: Queries| {
-        let now = catalog.now_for_query().await?;
-        let times = parameters.dependency_range(|| Ok(now))?;
+        let now = catalog.now_for_query().await?.time;
+        let times = parameters.dependency_range(|| {
+            queries.engine.rely_on_now(None);
+            Ok(now)
+        })?;
+        let now = queries.engine.end_of_present(&tenant, now).await?;
         let past = TimeRange {
             max: times.max.min(now).max(times.min),
             ..times

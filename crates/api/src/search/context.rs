@@ -124,6 +124,14 @@ pub trait Route: Clone + DeserializeOwned + JsonSchema + Send + 'static {
     }
 }
 
+#[derive(Clone, Copy)]
+pub struct Now {
+    /// What a time such as `now-15m` is reckoned from.
+    time: Nanos,
+    /// Where a range that ends now ends. It is later only while clocks disagree.
+    pub end: Nanos,
+}
+
 pub struct SearchContext {
     pub search: Search,
     pub times: TimeRange,
@@ -140,7 +148,7 @@ pub struct SearchContext {
     /// The end of its [`Route::wait`].
     pub wait_until: Instant,
     pub catalog: Catalog,
-    pub now: Nanos,
+    pub now: Now,
     /// Where relations look for spans.
     reach: TimeRange,
     queries: Queries,
@@ -193,6 +201,22 @@ async fn handle<T: Route>(
             .as_ref()
             .and_then(|to| parse_time(to, now))
             .unwrap_or(now);
+        let now = Now {
+            time: now,
+            end: queries.engine.end_of_present(&tenant, now).await?,
+        };
+        let is_relative = |text: &str| text.starts_with("now");
+        let has_relative_start = match &request.from {
+            Some(from) => is_relative(from),
+            None => request.to.is_none() && search.trace_id().is_none(),
+        };
+        match request.to.as_deref() {
+            Some("now") => queries.engine.rely_on_now(Some(now.end)),
+            Some(to) if is_relative(to) => queries.engine.rely_on_now(Some(now.time)),
+            Some(_) if has_relative_start => queries.engine.rely_on_now(None),
+            None if has_relative_start => queries.engine.rely_on_now(Some(now.end)),
+            Some(_) | None => {}
+        }
         // Whoever has a trace's id should not need its time too.
         let from = if search.trace_id().is_some() {
             catalog.clock()?.oldest_accepted
@@ -208,10 +232,10 @@ async fn handle<T: Route>(
         let is_rounded = request.round.unwrap_or(false);
         if is_rounded && !(request.snapshot.is_some() && is_round(times)) {
             // Whoever pastes an id may have just seen it, and the index finds it at any age.
-            let may_end_early = end == now
+            let may_end_early = end == now.end
                 && request.snapshot.is_none()
                 && !Condition::of(search.predicate()).names_ids();
-            let cheap = queries.engine.cheap_end(&tenant, signal, now);
+            let cheap = queries.engine.cheap_end(&tenant, signal, now.time);
             let cheap = watch.as_ref().map_or(cheap, |watch| watch.end(cheap));
             times = round_outward(ending_now_unless_told(times, now));
             if let Some(cheap) = cheap.filter(|_| may_end_early) {
@@ -261,16 +285,19 @@ fn read_range(
     from: &Option<String>,
     to: &Option<String>,
     default: TimeRange,
-    now: Nanos,
+    now: Now,
 ) -> Result<TimeRange, Failure> {
     let read = |text: &String| {
         let advice = "write one such as 2027-01-01T04:00:00Z, now or now-15m";
-        parse_time(text, now)
+        parse_time(text, now.time)
             .ok_or_else(|| Failure::invalid(format!("{text:?} is not a time: {advice}")))
     };
     let (from, to) = (
         from.as_ref().map(read).transpose()?,
-        to.as_ref().map(read).transpose()?,
+        match to.as_deref() {
+            Some("now") => Some(now.end),
+            _ => to.as_ref().map(read).transpose()?,
+        },
     );
     let times = TimeRange {
         min: from.unwrap_or(default.min),
@@ -285,9 +312,9 @@ fn read_range(
     Ok(times)
 }
 
-fn ending_now_unless_told(times: TimeRange, now: Nanos) -> TimeRange {
+fn ending_now_unless_told(times: TimeRange, now: Now) -> TimeRange {
     let max = if times.max == Nanos::MAX {
-        now.max(times.min)
+        now.end.max(times.min)
     } else {
         times.max
     };

@@ -33,6 +33,18 @@ pub struct Clock {
     pub jumped: Nanos,
 }
 
+/// What `now` means in a query.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// The likeliest time.
+    pub time: Nanos,
+    /// While the clocks disagree, a record that arrives at this moment may have this later time. A log
+    /// that states none is given it.
+    pub latest: Nanos,
+    /// False if no two clocks bear `time` out, so that it may be wrong either way.
+    pub is_known: bool,
+}
+
 impl Clock {
     pub(super) fn after(heartbeat: &Heartbeat, elapsed: Duration) -> Self {
         let [now, earliest, corroborated] =
@@ -63,26 +75,42 @@ impl Clock {
     /// What `now` means in a query, on a node whose own clock says `wall_clock`.
     ///
     /// The bucket's clock lags by up to a second, which would hide the newest rows from `time <= now()`.
-    /// So the node's is used for as long as it agrees. It is also used if the bucket's has jumped away
-    /// from a time that the node still agrees with. If no two clocks agree, the bucket's is used without
-    /// the jumps that it has been seen to make.
-    pub(super) fn now_for_query(&self, wall_clock: Nanos) -> Nanos {
+    /// So the later of it and the node's is used while they agree. The node's is also used if the
+    /// bucket's has jumped away from a time that the node still agrees with. If no two clocks agree,
+    /// the bucket's is used without the jumps that it has been seen to make.
+    pub(super) fn now_for_query(&self, wall_clock: Nanos) -> Now {
         let are_near = |one: Nanos, other, within: Nanos| one.abs_diff(other) <= within as u64;
         let outvotes_bucket = |time: Nanos| {
             !are_near(time, self.now, DISAGREEMENT_MIN)
                 && are_near(time, wall_clock, DISAGREEMENT_MIN)
         };
-        let is_right = are_near(self.now, wall_clock, 5 * SECOND)
+        let witnesses = [self.earliest, self.corroborated];
+        let (time, is_known) = if are_near(self.now, wall_clock, 5 * SECOND)
             || self.is_in_doubt && are_near(self.now, wall_clock, DISAGREEMENT_MIN)
-            || [self.earliest, self.corroborated]
-                .into_iter()
-                .any(outvotes_bucket);
-        if is_right {
-            wall_clock
-        } else if self.is_in_doubt && self.jumped > 0 {
-            self.now.saturating_sub(self.jumped).max(self.earliest)
+        {
+            (wall_clock.max(self.now), true)
+        } else if witnesses.into_iter().any(outvotes_bucket)
+            || are_near(self.corroborated, wall_clock, 5 * SECOND)
+        {
+            (wall_clock, true)
+        } else if !self.is_in_doubt {
+            (self.now, true)
         } else {
-            self.now
+            let time = self
+                .now
+                .saturating_sub(self.jumped.max(0))
+                .max(self.earliest);
+            let is_witnessed = |it| are_near(it, time, DISAGREEMENT_MIN);
+            // After a jump back `time` is the cluster's own, which stood still while no node led.
+            (
+                time,
+                self.jumped >= 0 && witnesses.into_iter().any(is_witnessed),
+            )
+        };
+        Now {
+            time,
+            latest: time.max(self.now),
+            is_known,
         }
     }
 }

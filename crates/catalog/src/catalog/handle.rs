@@ -2,13 +2,13 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
-use stratum_model::{Nanos, Version};
+use stratum_model::Version;
 use stratum_net::Peers;
 use stratum_store::Store;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::clock::Clock;
+use super::clock::{Clock, Now};
 use crate::{
     config::Config,
     error::{CatalogError, Result},
@@ -183,9 +183,13 @@ impl Catalog {
     }
 
     /// What `now` means in a query on this node.
-    pub async fn now_for_query(&self) -> Result<Nanos> {
-        let clock = self.current_clock().await?;
-        Ok(clock.now_for_query(self.link.around.host.wall_clock()))
+    pub async fn now_for_query(&self) -> Result<Now> {
+        Ok(self.now_by(self.current_clock().await?))
+    }
+
+    /// The same, without waiting.
+    pub fn now_by(&self, clock: Clock) -> Now {
+        clock.now_for_query(self.link.around.host.wall_clock())
     }
 
     fn carry_on(&self, heard: Heard) -> Clock {
@@ -210,6 +214,15 @@ impl Catalog {
         .await
     }
 
+    /// For work that can do with a snapshot that is a little old. It asks the bucket nothing.
+    pub async fn recent_snapshot(&self) -> Result<Snapshot> {
+        let wanted = Wanted {
+            trusts_clocks: true,
+            ..Wanted::default()
+        };
+        node::snapshot(&self.link, wanted, &self.stop).await
+    }
+
     /// The current snapshot. Where [`Catalog::snapshot`] would be stale, this waits.
     pub async fn fresh_snapshot(&self) -> Result<Snapshot> {
         node::snapshot(
@@ -231,7 +244,7 @@ impl Catalog {
             Wanted {
                 at,
                 after: Some(after),
-                never_stale: false,
+                ..Wanted::default()
             },
             &self.stop,
         )

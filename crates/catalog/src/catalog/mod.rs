@@ -14,7 +14,7 @@ mod tests;
 mod writing;
 
 pub use claiming::Claim;
-pub use clock::Clock;
+pub use clock::{Clock, Now};
 pub use handle::Catalog;
 pub use holding::Holder;
 #[cfg(test)]

@@ -74,17 +74,38 @@ pub(super) struct Content {
     /// Whether it replaced no other, and so says nothing of who led before.
     #[serde(default)]
     pub was_absent: bool,
-    /// See [`validity`].
+    /// These two are [`Content::validity`].
     #[serde(default)]
-    pub is_slow: bool,
+    is_slow: bool,
+    #[serde(default)]
+    validity_ms: Option<u64>,
 }
 
 impl Content {
+    /// The longest that the node at `address` counts on a yes.
+    fn validity(&self) -> Duration {
+        let stated = self.validity_ms.map(Duration::from_millis);
+        match stated {
+            _ if !self.is_slow => VALIDITY_MIN,
+            Some(stated) => stated.clamp(VALIDITY_MIN, VALIDITY_IF_SLOW),
+            None => VALIDITY_IF_SLOW,
+        }
+    }
+
+    pub fn set_validity(&mut self, validity: Duration) {
+        self.is_slow = validity > VALIDITY_MIN;
+        self.validity_ms = Some(validity.as_millis() as u64);
+    }
+
     pub async fn read(around: Surroundings) -> Result<Option<(Self, Tag)>> {
-        let read = around.bucket.read(PATH);
-        let Some((bytes, tag)) = within(validity(true), "reading the lease", read).await? else {
+        let Surroundings { host, bucket, .. } = around;
+        let found = within(READ_TIMEOUT, "reading the lease", bucket.read(PATH)).await?;
+        let Some((bytes, tag)) = found else {
             return Ok(None);
         };
+        if let Some(date) = bucket.last_date() {
+            (host.freezes()).notice(date, host.now(), |then| host.slept_since(then));
+        }
         let damaged =
             |error| CatalogError::Unusable(format!("{PATH} is damaged ({error}): delete it"));
         Ok(Some((

@@ -3,6 +3,7 @@
 //!
 //! The bucket's clock is read now and then, and carried on by the monotonic one in between. After a
 //! suspension that is far behind, so the leader answers nobody until it has read the bucket's again.
+//! That takes a write. While the bucket refuses those, the dates of its replies stand in.
 
 use std::{sync::Arc, time::Duration};
 
@@ -127,6 +128,16 @@ impl Clocks {
     }
 
     pub fn bucket_now(&self) -> Nanos {
+        if self.is_current() {
+            return self.best_carried_on();
+        }
+        // A folder's clock is the machine's.
+        let slept = nanos(self.host.slept_since(self.latest.lock().0.arrived));
+        let by_dates = self.host.freezes().bucket_time(self.host.now());
+        by_dates.unwrap_or_else(|| self.best_carried_on().saturating_add(slept))
+    }
+
+    fn best_carried_on(&self) -> Nanos {
         let best = *self.best.lock();
         best.time
             .saturating_add(nanos(self.host.since(best.arrived)))
@@ -155,14 +166,14 @@ impl Clocks {
     pub fn adjust(&self, reading: Reading) {
         let time = reading.time;
         let (before, _) = std::mem::replace(&mut *self.latest.lock(), (reading, self.uptime()));
-        let jump = time.saturating_sub(self.bucket_now());
-        let slept = nanos(self.host.suspended_since(before.arrived));
+        let jump = time.saturating_sub(self.best_carried_on());
+        let slept = nanos(self.host.slept_since(before.arrived));
         let is_large = |jump: Nanos| jump.saturating_abs() > DISAGREEMENT_MIN;
         if is_large(jump) && is_large(jump.saturating_sub(slept)) {
             let mut jumped = self.jumped.lock();
             *jumped = jumped.saturating_add(jump);
         }
-        if !(0..READING_LAG_MAX).contains(&self.bucket_now().saturating_sub(time)) {
+        if !(0..READING_LAG_MAX).contains(&self.best_carried_on().saturating_sub(time)) {
             *self.best.lock() = reading;
         }
     }

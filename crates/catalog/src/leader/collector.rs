@@ -3,7 +3,8 @@
 //! Invariant: an object goes only when no readable snapshot lists it and no operation can still add
 //! it. Age alone proves neither: an ingester may pause for hours before its upload, or between
 //! upload and commit. Both facts stay true once they are, so any durable state will do as proof,
-//! unless the catalog has since been recovered. Hence the collector runs only under a valid lease.
+//! unless the catalog has since been recovered. Hence the lease is read before each request
+//! that deletes, which holds even in a machine that was frozen with all its clocks.
 //!
 //! That is enough only while the catalog is right. So an object is deleted at once only if the
 //! catalog can account for it:
@@ -29,7 +30,8 @@ use parking_lot::Mutex;
 use stratum_model::{Kind, ObjectName, Version};
 
 use super::{
-    clocks::Clocks, commit_copy::CommitCopies, ids::StoredIds, surroundings::Surroundings,
+    clocks::Clocks, commit_copy::CommitCopies, ids::StoredIds, leadership::Leadership,
+    surroundings::Surroundings,
 };
 use crate::{
     error::Result,
@@ -73,6 +75,7 @@ type Unknown = BTreeMap<String, Duration>;
 
 pub struct Collector {
     around: Surroundings,
+    leadership: Arc<Leadership>,
     clocks: Arc<Clocks>,
     garbage: Arc<Garbage>,
     ids: Arc<StoredIds>,
@@ -84,6 +87,7 @@ pub struct Collector {
 impl Collector {
     pub fn new(
         around: Surroundings,
+        leadership: Arc<Leadership>,
         clocks: Arc<Clocks>,
         garbage: Arc<Garbage>,
         ids: Arc<StoredIds>,
@@ -91,6 +95,7 @@ impl Collector {
         Self {
             ids,
             around,
+            leadership,
             clocks,
             garbage,
             unknown: None,
@@ -118,6 +123,8 @@ impl Collector {
 
         if !removed.is_empty() {
             let (ids, settings) = (self.ids.archive_through(floor).await, self.around.settings);
+            // It replaces the older checkpoints.
+            self.leadership.until_seen_afresh().await;
             Checkpoint::save(&*self.around.bucket, &state, ids, settings).await?;
             copies.rely_on_checkpoint(state.version());
         }
@@ -261,6 +268,7 @@ impl Collector {
 
             let objects = objects.iter().filter(|object| garbage.contains(object));
             let objects: Vec<_> = objects.cloned().collect();
+            self.leadership.until_seen_afresh().await;
             self.around.bucket.delete(&objects).await?;
             metrics::counter!("stratum_catalog_objects_deleted_total")
                 .increment(objects.len() as u64);

@@ -15,7 +15,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{clocks::Clocks, rows, surroundings::Surroundings};
+use super::{clocks::Clocks, leadership::Leadership, rows, surroundings::Surroundings};
 use crate::{
     error::Result,
     protocol::{Change, Reply},
@@ -188,8 +188,12 @@ impl StoredIds {
     }
 
     /// Moves ids out of the ledger, for as long as the term lasts.
-    pub async fn archive(&self, clocks: &Clocks) {
+    pub async fn archive(&self, clocks: &Clocks, leadership: Arc<Leadership>) {
         let mut archiver = Archiver::new(self.index.clone(), self.around.host.random());
+        archiver.before_deleting = Box::new(move || {
+            let leadership = leadership.clone();
+            Box::pin(async move { leadership.until_seen_afresh().await })
+        });
         loop {
             let now = Now {
                 uptime: clocks.uptime(),

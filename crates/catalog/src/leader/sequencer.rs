@@ -6,6 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use stratum_dedup::NextPack;
 use stratum_model::Version;
 use tokio::{sync::mpsc, time::timeout};
@@ -112,12 +113,7 @@ impl Sequencer {
             batch.extend(self.watermark.epochs.rows(state.version()));
             let copy = self.copies.write(&state, applied);
             // A recovery does not fence the old ledger, and a frozen machine trusts its old lease.
-            let lease = async {
-                if !group.is_empty() {
-                    self.leadership.until_seen_afresh().await;
-                }
-                Ok(())
-            };
+            let lease = self.leadership.until_seen_afresh().map(Ok);
             let write = futures::future::try_join3(self.ledger.write(batch), copy, lease);
             within(WRITE_TIMEOUT, "writing the catalog", write).await?;
             log_retention(self.state.head(), state.head(), self.settings.grace);

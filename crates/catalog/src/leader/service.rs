@@ -6,10 +6,10 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use futures::future::select;
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 use stratum_model::MovingRate;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{
     claims::Claims, clocks::Clocks, epochs::Epochs, ids::StoredIds, intake::Intake,
@@ -145,6 +145,13 @@ impl Leader {
             }
             Request::Hold { holder, ids } => self.ids.hold(holder, &ids, &self.clocks).await,
             Request::Heartbeat => Reply::Heartbeat(self.heartbeat(&self.state()), None),
+            Request::Confirm => {
+                let seen = pin!(self.leadership.until_seen_afresh());
+                match select(seen, pin!(self.leadership.until_lapsed())).await {
+                    Either::Left(_) => Reply::Heartbeat(self.heartbeat(&self.state()), None),
+                    Either::Right(_) => Reply::NotLeader,
+                }
+            }
             Request::Follow {
                 node,
                 cursor,
@@ -233,6 +240,7 @@ impl Leader {
             totals: state.file_index().totals,
             commits_per_second: self.commits.lock().per_second(self.clocks.uptime()),
             holder: self.leadership.holder,
+            term: self.epochs.own_id,
             is_read_only: self.leadership.is_read_only(),
             is_merely_slow: self.leadership.is_merely_slow(),
             peers_digest: self.membership.lock().peers_digest,

@@ -136,8 +136,16 @@ pub async fn lead(
             watermark.epochs.clone(),
             intake,
         )));
-        let chores = do_chores(around.clone(), ids, clocks, garbage, watermark, copies);
         let leading = leadership.clone();
+        let chores = do_chores(
+            around.clone(),
+            leading.clone(),
+            ids,
+            clocks,
+            garbage,
+            watermark,
+            copies,
+        );
         around.host.spawn(Box::pin(async move {
             // The chores delete, which is safe only while no recovery can have made garbage live.
             let chores = leading.while_valid(chores);
@@ -247,16 +255,23 @@ async fn collect(
 /// Returns only if the term must end.
 async fn do_chores(
     around: Surroundings,
+    leadership: Arc<Leadership>,
     ids: Arc<StoredIds>,
     clocks: Arc<Clocks>,
     garbage: Arc<Garbage>,
     watermark: Arc<Watermark>,
     copies: Arc<CommitCopies>,
 ) {
-    let collector = Collector::new(around.clone(), clocks.clone(), garbage, ids.clone());
+    let collector = Collector::new(
+        around.clone(),
+        leadership.clone(),
+        clocks.clone(),
+        garbage,
+        ids.clone(),
+    );
     tokio::select! {
         biased;
-        () = ids.archive(&clocks) => {}
+        () = ids.archive(&clocks, leadership) => {}
         () = keep_time(&around, &clocks) => {}
         () = watermark.keep_writing() => {}
         () = copies.keep_tidying() => {}

@@ -1,8 +1,11 @@
 //! Gives a query its snapshot.
 //!
 //! Each query asks the leader for the current version itself. The answer is then newer than the
-//! query, costs one round trip, and needs no I/O on the leader. The files of that version have
-//! usually come down the feed already.
+//! query. The files of that version have usually come down the feed already.
+//!
+//! The leader answers by its clocks, which may have stood still while another node took over. So the
+//! query then has it read its lease, as with Raft's ReadIndex. If the lease is still that leader's,
+//! nobody else had acknowledged anything when the query began.
 //!
 //! A query that gets no prompt answer takes a stale snapshot if one will do. If none will, it waits
 //! for the next that this node confirms, because a slow leader and a lost one look alike at first.
@@ -17,6 +20,7 @@ use super::link::{Contact, Heard, Link};
 use crate::{
     error::{CatalogError, Result},
     leader::SUSPENSION_IGNORED,
+    protocol::{Reply, Request},
     state::{Snapshot, State},
     world::within,
 };
@@ -26,6 +30,8 @@ use crate::{
 const TIMEOUT: Duration = Duration::from_millis(800);
 /// Once a call has failed. A leader that is back answers well within it.
 const TIMEOUT_AFTER_FAILURE: Duration = Duration::from_millis(100);
+/// Longer than any lease is valid.
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(3);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Calls that have failed for this long are an outage, which is refused at once. A takeover needs
 /// about a third of it.
@@ -38,6 +44,18 @@ pub struct Wanted {
     /// Only the rows that were stored after this version.
     pub after: Option<Version>,
     pub never_stale: bool,
+    /// Takes the leader's word, without a read of its lease.
+    pub trusts_clocks: bool,
+}
+
+impl Wanted {
+    fn is_within(&self, state: &State) -> bool {
+        self.at.max(self.after) <= Some(state.version())
+    }
+
+    fn needs_confirming(&self, state: &State) -> bool {
+        !self.trusts_clocks && (self.at.is_none() || !self.is_within(state))
+    }
 }
 
 /// The replica, with the heartbeat that vouches for it.
@@ -54,8 +72,7 @@ pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> 
             "this node does not hold the list of files".into(),
         ));
     }
-    let (host, Wanted { at, after, .. }) = (&link.around.host, wanted);
-    let began = host.now();
+    let Wanted { at, after, .. } = wanted;
     timeout(
         STARTUP_TIMEOUT,
         link.contact
@@ -68,21 +85,7 @@ pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> 
         state,
         heard,
         is_fresh,
-    } = match current(link).await {
-        Ok(current) => current,
-        Err(error) => {
-            let failing_for = link
-                .contact
-                .read(|contact| contact.failing_since.map(|since| host.since(since)));
-            let timeout = OUTAGE_AFTER.saturating_sub(failing_for.unwrap_or_default());
-            tokio::select! {
-                biased;
-                view = link.contact.wait(|contact| good_enough(link, contact, wanted, began)) => view,
-                () = stop.cancelled() => return Err(error),
-                () = sleep(timeout) => return Err(error),
-            }
-        }
-    };
+    } = confirmed_view(link, wanted, stop).await?;
     for version in at.into_iter().chain(after) {
         if version > state.version() {
             return Err(CatalogError::UnknownVersion(version));
@@ -99,6 +102,78 @@ pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> 
     } else {
         snapshot
     })
+}
+
+/// As [`view_by_clocks`], but fresh only if the leader has seen its lease since.
+async fn confirmed_view(link: &Link, wanted: Wanted, stop: &CancellationToken) -> Result<View> {
+    let (host, mut first_failure) = (&link.around.host, None);
+    loop {
+        let view = view_by_clocks(link, wanted, stop).await?;
+        // A folder's lock rests on no clock, and a leader of an earlier release names no term.
+        let must_do = link.around.bucket.folder().is_some() || view.heard.heartbeat.term == 0;
+        if must_do || !view.is_fresh || !wanted.needs_confirming(&view.state) {
+            return Ok(view);
+        }
+        let Err(error) = confirm(link, view.heard).await else {
+            return Ok(view);
+        };
+        // The first is usually a change of leader, and the next one may be there already.
+        let Some(failed) = first_failure else {
+            first_failure = Some(host.now());
+            continue;
+        };
+        let stale = |contact: &Contact| good_enough(link, contact, wanted, host.now());
+        if let Some(view) = link.contact.read(stale) {
+            return Ok(view);
+        }
+        if host.since(failed) > OUTAGE_AFTER || stop.is_cancelled() {
+            return Err(error);
+        }
+        link.pause().await;
+    }
+}
+
+async fn view_by_clocks(link: &Link, wanted: Wanted, stop: &CancellationToken) -> Result<View> {
+    let (host, began) = (&link.around.host, link.around.host.now());
+    let error = match current(link).await {
+        Ok(current) => return Ok(current),
+        Err(error) => error,
+    };
+    let failing_for = link
+        .contact
+        .read(|contact| contact.failing_since.map(|since| host.since(since)));
+    let timeout = OUTAGE_AFTER.saturating_sub(failing_for.unwrap_or_default());
+    tokio::select! {
+        biased;
+        view = link.contact.wait(|contact| good_enough(link, contact, wanted, began)) => Ok(view),
+        () = stop.cancelled() => Err(error),
+        () = sleep(timeout) => Err(error),
+    }
+}
+
+/// Fails unless the leader that was `heard` finds that it still has the lease.
+async fn confirm(link: &Link, heard: Heard) -> Result<()> {
+    let asked = link.around.host.now();
+    // A slow bucket is waited for, but not a leader that has fallen silent.
+    let silence = async {
+        loop {
+            sleep(TIMEOUT / 2).await;
+            link.heartbeat(TIMEOUT).await?;
+        }
+    };
+    let reply = tokio::select! {
+        biased;
+        reply = link.call(&Request::Confirm, CONFIRM_TIMEOUT) => reply,
+        error = silence => error,
+    };
+    let Reply::Heartbeat(heartbeat, _) = reply? else {
+        return Err(Link::misunderstood());
+    };
+    link.hear(heartbeat, asked);
+    if heartbeat.term != heard.heartbeat.term {
+        return Err(CatalogError::unavailable("the leader is changing"));
+    }
+    Ok(())
 }
 
 /// The latest heartbeat, whose time this node can carry on. After a suspension it waits for a new
@@ -179,7 +254,7 @@ fn good_enough(link: &Link, contact: &Contact, wanted: Wanted, began: Instant) -
     let (heard, state) = (contact.confirmed?, link.around.replica.get()?);
     let is_fresh = heard.asked > began;
     let is_recent = link.around.host.age(heard.asked) < link.around.settings.stale_limit;
-    let stale_will_do = !wanted.never_stale && wanted.at.max(wanted.after) <= Some(state.version());
+    let stale_will_do = !wanted.never_stale && wanted.is_within(&state);
     (is_recent && (is_fresh || stale_will_do)).then_some(View {
         state,
         heard,

@@ -110,6 +110,11 @@ impl Bucket for SimulatedBucket {
         .await
     }
 
+    fn last_date(&self) -> Option<Nanos> {
+        let time = self.universe.true_time() + self.universe.stored.lock().clock_shift;
+        Some(time / SECOND * SECOND)
+    }
+
     async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>> {
         self.universe.check_reachable(path)?;
         let path = path.to_owned();

@@ -447,7 +447,7 @@ impl Oracle {
             .map(|&(_, version)| version);
         let is_fresh = Some(snapshot.version()) >= due;
         assert!(
-            is_fresh || self.clocks_may_stop,
+            is_fresh || self.clocks_may_stop && snapshot.is_stale(),
             "{snapshot:?}, stale: {}, misses {due:?}",
             snapshot.is_stale()
         );

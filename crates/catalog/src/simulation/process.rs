@@ -17,6 +17,7 @@ use tokio::{sync::oneshot, task::AbortHandle, time::Instant};
 use super::universe::{Place, Universe};
 use crate::{
     error::{CatalogError, Result},
+    freezes::Freezes,
     leader::rows::{decode, encode},
     node::Link,
     protocol::{Call, Reply},
@@ -34,6 +35,7 @@ pub struct Process {
     /// Its clock began at any time at all, and runs up to 3% fast or slow.
     clock: (Instant, f64),
     life: Arc<Mutex<Life>>,
+    freezes: Freezes,
 }
 
 #[derive(Default)]
@@ -62,6 +64,7 @@ impl Process {
             started,
             clock,
             life: Arc::default(),
+            freezes: Freezes::default(),
         }
     }
 
@@ -112,13 +115,17 @@ impl Host for Process {
             + (self.started.elapsed() - self.life.lock().time_unnoticed).mul_f64(self.clock.1)
     }
 
-    fn suspended_since(&self, earlier: Instant) -> Duration {
+    fn slept_since(&self, earlier: Instant) -> Duration {
         let life = self.life.lock();
         let later = life
             .suspensions
             .iter()
             .filter(|(ended, _)| *ended >= earlier);
         later.map(|(_, length)| *length).sum()
+    }
+
+    fn freezes(&self) -> &Freezes {
+        &self.freezes
     }
 
     fn wall_clock(&self) -> Nanos {

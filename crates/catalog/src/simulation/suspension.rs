@@ -170,8 +170,8 @@ fn now_is_right_though_no_two_clocks_agree() {
         let expect_right = async || {
             sleep(seconds(130)).await;
             let now = catalog.now_for_query().now_or_never().unwrap().unwrap();
-            assert!((now - universe.true_time()).abs() < 60 * SECOND);
-            assert!(catalog.link.around.host.wall_clock() < now - HOUR);
+            assert!((now.time - universe.true_time()).abs() < 60 * SECOND && now.is_known);
+            assert!(catalog.link.around.host.wall_clock() < now.time - HOUR);
         };
         expect_right().await;
         universe.stored.lock().clock_shift = 0;
@@ -180,40 +180,115 @@ fn now_is_right_though_no_two_clocks_agree() {
 }
 
 #[test]
-#[should_panic(expected = "now follows the bucket's clock")]
-fn known_issue_now_follows_a_bucket_whose_clock_jumped_while_no_node_led() {
-    check(1, |cluster| async move {
-        for node in cluster.nodes() {
-            cluster.member(node).process.kill();
-        }
-        cluster.universe.stored.lock().clock_shift = 2 * HOUR;
-        let node = cluster.start(LEADER, Role::All);
-        node.process.set_wall_clock(-1008 * HOUR);
-        node.worker.catalog.ready().await;
-        let now = node.worker.catalog.now_for_query().await.unwrap();
-        let lead = now - cluster.universe.true_time();
-        assert!(lead < HOUR, "now follows the bucket's clock");
+fn now_is_right_though_the_buckets_clock_jumps_by_only_minutes() {
+    check(10, |cluster| async move {
+        let (universe, catalog) = (&cluster.universe, cluster.member(QUERY).worker.catalog);
+        universe.stored.lock().clock_shift = universe.pick(&[-180, 180]).unwrap() * SECOND;
+        sleep(seconds(70)).await;
+        let now = catalog.now_for_query().await.unwrap();
+        assert_eq!((now.time, now.is_known), (universe.true_time(), true));
     });
 }
 
-/// The oracle fails the run.
+/// A jump of the bucket's clock while no node leads reads the same as a store that was off.
 #[test]
-#[should_panic(expected = "stale: false, misses")]
-fn known_issue_a_leader_that_was_frozen_with_all_its_clocks_confirms_an_old_snapshot() {
-    check(1, |cluster| async move {
-        let frozen = cluster.member(LEADER);
-        frozen.process.pause();
+fn now_is_right_or_said_to_be_unknown_after_a_restart() {
+    check(40, |cluster| async move {
+        let universe = &cluster.universe;
+        for node in cluster.nodes() {
+            cluster.member(node).process.kill();
+        }
+        sleep(seconds(universe.pick(&[0, 3 * 3600]).unwrap())).await;
+        let bucket_shift = universe
+            .pick(&[0, 2 * HOUR, -2 * HOUR, -48 * HOUR])
+            .unwrap();
+        let own_shift = universe.pick(&[0, -1008 * HOUR, 1008 * HOUR]).unwrap();
+        universe.stored.lock().clock_shift = bucket_shift;
+        let node = cluster.start(LEADER, Role::All);
+        node.process.set_wall_clock(own_shift);
+        node.worker.catalog.ready().await;
+        let now = node.worker.catalog.now_for_query().await.unwrap();
+        let lead = now.time - universe.true_time();
+        assert!(lead.abs() < HOUR / 2 || !now.is_known, "{lead}");
+        assert!(now.is_known || [bucket_shift, own_shift] != [0, 0]);
+    });
+}
+
+/// The oracle judges the answers. The other node is frozen too, and has not heard of the successor.
+#[test]
+fn a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot() {
+    check(50, |cluster| async move {
+        let frozen = [LEADER, QUERY].map(|node| cluster.member(node));
+        frozen.iter().for_each(|node| node.process.pause());
         cluster.expect_service(INGEST, seconds(12)).await;
         sleep(seconds(70)).await;
-        frozen.process.resume(true);
-        frozen.worker.query().await.ok();
+        frozen.iter().for_each(|node| node.process.resume(true));
+        // It excuses only a snapshot that says that it is stale.
+        cluster.universe.oracle.lock().clocks_may_stop = true;
+        let [leader, follower] = frozen.map(|node| node.worker);
+        let (answer, fresh) = futures::join!(leader.query(), follower.query_afresh());
+        assert_eq!((answer.err(), fresh), (None, Ok(())));
+    });
+}
+
+#[test]
+fn a_leader_that_was_frozen_with_all_its_clocks_deletes_nothing() {
+    check_with(soon_collected(), 30, |cluster| async move {
+        let (universe, quiet) = (&cluster.universe, CancellationToken::new());
+        cluster.member(STANDBY).process.kill();
+        put_to_work(cluster.member(QUERY), &quiet);
+        sleep(universe.millis(20_000..30_000)).await;
+        quiet.cancel();
+        // The requests that are under way end.
+        universe.stored.lock().unreachable = Some(LEASE);
+        sleep(Duration::from_millis(200)).await;
+        cluster.member(LEADER).process.pause();
+        sleep(seconds(60)).await;
+        let objects = || Vec::from_iter(universe.oracle.lock().objects.keys().cloned());
+        let before = objects();
+        cluster.member(LEADER).process.resume(true);
+        sleep(seconds(10)).await;
+        let after = objects();
+        assert!(before.iter().all(|object| after.contains(object)));
+    });
+}
+
+/// Reading the bucket's clock takes a write, and a frozen machine has no cause to.
+#[test]
+fn a_leader_has_the_time_with_its_first_snapshot_after_waking() {
+    check(20, |cluster| async move {
+        let (universe, leader) = (&cluster.universe, cluster.member(LEADER));
+        cluster.member(STANDBY).process.kill();
+        if universe.chance(0.5) {
+            universe.stored.lock().is_full = Some(true);
+            let change = leader.worker.catalog.set_retention(seconds(9000));
+            timeout(seconds(5), change).await.ok();
+        }
+        pause_all(&cluster);
+        sleep(seconds(2 * 3600)).await;
+        match universe.chance(0.5) {
+            true => leader.process.wake_from_suspension(),
+            false => leader.process.resume(true),
+        }
+        leader.worker.query_afresh().await.unwrap();
+        let lag = universe.true_time() - leader.worker.catalog.clock().unwrap().now;
+        assert!(lag.abs() < 3 * SECOND, "{lag}");
+    });
+}
+
+#[test]
+fn queries_that_come_together_share_reads_of_the_lease() {
+    check(5, |cluster| async move {
+        let (worker, began) = (cluster.member(QUERY).worker, Instant::now());
+        let answers = futures::future::join_all((0..500).map(|_| worker.query())).await;
+        assert!(answers.iter().all(|answer| *answer == Ok(false)));
+        assert!(began.elapsed() < Duration::from_millis(150));
     });
 }
 
 /// As on a folder, whose clock is the machine's.
 #[test]
-#[should_panic(expected = "a new log is stamped after now")]
-fn known_issue_logs_are_stamped_ahead_of_now_once_every_clock_has_stepped_back() {
+fn no_log_is_stamped_after_the_present_once_every_clock_has_stepped_back() {
     check(1, |cluster| async move {
         cluster.universe.stored.lock().clock_shift = -HOUR / 2;
         for node in cluster.nodes() {
@@ -223,6 +298,7 @@ fn known_issue_logs_are_stamped_ahead_of_now_once_every_clock_has_stepped_back()
         let catalog = cluster.member(LEADER).worker.catalog;
         let stamp = catalog.current_clock().await.unwrap().now;
         let now = catalog.now_for_query().await.unwrap();
-        assert!(stamp <= now + 5 * SECOND, "a new log is stamped after now");
+        assert!(stamp <= now.latest, "a new log is stamped after now");
+        assert_eq!(now.time, catalog.link.around.host.wall_clock());
     });
 }

@@ -282,9 +282,6 @@ impl Worker {
                     .check_expiry(version, first_asked, &settings);
                 self.universe.note("expired snapshot");
             }
-            // A leader whose clock stood still can confirm a version that has been superseded.
-            Err(CatalogError::UnknownVersion(_)) if self.universe.oracle.lock().clocks_may_stop => {
-            }
             Err(error) => return Err(error),
         }
         Ok(())

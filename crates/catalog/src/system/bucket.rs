@@ -61,6 +61,10 @@ impl Bucket for StoreBucket {
         self.store.now().await.map_err(CatalogError::unavailable)
     }
 
+    fn last_date(&self) -> Option<Nanos> {
+        self.store.last_date()
+    }
+
     async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>> {
         let found = match self.store.raw().get(&path.into()).await {
             Err(Error::NotFound { .. }) => return Ok(None),

@@ -13,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{peers, suspensions::Suspensions};
 use crate::{
     error::{CatalogError, Result},
+    freezes::Freezes,
     protocol::{Call, Reply},
     world::Host,
 };
@@ -21,6 +22,7 @@ pub struct Process {
     runtime: Handle,
     peers: Peers,
     suspensions: Mutex<Suspensions>,
+    freezes: Freezes,
 }
 
 impl Process {
@@ -30,6 +32,7 @@ impl Process {
             runtime: Handle::current(),
             peers,
             suspensions: Mutex::new(Suspensions::new()),
+            freezes: Freezes::default(),
         }
     }
 }
@@ -41,10 +44,14 @@ impl Host for Process {
         Instant::now()
     }
 
-    fn suspended_since(&self, earlier: Instant) -> Duration {
+    fn slept_since(&self, earlier: Instant) -> Duration {
         let mut suspensions = self.suspensions.lock();
         suspensions.notice(|| self.wall_clock());
         suspensions.since(earlier)
+    }
+
+    fn freezes(&self) -> &Freezes {
+        &self.freezes
     }
 
     fn wall_clock(&self) -> Nanos {

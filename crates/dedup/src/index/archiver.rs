@@ -58,6 +58,8 @@ pub struct Archiver {
     mender: Mender,
     /// What has joined the manifest since the merge under way began.
     archived_meanwhile: Vec<Segment>,
+    /// Awaited just before segments are deleted, for the caller to make sure that it still leads.
+    pub before_deleting: Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>,
 }
 
 impl Archiver {
@@ -70,6 +72,7 @@ impl Archiver {
             do_merges_fail: false,
             mender: Mender::default(),
             archived_meanwhile: Vec::new(),
+            before_deleting: Box::new(|| Box::pin(async {})),
         }
     }
 
@@ -227,6 +230,7 @@ impl Archiver {
         unlisted.extend(self.orphans(now).await.into_iter().flatten());
         if !unlisted.is_empty() {
             let names = unlisted.into_iter().sorted().collect_vec();
+            (self.before_deleting)().await;
             let deletions = stores
                 .iter()
                 .map(|store| store.delete(&names))

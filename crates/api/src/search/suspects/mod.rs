@@ -111,7 +111,7 @@ impl Route for SuspectsRequest {
             false => focus.clone(),
         };
 
-        let now = context.now;
+        let now = context.now.end;
         let mut sample =
             Sample::choose(&mut context, &sides(selected, around, now), &wanted).await?;
         if self.baseline.is_default() && sample.rows[1] < sample.rows[0] / 2.0 {

@@ -7,7 +7,7 @@ mod disk;
 mod faults;
 mod member;
 mod network;
-mod shim;
+pub(super) mod shim;
 mod sickness;
 
 use std::collections::HashSet;

@@ -7,6 +7,7 @@ mod folder;
 mod grace;
 mod lifecycle;
 mod power_cut;
+mod present;
 mod recovery;
 mod salvage;
 

@@ -1,0 +1,58 @@
+//! Notices time that passed while all of a machine's clocks stood still, as they may when a
+//! hypervisor freezes it.
+//!
+//! The bucket's replies are dated. So whenever the date has gained on this machine's clocks, the
+//! machine may have been frozen. The bucket's clock may also just have been set, which costs a
+//! leader one more read of its lease.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_model::{Nanos, nanos};
+use tokio::time::Instant;
+
+/// A date is in whole seconds, and a reply may be late.
+const GAIN_MIN: Duration = Duration::from_secs(3);
+/// For this long an earlier date is put down to a slow reply, or to another of the bucket's servers.
+const DATE_LIFETIME: Duration = Duration::from_mins(1);
+
+#[derive(Default)]
+pub struct Freezes {
+    /// The date that lagged least, and when it arrived.
+    best: Mutex<Option<(Nanos, Instant)>>,
+    /// When the last was noticed, and the length of all.
+    noticed: Mutex<Option<(Instant, Duration)>>,
+}
+
+impl Freezes {
+    /// `slept_since` is what the machine's wall clock accounts for.
+    pub fn notice(&self, date: Nanos, now: Instant, slept_since: impl Fn(Instant) -> Duration) {
+        let mut best = self.best.lock();
+        let (before, arrived) = *best.get_or_insert((date, now));
+        let elapsed = now.saturating_duration_since(arrived);
+        let gain = date.saturating_sub(before).saturating_sub(nanos(elapsed));
+        if gain >= 0 || elapsed > DATE_LIFETIME {
+            *best = Some((date, now));
+        }
+        let gain = Duration::from_nanos(gain.max(0).unsigned_abs());
+        let frozen = gain.saturating_sub(slept_since(arrived));
+        // A monotonic clock may run a little slow.
+        if frozen > GAIN_MIN + elapsed / 16 {
+            let mut noticed = self.noticed.lock();
+            let earlier = noticed.map_or(Duration::ZERO, |(_, length)| length);
+            *noticed = Some((now, earlier.saturating_add(frozen)));
+        }
+    }
+
+    /// It may be far too much.
+    pub fn since(&self, earlier: Instant) -> Duration {
+        let noticed = self.noticed.lock().filter(|(at, _)| *at >= earlier);
+        noticed.map_or(Duration::ZERO, |(_, length)| length)
+    }
+
+    /// The bucket's time by the dates of its replies, if they have any.
+    pub fn bucket_time(&self, now: Instant) -> Option<Nanos> {
+        let (date, arrived) = (*self.best.lock())?;
+        Some(date.saturating_add(nanos(now.saturating_duration_since(arrived))))
+    }
+}

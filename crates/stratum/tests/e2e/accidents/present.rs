@@ -1,0 +1,74 @@
+//! A range that is reckoned from `now` misses no record in silence while clocks disagree.
+
+use serde_json::json;
+use stratum_lab::check::Shim;
+
+use super::{node_with_grace, stop, until_logged};
+use crate::bed::{Bed, node};
+use crate::records::{SECOND, log, logs_of, now};
+use crate::search::{ask, cells};
+
+const RECENT: &str =
+    "SELECT count(*) FROM logs WHERE time BETWEEN now() - INTERVAL '15 minutes' AND now()";
+
+async fn is_stale(bed: &Bed, sql: &str) -> bool {
+    bed.client(0).sql(sql).await.unwrap().stale
+}
+
+#[tokio::test]
+async fn a_range_that_ends_now_finds_logs_that_were_stamped_by_a_later_clock() {
+    let check = async |bucket_hours: i32, node_hours: i64| {
+        let shim = Shim::build().unwrap();
+        let spec = shim.preload(node_with_grace("all", "5m"), 0).unwrap();
+        let mut bed = Bed::start([spec]).await;
+        bed.store(&logs_of("app", [log(now() - 9000 * SECOND, "old")]))
+            .await;
+        stop(&mut bed).await;
+        bed.bucket.shift_clock(bucket_hours * 3600).await.unwrap();
+        shim.shift_clock(0, node_hours).unwrap();
+        bed.cluster.start_stopped().await.unwrap();
+        until_logged(&bed, "the bucket's clock disagrees").await;
+        assert!(!is_stale(&bed, RECENT).await);
+
+        bed.store(&logs_of("app", [log(0, "unstamped")])).await;
+        for round in [false, true] {
+            let request = json!({ "from": "now-15m", "to": "now", "round": round });
+            let answer = ask(&bed, "", request).await;
+            assert_eq!(cells(&answer, "/body"), ["unstamped"]);
+            assert_eq!(answer["stale"], false);
+        }
+        let earlier = json!({ "from": "now-15m", "to": "now-1s" });
+        assert_eq!(ask(&bed, "", earlier).await["stale"], true);
+        assert!(is_stale(&bed, RECENT).await);
+        let open_ended = "SELECT count(*) FROM logs WHERE time > now() - INTERVAL '15 minutes'";
+        assert!(!is_stale(&bed, open_ended).await);
+    };
+    // The first is as on a folder, whose clock is the machine's.
+    tokio::join!(check(-1, -1), check(1, 0));
+}
+
+#[tokio::test]
+async fn an_answer_is_stale_if_it_rests_on_a_now_that_no_two_clocks_bear_out() {
+    let shim = Shim::build().unwrap();
+    let mut bed = Bed::start([shim.preload(node("all"), 0).unwrap()]).await;
+    bed.store(&logs_of("app", [log(now(), "true")])).await;
+    stop(&mut bed).await;
+    bed.bucket.shift_clock(2 * 3600).await.unwrap();
+    shim.shift_clock(0, -1008).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+
+    assert_eq!(ask(&bed, "", json!({})).await["stale"], true);
+    assert!(is_stale(&bed, RECENT).await);
+    for path in ["/api/traces?service=app", "/api/dependencies"] {
+        let reply = bed.client(0).get(path).send().await.unwrap();
+        assert!(reply.headers().contains_key("stratum-stale"), "{path}");
+    }
+    let absolute = ask(&bed, "", json!({ "from": "2020-01-01T00:00:00Z" })).await;
+    assert_eq!(cells(&absolute, "/body"), ["true"]);
+    assert_eq!(absolute["stale"], false);
+
+    shim.shift_clock(0, 0).unwrap();
+    let answer = ask(&bed, "", json!({})).await;
+    assert_eq!(cells(&answer, "/body"), ["true"]);
+    assert_eq!(answer["stale"], false);
+}
