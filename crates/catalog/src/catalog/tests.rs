@@ -536,21 +536,45 @@ async fn no_node_leads_after_a_late_write_has_overwritten_the_log() {
     }
 }
 
-/// The lock is held as by a process that has been stopped.
+/// The leader has a runtime of its own, which is paused for as long as nothing drives it.
+#[test]
+fn a_standby_takes_over_a_folder_from_a_paused_leader_which_then_follows() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || Store::open(folder.path().to_str().unwrap()).unwrap();
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let paused = builder.enable_all().build().unwrap();
+    let first = paused.block_on(async {
+        let first = join(&open(), Config::default()).await;
+        commit(&first, &entry(&first, 0), &[1]).await;
+        first
+    });
+    let running = tokio::runtime::Runtime::new().unwrap();
+    let second = running.block_on(async {
+        let store = open();
+        let second = join(&store, Config::default());
+        let second = tokio::time::timeout(Duration::from_mins(1), second).await;
+        let second = second.expect("a paused leader keeps the lead of a folder");
+        commit(&second, &entry(&second, 0), &[2]).await;
+        second
+    });
+    paused.block_on(async {
+        let snapshot = first.fresh_snapshot().await.unwrap();
+        assert_eq!(listed(&snapshot).len(), 2);
+        commit(&first, &entry(&first, 0), &[3]).await;
+    });
+    assert_eq!(running.block_on(live(&second)).len(), 3);
+}
+
+/// No node can reach this leader.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a paused leader keeps the lead of a folder")]
-async fn known_issue_no_node_takes_over_a_folder_from_a_paused_leader() {
+async fn a_folders_leader_that_runs_keeps_the_lead() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path().to_str().unwrap()).unwrap();
-    let paused = std::fs::File::open(folder.path()).unwrap();
-    paused.lock().unwrap();
-    let standby = Catalog::start(store, Config::default(), CancellationToken::new());
-    let standby = standby.await.unwrap();
-    tokio::time::sleep(Duration::from_mins(2)).await;
-    assert!(
-        standby.is_ready(),
-        "a paused leader keeps the lead of a folder"
-    );
+    let leader = Catalog::for_tests(store.clone()).await;
+    let rival = Catalog::start(store, Config::default(), CancellationToken::new());
+    let rival = rival.await.unwrap();
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    assert!(leader.link.leads() && !rival.is_ready());
 }
 
 #[tokio::test]

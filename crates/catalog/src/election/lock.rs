@@ -1,9 +1,14 @@
 //! A file lock, for a store that is a folder. The kernel frees it the moment its holder dies, so
-//! nobody waits out a lease and an idle leader writes nothing. The price: a leader that is paused
-//! keeps the lead.
+//! nobody waits out a lease and an idle leader writes nothing.
 //!
-//! The leader locks the folder as well as the file. The file can be deleted and made again, and the
-//! new one would be free; but on NFS only the file's lock reaches other machines.
+//! A node leads for as long as the file that it has locked is the one at [`PATH`], and it checks
+//! that before each thing that it does. That takes two `stat` calls and no clock. So a rival may
+//! put a file of its own there at any moment, and need not wait afterwards.
+//!
+//! A rival does so only if the leader is paused. It finds that out by creating an empty *challenge*,
+//! which a leader that runs soon deletes.
+//!
+//! The leader locks the folder as well, so that deleting the file does not by itself free the lead.
 //!
 //! The lock goes with the folder, so a leader whose folder is moved away gives up the lead.
 //!
@@ -14,16 +19,18 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    io,
+    io::{self, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_model::Version;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::elector::{Claim, Elector, Found};
 use crate::{
@@ -32,7 +39,10 @@ use crate::{
 };
 
 pub const PATH: &str = "cluster/leader.lock";
+const CHALLENGE_PATH: &str = "cluster/challenge";
 const UPDATE_PERIOD: Duration = Duration::from_millis(500);
+/// Four updates.
+const CHALLENGE_WAIT: Duration = Duration::from_secs(2);
 
 /// Written by whoever locked the file last.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -40,13 +50,36 @@ struct Content {
     address: String,
     /// The catalog has durably reached it.
     version: u64,
+    /// A leader of an earlier release would not notice that its file was replaced.
+    #[serde(default)]
+    may_be_deposed: bool,
 }
+
+/// Tells one challenge from the next: its inode, and when it was made.
+type Challenge = (u64, i64, i64);
 
 pub struct Lock {
     around: Surroundings,
     folder: PathBuf,
     path: PathBuf,
-    held: Option<[File; 2]>,
+    /// The folder, and the file. A deposed leader keeps the folder's lock until it wakes.
+    held: Option<(File, Arc<Mutex<Option<File>>>)>,
+    /// A node that only looks once, to find the leader, challenges nobody.
+    was_blocked: bool,
+    /// The last that this node saw, and since when.
+    challenge: Option<(Challenge, Instant)>,
+}
+
+/// Lets go of a `file` that is no longer the one at `path`.
+fn is_still_at(file: &mut Option<File>, path: &Path) -> bool {
+    let inode = |file: io::Result<fs::Metadata>| file.ok().map(|it| (it.dev(), it.ino()));
+    let there = inode(fs::metadata(path));
+    file.take_if(|file| there.is_none() || there != inode(file.metadata()));
+    file.is_some()
+}
+
+fn deposed() -> io::Error {
+    io::Error::other("another node has replaced it")
 }
 
 impl Lock {
@@ -56,6 +89,8 @@ impl Lock {
             folder: folder.into(),
             path: folder.join(PATH),
             held: None,
+            was_blocked: false,
+            challenge: None,
         }
     }
 
@@ -70,25 +105,34 @@ impl Lock {
         File::options().append(true).create(true).open(&self.path)
     }
 
-    /// The new file is locked before it has the name, and the old one until it has lost it.
-    fn unshare(&mut self) -> io::Result<()> {
-        if let Some([_, held]) = &mut self.held
-            && fs::metadata(&self.path).is_ok_and(|file| file.nlink() > 1)
-        {
-            let path = self.path.with_extension("new");
-            fs::remove_file(&path).ok();
-            let mut file = File::create_new(&path)?;
-            file.try_lock()?;
-            io::copy(&mut File::open(&self.path)?, &mut file)?;
-            fs::rename(&path, &self.path)?;
-            *held = file;
+    /// Puts a copy of the file in its place, locked before it has the name. All nodes make it under
+    /// one name, so a node that is paused after `is_due` cannot undo another's later replacement.
+    fn replace(&self, is_due: impl FnOnce() -> bool) -> io::Result<File> {
+        let path = self.path.with_extension("new");
+        fs::remove_file(&path).ok();
+        let mut file = File::options().append(true).create_new(true).open(&path)?;
+        file.try_lock()?;
+        file.write_all(&fs::read(&self.path)?)?;
+        if !is_due() {
+            return Err(deposed());
         }
-        Ok(())
+        fs::rename(&path, &self.path)?;
+        Ok(file)
+    }
+
+    fn is_held(&self) -> bool {
+        (self.held.as_ref()).is_some_and(|(_, file)| is_still_at(&mut file.lock(), &self.path))
     }
 
     /// Brings the file up to date, if it is not, and returns its version.
-    fn update(&mut self) -> io::Result<Version> {
-        self.unshare()?;
+    fn update(&self) -> io::Result<Version> {
+        let (folder, file) = self.held.as_ref().ok_or_else(deposed)?;
+        fs::remove_file(self.folder.join(CHALLENGE_PATH)).ok();
+        folder.try_lock().ok();
+        let held = &mut *file.lock();
+        if fs::metadata(&self.path)?.nlink() > 1 {
+            *held = Some(self.replace(|| is_still_at(held, &self.path))?);
+        }
         let (old, own) = (
             self.read(),
             self.around.replica.version().unwrap_or_default(),
@@ -97,28 +141,61 @@ impl Lock {
         let new = Content {
             address: self.around.config.advertise.clone(),
             version,
+            may_be_deposed: true,
         };
+        // Not by its name, which may be a successor's by now.
+        let file = held.as_mut().ok_or_else(deposed)?;
         if old.as_ref() != Some(&new) {
-            self.open()?;
-            fs::write(&self.path, serde_json::to_vec(&new)?)?;
+            file.set_len(0)?;
+            file.write_all(&serde_json::to_vec(&new)?)?;
         }
         Ok(Version(version))
     }
 
-    fn try_take(&mut self) -> io::Result<Option<Leadership>> {
-        let files = [File::open(&self.folder)?, self.open()?];
-        match files.iter().try_for_each(File::try_lock) {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Ok(None),
-            Err(TryLockError::Error(error)) => return Err(error),
+    fn find_challenge(&self) -> Option<Challenge> {
+        let file = fs::metadata(self.folder.join(CHALLENGE_PATH)).ok()?;
+        Some((file.ino(), file.ctime(), file.ctime_nsec()))
+    }
+
+    /// Challenges the leader. Returns the challenge once that has been ignored for long enough.
+    fn ignored_challenge(&mut self) -> Option<Challenge> {
+        let was_blocked = std::mem::replace(&mut self.was_blocked, true);
+        if !was_blocked || self.read().is_some_and(|it| !it.may_be_deposed) {
+            return None;
         }
+        File::create_new(self.folder.join(CHALLENGE_PATH)).ok();
+        let (challenge, host) = (self.find_challenge()?, &self.around.host);
+        self.challenge.take_if(|(earlier, _)| *earlier != challenge);
+        let (_, since) = *self.challenge.get_or_insert((challenge, host.now()));
+        (host.since(since) >= CHALLENGE_WAIT).then_some(challenge)
+    }
+
+    fn try_take(&mut self) -> io::Result<Option<Leadership>> {
+        let (folder, mut file) = (File::open(&self.folder)?, self.open()?);
+        match folder.try_lock().and_then(|()| file.try_lock()) {
+            Ok(()) => {}
+            Err(TryLockError::Error(error)) => return Err(error),
+            Err(TryLockError::WouldBlock) => {
+                let Some(challenge) = self.ignored_challenge() else {
+                    return Ok(None);
+                };
+                file = self.replace(|| self.find_challenge() == Some(challenge))?;
+                tracing::warn!("taking the lead from a node that seems to be paused");
+            }
+        }
+        let (file, path) = (Arc::new(Mutex::new(Some(file))), self.path.clone());
         // The leader may have replaced it since it was opened.
-        if files[1].metadata()?.ino() != fs::metadata(&self.path)?.ino() {
+        if !is_still_at(&mut file.lock(), &path) {
             return Ok(None);
         }
-        self.held = Some(files);
+        let held = Arc::downgrade(&file);
+        self.held = Some((folder, file));
         let version = self.update().inspect_err(|_| self.held = None)?;
-        Ok(Some(Leadership::new(self.around.host.clone(), 0, version)))
+        let mut leadership = Leadership::new(self.around.host.clone(), 0, version);
+        leadership.holds_lock = Box::new(move || {
+            (held.upgrade()).is_some_and(|file| is_still_at(&mut file.lock(), &path))
+        });
+        Ok(Some(leadership))
     }
 
     fn failed(&self, error: io::Error) -> CatalogError {
@@ -147,6 +224,9 @@ impl Elector for Lock {
             sleep(UPDATE_PERIOD).await;
             leadership.time_led();
             self.around.bucket.check_in_place()?;
+            if !self.is_held() {
+                return Ok(());
+            }
             self.update().ok();
         }
     }

@@ -59,6 +59,8 @@ pub struct Leadership {
     /// stopped writing, which matters only if the bucket begins to ignore conditions just now.
     pub opens: Instant,
     won: Instant,
+    /// Under a lock, whether that is this node's at this moment. Once false, it stays so.
+    pub holds_lock: Box<dyn Fn() -> bool + Send + Sync>,
     /// `None` under a lock, which cannot lapse.
     pub confirmation: Watched<Option<Confirmation>>,
     /// Told when the lease must be read sooner than was planned: on demand, or after a suspension.
@@ -87,6 +89,7 @@ impl Leadership {
             host,
             holder,
             version_min,
+            holds_lock: Box::new(|| true),
             confirmation: Watched::default(),
             ledger_failed: ended.child_token(),
             lacks_room: AtomicBool::new(false),
@@ -204,7 +207,7 @@ impl Leadership {
             }
             is_current && (it.has_begun || !must_have_begun)
         };
-        !self.ended.is_cancelled() && confirmation.is_none_or(is_current)
+        !self.ended.is_cancelled() && confirmation.map_or_else(&self.holds_lock, is_current)
     }
 
     async fn until_it_holds(&self, must_have_begun: bool) -> Result<()> {

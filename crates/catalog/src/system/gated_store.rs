@@ -49,7 +49,7 @@ impl ObjectStore for GatedStore {
             self.clock_is_set.cancelled().await;
             self.permit.wait().await.map_err(refusal)?;
         }
-        // A folder has no conditional update, and needs none under its lock.
+        // A folder has no conditional update. Its fences are objects that are created.
         if self.is_folder && matches!(options.mode, PutMode::Update(_)) {
             options.mode = PutMode::Overwrite;
         }
