@@ -1,7 +1,7 @@
 # U10: Limits of leadership that the documents admit
 
 - **State:** partly fixed
-- **Test:** `simulation::sickness::two_nodes_that_cannot_reach_each_other_do_not_keep_taking_turns`; open: `catalog::tests::known_issue_no_node_takes_over_a_folder_from_a_paused_leader`, `simulation::sickness::known_issue_a_leader_that_dies_while_the_bucket_is_full_has_no_successor`, `simulation::sickness::known_issue_an_idle_node_that_has_lost_the_bucket_stays_ready`, `simulation::two_leaders::known_issue_two_leaders_can_write_while_the_bucket_ignores_conditions`
+- **Test:** `simulation::sickness::two_nodes_that_cannot_reach_each_other_do_not_keep_taking_turns`, `nodes_answer_and_start_though_the_leader_dies_while_the_bucket_is_full` and `an_idle_node_that_has_lost_the_bucket_is_not_ready_within_five_seconds`; `sickness::a_bucket_at_its_quota_is_queried_though_every_node_is_restarted`; `catalog::tests::a_standby_takes_over_a_folder_from_a_paused_leader_which_then_follows` and `a_folders_leader_that_runs_keeps_the_lead`; open: `simulation::two_leaders::known_issue_two_leaders_can_write_while_the_bucket_ignores_conditions`
 
 ## How it showed
 
@@ -22,15 +22,21 @@
 ## Fix
 
 1. Fixed: a node resigns for a complaint at most every five minutes.
-2. Not attempted yet. It needs a lease made of exclusively created files.
-3. Not attempted yet. A node could read the catalog without leading, and answer queries for as long as the lease does not change.
-4. Not attempted yet. One read a minute from each node would do.
-5. No fix exists for the write: a PUT that is on its way cannot be recalled, and a bucket that ignores its condition applies it. `simulation::two_leaders` holds that no
-   acknowledged record is then deleted.
+2. Fixed: a node leads only while the file that it has locked is the one at `cluster/leader.lock`, and checks that before each reply, write and delete. A standby that is out of touch creates `cluster/challenge`,
+   which a running leader deletes within half a second. If it is still there after 2 s, the standby puts a lock file of its own in place. The ledger fences the old leader as on S3.
+3. Fixed for queries, which are all that a full bucket allows. A node that has had no leader for 4 s, and whose own write is refused, reads the ledger without opening it for writing (`node/leaderless.rs`).
+   It does so anew for each query, so the answer is fresh even if some node leads after all. If the ledger and `commits/` differ by their last version, it answers from the earlier and says that it is stale.
+4. Fixed: each node that does not lead makes one small read every 1.5 s.
+5. Open. No fix exists while the ledger is SlateDB: both leaders' writes have one name, a PUT that is on its way cannot be recalled, and a bucket that ignores its condition applies it. A log whose objects
+   were named by their writer would avoid that, and has not been attempted. `simulation::two_leaders` holds that no acknowledged record is deleted.
 
 ## Cost
 
-Of two nodes that cannot reach each other, one now takes no writes for five minutes at a time.
+1. Of two nodes that cannot reach each other, one now takes no writes for five minutes at a time.
+2. Two `stat` calls for each check, and a new field in the lock file. A leader of an earlier release, which lacks it, is not deposed. If the lock file is deleted, the leader's term ends and the lead is taken anew.
+   Across machines on NFS the check is only as fresh as the client's cache of names, so a leader that wakes may confirm an old snapshot unless the mount has `lookupcache=none`.
+3. Such a query reads the ledger's log first, and a node that is out of touch tries one write every 2 s.
+4. $0.70 a month for each node at S3's list price (computed).
 
 ## Review
 
@@ -38,4 +44,4 @@ A second engineer read the change, and found nothing to add. No further case was
 
 ## Still open
 
-On a folder, no node takes over from a leader that is paused: resume it or kill it. If the leader dies while the bucket is full, queries are refused until there is room. A node with no requests stays ready though it has lost the bucket, until its next request. If the bucket stops honouring conditional PUTs while a deposed leader's write is on its way, that write can overwrite its successor's: no acknowledged record is deleted, but the catalog may need `stratum recover`.
+If the bucket stops honouring conditional PUTs while a deposed leader's write is on its way, that write can overwrite its successor's: no acknowledged record is deleted, but the catalog may need `stratum recover`.

@@ -95,6 +95,8 @@ pub trait Bucket: Send + Sync {
     /// one now is, if there was one.
     async fn replace_ledger(&self, version: Version, permit: &dyn Permit)
     -> Result<Option<String>>;
+    /// The ledger as it is now, only to be read. It needs no write, and fences nobody.
+    async fn read_ledger(&self) -> Result<Arc<dyn Ledger>>;
     fn id_segments(&self) -> Arc<dyn SegmentStore>;
     fn folder(&self) -> Option<&Path>;
     /// Fails if the store is a folder that is no longer at its path.

@@ -94,10 +94,11 @@ impl Catalog {
         };
         let Self { link, stop, .. } = catalog.clone();
         host.spawn(Box::pin(async move {
-            let all = futures::future::join3(
+            let all = futures::future::join4(
                 node::follow(&link),
                 node::prove_places(&link),
                 node::watch_health(&link),
+                node::watch_for_full_bucket(&link),
             );
             stop.run_until_cancelled(all).await;
         }));
@@ -155,7 +156,7 @@ impl Catalog {
 
     fn suffices(&self, contact: &Contact) -> bool {
         if self.link.holds_files() {
-            contact.confirmed.is_some()
+            contact.has_loaded()
         } else {
             contact.latest.is_some()
         }
@@ -264,7 +265,7 @@ impl Catalog {
     pub(super) fn latest(&self) -> Result<Heard> {
         self.link
             .contact
-            .read(|contact| contact.latest)
+            .read(Contact::newest)
             .ok_or_else(|| CatalogError::unavailable("no leader found yet"))
     }
 }

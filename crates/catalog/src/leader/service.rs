@@ -8,7 +8,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::future::{Either, select};
 use parking_lot::Mutex;
-use stratum_model::MovingRate;
+use stratum_model::{MovingRate, Nanos, nanos};
 use tokio::time::{Instant, timeout};
 
 use super::{
@@ -224,20 +224,10 @@ impl Leader {
     }
 
     fn heartbeat(&self, state: &State) -> Heartbeat {
-        let uptime = self.clocks.uptime();
-        let times = state.head().clock.times(self.clocks.bucket_now(), uptime);
+        let stored = Heartbeat::of(state, self.clocks.bucket_now(), self.clocks.uptime());
         Heartbeat {
-            version: state.version(),
-            epoch: state.head().epoch,
-            uptime,
-            now: times.now,
-            earliest: times.earliest.min(self.clocks.time_for_expiry()),
-            corroborated: times.corroborated,
+            earliest: stored.earliest.min(self.clocks.time_for_expiry()),
             jumped: self.clocks.jumped(),
-            clock_went_back: times.went_back,
-            retention: state.head().retention,
-            expired_before: state.head().expired_before(),
-            totals: state.file_index().totals,
             commits_per_second: self.commits.lock().per_second(self.clocks.uptime()),
             holder: self.leadership.holder,
             term: self.epochs.own_id,
@@ -245,7 +235,36 @@ impl Leader {
             is_merely_slow: self.leadership.is_merely_slow(),
             peers_digest: self.membership.lock().peers_digest,
             has_legacy_ids: self.ids.has_legacy_parts(),
+            ..stored
+        }
+    }
+}
+
+impl Heartbeat {
+    /// What follows from the catalog and the clocks, whoever leads.
+    pub(crate) fn of(state: &State, bucket_time: Nanos, uptime: Duration) -> Self {
+        let head = state.head();
+        let times = head.clock.times(bucket_time, uptime);
+        Self {
+            version: state.version(),
+            epoch: head.epoch,
+            uptime,
+            now: times.now,
+            earliest: times.earliest,
+            corroborated: times.corroborated,
+            jumped: (head.clock).jumped_by(bucket_time.saturating_sub(nanos(uptime)), false),
+            clock_went_back: times.went_back,
+            retention: head.retention,
+            expired_before: head.expired_before(),
+            totals: state.file_index().totals,
             is_backlogged: transaction::is_backlogged(state),
+            commits_per_second: 0.0,
+            holder: 0,
+            term: 0,
+            is_read_only: false,
+            is_merely_slow: false,
+            peers_digest: 0,
+            has_legacy_ids: true,
         }
     }
 }

@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// Enough to read ten million entries from scratch.
-const RECOVERY_TIMEOUT: Duration = Duration::from_mins(3);
+pub const RECOVERY_TIMEOUT: Duration = Duration::from_mins(3);
 
 /// Leads until the leadership ends or the ledger fails, which ends it. Calls `announce` once it can
 /// answer. `was_following` tells whether a leader confirmed this node's replica a moment ago.

@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     health::{Health, Timer},
+    leaderless::Leaderless,
     place::{self, Place, Standing},
 };
 use crate::{
@@ -58,6 +59,21 @@ pub struct Contact {
     pub failing_since: Option<Instant>,
     /// When another node was last in touch: the leader, or if this node led, a follower.
     pub company: Option<Instant>,
+    /// What this node last read from the ledger itself, for want of a leader.
+    pub leaderless: Option<Heard>,
+}
+
+impl Contact {
+    /// From either source.
+    pub fn newest(&self) -> Option<Heard> {
+        let both = self.latest.into_iter().chain(self.leaderless);
+        both.max_by_key(|heard| heard.answered)
+    }
+
+    /// Whether this node has had a current list of the files.
+    pub fn has_loaded(&self) -> bool {
+        self.confirmed.is_some() || self.leaderless.is_some()
+    }
 }
 
 pub struct Link {
@@ -76,6 +92,7 @@ pub struct Link {
     /// When this node last refused a write for want of processor.
     pub overloaded: Watched<Option<Instant>>,
     pub timer: Timer,
+    pub(super) leaderless: Leaderless,
 }
 
 impl Link {
@@ -91,6 +108,7 @@ impl Link {
             health: Watched::default(),
             overloaded: Watched::default(),
             timer: Timer::default(),
+            leaderless: Leaderless::default(),
         }
     }
 

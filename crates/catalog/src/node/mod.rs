@@ -4,6 +4,7 @@
 mod candidate;
 mod follower;
 mod health;
+mod leaderless;
 mod link;
 mod place;
 mod reading;
@@ -11,6 +12,7 @@ mod reading;
 pub use candidate::stand_by;
 pub use follower::follow;
 pub use health::{Health, watch_health};
+pub use leaderless::watch_for_full_bucket;
 pub use link::{Contact, Heard, Link};
 pub use place::prove_places;
 pub use reading::{Wanted, heard_since_waking, snapshot};

@@ -16,7 +16,10 @@ use stratum_model::Version;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::link::{Contact, Heard, Link};
+use super::{
+    leaderless,
+    link::{Contact, Heard, Link},
+};
 use crate::{
     error::{CatalogError, Result},
     leader::SUSPENSION_IGNORED,
@@ -75,24 +78,33 @@ pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> 
     let Wanted { at, after, .. } = wanted;
     timeout(
         STARTUP_TIMEOUT,
-        link.contact
-            .wait_until(|contact| contact.confirmed.is_some()),
+        link.contact.wait_until(Contact::has_loaded),
     )
     .await
     .ok();
 
-    let View {
-        state,
-        heard,
-        is_fresh,
-    } = confirmed_view(link, wanted, stop).await?;
+    let reading = leaderless::reading(link, !wanted.trusts_clocks).await;
+    let (state, heard, current, is_fresh) =
+        match reading.filter(|it| !it.is_in_doubt || !wanted.never_stale) {
+            Some(it) => (
+                it.state,
+                it.heard,
+                it.heard.heartbeat.version,
+                !it.is_in_doubt,
+            ),
+            None => {
+                let view = confirmed_view(link, wanted, stop).await?;
+                let version = view.state.version();
+                (view.state, view.heard, version, view.is_fresh)
+            }
+        };
     for version in at.into_iter().chain(after) {
         if version > state.version() {
             return Err(CatalogError::UnknownVersion(version));
         }
         check_unexpired(link, &state, heard, version).await?;
     }
-    let version = at.unwrap_or(state.version());
+    let version = at.unwrap_or(current.max(after.unwrap_or_default()));
     let snapshot = after.map_or_else(
         || state.snapshot_at(version),
         |after| state.arrivals(after, version),
@@ -181,12 +193,15 @@ async fn confirm(link: &Link, heard: Heard) -> Result<()> {
 pub async fn heard_since_waking(link: &Link) -> Result<Heard> {
     let is_usable =
         |heard: &Heard| link.around.host.suspended_since(heard.asked) <= SUSPENSION_IGNORED;
-    let usable = |contact: &mut Contact| contact.latest.filter(is_usable);
+    let usable = |contact: &mut Contact| contact.newest().filter(is_usable);
     let contact = link.contact.read(|contact| *contact);
-    match contact.latest {
+    match contact.newest() {
         None => return Err(CatalogError::unavailable("no leader found yet")),
         Some(heard) if is_usable(&heard) => return Ok(heard),
         Some(_) => {}
+    }
+    if let Some(reading) = leaderless::reading(link, true).await {
+        return Ok(reading.heard);
     }
     let failing_for = contact
         .failing_since

@@ -253,6 +253,12 @@ impl Bucket for SimulatedBucket {
         .await
     }
 
+    async fn read_ledger(&self) -> Result<Arc<dyn Ledger>> {
+        let (shared, route) = (self.universe.clone(), self.route);
+        let ledger = self.request(move |_| SimulatedLedger::reader(shared, route));
+        Ok(Arc::new(ledger.await?))
+    }
+
     fn id_segments(&self) -> Arc<dyn SegmentStore> {
         Arc::new(self.clone())
     }

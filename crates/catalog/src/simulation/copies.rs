@@ -158,7 +158,11 @@ fn a_node_that_took_a_full_copy_for_the_original_forgets_what_it_read() {
         while_lease_is_replicated(&original, &copy, catalog.ready()).await;
         assert_eq!(commit(&original, INGEST).await, Ok(true));
         sleep(seconds(15)).await;
-        assert!(catalog.snapshot(None).await.is_err());
+        // It has no leader, and may have read its own copy's catalog by now.
+        if catalog.snapshot(None).await.is_ok() {
+            assert_eq!(count_files(&copy, ON_COPY).await, before);
+        }
+        assert!(catalog.link.around.replica.get().is_none());
 
         copy.universe.stored.lock().is_full = None;
         sleep(seconds(10)).await;

@@ -57,6 +57,18 @@ impl SimulatedLedger {
             .await
     }
 
+    /// Any write of it is fenced.
+    pub fn reader(universe: Arc<Universe>, route: (Place, Place)) -> Self {
+        let view = Mutex::new(universe.stored.lock().ledger.clone());
+        Self {
+            universe,
+            route,
+            epoch: 0,
+            next: Arc::default(),
+            view,
+        }
+    }
+
     async fn fetch(&self) -> Result<()> {
         self.universe
             .exchange(self.route, 5..60, async { Ok(()) })

@@ -441,15 +441,31 @@ fn two_nodes_that_cannot_reach_each_other_do_not_keep_taking_turns() {
     });
 }
 
+/// The oracle judges the answers. They may be stale if the bucket filled in the middle of a commit.
 #[test]
-#[should_panic(expected = "no node answers while the bucket is full")]
-fn known_issue_a_leader_that_dies_while_the_bucket_is_full_has_no_successor() {
-    check(1, |cluster| async move {
-        cluster.universe.stored.lock().is_full = Some(true);
+fn nodes_answer_and_start_though_the_leader_dies_while_the_bucket_is_full() {
+    check(40, |cluster| async move {
+        let (universe, quiet) = (&cluster.universe, CancellationToken::new());
+        let is_busy = universe.chance(0.5);
+        for node in cluster.nodes().into_iter().filter(|_| is_busy) {
+            put_to_work(cluster.member(node), &quiet);
+        }
+        sleep(universe.millis(1000..3000)).await;
+        universe.stored.lock().is_full = Some(universe.chance(0.5));
+        sleep(universe.millis(0..3000)).await;
         cluster.member(LEADER).process.kill();
         sleep(seconds(90)).await;
-        let answer = cluster.member(QUERY).worker.query().await;
-        assert!(answer.is_ok(), "no node answers while the bucket is full");
+        let newcomer = cluster.start(INGEST + 1, Role::Query).worker;
+        for worker in [cluster.member(QUERY).worker, newcomer] {
+            let is_stale = worker.query().await;
+            assert!(is_stale.is_ok(), "no node answers while the bucket is full");
+            assert!(is_busy || is_stale == Ok(false));
+            let now = worker.catalog.now_for_query().await.unwrap();
+            assert_eq!((now.time, now.is_known), (universe.true_time(), true));
+        }
+        universe.stored.lock().is_full = None;
+        cluster.expect_service(INGEST, seconds(12)).await;
+        cluster.expect_service(INGEST + 1, seconds(5)).await;
     });
 }
 

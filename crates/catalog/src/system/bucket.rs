@@ -13,7 +13,10 @@ use stratum_dedup::{SegmentName, SegmentStore};
 use stratum_model::{Kind, Nanos, ObjectName, Version};
 use stratum_store::Store;
 
-use super::{damage::Damage, generation, id_segments::IdSegments, replay::Replay, slate::Slate};
+use super::{
+    damage::Damage, generation, id_segments::IdSegments, replay::Replay, slate::Slate,
+    slate_reader::SlateReader,
+};
 use crate::{
     error::{CatalogError, Result},
     leader::{CopyName, Mark, UNKNOWN_PATH},
@@ -197,6 +200,10 @@ impl Bucket for StoreBucket {
         permit: &dyn Permit,
     ) -> Result<Option<String>> {
         generation::replace_ledger(&self.store, version, permit).await
+    }
+
+    async fn read_ledger(&self) -> Result<Arc<dyn Ledger>> {
+        Ok(Arc::new(SlateReader::open(self.store.clone()).await?))
     }
 
     fn id_segments(&self) -> Arc<dyn SegmentStore> {

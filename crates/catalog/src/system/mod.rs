@@ -17,6 +17,7 @@ mod replay;
 mod slate;
 mod slate_clock;
 mod slate_compactor;
+mod slate_reader;
 mod suspensions;
 mod table_cache;
 mod table_scan;

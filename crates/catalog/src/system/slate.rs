@@ -281,7 +281,7 @@ fn settings() -> Settings {
 
 /// Gives each family of rows a tree of its own. Otherwise every merge of the packs of ids, which
 /// are large and soon obsolete, would rewrite entries too.
-struct FirstByte;
+pub(super) struct FirstByte;
 
 impl PrefixExtractor for FirstByte {
     fn name(&self) -> &str {

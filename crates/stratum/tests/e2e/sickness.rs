@@ -106,3 +106,17 @@ async fn a_bucket_at_its_quota_is_still_queried_by_old_and_new_nodes() {
     bed.store(&numbered(now(), 10..20)).await;
     assert_eq!(bed.rows(CENSUS).await, census_of(20));
 }
+
+#[tokio::test]
+async fn a_bucket_at_its_quota_is_queried_though_every_node_is_restarted() {
+    let mut bed = Bed::start([node("ingest,query,catalog")]).await;
+    bed.store(&numbered(now(), 0..10)).await;
+    set_outage(&bed, Some(Outage::Quota)).await;
+    bed.cluster.kill_all();
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(bed.rows(CENSUS).await, census_of(10));
+
+    set_outage(&bed, None).await;
+    bed.store(&numbered(now(), 10..20)).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(20));
+}

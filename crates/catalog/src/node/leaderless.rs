@@ -1,0 +1,143 @@
+//! Answers queries while the bucket refuses writes and no node leads.
+//!
+//! Taking the lease and opening the ledger are writes, so a leader that dies at a quota has no
+//! successor. A node that finds itself in that state reads the ledger itself, which fences nobody.
+//! It does so again for each query, and queries that wait together share a reading. Whatever was
+//! acknowledged before a query began is then in its snapshot, even if some other node does lead.
+//!
+//! The state is kept apart from the replica, since it may end in a version that no leader has
+//! published.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+use stratum_model::Version;
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout},
+};
+
+use super::link::{Heard, Link};
+use crate::{
+    error::{CatalogError, Result},
+    leader::{Known, RECOVERY_TIMEOUT, recover, room},
+    protocol::Heartbeat,
+    state::State,
+    world::within,
+};
+
+/// How long calls to the leader must have failed, which is longer than a takeover.
+const PATIENCE: Duration = Duration::from_secs(4);
+const LOOK_PERIOD: Duration = Duration::from_secs(2);
+/// In a row, since any one request may fail.
+const REFUSALS_MIN: u32 = 3;
+/// A bucket that takes longer over them is slow or silent, not full.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(8);
+/// For a query, which reads only what is new.
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Leaderless {
+    /// Whether writes are refused, and the last reading worked.
+    is_on: AtomicBool,
+    last: Mutex<Option<Reading>>,
+}
+
+#[derive(Clone)]
+pub struct Reading {
+    pub state: State,
+    /// As a leader with that state would have answered.
+    pub heard: Heard,
+    /// Whether the ledger and the last commit's copy end at different versions. The bucket may have
+    /// refused one of the two writes, or lost it after the ack. The heartbeat then has the earlier.
+    pub is_in_doubt: bool,
+}
+
+/// Runs for as long as the node does.
+pub async fn watch_for_full_bucket(link: &Link) {
+    let (around, leaderless) = (&link.around, &link.leaderless);
+    while link.holds_files() {
+        sleep(LOOK_PERIOD).await;
+        let failing_since = link.contact.read(|contact| contact.failing_since);
+        let is_needed = failing_since.is_some_and(|since| around.host.since(since) > PATIENCE)
+            && link.check_unobstructed().is_ok()
+            && timeout(REFUSAL_TIMEOUT, refuses_writes(link)).await == Ok(true);
+        if !is_needed {
+            leaderless.is_on.store(false, Relaxed);
+            *leaderless.last.lock().await = None;
+        } else if !leaderless.is_on.load(Relaxed) {
+            match within(RECOVERY_TIMEOUT, "reading the catalog", read(link, true)).await {
+                Ok(_) => {
+                    leaderless.is_on.store(true, Relaxed);
+                    tracing::error!(
+                        "no leader answers, and the bucket takes no writes: serving only queries, \
+                         from the catalog as it is stored"
+                    );
+                }
+                Err(error) => tracing::debug!(%error, "could not read the catalog"),
+            }
+        }
+    }
+}
+
+async fn refuses_writes(link: &Link) -> bool {
+    for _ in 0..REFUSALS_MIN {
+        if room::probe(&link.around).await.is_ok() {
+            return false;
+        }
+    }
+    true
+}
+
+/// `None` unless this node does without a leader. Only if `afresh` is it newer than the call.
+pub async fn reading(link: &Link, afresh: bool) -> Option<Reading> {
+    let is_failing = link.contact.read(|contact| contact.failing_since.is_some());
+    if !is_failing || !link.leaderless.is_on.load(Relaxed) {
+        return None;
+    }
+    let reading = within(READ_TIMEOUT, "reading the catalog", read(link, afresh)).await;
+    link.leaderless.is_on.fetch_and(reading.is_ok(), Relaxed);
+    reading.ok()
+}
+
+async fn read(link: &Link, afresh: bool) -> Result<Reading> {
+    let (around, began) = (&link.around, link.around.host.now());
+    let mut last = link.leaderless.last.lock().await;
+    if let Some(last) = last.as_ref().filter(|it| !afresh || it.heard.asked > began) {
+        return Ok(last.clone());
+    }
+    let (asked, host) = (around.host.now(), &around.host);
+    let known = Known {
+        state: (last.as_ref().map(|it| it.state.clone())).or_else(|| around.replica.get()),
+        is_recent: last.is_some(),
+        version_min: Version(0),
+    };
+    let ledger = around.bucket.read_ledger().await?;
+    // Reading the bucket's clock takes a write. A folder's replies have no date, and its clock is
+    // the machine's.
+    let time = || (around.bucket.last_date()).unwrap_or_else(|| host.wall_clock());
+    let (state, _, copies) = recover(around, &*ledger, known, time()).await?;
+    if state.version() == Version(0) {
+        return Err(CatalogError::unavailable("no node has led this store yet"));
+    }
+
+    let (stored, copied) = (state.version(), copies.last().map(|it| it.version));
+    let copied = copied.filter(|it| it.0 + 1 >= stored.0).unwrap_or(stored);
+    let heard = Heard {
+        heartbeat: Heartbeat {
+            version: stored.min(copied),
+            ..Heartbeat::of(&state, time(), state.head().uptime)
+        },
+        asked,
+        answered: host.now(),
+    };
+    link.contact.update(|it| it.leaderless = Some(heard));
+    let reading = Reading {
+        state,
+        heard,
+        is_in_doubt: copied != stored,
+    };
+    Ok(last.insert(reading).clone())
+}
