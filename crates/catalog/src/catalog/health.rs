@@ -25,6 +25,8 @@ impl Catalog {
         if let Err(error) = self.link.around.bucket.check_in_place() {
             return Some(error.to_string());
         }
+        let now = self.link.around.host.now();
+        self.link.readiness_asked.update(|it| *it = Some(now));
         let ailment = self.link.health.read(Health::ailment);
         ailment.map(|it| it.to_string())
     }

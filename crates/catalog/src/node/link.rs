@@ -91,6 +91,8 @@ pub struct Link {
     pub health: Watched<Health>,
     /// When this node last refused a write for want of processor.
     pub overloaded: Watched<Option<Instant>>,
+    /// When this node was last asked whether it is fit for work.
+    pub readiness_asked: Watched<Option<Instant>>,
     pub timer: Timer,
     pub(super) leaderless: Leaderless,
 }
@@ -107,6 +109,7 @@ impl Link {
             lease_changed: Watched::default(),
             health: Watched::default(),
             overloaded: Watched::default(),
+            readiness_asked: Watched::default(),
             timer: Timer::default(),
             leaderless: Leaderless::default(),
         }

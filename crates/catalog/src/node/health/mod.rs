@@ -9,8 +9,9 @@
 //! 3. `verdict` draws the conclusion from this round and those before it.
 //!
 //! Rounds run only while there is cause: a slow request, a slow lease, a silent leader, or an
-//! earlier bad round. A node that is well only makes one small read now and then, in case it has no
-//! requests. A wrong verdict only moves work.
+//! earlier bad round. A node that is well sends nothing, unless it is being asked whether it is
+//! ready: it may have no requests, so it then makes one small read now and then. A wrong verdict only
+//! moves work.
 
 mod timer;
 mod verdict;
@@ -34,6 +35,8 @@ const LOOK_PERIOD: Duration = Duration::from_millis(500);
 /// $0.70 a month for each node at S3's list price.
 const IDLE_READ_PERIOD: Duration = Duration::from_millis(1500);
 const IDLE_READ_TIMEOUT: Duration = Duration::from_millis(600);
+/// Longer than the period of any load balancer's checks.
+const WATCHED_FOR: Duration = Duration::from_mins(2);
 const PEER_TIMEOUT: Duration = READ_TIMEOUT.saturating_add(Duration::from_millis(250));
 const PEERS_ASKED_MAX: usize = 4;
 /// Three heartbeats.
@@ -57,7 +60,9 @@ pub async fn watch_health(link: &Link) {
 async fn keep_reading(link: &Link) {
     loop {
         sleep(IDLE_READ_PERIOD).await;
-        if link.health.read(Health::is_well) && !link.leads() {
+        let asked = link.readiness_asked.read(|it| *it);
+        let is_watched = asked.is_some_and(|at| link.around.host.since(at) < WATCHED_FOR);
+        if is_watched && link.health.read(Health::is_well) && !link.leads() {
             let read = timeout(IDLE_READ_TIMEOUT, link.timer.read_nothing(&link.around));
             if !matches!(read.await, Ok(Ok(()))) {
                 link.timer.raise_doubt(false);
