@@ -22,7 +22,7 @@ use tokio::{
 use super::link::{Heard, Link};
 use crate::{
     error::{CatalogError, Result},
-    leader::{Known, RECOVERY_TIMEOUT, recover, room},
+    leader::{CopyName, Known, RECOVERY_TIMEOUT, recover, room},
     protocol::Heartbeat,
     state::State,
     world::within,
@@ -100,6 +100,21 @@ pub async fn reading(link: &Link, afresh: bool) -> Option<Reading> {
     let reading = within(READ_TIMEOUT, "reading the catalog", read(link, afresh)).await;
     link.leaderless.is_on.fetch_and(reading.is_ok(), Relaxed);
     reading.ok()
+}
+
+/// Fails, retryably, if `version` is stored though the leader has yet to publish it. A node without a
+/// leader may have answered from it.
+pub async fn check_not_pending(link: &Link, current: &State, version: Version) -> Result<()> {
+    if version.0 == current.version().0 + 1 {
+        let copies = CopyName::list(&*link.around.bucket);
+        let copies = within(READ_TIMEOUT, "listing the last commits", copies).await?;
+        if copies.iter().any(|copy| copy.version >= version) {
+            return Err(CatalogError::Unavailable(format!(
+                "the leader has yet to finish writing snapshot {version}"
+            )));
+        }
+    }
+    Ok(())
 }
 
 async fn read(link: &Link, afresh: bool) -> Result<Reading> {

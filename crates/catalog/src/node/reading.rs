@@ -100,6 +100,7 @@ pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> 
         };
     for version in at.into_iter().chain(after) {
         if version > state.version() {
+            leaderless::check_not_pending(link, &state, version).await?;
             return Err(CatalogError::UnknownVersion(version));
         }
         check_unexpired(link, &state, heard, version).await?;
