@@ -22,6 +22,8 @@ use datafusion::{
     physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr},
 };
 
+use super::array_agg::ArrayAgg;
+
 #[rustfmt::skip]
 const SUBTRACTING: &[&str] = &[
     "avg", "corr", "covar_pop", "covar_samp", "stddev", "stddev_pop", "sum", "var", "var_pop",
@@ -30,6 +32,15 @@ const SUBTRACTING: &[&str] = &[
 /// Corrects the top of `expr`, whose types are coerced.
 pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let function = match &mut expr {
+        Expr::AggregateFunction(call)
+            if !call.params.distinct
+                && call.params.order_by.is_empty()
+                && call.params.null_treatment.is_none()
+                && call.func.name() == "array_agg" =>
+        {
+            call.func = Arc::new(ArrayAgg(call.func.clone()).into());
+            return Ok(Transformed::yes(expr));
+        }
         Expr::AggregateFunction(call)
             if call.params.distinct
                 && !call.params.order_by.is_empty()

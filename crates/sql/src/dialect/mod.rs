@@ -26,6 +26,7 @@
 //! | `grammar` | reads `^` as XOR, and binds some operators too tightly | PostgreSQL's operators |
 //! | `numbers` | has inexact literals, and cuts quotients off | they are exact, and rounded |
 //! | `calls`, `regexes`, `aggregates`, `percentiles` | has functions of PostgreSQL's names with other results | they are corrected or replaced |
+//! | `array_agg` | measures all that it holds after each batch | it keeps a total |
 //! | `rows` | lets NULL equal NULL in `(a, b) = (c, d)` | they are compared field by field |
 //! | `outputs` | takes an input for the output of its name in `ORDER BY` | that output is hidden |
 //! | `ordered_input` | drops a subquery's `ORDER BY` | it is kept where it can matter |
@@ -43,6 +44,7 @@
 //! `postgres.py` against PostgreSQL.
 
 mod aggregates;
+mod array_agg;
 mod calls;
 mod cast_names;
 mod casts;
