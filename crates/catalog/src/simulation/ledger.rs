@@ -60,10 +60,12 @@ impl SimulatedLedger {
     /// Any write of it is fenced.
     pub fn reader(universe: Arc<Universe>, route: (Place, Place)) -> Self {
         let view = Mutex::new(universe.stored.lock().ledger.clone());
+        let generation = universe.stored.lock().generation;
         Self {
             universe,
             route,
             epoch: 0,
+            generation,
             next: Arc::default(),
             view,
         }
