@@ -26,6 +26,7 @@
    which a running leader deletes within half a second. If it is still there after 2 s, the standby puts a lock file of its own in place. The ledger fences the old leader as on S3.
 3. Fixed for queries, which are all that a full bucket allows. A node that has had no leader for 4 s, and whose own write is refused, reads the ledger without opening it for writing (`node/leaderless.rs`).
    It does so anew for each query, so the answer is fresh even if some node leads after all. If the ledger and `commits/` differ by their last version, it answers from the earlier and says that it is stale.
+   It may serve a version that a living leader has stored but not published. The simulation found that other nodes then called that snapshot unknown; they now give a retryable error.
 4. Fixed: a node that does not lead makes one small read every 1.5 s, if `/ready` has been asked in the last two minutes.
 5. Open. No fix exists while the ledger is SlateDB: both leaders' writes have one name, a PUT that is on its way cannot be recalled, and a bucket that ignores its condition applies it. A log whose objects
    were named by their writer would avoid that, and has not been attempted. `simulation::two_leaders` holds that no acknowledged record is deleted.

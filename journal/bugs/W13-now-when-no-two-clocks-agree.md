@@ -22,6 +22,8 @@ Every answer that rests on `now` is then marked stale, on searches, SQL and Jaeg
 
 A jump of one to five minutes was too small to be outvoted, and moved `now` with it. A node's clock that is within 5 s of the last corroborated time now outvotes a jump of any size.
 
+`stratum-lab check --scenario accidents --seed 70112 --faults 40` was run again, and kept every promise on 2,664 answers. The machine was so busy that most of its queries failed, so that shows less than the tests.
+
 ## Cost
 
 Two more fields in the catalog's head, and one in the heartbeat. If a store was off for over five minutes and then runs only on nodes with wrong clocks, answers that rest on `now` are marked stale for the grace, though they are right.
