@@ -153,7 +153,7 @@ fn sql_that_multiplies_as_it_is_planned_ends_alone() {
         );
         check(
             format!("SELECT {} FROM logs", nest("(SELECT @)", 23, "body")),
-            Refused("a correlated scalar subquery"),
+            Answered,
         );
         let step = "SELECT CASE WHEN x THEN true END x FROM @ WHERE x IS NOT NULL";
         check(
