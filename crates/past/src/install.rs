@@ -58,6 +58,8 @@ impl Installer {
             may_lead: false,
             holds_files: false,
             may_create_store: false,
+            // Most entries of a past have no object.
+            checks_uploads: false,
             ..Config::default()
         };
         let catalog = Catalog::start(store, config, CancellationToken::new()).await?;

@@ -96,7 +96,7 @@ pub struct Flags {
     )]
     pub shuffle_above: u64,
     /// For tests: each operator of a large statement spills, however little it holds.
-    #[arg(long, hide = true, default_value_t = false, action = clap::ArgAction::Set)]
+    #[arg(long, env = "STRATUM_ALWAYS_SPILL", hide = true, default_value_t = false, action = clap::ArgAction::Set)]
     pub always_spill: bool,
     /// The longest that a record waits for others to share its file. It waits less while the
     /// cluster flushes under 4.4 files in that time [default: 400ms, or 80ms on a folder]
