@@ -6,8 +6,8 @@
 //! with an earlier generation are marked with the generation just before it.
 //!
 //! That one is no longer written to, so the mark holds while this file grows, is rotated or is
-//! compressed. Once the earlier generations are deleted, the lines go unmarked, and are then known
-//! as theirs. Lines that are not shared are never marked, so a wrong guess doubles none of them.
+//! compressed. For when the earlier generations are deleted or touched, `notes` keeps it.
+//! Lines that are not shared are never marked, so a wrong guess doubles none of them.
 
 use std::{
     collections::HashMap,

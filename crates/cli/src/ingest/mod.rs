@@ -135,25 +135,25 @@ fn is_named_file(path: &Path) -> bool {
     path != "-" && path.is_file()
 }
 
-fn noted_opening(
+fn noted_marks(
     path: &Path,
     args: &Args,
     owner: &str,
-    marked: u64,
+    beside: Option<SharedOpening>,
     calendar: Calendar,
-) -> Option<SharedOpening> {
-    let note = Note::of(path, generations::dated_name(path), calendar)?;
+) -> Option<Vec<SharedOpening>> {
+    let note = Note::of(path, beside, calendar)?;
     let folder = args.state_dir.clone().or_else(notes::default_folder)?;
-    let filed = note.file(&folder.join("openings").join(owner), marked);
-    filed.unwrap_or_else(|error| {
+    let filed = note.file(&folder.join("openings").join(owner));
+    let warn = |error| {
         eprintln!(
             "Cannot keep notes in {}: {error}. If {} begins as another file of its name does, \
              those lines are left out. Give another --state-dir",
             folder.display(),
             path.display()
-        );
-        None
-    })
+        )
+    };
+    filed.map_err(warn).ok()
 }
 
 fn encoder_for(path: &Path, args: &Args, folders: &mut Folders) -> Encoder {
@@ -176,9 +176,8 @@ fn encoder_for(path: &Path, args: &Args, folders: &mut Folders) -> Encoder {
     let uids = is_named_file(path).then(|| {
         let mut uids = Uids::new(&name, &service, args.host.as_deref());
         let beside = folders.shared_opening(path, calendar);
-        let marked = beside.as_ref().map_or(0, |it| it.lines.end);
-        let noted = noted_opening(path, args, &uids.owner(), marked, calendar);
-        uids.mark(beside.into_iter().chain(noted));
+        let noted = noted_marks(path, args, &uids.owner(), beside.clone(), calendar);
+        uids.mark(noted.unwrap_or_else(|| Vec::from_iter(beside)));
         uids
     });
     Encoder::new(service, args.host.clone(), calendar, uids)

@@ -169,6 +169,42 @@ async fn the_banner_of_each_generation_is_stored_once_through_rotation_and_compr
 }
 
 #[tokio::test]
+async fn a_banner_is_not_stored_again_when_the_generation_before_changes_or_goes() {
+    let shell = Shell::new().await;
+    // The first is never loaded.
+    let names = ["app.log.2", "app.log.1", "app.log"];
+    for (day, name) in (1..).zip(names) {
+        shell.write_on(day * 10, name, format!("banner\nday {day}\n"));
+    }
+    assert_eq!(shell.load(&names[1..]).await, 4);
+    shell.write_on(21, "app.log.1", "banner\nday 2\nlate\n");
+    assert_eq!(shell.load(&names[1..]).await, 5);
+    for oldest in 0..2 {
+        shell.remove(names[oldest]);
+        assert_eq!(shell.load(&names[oldest + 1..]).await, 5);
+    }
+}
+
+/// `app.log*` names the newest first.
+#[tokio::test]
+async fn the_oldest_generation_is_known_without_its_note_though_it_was_loaded_last() {
+    let shell = Shell::new().await;
+    shell.write_on(1, "app.log.1", "banner\na\n");
+    shell.write_on(2, "app.log", "banner\nb\n");
+    assert_eq!(shell.load(&["app.log", "app.log.1"]).await, 4);
+    assert_eq!(shell.load(&["app.log.1", "--state-dir", "empty"]).await, 4);
+}
+
+#[tokio::test]
+async fn files_that_part_from_others_with_an_equal_line_each_keep_their_banner() {
+    let shell = Shell::new().await;
+    for (day, lines) in (1..).zip(["a\nok", "b\nok", "a\nfailed", "b\nfailed"]) {
+        shell.write_on(day, "app.log", format!("banner\n{lines}\n"));
+        assert_eq!(shell.load(&["app.log"]).await, 3 * day);
+    }
+}
+
+#[tokio::test]
 async fn copies_of_a_growing_file_and_lines_with_equal_times_are_no_new_generation() {
     let shell = Shell::new().await;
     for (day, copy) in (0..).zip(["app.log.bak", "app.log-20270101", "app.log-20270102"]) {
@@ -217,6 +253,21 @@ async fn files_of_one_name_in_two_folders_keep_their_equal_first_lines_and_a_cop
 }
 
 #[tokio::test]
+async fn two_folders_that_are_rotated_on_one_day_keep_their_banners() {
+    let shell = Shell::new().await;
+    for (rows, folder) in [(4, "shop"), (8, "bank")] {
+        std::fs::create_dir(shell.folder.path().join(folder)).unwrap();
+        let files = ["app.log-20270101", "app.log"].map(|name| format!("{folder}/{name}"));
+        for (day, file) in (1..).zip(&files) {
+            shell.write_on(day, file, format!("banner\n{folder} {day}\n"));
+        }
+        for _ in 0..2 {
+            assert_eq!(shell.load(&[&files[0], &files[1]]).await, rows);
+        }
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "the second day's line is left out")]
 async fn known_issue_a_file_that_is_overwritten_with_equal_bytes_is_taken_for_a_copy() {
     let shell = Shell::new().await;
@@ -226,6 +277,20 @@ async fn known_issue_a_file_that_is_overwritten_with_equal_bytes_is_taken_for_a_
     }
     let count = shell.bed.count("logs").await;
     assert_eq!(count, 2, "the second day's line is left out");
+}
+
+/// Without the notes, nothing says which of the two was loaded first.
+#[tokio::test]
+#[should_panic(expected = "each banner is stored once")]
+async fn known_issue_a_banner_is_stored_again_if_the_notes_are_lost_and_the_order_changes() {
+    let shell = Shell::new().await;
+    for folder in ["shop", "bank"] {
+        std::fs::create_dir(shell.folder.path().join(folder)).unwrap();
+        shell.append(&format!("{folder}/app.log"), format!("banner\n{folder}\n"));
+    }
+    shell.load(&["shop/app.log", "bank/app.log"]).await;
+    let again = ["bank/app.log", "shop/app.log", "--state-dir", "empty"];
+    assert_eq!(shell.load(&again).await, 4, "each banner is stored once");
 }
 
 #[tokio::test]
