@@ -42,10 +42,11 @@ processors:
     error_mode: silent
     log_statements:
       # A file's last lines are read again after a kill. A line that begins with its date and time is
-      # known by its place, since no later file of that name can have it there. Any other could recur.
+      # known by its place, since a later file of that name has later times. Any other could recur,
+      # and so could the dates at which a machine without a clock starts: old years, and `Jan  1`.
       - conditions: ['log.attributes["uid.path"] != nil']
         statements:
-          - set(log.cache["is_dated"], IsMatch(log.body, "^(<\\d+>\\d? ?|\\[|(time|ts)=\"?|\\{([^{]*,)? ?\"(@?timestamp|time|ts|@t)\":\\s?\")?(\\d{4}[-/]\\d\\d[-/]\\d\\d[T ]|[A-Z][a-z]{2} [ \\d]\\d )\\d\\d:\\d\\d:\\d\\d"))
+          - set(log.cache["is_dated"], IsMatch(log.body, "^(<\\d+>\\d? ?|\\[|(time|ts)=\"?|\\{([^{]*,)? ?\"(@?timestamp|time|ts|@t)\":\\s?\")?(20[2-9]\\d[-/]\\d\\d[-/]\\d\\d[T ]|(Feb|Ma[ry]|Apr|Ju[nl]|Aug|Sep|Oct|Nov|Dec) [ \\d]\\d |Jan ([ 0][2-9]|[1-3]\\d) )\\d\\d:\\d\\d:\\d\\d"))
           # Neighbours' uids begin alike, and so are looked up together.
           - set(log.attributes["log.record.uid"], Concat([XXH128(Concat(["${env:HOSTNAME:-}", log.attributes["uid.path"], log.attributes["uid.offset"] / 1000000], " ")), log.attributes["uid.offset"]], "-")) where log.cache["is_dated"] == true and "${env:HOSTNAME:-}" != ""
           - delete_matching_keys(log.attributes, "^uid\\.(path|offset)$$")
@@ -53,9 +54,10 @@ processors:
       - shared_cache: true
         statements:
           - set(log.cache, {"hash":"", "place":0, "fine":{}, "nanoseconds":{}}) where log.cache["hash"] == nil
-          - set(log.cache["hash"], XXH128(Concat([log.cache["hash"], log.time_unix_nano, log.observed_time_unix_nano, log.severity_number, log.severity_text, log.event_name, log.trace_id.string, log.span_id.string, scope.name, log.body.string], " ")))
-          # Apart, since it fails for a NaN.
-          - set(log.cache["hash"], XXH128(Concat([log.cache["hash"], resource.attributes, scope.attributes, log.attributes], " ")))
+          - set(log.cache["before"], log.cache["hash"])
+          - set(log.cache["hash"], XXH128(Concat([log.cache["hash"], log.time_unix_nano, log.observed_time_unix_nano, log.severity_number, log.severity_text, log.event_name, log.trace_id.string, log.span_id.string, scope.name, log.body.string, resource.attributes, scope.attributes, log.attributes], " ")))
+          # That fails for an attribute that is NaN or infinite, and then the hash cannot name the batch.
+          - set(log.cache["name"], UUID()) where log.cache["hash"] == log.cache["before"]
       # If its times are so fine that no other batch can equal it by chance, that hash is its name. A
       # program that sends it again then gets the same uids.
       - shared_cache: true

@@ -19,5 +19,9 @@ No fix exists for the rest. The Collector acknowledges each batch in full before
 The Collector takes 29 to 34 µs of CPU for a line of a file, where it took 16 to 18 (200,000 lines, three runs each, alternately, on a busy machine). It needs the transform processor's `shared_cache`.
 
 ## Still open
-If a program sends logs to the Collector of `deploy/collector.yaml` again, as when the Collector is killed between queueing them and its reply, they are stored twice if their times are in milliseconds, or if they are only one or two.
+If a program sends logs to the Collector of `deploy/collector.yaml` again, as when the Collector is killed between queueing them and its reply, they are stored twice if their times are in milliseconds, if they are only one or two, or if one has an attribute that is NaN or infinite.
 So are logs that an agent sends there again in other batches. Have the program, or the first Collector on the way, set `log.record.uid`, which is kept.
+
+## Review
+A second engineer sent the real Collector 12 kinds of value as body, attribute and resource, with fine and coarse times, again and with one difference, and 800 batches from 24 threads.
+With a NaN or an infinity no attribute was hashed, so of two batches that differed only in their host, one was lost. Such a batch now gets a random name (`batches_that_differ_only_beside_a_nan_are_both_kept`). The proof holds.

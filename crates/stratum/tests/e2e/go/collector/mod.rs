@@ -4,6 +4,8 @@
 mod defaults;
 mod program;
 
+use opentelemetry_proto::tonic::common::v1::{AnyValue, any_value::Value::DoubleValue};
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use serde_json::json;
 use stratum_lab::client::Export;
 use stratum_lab::cluster::{Node, NodeSpec};
@@ -12,7 +14,7 @@ use stratum_lab::s3;
 pub use self::program::Collector;
 use crate::balancer::Balancer;
 use crate::bed::{Bed, eventually, metric};
-use crate::records::{CENSUS, SECOND, census_of, log, logs_of, now, span, spans_of};
+use crate::records::{CENSUS, SECOND, attributes, census_of, log, logs_of, now, span, spans_of};
 
 /// Lines that are written at once, over all files. The Collector makes a request of each hundred.
 const WAVE: u64 = 6000;
@@ -274,6 +276,24 @@ async fn the_collector_keeps_equal_events_that_chance_could_explain() {
     assert_eq!(rows_through_a_collector(&batches, 84).await, 84);
 }
 
+/// The Collector cannot hash attributes among which there is a NaN.
+#[tokio::test]
+async fn batches_that_differ_only_beside_a_nan_are_both_kept() {
+    let second = now() / SECOND * SECOND;
+    let batches = ["north", "south"].map(|sensor| {
+        let mut attributes = attributes(&[("reading", ""), ("sensor", sensor)]);
+        attributes[0].value = Some(AnyValue {
+            value: Some(DoubleValue(f64::NAN)),
+        });
+        let logs = (5001..5004).map(|it| LogRecord {
+            attributes: attributes.clone(),
+            ..log(second + it, "measured")
+        });
+        logs_of("shop", logs)
+    });
+    assert_eq!(rows_through_a_collector(&batches, 6).await, 6);
+}
+
 /// The Collector acknowledges both tries in full, so it must keep both or risk losing an event.
 #[tokio::test]
 #[should_panic(expected = "each line is stored once")]
@@ -316,6 +336,33 @@ async fn a_dated_line_that_is_read_again_is_stored_once_for_each_host() {
     assert_eq!(rows_after_readings(&hosts, &lines).await, 14);
     // Nothing says that these two are one machine.
     assert_eq!(rows_after_readings(&["", ""], &lines).await, 14);
+}
+
+#[tokio::test]
+async fn the_lines_of_each_start_of_a_machine_without_a_clock_are_kept() {
+    let lines = [
+        "1970-01-01 00:00:05 up",
+        "2000-01-01T00:00:05Z up",
+        "Jan  1 00:00:05 pi kernel: up",
+    ];
+    assert_eq!(rows_after_readings(&["pi", "pi"], &lines).await, 6);
+}
+
+/// The Collector tells the two files apart, but shows a statement nothing that does.
+#[tokio::test]
+#[should_panic(expected = "each start is stored")]
+async fn known_issue_a_file_that_is_made_anew_within_a_second_loses_its_equal_line() {
+    let bed = Bed::single().await;
+    let mut collector = Collector::new("otlp_http", json!({}));
+    let url = format!("http://{}", bed.cluster.nodes[0].http());
+    collector.start(&url, &[("HOSTNAME", "web-1")]);
+    for start in 1..=2 {
+        collector.append("app", &format!("2027-01-02T07:00:00Z up\npid {start}\n"));
+        let sent = async || collector.sent().await;
+        eventually("all is sent", sent, |it| *it >= Some(2 * start)).await;
+        collector.remove("app");
+    }
+    assert_eq!(bed.count("logs").await, 4, "each start is stored");
 }
 
 /// The next file of its name could have the same line in the same place.

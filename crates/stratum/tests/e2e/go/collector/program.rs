@@ -121,6 +121,11 @@ impl Collector {
         self.daemon.as_mut().unwrap().assert_running();
     }
 
+    /// One of the files that it tails.
+    pub fn remove(&self, name: &str) {
+        fs::remove_file(self.folder.path().join(format!("{name}.log"))).unwrap();
+    }
+
     /// To one of the files that it tails.
     pub fn append(&self, name: &str, text: &str) {
         let file = File::options()
