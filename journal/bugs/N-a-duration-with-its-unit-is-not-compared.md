@@ -16,3 +16,7 @@ Measures still leave them out, and give NULL where there is nothing else: `500m`
 
 ## Cost
 Such a comparison reads one more attribute, and a sort by an attribute has one more key. SQL gains `nanoseconds_text`, so that the statement that is shown gives the same rows.
+
+## Review
+A second engineer compared 96 searches over 18 kinds of value with a model and with the SQL that is shown, negated and parsed, before and after compaction. All agreed, and the changed expectations are as strict.
+After `stats … by took_ms`, `where took_ms>1s` left out the group `3s`, which is mended (`a_group_whose_key_has_its_own_unit_is_compared_as_its_rows_are`). Under a key without a unit it is still refused: filter before `stats`.

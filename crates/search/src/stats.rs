@@ -73,6 +73,8 @@ enum Test {
     Any(Vec<Test>),
     Not(Box<Test>),
     Number(usize, Comparison, Number),
+    /// Of a text that has its own unit of time.
+    Length(usize, Comparison, Nanos),
     Text(usize, Arc<CompiledRegex>),
 }
 
@@ -301,7 +303,17 @@ impl Stats {
                     .zip(self.units[column])
                     .map(|(nanos, unit)| Number::of_units(nanos, unit));
                 let is_text = column < self.keys.len() && term.comparison == Comparison::Is;
-                let compared = |number| Test::Number(column, term.comparison, number);
+                let may_have_unit = matches!(self.keys.get(column),
+                    Some(Key::Value(value)) if value.data_type().is_string());
+                let compared = |number| {
+                    let bare = Test::Number(column, term.comparison, number);
+                    match length.filter(|_| may_have_unit) {
+                        Some(it) => {
+                            Test::Any(vec![bare, Test::Length(column, term.comparison, it)])
+                        }
+                        None => bare,
+                    }
+                };
                 if is_text {
                     let as_text = Test::Text(column, self.text_regex(column, term)?);
                     let as_length = in_unit.filter(|_| term.form == Form::Word).map(compared);
@@ -422,6 +434,11 @@ impl Test {
                 let ordering = columns[*column][row].number().map(|it| it.order(*bound));
                 ordering.is_some_and(|it| comparison.typed().holds(it))
             }
+            Self::Length(column, comparison, bound) => match columns[*column][row] {
+                Cell::Text(text) => quantity::duration(text)
+                    .is_some_and(|it| comparison.typed().holds(it.cmp(bound))),
+                _ => false,
+            },
             Self::Text(column, compiled) => match columns[*column][row] {
                 Cell::Text(text) => is_match(compiled, text),
                 Cell::Integer(number) => is_match(compiled, &number.to_string()),

@@ -154,6 +154,11 @@ impl Test {
                     ),
                 }
             }
+            Self::Length(column, comparison, bound) => format!(
+                "CAST(nanoseconds_text({}) AS BIGINT) {} {bound}",
+                columns[*column].name,
+                comparison.symbol()
+            ),
             Self::Text(column, regex) => {
                 let (value, regex) = (
                     columns[*column].value(),

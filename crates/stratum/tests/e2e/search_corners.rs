@@ -183,6 +183,13 @@ async fn a_value_with_its_own_unit_is_compared_and_sorted_as_a_length_of_time() 
 }
 
 #[tokio::test]
+async fn a_group_whose_key_has_its_own_unit_is_compared_as_its_rows_are() {
+    let bed = bed_with(&["2000", "3s", "900ms"].map(|it| (it, "took_ms", it))).await;
+    let query = "| stats count() by took_ms | where took_ms>1s | fields took_ms";
+    assert_eq!(table(&bed, "logs", query).await, json!([["2000"], ["3s"]]));
+}
+
+#[tokio::test]
 async fn the_sql_that_is_shown_has_every_step() {
     let (bed, time) = (Bed::single().await, now() - MINUTE);
     for (service, numbers) in [
