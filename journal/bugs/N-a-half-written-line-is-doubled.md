@@ -18,3 +18,6 @@ A look through `/proc` for a file that ends within a line. It shows only the use
 
 ## Still open
 If a file ends within a line, and its writer has closed it or is another user's program, `stratum ingest` stores that half, and a later run the whole line. Run it as the writer's user or as root, or load only rotated files.
+
+## Review
+A second engineer read the change and ran its tests, and tried nothing else. What is open is a choice, not a proof: a note could remember the half, but the line would then be stored in two pieces.

@@ -14,3 +14,6 @@ Two underscores are taken off too.
 
 ## Cost
 A file that an earlier build loaded under such a name is stored again.
+
+## Review
+A second engineer only read the change. `app_.log` and `app__2027-01-01.log` were one file and are now two, which is the cost above.

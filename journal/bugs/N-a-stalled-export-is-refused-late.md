@@ -14,3 +14,6 @@ A body has one deadline, from its headers, whether it is read to be stored or to
 
 ## Cost
 A sender that is still sending at the deadline may see a reset in place of the 503.
+
+## Review
+A second engineer stalled one export over a socket, and trickled two, one of them in chunks. 62a37f9 answered after 70, 120 and 120 s, and the fix after 60 s each. The test fails if the refused body gets a deadline of its own.

@@ -14,3 +14,6 @@ It uses that of the other commands, with their messages and exit codes. The guid
 
 ## Cost
 A script that took 1 for its failure must take 2 to 5.
+
+## Review
+A second engineer tried a closed port and an unknown host, which give 3, and a wrong path and a missing store, which give 5. 62a37f9 gave 1 for each.

@@ -14,3 +14,6 @@ It needs `read` or `admin`. The test takes its routes from the description, whic
 
 ## Cost
 A generator of clients needs a key, if the node has any.
+
+## Review
+A second engineer read the change and ran its test. That is stricter than it was: `every_route_is_described` holds its list equal to the router's. Nothing in the web UI fetches the description.
