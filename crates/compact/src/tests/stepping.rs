@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use stratum_format::{Grain, IndexFooter, Key, RollupFooter, Severities, derived::verified};
+use stratum_memory::job::Pool;
 use stratum_model::{MINUTE, Rederiving, SECOND, TraceId, Value};
 
 use super::*;
@@ -48,7 +49,11 @@ impl Cluster {
     }
 
     async fn run(&self, job: &Job, memory_bytes: u64) {
-        let worker = self.worker(memory_bytes);
+        // A budget below any node's only serves to make small files.
+        let worker = Worker {
+            memory: Pool::new(memory_bytes.max(Limits::LONE_JOB_BYTES_MIN)),
+            ..self.worker(memory_bytes)
+        };
         let outcome = worker
             .run(job, Nanos::MIN, false, &Default::default())
             .await;
