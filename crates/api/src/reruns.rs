@@ -4,8 +4,8 @@
 //! stops it:
 //!
 //! 1. It *claims* twice what it had reached, or twice its last claim.
-//! 2. A large claim waits until it fits beside those that are running again, in what one query may
-//!    hold. Tenants and people take turns. A small claim only pauses, so a look-up never queues
+//! 2. A large claim waits until it fits beside those that are running again, in what one query is
+//!    assured. Tenants and people take turns. A small claim only pauses, so a look-up never queues
 //!    behind large queries.
 //! 3. It runs again from the start, with its claim reserved. The node now stops others first.
 //!
@@ -42,7 +42,10 @@ pub struct Reruns {
 
 impl Reruns {
     pub fn new(engine: Engine) -> Self {
-        let claim_bytes_max = engine.meter().bytes_max().min((u32::MAX as usize) << 20);
+        let claim_bytes_max = engine
+            .meter()
+            .assured_bytes()
+            .min((u32::MAX as usize) << 20);
         Self {
             engine,
             waiting: FairPool::new(WAITING_MAX),

@@ -12,8 +12,9 @@
 //!   queries cannot cure that, so there they may always hold a little between them.
 //! - What a meter has *reserved* does not count towards its size, so it is stopped after the others.
 //!
-//! Whatever is stopped in these ways is [`Stopped::Crowded`]. Only a meter that passes a fixed part of
-//! the limit is [`Stopped::TooLarge`], so that verdict does not depend on what else the process holds.
+//! Each meter is *assured* a fixed part of the limit. Within that it is only ever [`Stopped::Crowded`],
+//! whatever else the process holds. It may hold more for as long as there is room. If it must then be
+//! stopped it is [`Stopped::TooLarge`], unless it could still gain by waiting for the other meters.
 
 use std::{cmp::Reverse, fmt, sync::Arc};
 
@@ -66,7 +67,7 @@ impl Governor {
     /// A meter for new work, which this may stop.
     pub fn meter(self: &Arc<Self>) -> Meter {
         let (meter, mut meters) = (
-            Meter::new(meter_bytes_max(self.limit_bytes), Some(self.clone())),
+            Meter::new(usize::MAX, Some(self.clone())),
             self.meters.lock(),
         );
         // Sweeping only when the list is full keeps it in proportion to the work in flight.
@@ -96,11 +97,23 @@ impl Governor {
             is_stopped: meter.verdict().is_err(),
         };
         let usages = Vec::from_iter(meters.iter().map(usage));
-        let resident_bytes = resident_bytes.unwrap_or(usages.iter().map(|it| it.bytes).sum());
+        let all_bytes = usages.iter().map(|it| it.bytes).sum();
+        let resident_bytes = resident_bytes.unwrap_or(all_bytes);
         for at in victims(&usages, resident_bytes, self.limit_bytes) {
-            meters[at].stop(Stopped::Crowded);
+            meters[at].stop(usages[at].verdict(all_bytes, self.assured_bytes()));
         }
         resident_bytes > soft_bytes
+    }
+
+    /// What an idle process is sure to have room for in one meter. A quarter of its room is for what no
+    /// meter sees, such as fetched bytes and the allocator's own pages.
+    pub(crate) fn assured_bytes(&self) -> usize {
+        let idle_bytes = match self.limit_bytes <= SMALL_PROCESS_BYTES {
+            true => SMALL_IDLE_BYTES,
+            false => IDLE_BYTES,
+        };
+        let room_bytes = (self.limit_bytes / 100 * SOFT_PERCENT).saturating_sub(idle_bytes);
+        (room_bytes / 4 * 3).clamp(ALLOWANCE_BYTES, ALLOWANCE_BYTES.max(self.limit_bytes / 2))
     }
 }
 
@@ -116,15 +129,16 @@ struct Usage {
     is_stopped: bool,
 }
 
-/// The most that one meter may hold: what an idle process is sure to have room for. A quarter of that
-/// room is for what no meter sees, such as fetched bytes and the allocator's own pages.
-fn meter_bytes_max(limit_bytes: usize) -> usize {
-    let idle_bytes = match limit_bytes <= SMALL_PROCESS_BYTES {
-        true => SMALL_IDLE_BYTES,
-        false => IDLE_BYTES,
-    };
-    let room_bytes = (limit_bytes / 100 * SOFT_PERCENT).saturating_sub(idle_bytes);
-    (room_bytes / 4 * 3).clamp(ALLOWANCE_BYTES, ALLOWANCE_BYTES.max(limit_bytes / 2))
+impl Usage {
+    /// Why it is stopped, when the meters hold `all_bytes` together.
+    fn verdict(&self, all_bytes: usize, assured_bytes: usize) -> Stopped {
+        let is_alone = self.bytes > 3 * (all_bytes - self.bytes);
+        let has_waited = self.reserved_bytes >= assured_bytes;
+        match self.bytes > assured_bytes && (is_alone || has_waited) {
+            true => Stopped::TooLarge,
+            false => Stopped::Crowded,
+        }
+    }
 }
 
 /// Which meters to stop.
@@ -194,11 +208,23 @@ mod tests {
     }
 
     #[test]
-    fn whether_a_retry_could_help_does_not_depend_on_how_full_the_process_is() {
+    fn work_within_its_assured_size_is_never_too_large() {
         assert_eq!(verdict(1000, 500, 300), Ok(()));
         assert_eq!(verdict(1000, 830, 300), Err(Crowded));
-        assert_eq!(verdict(1000, 800, 600), Err(TooLarge));
+        assert_eq!(usage(300, 375).verdict(300 << 20, 375 << 20), Crowded);
+    }
+
+    #[test]
+    fn larger_work_goes_on_while_there_is_room() {
+        assert_eq!(verdict(1000, 800, 600), Ok(()));
+        assert_eq!(verdict(512, 400, 280), Ok(()));
+    }
+
+    #[test]
+    fn larger_work_is_too_large_if_it_is_alone_or_has_waited() {
         assert_eq!(verdict(1000, 830, 600), Err(TooLarge));
+        let among_others = |reserved| usage(400, reserved).verdict(700 << 20, 375 << 20);
+        assert_eq!([among_others(0), among_others(375)], [Crowded, TooLarge]);
     }
 
     #[test]

@@ -106,9 +106,10 @@ impl Meter {
         self.0.peak_bytes.load(Relaxed)
     }
 
-    /// Beyond this its work is [`Stopped::TooLarge`].
-    pub fn bytes_max(&self) -> usize {
-        self.0.bytes_max
+    /// Up to this its work is never [`Stopped::TooLarge`].
+    pub fn assured_bytes(&self) -> usize {
+        let governor = self.0.governor.as_ref();
+        governor.map_or(self.0.bytes_max, |it| it.assured_bytes())
     }
 
     /// Has the governor stop other meters first, while this one holds no more than `bytes`. The caller

@@ -29,12 +29,13 @@ async fn hoard(node: &Node, mebibytes: usize) -> u16 {
 
 #[tokio::test]
 async fn large_queries_that_do_not_fit_together_wait_and_are_all_answered() {
-    // One query may hold 375 MiB, and all of them 820.
+    // One query is assured 375 MiB, and all of them may hold 820.
     let node = node_under(Governor::new(1000 << 20, || None)).await;
     tokio::time::pause();
-    let sizes = [[300; 20].as_slice(), &[400, 2]].concat();
+    let sizes = [[300; 20].as_slice(), &[900, 2]].concat();
     let statuses = join_all(sizes.iter().map(|&it| hoard(&node, it))).await;
     assert_eq!(statuses, [[200; 20].as_slice(), &[400, 200]].concat());
+    assert_eq!(hoard(&node, 700).await, 200);
 }
 
 #[tokio::test]
