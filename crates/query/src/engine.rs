@@ -388,7 +388,7 @@ impl Engine {
         let watch = options.watch.clone();
         let work = |session: Arc<Session>| async move {
             session
-                .collect(self.start_sql(&session, sql, watch).await?)
+                .collect(self.start_sql(&session, sql, watch).await?, "add a LIMIT")
                 .await
         };
         self.answer(

@@ -20,7 +20,7 @@ pub use engine::{
     Answer, Config, Engine, LARGE_QUERY_CPU, QueryOptions, SqlRequest, TIMEOUT_DEFAULT,
 };
 pub use progress::{Progress, Watch};
-pub use session::{Scanner, Table};
+pub use session::{SCAN_ADVICE, Scanner, Table};
 pub use stratum_plan::table::schema as table_schema;
 pub use stratum_scan::{
     Batches, Coverage, FairPool, FairSemaphore, Holding, Owner, Pick, QueryError, Stats, bytes_of,

@@ -23,6 +23,8 @@ use crate::progress::RecordedQuery;
 
 /// An answer is held whole, so that a failure can still be reported as one.
 const RESULT_BYTES_MAX: usize = 256 << 20;
+/// How the refusal of a scan's answer ends, if that is too large. A caller may know better.
+pub const SCAN_ADVICE: &str = "narrow the search or its range";
 
 /// An answer that could never fit must not be called an overload, which a client would retry for ever.
 pub(crate) fn answer_bytes_max(resources: &Resources) -> usize {
@@ -161,13 +163,15 @@ impl Session {
                 is_followed,
             });
         }
-        let answer = self.collect(finish(&self.query, request, partial_results)?);
+        let answer = self.collect(finish(&self.query, request, partial_results)?, SCAN_ADVICE);
         self.query.account.run(answer).await
     }
 
+    /// The `advice` is for an answer that is too large.
     pub fn collect(
         &self,
         Batches { schema, mut stream }: Batches,
+        advice: &'static str,
     ) -> impl Future<Output = Result<Table>> + use<> {
         let mut table = Table {
             schema,
@@ -182,7 +186,7 @@ impl Session {
                 let bytes = stratum_scan::bytes_of(&batch);
                 if memory.size() + bytes > bytes_max {
                     let message = format!(
-                        "the result is too large, at over {} MiB: add a LIMIT",
+                        "the result is too large, at over {} MiB: {advice}",
                         bytes_max >> 20
                     );
                     return Err(QueryError::TooLarge(message));

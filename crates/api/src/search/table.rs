@@ -9,6 +9,7 @@ use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use stratum_query::SCAN_ADVICE;
 use stratum_search::{Cell, GROUPS_MAX, Order, Search, Stats, TIME_STEPS_MAX};
 
 use super::{
@@ -19,6 +20,9 @@ use crate::{
     failure::Failure,
     sql::{Rows, type_name},
 };
+
+/// Only such steps are left to the scan. Any others need all the groups in memory.
+const FEWER_GROUPS: &str = "group by less, or put `| sort -count | limit 100` straight after `stats count() …`. Sorting by anything but counts needs all the groups";
 
 #[derive(Clone, Deserialize, JsonSchema)]
 pub(super) struct TableRequest {
@@ -105,10 +109,14 @@ async fn scan_groups(
     let (times, steps, asked) = (context.times, context.steps(TIME_STEPS_MAX), stats.clone());
     let table = context
         .scan_matches(move |it| it.groups(&asked, times, steps))
-        .await?;
+        .await
+        .map_err(|failure| Failure {
+            message: failure.message.replace(SCAN_ADVICE, FEWER_GROUPS),
+            ..failure
+        })?;
     if table.num_rows() > GROUPS_MAX {
         return Err(Failure::invalid(format!(
-            "there are over {GROUPS_MAX} groups: group by less, or go on with `| sort -count | limit 100`"
+            "there are over {GROUPS_MAX} groups: {FEWER_GROUPS}"
         )));
     }
     let plain = |column: &ArrayRef| match column.data_type().is_temporal() {

@@ -90,6 +90,27 @@ async fn a_page_of_long_rows_ends_early() {
 }
 
 #[tokio::test]
+async fn the_advice_for_groups_that_are_too_large_works() {
+    // An answer may take 7 MiB, and the groups spill beyond 14.
+    let node = node_of_mebibytes(32).await;
+    store(
+        &node,
+        &Vec::from_iter((0..30_000).map(|it| format!("{it:0500}"))),
+    )
+    .await;
+    let ask = async |steps: &str| {
+        let query = format!("| stats count() by body {steps}");
+        post(&node, "search/table", json!({ "query": query })).await
+    };
+    let (status, refusal) = ask("| sort -count, body | limit 1").await;
+    assert_eq!(status, 400);
+    let advised = refusal["error"].as_str().unwrap().split('`').nth(1);
+    let (status, answer) = ask(advised.unwrap_or_else(|| panic!("{refusal}"))).await;
+    assert_eq!(status, 200, "{answer}");
+    assert_eq!(answer["rows"].as_array().unwrap().len(), 100);
+}
+
+#[tokio::test]
 async fn all_the_patterns_of_a_request_have_one_budget() {
     let node = ready_node().await;
     store(&node, &["a line".to_owned()]).await;
