@@ -30,3 +30,6 @@ While 256 threads are searching so, a further slow search gets a 429.
 
 A second engineer ran the four cases again on the merged build, and all held. A `parse` of 20 nested groups over 300 lines of 880 KB got a 400 within about 3 s.
 The two tests were not run with the fix taken out.
+
+Later, 12 and then 300 slow patterns ran over lines of 600 KB. All ended at their deadline, and no work was left. Beside 12, another person's counts took 0.1 s after a first of 1.5. Beside 300, on about one core,
+the first waited 12 s while each search had its first 200 ms. `extract::pike` and the search of long texts agreed with the library on 12M texts of 300,000 random patterns, with groups, laziness, empty matches and every kind of boundary.

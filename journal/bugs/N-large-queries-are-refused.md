@@ -1,7 +1,7 @@
 # N: Large queries are refused where they could wait, and get 200 or 400 by chance
 
 - **State:** fixed
-- **Test:** `tests::reruns` in `api`; `governor::tests::whether_a_retry_could_help_does_not_depend_on_how_full_the_process_is`;
+- **Test:** `tests::reruns` in `api`; `governor::tests::work_within_its_assured_size_is_never_too_large` and `larger_work_…` in `memory`;
   `tests::memory::groups_that_are_as_many_as_the_rows_do_not_pile_up_before_their_merge` and `tests::memory::patterns_too_many_to_count_from_summaries_are_counted_from_rows` in `query`
 
 ## How it showed
@@ -18,7 +18,7 @@ On a query node of 1 GiB over 6M records, since [M02](M02-ordinary-queries-exhau
 
 ## Fix
 1. Such a query waits and runs again, with twice what it had reached reserved. Large ones take turns by tenant and person (`api::reruns`). It gets a 429 only as its deadline nears.
-2. A 400 means that the query held more than a fixed part of `--memory`: 389 MiB of 1 GiB, and half on larger nodes.
+2. A query is assured a fixed part of `--memory`: 389 MiB of 1 GiB, and half on larger nodes. Within that it never gets a 400. It may hold more while there is room, and gets a 400 if it is then stopped alone or after its turn.
 3. States of over 4 MiB are sent only into an empty queue, and their scan then decodes only a few morsels at a time.
 4. A tile that outgrows the pool is counted again alone, and if that fails its rows are scanned.
 
@@ -26,5 +26,11 @@ On a query node of 1 GiB over 6M records, since [M02](M02-ordinary-queries-exhau
 
 ## Cost
 A query that runs again does its work twice. Where the cores cannot finish all that wait, more of them now end in a 504 than in a quick 429: of twenty `/patterns` on two cores,
-1 was answered in 30 s and 19 ran out of time, where 4 were answered and 16 refused. A query just beyond the fixed limit is refused though an empty node might have had room,
-and one that is very near it can still fall on either side. A Flight stream that has sent rows cannot start again.
+1 was answered in 30 s and 19 ran out of time, where 4 were answered and 16 refused. A query beyond its assured size gets a 200 or a 400 according to what else the node holds.
+Both statuses, 429 and 504, say to try again. A Flight stream that has sent rows cannot start again.
+
+## Review
+A second engineer found that the fixed size, at first a hard limit, refused what 62a37f9 had answered: at 512 and 576 MiB five kinds of grouping over 300,000 long values, with the node half empty, and at 1 GiB a Flight stream. It is now only an assurance.
+Eighteen people asked for large groups, joins, progressive answers and Flight streams of one node and of two, beside ingest and a tail. Over 205 reruns no answer was wrong, the tail gave each row once, and lone queries were answered afterwards.
+Twenty `/patterns` on starved cores got no answer on either commit, so the 504s cost no answers there; in the mixed crowd nine groupings were answered where 62a37f9 answered four. `tests::reruns` fails without reruns, and if a second run repeats a Flight schema.
+The outside counts held on query nodes of 128 and 256 MiB.

@@ -2,7 +2,8 @@
 
 - **State:** partly fixed
 - **Test:** `tests::memory::a_count_over_many_services_leaves_others_room_to_read_ahead` and `tests::memory::a_trace_by_id_does_not_wait_for_a_place_behind_searches` in `query`.
-  What is open is a rate, which `stratum-lab bench` shows and no test in the suite does.
+  What is open has no test. It is the processor time of a write or a merge, against e3ae1b8's: given time, the same files are merged and a query reads the same bytes,
+  so only a timing could show it. `stratum-lab bench` does.
 
 ## How it showed
 With 200 people on `wide`, [17 scans failed where 1 had](../cost-of-fixes.md). On both commits a trace by id waited as long as any search: 25 s on a busy machine.
@@ -24,3 +25,6 @@ Queries may hold a further 3/16 of their share of `--memory`, which had been sla
 ## Still open
 The second cause. In [the runs](../memory-runs.md), on a machine so busy that nodes had little over one core, more everyday queries ran out of time than at e3ae1b8 on `dense`.
 The quiet run that showed the 17 scans was not repeated. Give a crowd of 200 more than 1 GiB, or nodes that do not ingest.
+
+## Review
+A second engineer read the change and ran the outside counts on query nodes of 128 and 256 MiB, where 1,662 answers were right. The crowd of 200 was not repeated.
