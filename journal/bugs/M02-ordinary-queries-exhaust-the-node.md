@@ -37,7 +37,7 @@ A second engineer asked 15 kinds of query of a store of 3.6M records that the ol
 
 **The fix had a new bug on small nodes.** After a few queries an idle node of 256 MiB was resident at over 300 MiB, of which 74 were code and up to 90 huge pages. The governor then refused every query
 over 4 MiB, for good: even `/fields`, which the web UI asks with each search. At 512 MiB a lone query got "try again" from an idle node. Now a node of 512 MiB or less uses no huge pages, and under 512 MiB
-queries may always hold 64 MiB between them. A lone query is told that it is too large from 48 MiB on a node of 512, and from 176 on one of 1 GiB. Nodes of 128 and 256 MiB then answered
+queries may always hold 64 MiB between them. A lone query was then told that it is too large from 48 MiB on a node of 512, and from 176 on one of 1 GiB ([since raised](N-large-queries-are-refused.md)). Nodes of 128 and 256 MiB then answered
 pages, histograms and fields. With their code they peaked at 245 and 270 MiB, and held at most 121 and 160 MiB of anonymous memory between queries. What small pages cost in speed was not measured.
 
 At 1 GiB the answers were the old build's. Alone and on a busy machine, percentiles took as long as before, and patterns 1.1 to 2.8 s against 1.2 to 1.7. Twenty at once got 17, 16 and no 429s.

@@ -30,7 +30,7 @@ A query that runs again does its work twice. Where the cores cannot finish all t
 Both statuses, 429 and 504, say to try again. A Flight stream that has sent rows cannot start again.
 
 ## Review
-A second engineer found that the fixed size, at first a hard limit, refused what 62a37f9 had answered: at 512 and 576 MiB five kinds of grouping over 300,000 long values, with the node half empty, and at 1 GiB a Flight stream. It is now only an assurance.
-Eighteen people asked for large groups, joins, progressive answers and Flight streams of one node and of two, beside ingest and a tail. Over 205 reruns no answer was wrong, the tail gave each row once, and lone queries were answered afterwards.
-Twenty `/patterns` on starved cores got no answer on either commit, so the 504s cost no answers there; in the mixed crowd nine groupings were answered where 62a37f9 answered four. `tests::reruns` fails without reruns, and if a second run repeats a Flight schema.
+A second engineer found that the fixed size, at first a hard limit, refused what 62a37f9 had answered: at 512 and 576 MiB five kinds of grouping over 300,000 long values, with the node half empty, and at 1 GiB a Flight stream. It is now only an assurance, and with every role those nodes answer them, but for the grouping in SQL at 512 MiB.
+Eighteen people asked for large groups, joins, progressive answers and Flight streams of one node and of two, beside ingest and a tail. Over 253 reruns no answer was wrong, the tail gave each row once, and lone queries were answered afterwards.
+Twenty `/patterns` on starved cores got no answer on either commit, so the 504s cost no answers there. In the mixed crowd, 3 to 9 groupings were answered in 75 s, against 4 at 62a37f9: such a crowd gets far fewer than it would one at a time. `tests::reruns` fails without reruns, and if a second run repeats a Flight schema.
 The outside counts held on query nodes of 128 and 256 MiB.
