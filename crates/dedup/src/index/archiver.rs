@@ -63,16 +63,16 @@ pub struct Archiver {
 }
 
 impl Archiver {
-    /// `random` keeps its names apart from those of other leaders.
+    /// `index` must have been restored. `random` keeps its names apart from those of other leaders.
     pub fn new(index: Arc<IdIndex>, random: u64) -> Self {
         Self {
-            index,
             next_unique: random,
-            listing: Listing::default(),
+            listing: Listing::resume(&index),
             do_merges_fail: false,
-            mender: Mender::default(),
+            mender: Mender::new(&index),
             archived_meanwhile: Vec::new(),
             before_deleting: Box::new(|| Box::pin(async {})),
+            index,
         }
     }
 
@@ -241,7 +241,8 @@ impl Archiver {
         Ok(true)
     }
 
-    async fn make_durable(&self, manifest: Manifest) -> Result<()> {
+    async fn make_durable(&self, mut manifest: Manifest) -> Result<()> {
+        manifest.swept_through = self.listing.after;
         let (durable, is_durable) = oneshot::channel();
         *self.index.proposal.lock() = Some(Proposal { manifest, durable });
         self.index.ask_for_write_if_urgent();

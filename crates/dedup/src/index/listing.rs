@@ -19,14 +19,21 @@ const SLICE_NAMES_PER_LIST_ENTRY: usize = 32;
 /// For each copy, the objects in one range of paths, with their lengths.
 pub(super) type Slice = Vec<Vec<(SegmentName, u64)>>;
 
-#[derive(Default)]
 pub(super) struct Listing {
     /// The last name of the slice before.
-    after: Option<SegmentName>,
+    pub after: Option<SegmentName>,
     due_at: Duration,
 }
 
 impl Listing {
+    /// Begins where the last leader's sweep stopped.
+    pub fn resume(index: &IdIndex) -> Self {
+        Self {
+            after: index.manifest().swept_through,
+            due_at: Duration::ZERO,
+        }
+    }
+
     pub fn slice_names(index: &IdIndex) -> usize {
         index.list_entries() * SLICE_NAMES_PER_LIST_ENTRY
     }

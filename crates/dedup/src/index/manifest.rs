@@ -25,8 +25,11 @@ pub struct Manifest {
     /// The ids of every commit up to this version are in the segments, or have expired.
     pub archived_through: Version,
     pub(super) segments: Vec<Segment>,
+    /// How far the sweep has come in its listing. That can take hours, so the next leader goes on
+    /// from here.
+    pub(super) swept_through: Option<SegmentName>,
 }
-message!(Manifest { 1 archived_through, 2 segments });
+message!(Manifest { 1 archived_through, 2 segments, 3 swept_through });
 
 /// The times by which ids are archived, and expire.
 #[derive(Clone, Copy, Debug)]

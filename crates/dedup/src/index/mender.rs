@@ -23,7 +23,6 @@ use super::{
 /// Before a segment that could not be mended is tried again.
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub(super) struct Mender {
     listing: Listing,
     /// When each segment that could not be mended was last tried.
@@ -32,6 +31,14 @@ pub(super) struct Mender {
 }
 
 impl Mender {
+    pub fn new(index: &IdIndex) -> Self {
+        Self {
+            listing: Listing::resume(index),
+            tried_at: HashMap::new(),
+            relisting: None,
+        }
+    }
+
     /// Tries at most one segment, since archiving waits for it. Returns a lost list once all its
     /// segments have been found.
     pub async fn step(&mut self, index: &IdIndex, now: Now) -> Option<Relisting> {

@@ -51,6 +51,7 @@ impl Manifest {
         let manifest = Self {
             archived_through,
             segments,
+            swept_through: None,
         };
         Ok((manifest, damaged))
     }

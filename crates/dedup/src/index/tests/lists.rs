@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::*;
-use crate::index::lists::walk;
+use crate::index::{listing::Listing, lists::walk};
 
 /// So little that a list has four entries, and a segment 32 ids of records.
 const MEMORY_BYTES: usize = 16 << 10;
@@ -203,4 +203,32 @@ async fn no_id_is_lost_and_no_object_is_left_when_writes_and_deletions_fail() {
         assert_eq!(found, [stored as usize; 3]);
     }
     leader.check_bucket(6000).await;
+}
+
+/// The listing takes many slices, and no leader lasts for more than two.
+#[tokio::test]
+async fn leaders_whose_terms_are_short_sweep_and_mend_the_whole_bucket_between_them() {
+    let mut leader = small_leader();
+    leader.fill(0..3000).await;
+    let copies = leader.buckets().map(|it| it.objects.lock().len());
+    assert!(copies[0] > 5 * Listing::slice_names(&leader.index));
+    // Both come last in the listing.
+    let orphan = SegmentName {
+        began: Version(9),
+        unique: u64::MAX,
+    };
+    let mut entries = leader.entries().await;
+    entries.sort_by_key(|it| it.name.to_string());
+    let uncopied = entries.pop().unwrap().name;
+    leader.bucket.objects.lock().insert(orphan, Bytes::new());
+    leader.buckets()[1].objects.lock().remove(&uncopied);
+    for term in 0..20 {
+        leader = leader.restart();
+        for number in [3000 + 2 * term, 3001 + 2 * term] {
+            leader.commit(&ids(number..number + 1), 300).await;
+        }
+    }
+    let has = |bucket: &Bucket, name| bucket.objects.lock().contains_key(&name);
+    assert!(!has(&leader.bucket, orphan));
+    assert_eq!(leader.buckets().map(|it| has(it, uncopied)), [true; 2]);
 }
