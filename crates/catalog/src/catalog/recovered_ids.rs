@@ -77,7 +77,7 @@ impl RecoveredIds {
             self.add(&file.to_ids_beside(&stored.unwrap_or_default()))
                 .await?;
         }
-        Ok((self.index.manifest(), self.index.unarchived(self.version)))
+        Ok((self.index.manifest(), self.index.unarchived()))
     }
 
     async fn add(&mut self, ids: &Ids) -> Result<()> {

@@ -9,7 +9,7 @@
 //! That is enough only while the catalog is right. So an object is deleted at once only if the
 //! catalog can account for it:
 //! - a merge replaced it, or its rows expired a grace period ago. Its entry is kept, marked as
-//!   removed, until the object is gone, and a [`Checkpoint`] is saved first;
+//!   removed, until the object is gone, and first its ids are archived and a [`Checkpoint`] is saved;
 //! - this leader refused to add it.
 //!
 //! Any other that a listing finds is *unknown*, and waits out the grace period from when it was
@@ -122,10 +122,11 @@ impl Collector {
         });
 
         if !removed.is_empty() {
-            let (ids, settings) = (self.ids.archive_through(floor).await, self.around.settings);
+            self.ids.archive_through(floor).await?;
             // It replaces the older checkpoints.
             self.leadership.until_seen_afresh().await;
-            Checkpoint::save(&*self.around.bucket, &state, ids, settings).await?;
+            let (bucket, settings) = (&*self.around.bucket, self.around.settings);
+            Checkpoint::save(bucket, &state, Vec::new(), settings).await?;
             copies.rely_on_checkpoint(state.version());
         }
         let deleted = self.delete_removed(&state, removed).await;

@@ -17,7 +17,7 @@ use tokio::{
 
 use super::{clocks::Clocks, leadership::Leadership, rows, surroundings::Surroundings};
 use crate::{
-    error::Result,
+    error::{CatalogError, Result},
     protocol::{Change, Reply},
     state::Head,
     world::{Batch, Condition, Horizon, Ledger},
@@ -25,8 +25,8 @@ use crate::{
 
 /// How often the archiver looks for work. Looking costs no request.
 const ARCHIVER_PAUSE: Duration = Duration::from_millis(500);
-/// That pause, an upload and a write of the ledger, with room to spare.
-const HURRY_TIMEOUT: Duration = Duration::from_secs(3);
+/// It mostly takes that pause, an upload and a write of the ledger.
+const HURRY_TIMEOUT: Duration = Duration::from_secs(30);
 const HURRY_LOOK_PERIOD: Duration = Duration::from_millis(100);
 /// Only a hint of what to read ahead. It may be missing, or older than the manifest in the ledger.
 const MANIFEST_COPY_PATH: &str = "ids/manifest";
@@ -124,17 +124,16 @@ impl StoredIds {
     }
 
     /// Archives the ids up to `through`, since the files that name them are about to be deleted.
-    /// Returns those that are left for the checkpoint to keep: a bucket that is full takes no
-    /// segment until something has been deleted.
-    pub async fn archive_through(&self, through: Version) -> Vec<Ids> {
+    pub async fn archive_through(&self, through: Version) -> Result<()> {
         self.index.hurry(through);
         let archived = async {
             while self.index.is_hurrying() {
                 sleep(HURRY_LOOK_PERIOD).await;
             }
         };
-        timeout(HURRY_TIMEOUT, archived).await.ok();
-        self.index.unarchived(through)
+        timeout(HURRY_TIMEOUT, archived).await.map_err(|_| {
+            CatalogError::unavailable("the ids of their records are not under ids/ yet")
+        })
     }
 
     pub async fn needs_write(&self) {

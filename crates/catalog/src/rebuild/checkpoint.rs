@@ -3,7 +3,8 @@
 //! Invariant: an object that was ever committed is deleted only by a state whose checkpoint is in
 //! the bucket, or has been replaced by a newer one. So all that the newest checkpoint lists, and
 //! all that was committed after it, is still there. And every id that was committed with a file is
-//! in a segment under `ids/`, in that checkpoint, or in the lineage of a file that is still there.
+//! in a segment under `ids/`, or in the lineage of a file that is still there. Only the checkpoints
+//! of earlier releases may have others, which a recovery hands on in its own.
 //!
 //! A checkpoint is named by its version and never changes, so a deposed leader can only add an old
 //! one, which the next sweep removes. It is kept in two folders, since without it nothing tells a

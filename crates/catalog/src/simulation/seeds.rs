@@ -19,8 +19,9 @@ use super::{
     universe::Universe,
 };
 
-/// Each must happen in some run, or the runs prove less than they seem to.
-const EVENTS: [&str; 26] = [
+/// Each must happen in some run, or the runs prove less than they seem to. No other may: a "rebuild
+/// with ids from a checkpoint" would forget those ids if the checkpoints were lost too.
+const EVENTS: [&str; 25] = [
     "commit",
     "commit below the floor",
     "cut block",
@@ -38,7 +39,6 @@ const EVENTS: [&str; 26] = [
     "read of archived ids",
     "rebuild from a checkpoint",
     "rebuild that cuts a file",
-    "rebuild with ids from a checkpoint",
     "rows left out",
     "second read",
     "stale read",

@@ -235,13 +235,11 @@ impl IdIndex {
         tables.hurry_through.is_some_and(has_any)
     }
 
-    /// At least those ids, of the versions up to `through`, that are in no segment yet. They mostly
-    /// all are, once that version is a few minutes old.
-    pub fn unarchived(&self, through: Version) -> Vec<Ids> {
+    /// The ids that are in no segment yet.
+    pub fn unarchived(&self) -> Vec<Ids> {
         let Tables { active, frozen, .. } = self.tables.lock().clone();
-        let is_needed = |it: &Memtable| it.has_any_through(through);
         let mut unarchived = Vec::new();
-        for memtable in [frozen, active].into_iter().filter(is_needed) {
+        for memtable in [frozen, active] {
             for kind in IdKind::ALL {
                 for set in memtable.sets(kind) {
                     unarchived.push_mut(Ids::default())[kind] = set.clone();

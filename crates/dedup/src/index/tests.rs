@@ -624,7 +624,7 @@ async fn a_lost_manifest_is_rebuilt_from_the_segments_that_are_sound() {
     let rebuilt = Manifest::rebuild(&*leader.bucket, leader.ledger.version).await;
     let (manifest, damaged) = rebuilt.unwrap();
     assert_eq!(damaged, [cut_short]);
-    let unarchived = leader.index.unarchived(leader.ledger.version);
+    let unarchived = leader.index.unarchived();
     (leader.ledger.manifest, leader.ledger.packs) = (encode(&manifest), BTreeMap::new());
     let mut leader = leader.restart();
     leader
