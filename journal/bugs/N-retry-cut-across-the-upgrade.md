@@ -18,3 +18,6 @@ For about an hour after that upgrade, a batch asks about twice as many ids, and 
 
 ## Still open
 What e3ae1b8 would itself have doubled is still doubled: a cut retry of records that it had stored over five minutes before, or at a rate at which it gave them no ids. A store that 62a37f9 has led has lost the old ids already.
+
+## Review
+A second engineer read the change, and reran cut and regrouped retries of what e3ae1b8 had stored: from the ledger, from segments, and after `stratum recover --keep-all`. Each was stored once. An ingester that has heard no heartbeat yet asks about the old ids too.

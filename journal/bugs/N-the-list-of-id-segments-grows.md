@@ -15,12 +15,18 @@ Each level of segments is now a copy-on-write B-tree. Its top is in the manifest
 for each kind, level and height, and archiving waits for merges once level 0 has 256. So what a leader holds, writes with a flush and reads at a takeover grows with the logarithm of the ids. In the test, 3,900 segments under lists of 8
 took at most 50 entries, 6 GETs for a look-up and 12 PUTs for a flush. The sweep and the mender go through the listing 4,096 names at a time.
 
-A list has two copies and is mended as a segment is. If both are lost, the leader makes it again from the footers of its segments, and writes wait for that for up to 20 s. `stratum recover` lists the segments as before, and folds them into new lists.
+A list has two copies and is mended as a segment is. If both are lost, or give errors for 4 s, the leader makes it again from the footers of its segments, and writes wait for that for up to 20 s. `stratum recover` lists the segments as before, and folds them into new lists.
 A leader folds the flat manifest of an earlier build in its first step.
 
 ## Cost
 A look-up of an old id reads up to three lists that are not cached, one after the other. Opening and folding lists adds a few PUTs for each hundred segments. If merges fall 256 segments behind, commits are refused until they catch up.
-A store with more than 4,096 objects under `ids/` is listed at a slice a minute, so a missing copy may be noticed hours later, and a takeover starts the listing anew. Builds up to 62a37f9 cannot lead a store that has lists, and say to upgrade.
+A store with more than 4,096 objects under `ids/` is listed at a slice a minute, so a missing copy may be noticed hours later. The manifest has one more field, from which the next leader goes on with the listing. Builds up to 62a37f9 cannot lead a store that has lists, and say to upgrade.
 
 ## Still open
+If both copies of a list are lost and it takes over 20 s to make again, as in a store of some 100,000 segments, the retries that it knew are stored twice until then.
 No cluster has been run for long enough to have millions of segments. `stratum recover` itself still holds an entry for each segment, as it does for each data file.
+
+## Review
+A second engineer had 62a37f9 store 9 million logs, upgraded under load, and went on to 17 million, with lists, while leaders were killed and paused. No retry was doubled after lists were lost or damaged in one or both copies, or after repeated and killed recoveries. Expiry emptied `ids/` and spared what was live, and 62a37f9 refused to lead or recover and changed no id. 120 random runs of the index, with trees of height 4, missed nothing.
+Three bugs were found and fixed, each with a test in `index::tests::lists`. Segments that were unreadable for 20 s together with their list were left out of the new list and swept away for good; they are now waited for for an hour, as by a merge.
+An unreadable list was made again only once look-ups had begun to pass over it, which doubled 20,000 logs. And each leader began the sweep anew, so short terms never reached the end of `ids/`.

@@ -149,7 +149,7 @@ impl Edit {
         while let Some(run) = run_to_fold(&self.manifest, entries_max) {
             let count = (run.len() / entries_max).max(1);
             let upload = |entries: &[Segment]| {
-                let (name, entries) = (new_name(), entries.to_vec());
+                let (name, entries) = (new_name().for_list(), entries.to_vec());
                 async move { reader.upload(SegmentWriter::list(name, entries)).await }.boxed()
             };
             let uploads = run

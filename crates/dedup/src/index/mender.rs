@@ -17,7 +17,7 @@ use super::{
     reader::{Reader, lost, timeout_for},
     relisting::Relisting,
     segment::Segment,
-    troubles::LOOK_UP_TIMEOUT,
+    troubles::LIST_TIMEOUT,
 };
 
 /// Before a segment that could not be mended is tried again.
@@ -83,10 +83,20 @@ impl Mender {
         // Among new ones, those that hold up writes go first.
         let tried_at = |name: &SegmentName| self.tried_at.get(name).copied();
         let can_wait = |name| !troubles.has_failed_for(name, Duration::ZERO);
-        let next = (troubled.into_iter())
-            .min_by_key(|&name| (tried_at(&name), can_wait(name), Reverse(name)));
-        let name =
-            next.filter(|it| tried_at(it).is_none_or(|at| now.uptime >= at + RETRY_PAUSE))?;
+        // But a list that is to be made again goes before all, and without a pause.
+        let is_urgent =
+            |name: SegmentName| name.is_for_list() && troubles.has_failed_for(name, LIST_TIMEOUT);
+        let order = |&name: &_| {
+            (
+                !is_urgent(name),
+                tried_at(&name),
+                can_wait(name),
+                Reverse(name),
+            )
+        };
+        let has_rested = |name| tried_at(&name).is_none_or(|at| now.uptime >= at + RETRY_PAUSE);
+        let next = troubled.into_iter().min_by_key(order);
+        let name = next.filter(|&name| is_urgent(name) || has_rested(name))?;
         let mended = mend(&index.reader, &index.manifest(), name).await;
         mended.unwrap_or_else(|error| {
             tracing::warn!(object = %name, %error, "could not mend stored ids");
@@ -114,7 +124,7 @@ async fn mend(reader: &Reader, manifest: &Manifest, name: SegmentName) -> Result
             }
         }
     }
-    let is_beyond_hope = failure.is_none() || reader.troubles.has_failed_for(name, LOOK_UP_TIMEOUT);
+    let is_beyond_hope = failure.is_none() || reader.troubles.has_failed_for(name, LIST_TIMEOUT);
     if sound.is_none() && segment.list.is_some() && is_beyond_hope {
         return Ok(Some(segment.clone()));
     }

@@ -30,6 +30,20 @@ impl SegmentName {
     /// Has a second copy of each segment, at the same path within it.
     pub const COPIES_FOLDER: &str = "id-copies";
 
+    /// The first 24 bits of `unique` in the name of a list, which is so known without being read.
+    const LIST_MARK: u64 = 0x11_5751;
+
+    /// The name for a list that is written instead of a segment of this name.
+    pub(super) fn for_list(self) -> Self {
+        let unique = Self::LIST_MARK << 40 | self.unique & (u64::MAX >> 24);
+        Self { unique, ..self }
+    }
+
+    /// By chance, it is also true of the segments of one leader in 16 million.
+    pub(super) fn is_for_list(self) -> bool {
+        self == self.for_list()
+    }
+
     /// Its path in one of those two folders.
     pub fn path_in(self, folder: &str) -> String {
         // S3 limits requests by prefix, so names are spread over 16 of them.

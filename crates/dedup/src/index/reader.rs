@@ -22,7 +22,7 @@ use super::{
     objects::{Result, SegmentName, SegmentStore, Unavailable, with_copies, within},
     pace::Pace,
     segment::{Footer, PageEntry, Section, Segment, Written},
-    troubles::{LOOK_UP_TIMEOUT, MERGE_TIMEOUT, Troubles},
+    troubles::{LIST_TIMEOUT, MERGE_TIMEOUT, Troubles},
 };
 use crate::IdSet;
 
@@ -93,7 +93,9 @@ impl Reader {
         is_listed: &(dyn Fn() -> bool + Sync),
     ) -> Result<Option<Arc<Footer>>> {
         let Segment { name, footer, .. } = *list;
-        if self.troubles.has_failed_for(name, LOOK_UP_TIMEOUT) {
+        if self.troubles.has_failed_for(name, LIST_TIMEOUT) {
+            let bucket_answers = self.does_bucket_answer().await;
+            (self.troubles).note_failure(name, footer.offset, bucket_answers, &lost(name));
             return Ok(None);
         }
         let read = async {

@@ -20,7 +20,7 @@ use super::{
     objects::{Result, within},
     rebuild::{SEGMENTS_AT_ONCE_MAX, copies_by_name, describe},
     segment::Segment,
-    troubles::LOOK_UP_TIMEOUT,
+    troubles::MERGE_TIMEOUT,
 };
 
 /// For one object's footer, from either copy.
@@ -43,15 +43,16 @@ impl Relisting {
         }
     }
 
-    /// Looks through one more slice of the listing. Returns whether that was the last. An object
-    /// that gives only errors is waited for as long as a look-up would.
+    /// Looks through one more slice of the listing. Returns whether that was the last. A segment
+    /// that gives only errors is waited for as long as a merge would, since one that is left out is
+    /// then swept away. Other lists are not waited for.
     pub async fn advance(&mut self, index: &IdIndex) -> Result<bool> {
         let (reader, troubles) = (&index.reader, &index.reader.troubles);
         let (slices, end) = slice_after(index, self.after).await?;
         let mut objects = copies_by_name(reader.stores(), slices);
         objects.retain(|&name, _| {
             (self.list.may_list(name) && !self.found.contains_key(&name))
-                && !troubles.has_failed_for(name, LOOK_UP_TIMEOUT)
+                && !troubles.has_failed_for(name, MERGE_TIMEOUT)
         });
         let names = BTreeSet::from_iter(objects.keys().copied());
         for listed in locate(reader, &index.manifest(), names).await?.found {
@@ -62,6 +63,7 @@ impl Relisting {
                 let described = within(FOOTER_TIMEOUT, describe(name, copies)).await;
                 match &described {
                     Ok(_) => troubles.remove(name),
+                    Err(_) if name.is_for_list() => return Ok(None),
                     Err(error) => {
                         troubles.note_failure(name, 0, reader.does_bucket_answer().await, error);
                     }

@@ -14,9 +14,12 @@ use tokio::time::Instant;
 
 use super::{SegmentName, Unavailable};
 
+/// After so long a list that gives errors is made again, which leaves time to do that before look-ups
+/// pass over it.
+pub const LIST_TIMEOUT: Duration = Duration::from_secs(4);
 /// For so long a segment that gives errors holds up the writes whose ids it might have.
 pub const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(20);
-/// For so long it holds up its merge, which then forgets its ids for good.
+/// For so long it holds up its merge, or the making of its list, which then forgets its ids for good.
 pub const MERGE_TIMEOUT: Duration = Duration::from_hours(1);
 
 #[derive(Default)]

@@ -163,7 +163,12 @@ async fn lists_that_are_lost_in_both_copies_are_made_again_and_no_id_is_missed_m
         let lost = BTreeSet::from_iter(lists.iter().map(|it| it.name));
         for second in 0.. {
             let found = leader.index.find(&wanted, 0).await;
-            assert!(gives_errors || found.is_err() || found == Ok(wanted.clone()));
+            // So many take longer to make again than look-ups wait.
+            let is_excused = gives_errors && lists.len() > 1;
+            assert!(
+                is_excused || found.is_err() || found == Ok(wanted.clone()),
+                "{heights:?} {second}"
+            );
             leader.archive().await.ok();
             let listed = leader.index.objects().await;
             if listed.is_ok_and(|names| names.iter().all(|name| !lost.contains(name))) {
@@ -181,6 +186,26 @@ async fn lists_that_are_lost_in_both_copies_are_made_again_and_no_id_is_missed_m
         }
         leader.check_bucket(1500).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_id_is_forgotten_while_lists_and_their_segments_are_unreadable_for_minutes() {
+    let (mut leader, wanted) = (small_leader(), ids(0..1500));
+    leader.fill(0..1500).await;
+    let all = leader.index.objects().await.unwrap();
+    leader = leader.restart();
+    for unreadable in [all, Vec::new()] {
+        for bucket in leader.buckets() {
+            bucket.unreadable.lock().clone_from(&unreadable);
+        }
+        for _ in 0..25 {
+            leader.index.find(&wanted, 0).await.ok();
+            leader.archive().await.ok();
+            tokio::time::advance(Duration::from_secs(12)).await;
+            leader.now.uptime += Duration::from_secs(12);
+        }
+    }
+    assert_eq!(leader.restart().find(&wanted).await.0, [1500; 3]);
 }
 
 #[tokio::test(start_paused = true)]
