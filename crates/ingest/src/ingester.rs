@@ -94,11 +94,10 @@ impl Ingester {
         let (admission, flusher) = (self.find_room(tenant), &self.batcher.flusher);
         // Degraded flushing would not help a node that waits for the bucket or for compaction.
         let is_computing = self.decoding.jobs() + flusher.encoding.jobs() >= self.cores;
-        let is_crowded_out = admission.is_err() && is_computing;
         flusher
             .pressure
-            .count_request(Instant::now(), is_crowded_out);
-        if is_crowded_out {
+            .count_request(Instant::now(), admission.is_err(), is_computing);
+        if admission.is_err() && is_computing {
             flusher.catalog.note_overload();
         }
         admission

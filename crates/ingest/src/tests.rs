@@ -172,7 +172,7 @@ async fn a_node_that_refuses_most_writes_makes_fewer_files() {
     let cluster = Cluster::new().await;
     let ingester = cluster.ingester(Duration::from_millis(20));
     let pressure = &ingester.batcher.flusher.pressure;
-    pressure.count_request(Instant::now(), true);
+    pressure.count_request(Instant::now(), true, true);
     tokio::time::sleep(pressure::PERIOD).await;
     let late = async {
         tokio::time::sleep(Duration::from_millis(300)).await;
