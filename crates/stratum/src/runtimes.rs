@@ -27,7 +27,8 @@ const NICENESS_OF_LARGE_QUERIES: i32 = 9;
 /// commits until the clients gave up, and sent the records again.
 fn niceness_of_ingest() -> i32 {
     let own = machine::niceness();
-    own.midpoint(NICENESS_BESIDE_WRITES).max(own)
+    // Anything less than 1 would leave them at the node's own, which may be far below zero.
+    own.midpoint(NICENESS_BESIDE_WRITES).max(own).max(1)
 }
 
 /// For the threads of a worker process that has one large statement to itself. It has
