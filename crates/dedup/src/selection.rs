@@ -68,23 +68,27 @@ pub struct Selection {
 impl Selection {
     /// `stored` is the leader's answer to [`Selection::question`], or nothing.
     pub fn of(requests: &[&Identity], stored: &Ids) -> Self {
-        if let Some(ids) = distinct_ids(requests) {
-            let all = Self {
-                ids: Arc::new(ids),
-                kept_rows: vec![None; requests.len()],
-                equal_rows: vec![0; requests.len()],
-            };
-            // What is stored is mostly of retries that have been answered and taken out. In an
-            // overload few batches have none, and taking requests in turn costs several times more.
-            let is_affected = || {
-                let asked = all.question(requests);
-                let meets = |kind| asked[kind].intersects(&stored[kind]);
-                IdKind::ALL.into_iter().any(meets)
-            };
-            if stored.is_empty() || !is_affected() {
-                return all;
-            }
-        }
+        Self::whole(requests, stored).unwrap_or_else(|| Self::in_turn(requests, stored))
+    }
+
+    /// Every row, if no id of `requests` is stored or comes twice. What is `stored` is mostly of
+    /// retries that have been answered and taken out. In an overload few batches have none, and
+    /// taking requests in turn costs several times more.
+    fn whole(requests: &[&Identity], stored: &Ids) -> Option<Self> {
+        let all = Self {
+            ids: Arc::new(distinct_ids(requests)?),
+            kept_rows: vec![None; requests.len()],
+            equal_rows: vec![0; requests.len()],
+        };
+        let is_affected = || {
+            let asked = all.question(requests);
+            let meets = |kind| asked[kind].intersects(&stored[kind]);
+            IdKind::ALL.into_iter().any(meets)
+        };
+        (stored.is_empty() || !is_affected()).then_some(all)
+    }
+
+    fn in_turn(requests: &[&Identity], stored: &Ids) -> Self {
         let mut batch = Batch {
             stored,
             seen: AHashMap::new(),

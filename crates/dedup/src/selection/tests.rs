@@ -235,6 +235,31 @@ fn a_retry_that_is_cut_across_the_upgrade_is_known() {
     check("a@1 b@2!", "a@1 b@2", "++");
 }
 
+#[test]
+fn a_batch_is_kept_whole_only_where_taking_its_requests_in_turn_would_keep_it() {
+    let texts = [
+        "a@1 b@2 c@3",
+        "b@2 c@3 d@4",
+        "e@5 | f@6",
+        "f@6 | !g@7",
+        "span@8 span@9",
+        "span@9",
+        "uid@0 h@0",
+        "i@1000",
+    ];
+    let requests = texts.map(with_legacy_parts);
+    let ids_of = |request| Ids::clone(&Selection::of(&[request], &Ids::default()).ids);
+    let stores = (requests.iter().map(ids_of)).chain(texts.map(legacy_parts_of));
+    for (stored, batch) in stores.cartesian_product(requests.iter().permutations(2)) {
+        if let Some(whole) = Selection::whole(&batch, &stored) {
+            let in_turn = Selection::in_turn(&batch, &stored);
+            assert_eq!(format!("{whole:?}"), format!("{in_turn:?}"));
+        }
+    }
+    let (retry, rest) = (&requests[0], [&requests[2], &requests[4]]);
+    assert!(Selection::whole(&rest, &ids_of(retry)).is_some());
+}
+
 /// If this fails, these are no longer the ids that commit e3ae1b8 gave.
 #[test]
 fn legacy_ids_never_change() {
