@@ -1,7 +1,7 @@
 # U11: Many attribute keys, gzip bombs and an unfinished Flight body
 
 - **State:** partly fixed
-- **Test:** `api::tests::a_flight_call_whose_body_never_ends_is_refused`; `catalog::tests::the_leader_takes_in_only_so_many_ids_at_once`; for the keys, those of M01
+- **Test:** `api::tests::a_flight_call_whose_body_never_ends_is_refused`; `catalog::tests::the_leader_takes_in_only_so_many_ids_at_once` and `a_huge_commit_and_small_calls_do_not_keep_each_other_out`; for the keys, those of M01
 
 ## How it showed
 2.25M different attribute keys took a node to 1,580 MiB of 1,024. Gzip bombs were never charged to a tenant's rate. An unfinished Flight body was still open after 70 s, where 30 are promised.
@@ -16,6 +16,7 @@ In nine exports, the keys took a node of 1 GiB to 537 MiB while it stored them, 
 - A Flight call whose body has not ended after 30 s gets `INVALID_ARGUMENT`.
 - The leader bounded the commits that wait for it by their number, 4,096, and not by their ids. So one that fell behind held the ids of all that every ingester had in its memory, and then wrote them as one version, with several copies.
   Calls that are being answered may now hold a quarter of its memory for ids, and at least 32 MiB. Others are told to come back.
+  A call must leave as much of that as it takes, and none counts as over a third.
 
 ## Cost
 A leader that is that far behind is sent the same ids again.
@@ -30,3 +31,8 @@ The leader's growth after floods was seen once, and has not been seen again. So 
 | with the bound | the run that first showed it, ended after 760 s of its 900, by when it had had four floods among its faults | 1,019 | fell |
 
 Leave a node's container room above `--memory`.
+
+The leader does not know whose ids a call has. So a tenant whose look-ups are slow can fill that room against another whose batches are as large, though never against one whose batches are under half the size.
+
+## Review
+A second engineer attacked the bound on ids. A commit with as many as the bound needed the leader to be idle, so on a busy cluster it was refused for good, and once admitted it would have kept out every other call. The new test shows the first, and both are fixed.

@@ -687,16 +687,39 @@ async fn a_commit_that_waits_for_the_archiver_is_not_sent_over_and_over() {
     assert!(attempts_per_second < 1.0, "{attempts_per_second}");
 }
 
+fn records(time: Nanos, count: u128) -> Arc<Ids> {
+    let mut ids = Ids::default();
+    ids[IdKind::Record] = (0..count).map(|hash| (Id { time, hash }, None)).collect();
+    Arc::new(ids)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_huge_commit_and_small_calls_do_not_keep_each_other_out() {
+    let (bucket, catalog) = over_a_faulty_bucket(128 << 20).await;
+    let second = Duration::from_secs(1);
+    bucket.fail_under(Some(("commits/", Fault::Delay(second / 2))));
+    // So one of these is always under way.
+    let small = async |number: u32| {
+        tokio::time::sleep(second / 5 * number).await;
+        let ids = records(i64::MAX - 1 - Nanos::from(number), 1);
+        let known = catalog.hold(catalog.new_holder(), ids.clone(), second);
+        known.await.expect("a small look-up is answered");
+        catalog.commit(entry(&catalog, 0), ids).await.unwrap();
+    };
+    let huge = async {
+        tokio::time::sleep(second).await;
+        let commit = catalog.commit(entry(&catalog, 0), records(i64::MAX, 2_200_000));
+        commit.await.expect("the huge commit is taken")
+    };
+    let (outcome, _) = tokio::join!(huge, join_all((0..120).map(small)));
+    assert!(matches!(outcome, CommitOutcome::Committed(_)));
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_leader_takes_in_only_so_many_ids_at_once() {
     let (_, catalog) = over_a_faulty_bucket(128 << 20).await;
     // Ten megabytes each.
-    let records = |time| {
-        let mut ids = Ids::default();
-        let items = (0..650_000).map(|hash| (Id { time, hash }, None));
-        ids[IdKind::Record] = items.collect();
-        Arc::new(ids)
-    };
+    let records = |time| records(time, 650_000);
     let commits = (0..6).map(|at| catalog.commit(entry(&catalog, 0), records(i64::MAX - at)));
     let versions = join_all(commits).await.into_iter().map(|it| match it {
         Ok(CommitOutcome::Committed(committed)) => committed.version(),

@@ -96,11 +96,15 @@ impl StoredIds {
     /// Lets a call with `ids` wait here, unless too many do. Otherwise a leader that fell behind would
     /// hold the ids of all that every ingester has in its memory, and then several copies of them, as
     /// they all went into one version.
+    ///
+    /// A call must leave as much room as it takes, so large ones whose look-ups are slow never keep
+    /// out a small one. And none counts as over a third, or it would need the leader to be idle.
     pub fn admit(&self, ids: &Ids) -> Option<OwnedSemaphorePermit> {
         let bytes = IdKind::ALL.map(|kind| ids[kind].memory_bytes());
-        let bytes = self.in_flight_bytes_max.min(bytes.iter().sum());
-        let permit = self.in_flight.clone().try_acquire_many_owned(bytes as u32);
-        permit.ok()
+        let bytes = (self.in_flight_bytes_max / 3).min(bytes.iter().sum());
+        let room = self.in_flight.clone();
+        let mut twice = room.try_acquire_many_owned(2 * bytes as u32).ok()?;
+        twice.split(bytes)
     }
 
     /// For a commit of `ids`. `None` if they cannot be looked up just now.
