@@ -28,7 +28,7 @@ The last two rows had three causes in the merge policy:
 
 ## Fix
 
-Files that are held for their summary count as still arriving. A merge waits only for its own inputs. Files that find no partner by service are paired by size, if need be without the smallest.
+Files that are held for their summary count as still arriving. A merge waits only for its own inputs. Files that find no partner by service are paired by size, if need be without the smallest few.
 
 A correlated subquery whose conditions cannot be pulled up is joined to the distinct outer values that it refers to, and worked out for each (`sql::dialect::domain`).
 
@@ -44,9 +44,11 @@ None that the simulation shows beyond 0.03 rewrites, and a file more for a query
 A few rare subqueries are still refused by name: one in the `ON` of an outer join that refers to both sides, an aggregate of outer columns alone, and a `LIMIT` or window under `NOT IN`
 that depends on a query two levels out. Write them as joins.
 
-Beyond the test's 20 seeds, the model of a compactor of 160 MiB still leaves a service in four files for 2 seeds of 400, where it did for 27. Answers are not affected.
-
 ## Review
 
 The fixes of [W03](W03-sql-times-and-intervals.md) and [W09](W09-sql-misread.md) made two tests less strict. `fuzz_sql` and `plain_sql_is_answered_as_datafusion_answers_it` compared with plain DataFusion, which is wrong for 13 constructs.
 For those their reference now shares our dialect's code, so it cannot catch a mistake there. The comparison with PostgreSQL is meant to, but no one has checked that it generates all 13.
+
+A second engineer checked the merge policy. The two expected failures that were removed are covered by bounds as strict or stricter. Merging ends, since a settling merge leaves fewer files and a file is cut at most twelve times; it did in over 1,100 more random workloads.
+The model of a compactor of 160 MiB still left a service in four files for 2 seeds of 400, where two tiny files kept a pair apart. That is fixed: none of the 400 does, and the test has those two.
+The end-to-end test's hour is yesterday's, where any two files that fit are merged. A model of it with random timing left no service in over two files in 2,000 runs, and the test allows three.

@@ -146,9 +146,11 @@ fn merges(files: &Files, day_is_over: bool, limits: Limits) -> Vec<Job> {
     let merged: HashSet<_> = inputs.map(|file| &file.object).collect();
     by_size.retain(|file| !merged.contains(&file.object));
     jobs.extend(in_order(&by_size));
-    // Where only two fit in a merge, the smallest may keep a good pair apart.
-    if let ([], [_, larger @ ..]) = (&jobs[..], &by_size[..]) {
-        return in_order(larger);
+    // Where only two fit in a merge, the smallest few may keep a good pair apart.
+    for left_out in 1..by_size.len() {
+        if jobs.is_empty() {
+            jobs = in_order(&by_size[left_out..]);
+        }
     }
     jobs
 }

@@ -580,9 +580,10 @@ fn six_hours_of_kestrel() {
 /// A scale model: with `--memory 160MiB`, files are a 25th of their full size.
 #[test]
 fn a_small_compactor_also_lays_an_hour_out_by_service() {
-    for seed in 0..20 {
+    // The last two leave a pair of large files behind two tiny ones.
+    for seed in (0..20).chain([146, 186]) {
         let model = Workload {
-            seconds: 30 + seed as i64 * 10,
+            seconds: 30 + seed as i64 % 20 * 10,
             flushes_per_second: 2.0,
             live_rows_per_second: 20_000,
             lateness_max: 0,
