@@ -18,7 +18,12 @@ It looks before every attempt. If a request has been given up, it sends a *withd
 flush is told so, or none ever can be. The other requests of the batch then begin again, with a new file.
 
 ## Cost
-The protocol between nodes has a new change, `Withdraw`, and the ledger a new outcome, `Withdrawn`. An older leader understands neither, so during an upgrade such a flush ends in a 503 for its whole batch.
+The protocol between nodes has a new change, `Withdraw`, and the ledger a new outcome, `Withdrawn`. An older leader understands neither, so during an upgrade such a flush ends in a 503 for its whole batch, after up to 17 s.
 
 ## Still open
 An attempt that has reached the leader may still be applied after the refusal, as any request may whose reply is lost.
+A recovery may keep a withdrawn file that no later one replaces, as it may any upload that was not acknowledged.
+
+## Review
+A second engineer cut an ingester off from its leaders and killed them, under clients that retry, wait or hang up, and then recovered the store. The leaders were of this build, of 62a37f9, and one of each.
+In six runs no acknowledged record was lost and none was doubled, before or after the recovery. The catalog's simulation now withdraws a third of the commits whose attempt fails.

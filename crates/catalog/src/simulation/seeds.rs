@@ -21,9 +21,10 @@ use super::{
 
 /// Each must happen in some run, or the runs prove less than they seem to. No other may: a "rebuild
 /// with ids from a checkpoint" would forget those ids if the checkpoints were lost too.
-const EVENTS: [&str; 25] = [
+const EVENTS: [&str; 26] = [
     "commit",
     "commit below the floor",
+    "commit withdrawn",
     "cut block",
     "deletion",
     "deletion of ids",

@@ -89,7 +89,10 @@ impl Worker {
                     return Ok(had_rows);
                 }
                 CommitOutcome::AlreadyStored => universe.note("duplicate"),
-                CommitOutcome::Withdrawn => universe.note("commit withdrawn"),
+                CommitOutcome::Withdrawn => {
+                    universe.note("commit withdrawn");
+                    requests.pop();
+                }
                 CommitOutcome::BelowFloor | CommitOutcome::Backlogged => {
                     universe.note("commit below the floor")
                 }
@@ -157,7 +160,10 @@ impl Worker {
         }
         let name = name.map_or_else(|| self.new_object(), Ok)?;
         let entry = self.upload_as(name, rows, lineage).await?;
-        let outcome = self.catalog.commit(entry.clone(), ids).await?;
+        // Now and then the last request's client has gone by the time that an attempt fails.
+        let is_unwanted = || entry.object.unique.is_multiple_of(3);
+        let outcome = self.catalog.commit_unless(entry.clone(), ids, is_unwanted);
+        let outcome = outcome.await?;
         let is_added = matches!(outcome, CommitOutcome::Committed(_));
         self.universe.oracle.lock().told(&entry.object, is_added);
         refused.extend((!is_added).then_some(entry.object));
