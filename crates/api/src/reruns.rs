@@ -9,12 +9,14 @@
 //!    behind large queries.
 //! 3. It runs again from the start, with its claim reserved. The node now stops others first.
 //!
+//! Work that has offered a frugal way takes that instead, even if it was stopped as too large.
+//!
 //! So large queries that do not fit together are answered a few at a time. The client is told to try
 //! again only when the deadline is near.
 
 use std::{sync::Arc, time::Duration};
 
-use stratum_memory::Meter;
+use stratum_memory::{Meter, Stopped};
 use stratum_query::{Engine, FairPool, FairSemaphore, Owner, QueryError};
 use tokio::{
     sync::Semaphore,
@@ -69,8 +71,12 @@ impl Reruns {
         loop {
             let outcome = attempt(meter.clone()).await;
             drop(room.take());
-            let is_crowded = |failure: &Failure| *failure == QueryError::crowded().into();
-            if !outcome.as_ref().is_err_and(is_crowded) || time_left() < 4 * pause {
+            let was = |reason: Stopped| {
+                (outcome.as_ref()).is_err_and(|it| *it == QueryError::from(reason).into())
+            };
+            let may_fit =
+                was(Stopped::Crowded) || was(Stopped::TooLarge) && meter.could_be_frugal();
+            if !may_fit || time_left() < 4 * pause {
                 return outcome;
             }
             place = place.or_else(|| self.waiting.try_take(owner.clone(), 1));
@@ -79,8 +85,12 @@ impl Reruns {
             }
             drop(outcome);
             metrics::counter!("stratum_query_reruns_total").increment(1);
-            claim_bytes = (2 * claim_bytes.max(meter.peak_bytes()))
-                .clamp(CLAIM_BYTES_MIN, self.claim_bytes_max);
+            let is_frugal = meter.is_frugal() || meter.could_be_frugal();
+            claim_bytes = match meter.could_be_frugal() {
+                true => CLAIM_BYTES_MIN,
+                false => (2 * claim_bytes.max(meter.peak_bytes()))
+                    .clamp(CLAIM_BYTES_MIN, self.claim_bytes_max),
+            };
             sleep(pause).await;
             pause *= 2;
             let is_small = claim_bytes <= SMALL_CLAIM_BYTES_MAX;
@@ -90,6 +100,7 @@ impl Reruns {
                 room = timeout(patience, self.room(owner, claim_bytes)).await.ok();
             }
             meter = self.engine.meter();
+            meter.set_frugal(is_frugal);
             if is_small || room.is_some() {
                 meter.reserve(claim_bytes);
             }

@@ -7,7 +7,7 @@ use std::{
     pin::pin,
     sync::{
         Arc, OnceLock, Weak,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     task::Poll,
 };
@@ -51,6 +51,8 @@ struct Shared {
     /// The most that it held at any of those looks.
     peak_bytes: AtomicUsize,
     reserved_bytes: AtomicUsize,
+    could_be_frugal: AtomicBool,
+    is_frugal: AtomicBool,
     verdict: OnceLock<Stopped>,
     /// Wakes the work once there is a verdict.
     stopped: CancellationToken,
@@ -86,6 +88,8 @@ impl Meter {
             low_bytes: 0.into(),
             peak_bytes: 0.into(),
             reserved_bytes: 0.into(),
+            could_be_frugal: false.into(),
+            is_frugal: false.into(),
             verdict: OnceLock::new(),
             stopped: CancellationToken::new(),
         }))
@@ -121,6 +125,26 @@ impl Meter {
     /// What was given to [`Self::reserve`].
     pub fn reserved_bytes(&self) -> usize {
         self.0.reserved_bytes.load(Relaxed)
+    }
+
+    /// Its work has a slower way that holds less. It says so beforehand, since once stopped it cannot.
+    pub fn offer_frugal_way(&self) {
+        self.0.could_be_frugal.store(true, Relaxed);
+    }
+
+    /// Whether its work offered such a way, and was not taking it.
+    pub fn could_be_frugal(&self) -> bool {
+        self.0.could_be_frugal.load(Relaxed) && !self.is_frugal()
+    }
+
+    /// Whether its work is to take that way from the start.
+    pub fn set_frugal(&self, is_frugal: bool) {
+        self.0.is_frugal.store(is_frugal, Relaxed);
+    }
+
+    /// What was given to [`Self::set_frugal`].
+    pub fn is_frugal(&self) -> bool {
+        self.0.is_frugal.load(Relaxed)
     }
 
     /// Only the first reason counts.

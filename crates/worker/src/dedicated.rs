@@ -20,7 +20,7 @@ use crate::{
     process::{Orders, Stopped, Worker},
     protocol::{BATCHES_IN_FLIGHT, Ipc, Order, Report, Settings},
     serve::stack_bytes,
-    statement::{HeldScan, Results, checked, counts_distinct, is_for_memory},
+    statement::{HeldScan, Results, checked, is_for_memory, offers_frugal_plan},
 };
 
 const THREADS_MAX: usize = 8;
@@ -112,7 +112,7 @@ impl Dedicated {
                     return Err(QueryError::Invalid(message).into());
                 }
                 Report::Scan { scan, request } => {
-                    self.counts_distinct |= counts_distinct(&request);
+                    self.counts_distinct |= offers_frugal_plan(&request);
                     let room = room
                         .entry(scan)
                         .or_insert(Semaphore::new(BATCHES_IN_FLIGHT).into());

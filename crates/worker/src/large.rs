@@ -53,7 +53,7 @@ impl Attempt {
 }
 
 impl Driver {
-    pub async fn in_dedicated_workers(&mut self) -> Result<()> {
+    pub async fn in_dedicated_workers(&mut self, is_frugal: bool) -> Result<()> {
         let pool = self.pool.clone();
         let (tenant, person) = (
             self.statement.query.tenant.clone(),
@@ -68,7 +68,10 @@ impl Driver {
                 turn.await
             }
         };
-        let mut attempt = Attempt::FIRST;
+        let mut attempt = Attempt {
+            is_frugal,
+            ..Attempt::FIRST
+        };
         loop {
             let mut others = Participants::default();
             let outcome = self.run(attempt, &mut others).await;

@@ -18,6 +18,7 @@ use futures::{
     future::{ready, try_join_all},
     stream::{self, BoxStream},
 };
+use stratum_memory::Meter;
 use stratum_plan::{Measure, Output, ScanRequest};
 use stratum_scan::{
     Batches, Counters, Execution, QueryError, Result, bytes_of, condense, unshared,
@@ -139,14 +140,15 @@ pub(crate) fn out_of_turn(what: &str) -> QueryError {
 
 impl Driver {
     async fn drive(mut self) -> Result<()> {
-        let is_forced_out = self.pool.shuffle_above_rows == 0;
+        let is_frugal = Meter::current().is_some_and(|it| it.is_frugal());
+        let is_forced_out = is_frugal || self.pool.shuffle_above_rows == 0;
         let is_answered = !is_forced_out && self.in_shared_workers().await?;
         let lane = if is_answered { "shared" } else { "dedicated" };
         metrics::counter!("stratum_sql_statements_total", "worker" => lane).increment(1);
         if is_answered {
             Ok(())
         } else {
-            self.in_dedicated_workers().await
+            self.in_dedicated_workers(is_frugal).await
         }
     }
 
@@ -182,12 +184,9 @@ impl Driver {
                 _ => return Ok(false),
             };
             let room = SHARED_BYTES_MAX.saturating_sub(memory.size()) / requests.len();
+            let has_sets = requests.iter().any(|it| offers_frugal_plan(it));
             let scans = match try_join_all(requests.iter().map(|it| self.hold(it, room))).await {
-                Err(error)
-                    if is_for_memory(&error) && requests.iter().any(|it| counts_distinct(it)) =>
-                {
-                    return Ok(false);
-                }
+                Err(error) if has_sets && is_for_memory(&error) => return Ok(false),
                 scans => scans?,
             };
             let bytes = scans
@@ -290,10 +289,16 @@ impl Driver {
     }
 }
 
-/// Such a scan holds its sets of values in the node's memory. The frugal plan asks for rows instead.
-pub(crate) fn counts_distinct(request: &[u8]) -> bool {
+/// Whether a scan counts distinct values, and so holds their sets in the node's memory. The frugal plan
+/// asks for rows instead. The request's meter is told, in case the node stops the whole request.
+pub(crate) fn offers_frugal_plan(request: &[u8]) -> bool {
     let is_one = |measure: &Measure| matches!(measure, Measure::CountDistinct(_));
-    ScanRequest::decode(request).is_ok_and(|it| it.output.parts().1.iter().any(is_one))
+    let has_sets =
+        ScanRequest::decode(request).is_ok_and(|it| it.output.parts().1.iter().any(is_one));
+    if let Some(meter) = Meter::current().filter(|_| has_sets) {
+        meter.offer_frugal_way();
+    }
+    has_sets
 }
 
 pub(crate) fn is_for_memory(error: &QueryError) -> bool {

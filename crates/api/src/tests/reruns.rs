@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::join_all;
-use stratum_memory::Governor;
+use stratum_memory::{Governor, Meter};
 use stratum_model::Tenant;
 
 use super::{bounds::store, *};
@@ -87,4 +87,23 @@ async fn every_kind_of_answer_is_whole_after_a_second_run() {
     let undisturbed = stream().await.unwrap();
     looks.store(4, Relaxed);
     assert_eq!(stream().await, Ok(undisturbed));
+}
+
+#[tokio::test]
+async fn distinct_counts_that_are_too_large_for_the_node_take_the_frugal_plan() {
+    // It is full whenever a query holds more than it is assured, and has room for the sets' leases.
+    let resident = || {
+        let meter = Meter::current()?;
+        Some(usize::from(meter.bytes() > meter.assured_bytes()) << 30)
+    };
+    let node = node_under(Governor::new(100 << 20, resident)).await;
+    for part in 0..8 {
+        let lines = (0..12_000).map(|it| format!("{part}{it:01000}"));
+        store(&node, &Vec::from_iter(lines)).await;
+    }
+    let sql = json!({ "sql": "SELECT count(DISTINCT body), count(DISTINCT service) FROM logs" });
+    let answer = send(&node, "POST /api/v1/sql", &[], sql.to_string())
+        .await
+        .json();
+    assert_eq!(answer["rows"], json!([[96_000, 1]]), "{answer}");
 }
