@@ -19,3 +19,7 @@ Renewals of the lease that are only slow get a message of their own.
 ## Cost
 
 At a real quota the first 503 comes one refused PUT later.
+
+## Review
+
+A second engineer failed the reads of the catalog's compacted files on real nodes for 200 s. No write was refused, so the run was too short to show the first case, which has not been repeated.

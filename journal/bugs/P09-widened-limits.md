@@ -40,7 +40,13 @@ That search forgoes the library's shortcuts, so it can be many times slower on a
 
 ## Cost
 
-The lease has a new field, `validity_ms`; earlier releases ignore it and wait longer. A leader whose reads take over 2 s can no longer keep its lease, where 2.8 s once did. Its writes already timed out at 1.5 s, so this costs only fresh queries.
+The lease has a new field, `validity_ms`; earlier releases ignore it and wait longer. A leader whose reads take over 2 s can no longer keep its lease, where 2.8 s once did. Its writes already timed out at 1.5 s, so this costs only queries:
+with round trips of 2.3 s they are stale, and after `--stale-limit` refused, where the release before answered them fresh. A sudden rise from 0.9 to 1.4 s made them stale for 7 s.
+
+## Review
+
+A second engineer ran two scenarios on real nodes, on a machine with six times more work than cores. `failover` (seed 81732) passed. `sickness` (seed 81731) met limits 1 to 3, on a bucket that had not been slow: not ready in 4.9 s, no ack for 3.2 s, a 503 in 0.8 s.
+It failed on `PassesOn`: 6 of 98 queries of the node without the bucket ran out of their 5 s, as did others on healthy nodes, after waiting seconds for a core. That fault alone then passed on this build and the one before, side by side.
 
 ## Still open
 

@@ -29,3 +29,8 @@ That also covers a bucket whose clock is ahead, which stamps logs in the same wa
 
 Nothing while the clocks agree. While they do not, and such records exist, "the last 15 minutes" spans more than that, and Flight SQL, which cannot say that an answer is stale, refuses a statement whose range may end at `now()`.
 The test for that reads the statement's words, so it also flags some that miss nothing.
+
+## Review
+
+A second engineer ran the first case again on a real folder. The search to `now` found the log, and a search to `now-1s` and SQL's `BETWEEN … AND now()` were marked stale. Those two still miss it, and say so.
+With a leader whose clock was 30 s ahead, or 30 or 200 s behind, no answer was marked stale or missed a log.

@@ -127,6 +127,11 @@ impl Content {
     }
 }
 
+/// Reads the lease only for the date of the reply, which shows whether this machine has been frozen.
+pub async fn look_for_freeze(around: &Surroundings) {
+    Content::read(around.clone()).await.ok();
+}
+
 /// Of three readings of the lease or the lock: whether the second is the first, the last, or a
 /// renewal between the two.
 pub fn was_written_between(readings: [&[u8]; 3]) -> bool {

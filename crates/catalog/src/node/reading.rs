@@ -10,8 +10,9 @@
 //! A query that gets no prompt answer takes a stale snapshot if one will do. If none will, it waits
 //! for the next that this node confirms, because a slow leader and a lost one look alike at first.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
+use futures::future::{Either, select};
 use stratum_model::Version;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -21,6 +22,7 @@ use super::{
     link::{Contact, Heard, Link},
 };
 use crate::{
+    election::look_for_freeze,
     error::{CatalogError, Result},
     leader::SUSPENSION_IGNORED,
     protocol::{Reply, Request},
@@ -35,6 +37,8 @@ const TIMEOUT: Duration = Duration::from_millis(800);
 const TIMEOUT_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// Longer than any lease is valid.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(3);
+/// For this long after calls to the leader begin to fail, a stale answer waits for the bucket's date.
+const DATE_WAIT: Duration = Duration::from_millis(500);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Calls that have failed for this long are an outage, which is refused at once. A takeover needs
 /// about a third of it.
@@ -148,9 +152,16 @@ async fn confirmed_view(link: &Link, wanted: Wanted, stop: &CancellationToken) -
 
 async fn view_by_clocks(link: &Link, wanted: Wanted, stop: &CancellationToken) -> Result<View> {
     let (host, began) = (&link.around.host, link.around.host.now());
-    let error = match current(link).await {
-        Ok(current) => return Ok(current),
-        Err(error) => error,
+    let answer = match select(pin!(current(link)), pin!(wait_for_date(link))).await {
+        Either::Left((Err(error), date)) => {
+            date.await;
+            Err(error)
+        }
+        Either::Left((answer, _)) => answer,
+        Either::Right(((), answer)) => answer.await,
+    };
+    let Err(error) = answer else {
+        return answer;
     };
     let failing_for = link
         .contact
@@ -161,6 +172,18 @@ async fn view_by_clocks(link: &Link, wanted: Wanted, stop: &CancellationToken) -
         view = link.contact.wait(|contact| good_enough(link, contact, wanted, began)) => Ok(view),
         () = stop.cancelled() => Err(error),
         () = sleep(timeout) => Err(error),
+    }
+}
+
+/// To a machine that was frozen with all its clocks, an old replica looks recent. So once a stale
+/// answer is likely, this asks the bucket for the date, which shows the replica's true age.
+async fn wait_for_date(link: &Link) {
+    let failure = link.contact.wait(|contact| contact.failing_since);
+    let failing_since = timeout(TIMEOUT * 3 / 4, failure).await;
+    let failing_for = failing_since.map_or(Duration::ZERO, |it| link.around.host.since(it));
+    if failing_for < DATE_WAIT && link.around.bucket.folder().is_none() {
+        let look = look_for_freeze(&link.around);
+        timeout(DATE_WAIT - failing_for, look).await.ok();
     }
 }
 

@@ -223,12 +223,46 @@ fn a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot() {
         cluster.expect_service(INGEST, seconds(12)).await;
         sleep(seconds(70)).await;
         frozen.iter().for_each(|node| node.process.resume(true));
-        // It excuses only a snapshot that says that it is stale.
-        cluster.universe.oracle.lock().clocks_may_stop = true;
         let [leader, follower] = frozen.map(|node| node.worker);
         let (answer, fresh) = futures::join!(leader.query(), follower.query_afresh());
         assert_eq!((answer.err(), fresh), (None, Ok(())));
     });
+}
+
+/// Queries the leader as it wakes. The oracle holds a stale answer to the stale limit.
+async fn query_a_frozen_leader(cluster: Cluster, delay_to_bucket: Duration) {
+    let frozen = cluster.member(LEADER);
+    frozen.process.pause();
+    cluster.expect_service(INGEST, seconds(12)).await;
+    sleep(seconds(70)).await;
+    let route = (Place::Node(LEADER), Place::Bucket);
+    (cluster.universe.network.lock().delays).insert(route, delay_to_bucket);
+    frozen.process.resume(true);
+    frozen.worker.query().await.ok();
+}
+
+#[test]
+fn a_frozen_leader_that_reaches_the_bucket_keeps_the_stale_limit() {
+    check(50, |cluster| query_a_frozen_leader(cluster, Duration::ZERO));
+}
+
+#[test]
+fn a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit() {
+    check(50, |cluster| async move {
+        let frozen = cluster.member(QUERY);
+        frozen.process.pause();
+        cluster.member(LEADER).process.kill();
+        cluster.expect_service(INGEST, seconds(12)).await;
+        sleep(seconds(70)).await;
+        frozen.process.resume(true);
+        frozen.worker.query().await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "stale: true, misses")]
+fn known_issue_a_frozen_node_that_wakes_without_the_bucket_passes_the_stale_limit() {
+    check(1, |cluster| query_a_frozen_leader(cluster, seconds(60)));
 }
 
 #[test]
@@ -300,5 +334,22 @@ fn no_log_is_stamped_after_the_present_once_every_clock_has_stepped_back() {
         let now = catalog.now_for_query().await.unwrap();
         assert!(stamp <= now.latest, "a new log is stamped after now");
         assert_eq!(now.time, catalog.link.around.host.wall_clock());
+    });
+}
+
+/// A log that states no time is stamped before its node has spoken to the leader or the bucket.
+#[test]
+#[should_panic(expected = "a log is stamped with the time at which its node was frozen")]
+fn known_issue_a_node_that_was_frozen_with_all_its_clocks_stamps_its_first_logs_early() {
+    check(1, |cluster| async move {
+        let frozen = cluster.member(INGEST);
+        frozen.process.pause();
+        sleep(seconds(70)).await;
+        frozen.process.resume(true);
+        let stamp = frozen.worker.catalog.current_clock().await.unwrap().now;
+        assert!(
+            cluster.universe.true_time() - stamp < 5 * SECOND,
+            "a log is stamped with the time at which its node was frozen"
+        );
     });
 }
