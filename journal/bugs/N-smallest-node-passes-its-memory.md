@@ -11,10 +11,14 @@ within 128 MiB, and all five within 256.
 A merge of two small files with full row groups may take 60 MiB, so every compactor was allowed that much. Such a node can spare 34.
 
 ## Fix
-Jobs are stopped at what their node can spare. So that merges still fit, a compactor ends a row group at an eighth of that.
+Jobs are stopped at what their node can spare. So that merges still fit, a compactor ends a row group at a tenth of that.
 
 The same prose now peaks at 124 MiB, against 144 just before. Short lines, stack traces and rows of 60 attributes peak at 115, 90 and 96. No data file was set aside, and the counts were exact.
 
 ## Cost
-A compactor whose jobs may hold under 128 MiB writes smaller row groups of wide rows. On the smallest node more summaries of prose stay unmerged: 6 in that run, against 2.
+A compactor whose jobs may hold under 160 MiB writes smaller row groups of wide rows. On the smallest node more summaries of prose stay unmerged: 6 in that run, against 2.
 Files with full row groups, which a larger node or an earlier release wrote, may be set aside by it. They stay readable.
+
+## Review
+A second engineer found that the test of wide rows failed whenever it ran first in its process. With row groups of an eighth, a first merge took all of its 34 MiB, and tables that are built on first use tipped it over.
+With a tenth it fits in 33,000 KiB. The test is unchanged, and fails without the limit on row groups. The peaks above were measured with an eighth.

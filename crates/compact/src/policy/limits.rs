@@ -55,9 +55,10 @@ impl Limits {
     }
 
     /// The most that a row group may have, if jobs may really hold `pool_bytes`. A merge of a pair
-    /// has three open, and as many again while it encodes one and reads it back.
+    /// has three open, and as many again while it encodes one and reads it back. A first merge also
+    /// holds its flushed files decoded.
     pub fn group_bytes(pool_bytes: u64) -> usize {
-        (pool_bytes / 8) as usize
+        (pool_bytes / 10) as usize
     }
 
     /// For first merges and summaries, which must find room beside the largest merge.
