@@ -22,3 +22,8 @@ A copy has four more fields, which commit 62a37f9 skips. `commits/` holds one mo
 
 ## Still open
 A store that loses its newest files together with *every* trace of their versions (the lease, the high-water mark and the newest copy, with an older copy put back) is the same, object for object, as a backup of an earlier moment. No recovery can tell the two apart.
+
+## Review
+A second engineer ran real nodes to 1,130 unmerged files over three terms. Each of three files that was removed in turn was named, and so was one after a second recovery. With none lost, every record was there once, and retries added nothing.
+With `commits/` put back by one version and the newest file lost, the command refused if the node had lived 3 s longer. If it was killed at once, the command exited with 0: that is the case above, since the lease and the mark lag by about a second.
+Stores of e3ae1b8 (with `--keep-all`) and of 62a37f9 (without), merged or not, kept every record once through two recoveries and retries.

@@ -14,3 +14,6 @@ A new leader lists only from its catalog's version on. A sweep lists the folder 
 
 ## Cost
 One more DELETE in a sweep that has such leftovers. The objects still take room until deletes work again, as every other kind does.
+
+## Review
+A second engineer read the fix and ran its test. It has not been tried with real nodes.

@@ -15,3 +15,6 @@ The copies of 62a37f9 name only some files. Beside those, such an upload is a do
 
 ## Cost
 None.
+
+## Review
+A second engineer reran the first case with real nodes of both releases: 100 rows before the recovery, and 100 after.

@@ -14,3 +14,6 @@ The receipt of a file that may not have been committed is united with the one th
 
 ## Cost
 About 20 bytes of lineage for such a request, in a field that earlier releases skip.
+
+## Review
+A second engineer read the oracle that found it. It has not been tried with real nodes.

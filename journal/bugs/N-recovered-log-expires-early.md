@@ -22,3 +22,6 @@ None beyond that of those names.
 ## Still open
 
 With `commits/` lost too, the recovery exits with 3. It then prefers a file that a merge has read, and else the one with the newer rows, which may hold the earlier stamp of some request.
+
+## Review
+A second engineer read the ranking and ran its tests. It has not been tried with real nodes.

@@ -74,8 +74,13 @@ impl Intake {
         )
     }
 
-    /// An error is the ledger's.
-    pub async fn apply(&self, operation: Arc<Operation>) -> Result<Reply> {
+    /// An error is the ledger's. An `objection` is the reply in place of any outcome. It costs a request
+    /// to the bucket, so it is not awaited if an earlier attempt was decided, or this one adds nothing.
+    pub async fn apply(
+        &self,
+        operation: Arc<Operation>,
+        objection: impl Future<Output = Option<Reply>>,
+    ) -> Result<Reply> {
         let Ok(permit) = self.room.clone().try_acquire_owned() else {
             return Ok(Reply::Overloaded);
         };
@@ -99,16 +104,19 @@ impl Intake {
         };
 
         let (outcome, decided) = oneshot::channel();
+        let prepared = Prepared {
+            operation,
+            lookup,
+            outcome,
+            _held: Some((locked, permits)),
+        };
+        // A look-up never loses an id that it has found, so the sequencer is sure to refuse this.
+        let is_repeat = prepared.has_stored_id(&NextPack::default());
+        if !is_repeat && let Some(reply) = objection.await {
+            return Ok(reply);
+        }
         // If the sequencer has stopped, the sender is dropped unused, which says so.
-        self.queue
-            .send(Prepared {
-                operation,
-                lookup,
-                outcome,
-                _held: Some((locked, permits)),
-            })
-            .await
-            .ok();
+        self.queue.send(prepared).await.ok();
         Ok(decided.await.map_or(Reply::NotLeader, Reply::Outcome))
     }
 }

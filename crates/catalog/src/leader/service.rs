@@ -26,7 +26,6 @@ const PAGE_RECORDS_MAX: usize = if cfg!(test) { 16 } else { 20_000 };
 
 /// A leadership that lapsed because this node stalled is confirmed again within a round trip.
 const LAPSE_HOLD: Duration = Duration::from_millis(150);
-const SLOW_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// After a suspension, the bucket's clock is read again within two.
 const READING_HOLD: Duration = Duration::from_millis(400);
 
@@ -68,8 +67,13 @@ impl Leader {
         }
     }
 
-    /// `known` is what the caller builds on.
-    pub async fn answer(&self, known: &[Revision], request: Request) -> Reply {
+    /// `known` is what the caller builds on. For `objection`, see [`Intake::apply`].
+    pub async fn answer(
+        &self,
+        known: &[Revision],
+        request: Request,
+        objection: impl Future<Output = Option<Reply>>,
+    ) -> Reply {
         let leadership = &self.leadership;
         let is_valid = async || {
             matches!(
@@ -88,19 +92,13 @@ impl Leader {
             && knows_time().await
             && let Some(reply) = leadership
                 .ended
-                .run_until_cancelled(self.make_reply(known, request))
+                .run_until_cancelled(self.make_reply(known, request, objection))
                 .await
             && is_valid().await
         {
             return reply;
         }
         Reply::NotLeader
-    }
-
-    /// By the last request for its lease.
-    pub fn has_slow_bucket(&self) -> bool {
-        let round_trip = (self.leadership.confirmation).read(|it| it.map(|it| it.round_trip));
-        round_trip > Some(SLOW_ROUND_TRIP)
     }
 
     /// When any other node was last in touch.
@@ -119,7 +117,12 @@ impl Leader {
                 && self.epochs.writer(known.version).unwrap_or(0) == known.epoch
     }
 
-    async fn make_reply(&self, known: &[Revision], request: Request) -> Reply {
+    async fn make_reply(
+        &self,
+        known: &[Revision],
+        request: Request,
+        objection: impl Future<Output = Option<Reply>>,
+    ) -> Reply {
         let now = self.around.host.now();
         match request {
             _ if !known.iter().all(|it| self.is_in_history(*it)) => Reply::AnotherHistory,
@@ -128,7 +131,7 @@ impl Leader {
                 if let Change::Commit { .. } = operation.change {
                     self.commits.lock().count(self.clocks.uptime());
                 }
-                match self.intake.apply(operation).await {
+                match self.intake.apply(operation, objection).await {
                     // It was found in the ledger, but its version could not be copied.
                     Ok(Reply::Outcome(Outcome::Applied(version)))
                         if version > self.state().version() =>

@@ -13,7 +13,7 @@ use super::{
 use crate::{
     error::{CatalogError, Result},
     leader::{Leader, Surroundings},
-    protocol::{Call, Change, FOLLOW_HOLD, Heartbeat, Node, Reply, Request},
+    protocol::{Call, FOLLOW_HOLD, Heartbeat, Node, Reply, Request},
     state::Revision,
     watched::Watched,
 };
@@ -267,21 +267,14 @@ impl Link {
             },
             request => match timeout(OPENING_HOLD, self.local_leader()).await {
                 Ok(Some(leader)) => {
-                    let is_flush = matches!(&request, Request::Apply(it) if matches!(it.change, Change::Commit { .. }));
-                    let look = place::has_all(&self.around, &call.uploads);
-                    let answer = leader.answer(&call.known, request);
-                    // One more slow request in a row would cost acks their deadline. Unlike a swap,
-                    // a flush replaces nothing.
-                    let checked = if is_flush && leader.has_slow_bucket() {
-                        let (found, reply) = futures::join!(look, answer);
-                        found.map(|has_all| has_all.then_some(reply))
-                    } else {
-                        match look.await {
-                            Ok(true) => Ok(Some(answer.await)),
-                            found => found.map(|_| None),
+                    let objection = async {
+                        match place::has_all(&self.around, &call.uploads).await {
+                            Ok(true) => None,
+                            Ok(false) => Some(Reply::Elsewhere(token)),
+                            Err(_) => Some(Reply::NotLeader),
                         }
                     };
-                    checked.map_or(Reply::NotLeader, |it| it.unwrap_or(Reply::Elsewhere(token)))
+                    leader.answer(&call.known, request, objection).await
                 }
                 Ok(None) | Err(_) => Reply::NotLeader,
             },
@@ -329,7 +322,7 @@ impl Link {
                     }
                     reply => Ok(reply),
                 },
-                Target::Local(leader) => Ok(leader.answer(&[], call.request).await),
+                Target::Local(leader) => Ok(leader.answer(&[], call.request, async { None }).await),
             }
         };
         let result = tokio::select! {

@@ -15,6 +15,7 @@ use super::{
     faults::{self, put_to_work},
     oracle::Row,
     scenarios::{INGEST, LEADER, QUERY, STANDBY, check, check_with, seconds, soon_collected},
+    sickness::slow_down,
     universe::{Place, Universe},
 };
 use crate::{CommitOutcome, Result};
@@ -79,9 +80,9 @@ async fn count_files(cluster: &Cluster, node: usize) -> usize {
         .count()
 }
 
-/// The usual faults, while nodes of every role work on a copy that was made among them. The endpoint
-/// of one that began on the original is then pointed at the copy too.
-pub async fn story(universe: Arc<Universe>) {
+/// The usual faults, while nodes of every role work on a copy that was made among them. If it
+/// `repoints`, the endpoint of one more, which began on the original, is then pointed at the copy too.
+pub async fn story(universe: Arc<Universe>, repoints: bool) {
     let (original, quiet) = faults::begin(universe.clone(), seconds(2));
     let keep_committing = |cluster: &Cluster, node, role| {
         let (member, cluster) = (cluster.start(node, role), cluster.clone());
@@ -90,8 +91,10 @@ pub async fn story(universe: Arc<Universe>) {
             async move { commit(&cluster, node).await.map(drop) }
         });
     };
-    let spared = original.on_the_same_network(universe.clone());
-    keep_committing(&spared, REPOINTED, Role::Ingest);
+    if repoints {
+        let spared = original.on_the_same_network(universe.clone());
+        keep_committing(&spared, REPOINTED, Role::Ingest);
+    }
     let work_on_a_copy = async {
         sleep(universe.millis(0..30_000)).await;
         let copy = copy_of(&original);
@@ -100,7 +103,7 @@ pub async fn story(universe: Arc<Universe>) {
             sleep(universe.millis(0..8000)).await;
         }
         let repointed = (Place::Node(REPOINTED), copy.universe.clone());
-        universe.network.lock().repointed = [repointed].into();
+        universe.network.lock().repointed = repoints.then_some(repointed).into_iter().collect();
         copy
     };
     let (copy, ()) = futures::join!(work_on_a_copy, faults::strike_all(&original, &quiet));
@@ -261,6 +264,21 @@ fn a_node_whose_endpoint_is_pointed_at_a_copy_adds_nothing_to_the_original() {
     });
 }
 
+/// If the file were listed, so would its ids be, and a retry would be acknowledged for nothing.
+#[test]
+fn a_slow_bucket_does_not_let_in_a_file_that_only_a_copy_has() {
+    check(10, |original| async move {
+        slow_down(&original, LEADER, original.universe.millis(600..1000));
+        original.member(STANDBY).process.kill();
+        sleep(seconds(10)).await;
+        let (before, copy) = (count_files(&original, LEADER).await, copy_of(&original));
+        let repointed = (Place::Node(INGEST), copy.universe.clone());
+        original.universe.network.lock().repointed = [repointed].into();
+        assert!(commit(&original, INGEST).await.is_err());
+        assert_eq!(count_files(&original, LEADER).await, before);
+    });
+}
+
 /// Or the store is restored under it. What it wrote there would follow commits that are missing.
 #[test]
 fn a_leader_whose_endpoint_is_pointed_at_an_older_copy_acknowledges_nothing() {
@@ -272,5 +290,24 @@ fn a_leader_whose_endpoint_is_pointed_at_an_older_copy_acknowledges_nothing() {
         copy_store(&backup.universe, &cluster.universe);
         stored.lock().log = log;
         assert!(commit(&cluster, LEADER).await.is_err());
+    });
+}
+
+/// As a replica would be that lags by less than the period of the lease's renewals.
+#[test]
+#[should_panic(expected = "it acknowledges into a copy that lacks its last commit")]
+fn known_issue_a_leader_does_not_notice_a_copy_that_has_its_latest_lease() {
+    check(1, |cluster| async move {
+        let (replica, stored) = (copy_of(&cluster), &cluster.universe.stored);
+        assert_eq!(commit(&cluster, INGEST).await, Ok(true));
+        let log = stored.lock().log.clone();
+        let lease = stored.lock().control[LEASE].clone();
+        (replica.universe.stored.lock().control).insert(LEASE.into(), lease);
+        copy_store(&replica.universe, &cluster.universe);
+        stored.lock().log = log;
+        assert!(
+            commit(&cluster, LEADER).await.is_err(),
+            "it acknowledges into a copy that lacks its last commit"
+        );
     });
 }

@@ -97,7 +97,17 @@ fn the_invariants_hold_while_links_are_slow_and_the_bucket_is_full() {
 
 #[test]
 fn the_invariants_hold_while_nodes_run_on_a_copy_of_the_store() {
-    let play = |seed| Some((seed, simulate(seed, copies::story).failure?));
+    check_copies(false);
+}
+
+#[test]
+fn the_invariants_hold_while_a_node_is_pointed_at_a_copy_of_the_store() {
+    check_copies(true);
+}
+
+fn check_copies(repoints: bool) {
+    let story = |universe| copies::story(universe, repoints);
+    let play = |seed| Some((seed, simulate(seed, story).failure?));
     let failures: Vec<_> = seeds_or(0..100).into_par_iter().filter_map(play).collect();
     assert_eq!(failures, []);
 }

@@ -56,7 +56,7 @@ fn to_bucket(node: usize) -> Vec<(Place, Place)> {
     ]
 }
 
-fn slow_down(cluster: &Cluster, node: usize, round_trip: Duration) {
+pub fn slow_down(cluster: &Cluster, node: usize, round_trip: Duration) {
     let delays = to_bucket(node)
         .into_iter()
         .map(|route| (route, round_trip / 2));
