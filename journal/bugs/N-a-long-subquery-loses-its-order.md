@@ -15,3 +15,7 @@ A sorted stream is not dealt out (`keep_order` in `sql::dialect::rules`).
 
 ## Cost
 Filters and projections right above a sort, or above a window without partitions, run on one core.
+
+## Review
+A second engineer filtered sorted subqueries of 100,000 rows on three nodes that shuffle. The order was still lost where a window such as `row_number() OVER ()` stood between the sort and the filter.
+That is fixed, and the test has the case.

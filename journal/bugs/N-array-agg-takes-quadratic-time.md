@@ -19,3 +19,7 @@ A plain `array_agg` without `GROUP BY` keeps a running total. One with `DISTINCT
 ## Cost
 
 None.
+
+## Review
+
+A second engineer ran `array_agg` of 120,000 rows, whole, filtered, grouped and in a window, on one node and on three that shuffle. All agreed with PostgreSQL.

@@ -16,3 +16,7 @@ A scan drops the sign of a zero or NaN that it reads from text.
 
 ## Cost
 One more pass over each float that is compared, sorted or grouped. A group of zeros shows `0`, and `as_number('-0')` is `0`.
+
+## Review
+A second engineer compared some 25 statements with float, struct and map keys, over 120,000 rows, with 62a37f9 and where it has them with PostgreSQL, and the scans of 11 more with 62a37f9's. No filter or aggregate left its scan.
+Maps are still compared by their bits. Only a map that a statement builds can hold a float, and PostgreSQL has none to say what is right.

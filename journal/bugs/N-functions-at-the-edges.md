@@ -1,7 +1,7 @@
 # N: Functions and casts differ from PostgreSQL on edge values
 
-- **State:** partly fixed
-- **Test:** `sql::scripts::functions`, `sql::expressions_and_queries_agree_with_postgresql_or_are_refused_by_name`; open: `sql::scripts::known_issue_a_statistic_of_an_infinity_may_not_be_nan`, `sql::scripts::known_issue_a_list_contains_one_that_is_null`
+- **State:** fixed
+- **Test:** `sql::scripts::functions`, `sql::expressions_and_queries_agree_with_postgresql_or_are_refused_by_name`, `sql::scripts::statistics`, `sql::scripts::null_lists`
 
 ## How it showed
 | | gave | for |
@@ -15,19 +15,21 @@
 | `regr_r2` of a level line | NULL | 1 |
 | `to_hex` of the `INT` -1; `regexp_like` with NULL for flags | 16 digits; false | 8 digits; NULL |
 | A column of times of day, plus an interval | a 500 | the sum |
+| `list @> NULL`; `array_has_any(list, NULL)` | true; false | NULL |
+| `stddev_pop`, `corr` or `regr_sxy` of an infinity; its `regr_avgx` | 0, an infinity or NULL; NaN | NaN; the infinity |
+| `corr` of seconds since 1970 and a counter, under `GROUP BY` | 0.04, NULL or NaN | 1 |
+| `nullif(timestamp, time) AT TIME ZONE 'Asia/Tokyo'` | nine hours later | nine hours earlier |
 
 ## Cause
 We compared only the forms that we had thought of. These came from PostgreSQL's catalog, from DataFusion's reports, and from putting the queries of DataFusion's own tests to PostgreSQL.
 
 ## Fix
 Each is corrected in `sql::dialect`. The test now takes its forms from `pg_proc` and `pg_operator` too, so no function, operator or cast that both have is forgotten.
+`var_pop`, `stddev_pop`, `corr`, the covariances and the regressions share one accumulator of our own (`statistics`), and the comparison gives them infinities too.
 
 ## Cost
-`percentile_cont` keeps an accumulator for each group, which is slower for very many groups. A cast of a float to a decimal goes through text.
+`var_pop(DISTINCT ...)` is refused in a window and under `ROLLUP`, as the other statistics are. Each of `percentile_cont`, `var_pop`, `stddev_pop` and `corr` keeps an accumulator for each group, which is slower for very many groups. A cast of a float to a decimal goes through text.
 
-## Still open
-Where their input has an infinity or NaN, `stddev_pop`, `corr`, `regr_sxy` and their like can give 0, an infinity or NULL where PostgreSQL gives NaN, and `regr_avgx` NaN for an infinity.
-We tried restating them in terms of each other, which cured some cases and spoilt others. They need accumulators of our own. The comparison with PostgreSQL gives these functions only finite values.
-
-`list @> NULL` is true, and `array_has_any(list, NULL)` false, where both should be NULL, if no row of the batch has an item on the right. DataFusion has a shortcut for that case. It was found last, and no fix has been tried:
-a `CASE` on both lists, as `calls::null_flags` has, should do.
+## Review
+A second engineer found the grouped `corr` and the `nullif`, and fixed the last four rows of the table. Nobody else has tried to break those fixes.
+A form that was both written by hand and in the catalog had come under the catalog's rule, by which any 400 passes. It is held to the stricter one again.

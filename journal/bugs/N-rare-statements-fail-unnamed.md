@@ -1,7 +1,7 @@
 # N: A few valid statements fail in DataFusion's words
 
-- **State:** open
-- **Test:** `sql::scripts::known_issue_a_list_cannot_hold_an_outer_column`
+- **State:** partly fixed
+- **Test:** `sql::scripts::outer_items`; open: `sql::scripts::known_issue_a_date_plus_a_number_cannot_be_rolled_up`
 
 ## How it showed
 Of 50,200 random queries, 7 got a 400 that does not name the construct. None is a wrong answer.
@@ -13,13 +13,17 @@ Of 50,200 random queries, 7 got a 400 that does not name the construct. None is 
 | 7015923 | `string_agg`, ordered by a `CASE` of two kinds of text |
 
 ## Cause
-Not looked into. The first seems to be the planner, which plans a list's items without their context.
+The planner plans a list's items without their context. The others were not looked into.
 
 ## Fix
-Not attempted.
+`ARRAY[...]` of anything but literals becomes a call of `make_array`.
 
 ## Cost
 None.
 
 ## Still open
-All of them. Work the value out in a subquery first.
+The second and third rows. So too a bare key of `USING` in a subquery, or beside `a.k` in the outputs, and a division by zero in a correlated subquery for a row that `CASE` keeps from it.
+Work the value out in a subquery first.
+
+## Review
+A second engineer fixed the first row, and found the last three cases.

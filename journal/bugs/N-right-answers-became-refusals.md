@@ -1,6 +1,6 @@
 # N: SQL that e3ae1b8 answered rightly was refused
 
-- **State:** partly fixed
+- **State:** fixed. What is still refused is refused on purpose
 - **Test:** `sql::scripts::joins`, `sql::scripts::functions`, `sql::scripts::samples`
 
 ## How it showed
@@ -23,7 +23,7 @@ These are answered. `sql::dialect::joins` spells out the key of `USING`, and giv
 ## Cost
 None.
 
-## Still open
+## Still refused
 Some forms that e3ae1b8 took are still refused. PostgreSQL refuses them too, or means something else by them:
 
 - `^` between integers where only an integer will do: it is now a power. Write `XOR`.
@@ -32,4 +32,8 @@ Some forms that e3ae1b8 took are still refused. PostgreSQL refuses them too, or 
 - A recursion that starts a column with an integer and goes on with floats, even whole ones.
 - A column that is neither grouped nor aggregated, beside a `GROUP BY` of a `row_number()`.
 
-`count(t.*)` of a padded table is also refused beside a `*`, or if that table is in parentheses with others.
+`count(t.*)` of a padded table is also refused by name beside a `*`, with `DISTINCT`, or if that table is in parentheses with others. There e3ae1b8 counted the padding too.
+
+## Review
+A second engineer put 31 statements with `USING` and `count(t.*)` to this build, to 62a37f9 and to PostgreSQL. None was answered wrongly, and none that 62a37f9 answered was refused.
+Some [still fail unnamed](N-rare-statements-fail-unnamed.md).

@@ -248,7 +248,10 @@ pub fn register_functions(registry: &mut dyn FunctionRegistry) -> datafusion::co
         max_function(),
         average_function().into(),
         Arc::new(dialect::ExactPercentile.into()),
-    ] {
+    ]
+    .into_iter()
+    .chain(dialect::statistics())
+    {
         registry.register_udaf(function)?;
     }
     Ok(())

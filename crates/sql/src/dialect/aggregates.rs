@@ -22,12 +22,10 @@ use datafusion::{
     physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr},
 };
 
-use super::array_agg::ArrayAgg;
+use super::{array_agg::ArrayAgg, statistics::is_statistic};
 
-#[rustfmt::skip]
-const SUBTRACTING: &[&str] = &[
-    "avg", "corr", "covar_pop", "covar_samp", "stddev", "stddev_pop", "sum", "var", "var_pop",
-];
+/// Those of `statistics` cannot subtract, and slide in the same way.
+const SUBTRACTING: &[&str] = &["avg", "stddev", "sum", "var"];
 
 /// Corrects the top of `expr`, whose types are coerced.
 pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
@@ -50,7 +48,7 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         }
         Expr::WindowFunction(call) => match &mut call.fun {
             WindowFunctionDefinition::AggregateUDF(function)
-                if SUBTRACTING.contains(&function.name())
+                if (SUBTRACTING.contains(&function.name()) || is_statistic(function.name()))
                     && !call.params.distinct
                     && !call.params.window_frame.is_ever_expanding()
                     && call.params.args[0].get_type(schema)?.is_floating() =>

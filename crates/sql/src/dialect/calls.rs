@@ -75,6 +75,11 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         ("array_remove", [list, item]) if has_items(list) => {
             expr = REMOVE_ALL.call([list.clone(), item.clone()]);
         }
+        // They overlook NULL lists if no row of a batch has an item on the right.
+        ("array_has_all" | "array_has_any", [left, right]) => {
+            let are_known = left.clone().is_not_null().and(right.clone().is_not_null());
+            expr = when(are_known, expr).end()?;
+        }
         ("array_replace", _) => call.func = array_replace_all_udf(),
         // They stop reading at what they look for, and so accept a text that is cut short.
         (name, [text, ..]) if crate::json::NAMES.contains(&name) => {
@@ -161,6 +166,20 @@ pub(super) fn shift(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
         }
     }
     Ok(Transformed::new_transformed(expr, is_changed))
+}
+
+/// `nullif` of a timestamp without a zone gives one without, whatever it is compared with. This too is
+/// for an expression whose types are not coerced yet.
+pub(super) fn keep_zoneless(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    if let Expr::ScalarFunction(call) = &mut expr
+        && let ("nullif", [value, other]) = (call.func.name(), &mut call.args[..])
+        && let Ok(DataType::Timestamp(_, None)) = value.get_type(schema)
+        && let Ok(DataType::Timestamp(unit, Some(_))) = other.get_type(schema)
+    {
+        *other = cast(std::mem::take(other), DataType::Timestamp(unit, None));
+        return Ok(Transformed::yes(expr));
+    }
+    Ok(Transformed::no(expr))
 }
 
 /// Its first argument if that is JSON. The second is NULL, which makes the result nullable.

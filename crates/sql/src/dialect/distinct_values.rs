@@ -20,7 +20,7 @@ use super::{frugal, keys::has_intervals, unsupported};
 const RIGHT: &[&str] = &[
     "approx_distinct", "array_agg", "avg", "bit_and", "bit_or", "bool_and", "bool_or", "count",
     "first_value", "last_value", "max", "median", "min", "percentile_cont", "string_agg", "sum",
-    "var", "var_pop",
+    "var",
 ];
 
 pub(super) fn correct(

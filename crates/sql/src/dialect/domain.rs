@@ -12,8 +12,13 @@
 //! | `ORDER BY ... LIMIT` | a filter on `row_number()` within each value |
 //! | a join | one that also matches the domain's columns |
 //!
-//! That reads the outer rows twice, so it is used only where `correlation` cannot do without.
+//! That reads the outer rows twice, so it is used only where `correlation` cannot do without, or
+//! where each outer row needs its own draws of `random()`.
 
+use arrow::{
+    array::{Array, ArrayRef, make_array},
+    datatypes::DataType,
+};
 use datafusion::{
     common::{
         Column, Result,
@@ -26,12 +31,14 @@ use datafusion::{
     logical_expr::{
         Aggregate, Distinct, Expr, ExprFunctionExt, ExprSchemable, FetchType, GroupingSet, Join,
         JoinType, Limit, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, binary_expr, ident,
-        lit, utils::conjunction, when,
+        lit, out_ref_col, utils::conjunction, when,
     },
 };
 
 use super::{
     correlation::{Decorrelated, USE_A_JOIN, bind, columns_of, with_sides},
+    function::Function,
+    nested::{holds, replaced, type_of},
     ordered_input::with_keys,
     recursion::reads_last_round,
     simplifier::rewrite_keeping_names,
@@ -40,13 +47,14 @@ use super::{
 };
 
 /// Each copy of `outer` must give the same rows. References to a query further out are left in the
-/// result's rows.
+/// result's rows. `number` is a column that tells equal rows of `outer` apart, if that is wanted.
 pub(super) fn decorrelate(
     subquery: &LogicalPlan,
     outer: &LogicalPlan,
+    number: Option<String>,
     names: &AliasGenerator,
 ) -> Result<Decorrelated> {
-    let references = references(subquery, outer)?;
+    let mut references = references(subquery, outer)?;
     if references.is_empty() {
         return Ok(Decorrelated {
             rows: subquery.clone(),
@@ -56,6 +64,7 @@ pub(super) fn decorrelate(
     if outer.exists(|node| Ok(reads_last_round(node)))? {
         return refuse("a LIMIT, window or aggregate that depends on a recursion's last round");
     }
+    references.extend(number.map(|it| out_ref_col(DataType::UInt64, Column::new_unqualified(it))));
     let keys: Vec<_> = references.iter().map(|_| names.next("__outer")).collect();
     let mut values = Vec::new();
     for (reference, key) in references.iter().zip(&keys) {
@@ -77,14 +86,51 @@ pub(super) fn decorrelate(
     })
 }
 
-/// A month equals 30 days, but a time plus each does not. So the domain holds an interval's bytes.
+/// A month equals 30 days, but a time plus each does not. Nor have `-0.0` and `0.0` one text. So the
+/// domain holds the bytes of such values.
 fn exactly(reference: &Expr, outer: &LogicalPlan) -> Result<Expr> {
-    Ok(
-        match intervals::are_within(&reference.get_type(outer.schema())?) {
-            true => SORTABLE.call([reference.clone()]),
-            false => reference.clone(),
-        },
-    )
+    let codecs = codecs(&reference.get_type(outer.schema())?);
+    Ok(codecs.fold(reference.clone(), |it, (encode, _)| encode.call([it])))
+}
+
+/// What turns parts of such a value into bytes, and back.
+fn codecs(of: &DataType) -> impl Iterator<Item = (Function, Function)> + use<> {
+    let intervals = intervals::are_within(of).then_some((SORTABLE, FROM_SORTABLE));
+    let floats = holds(of, DataType::is_floating).then_some((FLOAT_TO_BYTES, FLOAT_FROM_BYTES));
+    intervals.into_iter().chain(floats)
+}
+
+/// A float has the same buffers as bytes of its width.
+const FLOATS: [(DataType, DataType); 2] = [
+    (DataType::Float32, DataType::FixedSizeBinary(4)),
+    (DataType::Float64, DataType::FixedSizeBinary(8)),
+];
+
+pub(super) const FLOAT_TO_BYTES: Function = Function {
+    name: "float_to_bytes",
+    returns: |types| type_of(FLOAT_TO_BYTES, types),
+    kernel: |arguments| replaced(&arguments[0], DataType::is_floating, reinterpreted),
+};
+
+pub(super) const FLOAT_FROM_BYTES: Function = Function {
+    name: "float_from_bytes",
+    returns: |types| type_of(FLOAT_FROM_BYTES, types),
+    kernel: |arguments| {
+        let is_one = |it: &DataType| matches!(it, DataType::FixedSizeBinary(_));
+        replaced(&arguments[0], is_one, reinterpreted)
+    },
+};
+
+fn reinterpreted(values: &ArrayRef) -> Result<ArrayRef> {
+    let both_ways = FLOATS
+        .into_iter()
+        .flat_map(|(a, b)| [(a.clone(), b.clone()), (b, a)]);
+    let mut others = both_ways.filter(|it| it.0 == *values.data_type());
+    let Some((_, other)) = others.next() else {
+        return Ok(values.clone());
+    };
+    let data = values.to_data().into_builder().data_type(other);
+    Ok(make_array(data.align_buffers(true).build()?))
 }
 
 fn refuse<T>(construct: &str) -> Result<T> {
@@ -151,10 +197,11 @@ impl Domain<'_> {
     fn bind(&self, expr: Expr) -> Result<Expr> {
         let bound = expr.transform_down(|node| {
             Ok(match self.references.iter().position(|it| *it == node) {
-                Some(at) if intervals::are_within(&node.get_type(self.outer.schema())?) => {
-                    Transformed::yes(FROM_SORTABLE.call([ident(&self.keys[at])]))
+                Some(at) => {
+                    let codecs = codecs(&node.get_type(self.outer.schema())?);
+                    let key = ident(&self.keys[at]);
+                    Transformed::yes(codecs.fold(key, |it, (_, decode)| decode.call([it])))
                 }
-                Some(at) => Transformed::yes(ident(&self.keys[at])),
                 None => Transformed::no(node),
             })
         });

@@ -25,7 +25,7 @@
 //! | `nested_loops` | miscounts when a join without an equality spills | it spills only where that is right |
 //! | `grammar` | reads `^` as XOR, and binds some operators too tightly | PostgreSQL's operators |
 //! | `numbers` | has inexact literals, and cuts quotients off | they are exact, and rounded |
-//! | `calls`, `regexes`, `aggregates`, `percentiles` | has functions of PostgreSQL's names with other results | they are corrected or replaced |
+//! | `calls`, `regexes`, `aggregates`, `percentiles`, `statistics` | has functions of PostgreSQL's names with other results | they are corrected or replaced |
 //! | `array_agg` | measures all that it holds after each batch | it keeps a total |
 //! | `rows` | lets NULL equal NULL in `(a, b) = (c, d)` | they are compared field by field |
 //! | `outputs` | takes an input for the output of its name in `ORDER BY` | that output is hidden |
@@ -80,6 +80,7 @@ mod rules;
 mod samples;
 mod set_operations;
 mod simplifier;
+mod statistics;
 mod subqueries;
 mod syntax;
 mod table_arguments;
@@ -108,6 +109,7 @@ pub(super) use self::{
     relations::Relations,
     replay::{Replay, ReplayExec},
     rules::{cautious_rules, optimizer_rules, physical_rules},
+    statistics::statistics,
     syntax::restate,
     typed::TypedCorrections,
     with_queries::PlanOnce,
@@ -166,6 +168,8 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         casts::FLOAT_TO_TEXT,
         casts::ROUND_TO_EVEN,
         casts::UNORDERED,
+        domain::FLOAT_FROM_BYTES,
+        domain::FLOAT_TO_BYTES,
         keys::FLOAT_KEY,
         keys::NESTED_KEY,
         regexes::MATCH,

@@ -25,7 +25,7 @@ use datafusion::{
 
 use super::{
     dependencies::{self, ForgetDependencies},
-    equivalences::ForgetEquivalences,
+    equivalences::{ForgetEquivalences, ForgetExec},
     frugal::{self, DistinctBySorting},
     nested_loops::{GuardNestedLoops, SplitFullJoins},
     samples,
@@ -183,9 +183,11 @@ fn limit_after_sort(step: &Step) -> Result<Option<Step>> {
 /// partitions, and may then gather them in any order. So they stay in one.
 fn keep_order(step: &Step) -> Result<Option<Step>> {
     fn is_sorted(step: &Step) -> bool {
+        // The one above a window keeps the order, though it promises nothing.
+        let keeps = step.maintains_input_order() == [true] || step.is::<ForgetExec>();
         step.is::<SortExec>()
             || step.is::<SortPreservingMergeExec>()
-            || step.maintains_input_order() == [true] && is_sorted(step.children()[0])
+            || keeps && is_sorted(step.children()[0])
     }
     let dealer = step.downcast_ref::<RepartitionExec>();
     let dealer = dealer.filter(|it| matches!(it.partitioning(), Partitioning::RoundRobinBatch(_)));

@@ -24,6 +24,7 @@ use datafusion::{
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     functions_aggregate::expr_fn::{bool_or, count, first_value},
+    functions_window::expr_fn::row_number,
     logical_expr::{
         Aggregate, Expr, FetchType, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
         SkipType, binary_expr,
@@ -219,7 +220,7 @@ fn within_join(join: &Join, names: &AliasGenerator) -> Result<LogicalPlan> {
     if let Some(lateral) = lateral_of(&right) {
         let Decorrelated { rows, conditions } = left.decorrelate(&lateral?)?;
         for condition in conditions {
-            on.push(bind(condition, join.left.schema())?);
+            on.push(bind(condition, left.rows.schema())?);
         }
         right = rows;
     }
@@ -313,16 +314,26 @@ impl<'a> Outer<'a> {
     }
 
     fn decorrelate(&mut self, subquery: &LogicalPlan) -> Result<Decorrelated> {
+        if draws_for_each_row(subquery)? {
+            return self.by_domain(subquery);
+        }
         decorrelate(subquery, self.names).or_else(|_| self.by_domain(subquery))
     }
 
     fn by_domain(&mut self, subquery: &LogicalPlan) -> Result<Decorrelated> {
+        // Rows with equal values would share one draw. So each row's number goes into the domain.
+        let number = draws_for_each_row(subquery)?.then(|| self.names.next("__row"));
+        if let Some(number) = &number {
+            let rows = LogicalPlanBuilder::from(self.rows.clone());
+            self.rows = rows.window([row_number().alias(number)])?.build()?;
+            self.source = None;
+        }
         if self.source.is_none() {
             check_size(&self.rows)?;
             self.rows = settled(&self.rows)?;
         }
         let source = self.source.get_or_insert_with(|| self.rows.clone());
-        domain::decorrelate(subquery, source, self.names)
+        domain::decorrelate(subquery, source, number, self.names)
     }
 
     fn can_evaluate(&self, expr: &Expr) -> bool {
@@ -593,7 +604,7 @@ impl<'a> Outer<'a> {
         };
         let names = self.names;
         let grouped = |it: Decorrelated| it.aggregate(vec![], aggregate.aggr_expr.clone(), names);
-        let groups = match below.contains_outer_reference() {
+        let groups = match below.contains_outer_reference() || draws_for_each_row(below)? {
             true => self.by_domain(below)?,
             false => (decorrelate(&aggregate.input, names).and_then(grouped))
                 .or_else(|_| self.by_domain(&aggregate.input).and_then(grouped))?,
@@ -608,6 +619,18 @@ impl<'a> Outer<'a> {
         self.join(groups, JoinType::Left)?;
         Ok(value)
     }
+}
+
+/// Whether it is correlated and calls `random()` or the like, other than in rows that are recorded.
+fn draws_for_each_row(subquery: &LogicalPlan) -> Result<bool> {
+    let stop_at_a_draw = |node: &LogicalPlan| {
+        Ok(match node {
+            LogicalPlan::Extension(_) => TreeNodeRecursion::Jump,
+            _ if node.expressions().iter().any(Expr::is_volatile) => TreeNodeRecursion::Stop,
+            _ => TreeNodeRecursion::Continue,
+        })
+    };
+    Ok(subquery.apply(stop_at_a_draw)? == TreeNodeRecursion::Stop && is_correlated(subquery))
 }
 
 fn check_size(subquery: &LogicalPlan) -> Result<()> {

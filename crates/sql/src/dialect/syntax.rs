@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr,
     Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
     Interval, ObjectName, Statement, Subscript, TableFactor, TimezoneInfo, UnaryOperator, Value,
-    VisitMut, VisitorMut, visit_expressions,
+    VisitMut, VisitorMut, visit_expressions, visit_expressions_mut,
 };
 
 use super::{
@@ -36,6 +36,15 @@ const WITH_COUNTS: &[&str] = &[
 
 pub(crate) fn restate(statement: &mut Statement) {
     let _ = statement.visit(&mut Restate);
+    // The items of `ARRAY[...]` are planned without the queries around them. Arguments are not.
+    let _ = visit_expressions_mut(statement, |expr| {
+        if let Expr::Array(list) = expr
+            && !list.elem.iter().all(|it| matches!(it, Expr::Value(_)))
+        {
+            *expr = call("make_array", std::mem::take(&mut list.elem));
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }
 
 struct Restate;
@@ -204,7 +213,6 @@ fn restate_top(expr: &mut Expr) {
                 (name, [_, counts @ ..]) if WITH_COUNTS.contains(&name) => {
                     counts.iter_mut().for_each(|it| whole_fields(it));
                 }
-                ("regr_r2", _) => *expr = with_level_fit(function),
                 // An empty list has no dimensions.
                 ("array_length", [_, _]) => *expr = call("nullif", [signed(take(expr)), number(0)]),
                 (name, _) if UNSIGNED.contains(&name) => *expr = signed(take(expr)),
@@ -235,30 +243,6 @@ fn whole_fields(argument: &mut Expr) {
 fn is_field(expr: &Expr) -> bool {
     matches!(expr, Expr::Extract { .. })
         || matches!(expr, Expr::Function(it) if it.name.to_string().eq_ignore_ascii_case("date_part"))
-}
-
-/// A level line fits perfectly, where DataFusion's `regr_r2` gives NULL.
-fn with_level_fit(written: &Function) -> Expr {
-    let test = |name: &str, op| {
-        let name = ObjectName::from(vec![Ident::new(name)]);
-        let left = Expr::Function(Function {
-            name,
-            ..written.clone()
-        })
-        .into();
-        Box::new(Expr::BinaryOp {
-            left,
-            op,
-            right: number(0).into(),
-        })
-    };
-    let is_level = Expr::BinaryOp {
-        left: test("regr_sxx", BinaryOperator::Gt),
-        op: BinaryOperator::And,
-        right: test("regr_syy", BinaryOperator::Eq),
-    };
-    let one_if_level = call("nullif", [signed(is_level), number(0)]);
-    call("coalesce", [one_if_level, Expr::Function(written.clone())])
 }
 
 /// Clocks that are put back show an hour twice. So a unit shorter than a day keeps the time's offset.

@@ -20,6 +20,7 @@ type Correction = fn(Expr, &DFSchema) -> Result<Transformed<Expr>>;
 
 const BEFORE_COERCION: &[Correction] = &[
     calls::shift,
+    calls::keep_zoneless,
     casts::quoted_results,
     keys::order_windows,
     numbers::widen_averages,

@@ -5,7 +5,7 @@
 //! kernel lacks that (before 5.13, or on another system), the worker runs unconfined.
 //!
 //! A seccomp filter may kill a process for a call that it does not list. So under any filter, a
-//! throwaway child makes the calls first. If it dies, the worker runs unconfined too.
+//! throwaway child makes the calls first. If the filter kills it, the worker runs unconfined too.
 
 #[cfg(target_os = "linux")]
 use std::fs::File;
@@ -22,7 +22,7 @@ pub(super) fn confine(dir: Option<&Path>) -> io::Result<()> {
     restrict(dir.as_ref())
 }
 
-/// Whether a child process lives through [`restrict`].
+/// Whether the filter lets a child process live through [`restrict`].
 #[cfg(target_os = "linux")]
 #[expect(unsafe_code, reason = "a fork is unsafe")]
 fn is_survived(dir: Option<&File>) -> io::Result<bool> {
@@ -40,7 +40,10 @@ fn is_survived(dir: Option<&File>) -> io::Result<bool> {
                 nix::libc::_exit(restrict(dir).is_err().into())
             }
             ForkResult::Parent { child } => {
-                Ok(matches!(waitpid(child, None)?, WaitStatus::Exited(..)))
+                // A filter kills with SIGSYS. Any other death, as for lack of memory, lifts no limit.
+                Ok(
+                    !matches!(waitpid(child, None)?, WaitStatus::Signaled(_, signal, _) if signal as i32 == nix::libc::SIGSYS),
+                )
             }
         }
     }

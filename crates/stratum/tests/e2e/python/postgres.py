@@ -140,8 +140,10 @@ def main(url, seed, count):
     session.trust_env = False
     names = session.post(f"{url}/api/v1/sql", json={"sql": "SELECT routine_name FROM information_schema.routines", "timeout_ms": 300_000}).json()["rows"]
     with postgres(programs) as psql:
-        forms = set(postgres_catalog.forms(run(psql, [postgres_catalog.SIGNATURES]), {name for name, in names}))
-        cases = [*postgres_cases.cases(seed, count), *postgres_cases.expressions(sorted(forms), seed, max(1, count // 10))]
+        cases = list(postgres_cases.cases(seed, count))
+        # A form that was also written by hand is held to the stricter rule.
+        forms = set(postgres_catalog.forms(run(psql, [postgres_catalog.SIGNATURES]), {name for name, in names})) - {case.form for case in cases}
+        cases += postgres_cases.expressions(sorted(forms), seed, max(1, count // 10))
         lines = run(psql, [*definitions(tables), *(question(case.sql) for case in cases)])
     answers = [rows_of(line) for line in lines.split("\n")[:-1]]
     with ThreadPoolExecutor(3) as pool:

@@ -20,7 +20,7 @@ UNION SELECT concat_ws(';', 'o', oprname, oprresult::regtype, nullif(oprleft, 0)
 """
 # Each of these has a form of its own in `postgres_cases`, with arguments that suit it, or differs as `docs/interface.md` says.
 ELSEWHERE = {"array_dims", "make_date", "round", "to_char", "to_date", "to_timestamp", "date_part", "date_trunc", "timezone", "repeat", "lpad", "rpad"}
-# They are floats here, so they get moderate values, and are rounded. For infinities, see `non_finite.slt`.
+# They are floats here, so they get moderate values, and are rounded. Rounding would refuse an infinity, so with odd values they are not.
 STATISTICS = ("avg", "corr", "covar_", "regr_", "stddev", "var")
 
 
@@ -47,10 +47,10 @@ def forms(signatures, names):
                 yield portable(f"({' '.join([*operands[:-1], name, operands[-1]])})", result)
             elif kind == "f":
                 yield portable(f"{name}({', '.join(operands)})", result)
-            elif not (name.startswith(STATISTICS) and {"bigint", "huge", "odd"} & {*choice}):
+            elif not (name.startswith(STATISTICS) and {"bigint", "huge"} & {*choice}):
                 columns, rows = ", ".join("xy"[: len(types)]), ", ".join([f"({', '.join(operands)})"] * 3)
                 for call in [f"{name}({columns})"] + [f"{name}(DISTINCT x)"] * (len(types) == 1 and name != "array_agg"):
-                    call = rounded(call, 6) if name.startswith(STATISTICS) and result != "interval" else call
+                    call = rounded(call, 6) if name.startswith(STATISTICS) and result != "interval" and "odd" not in choice else call
                     yield f"{portable(call, result)} FROM (VALUES {rows}) AS v({columns})"
     for values, type in itertools.product(sorted({name for some in VALUES.values() for name in some} - {"list"}), TYPES):
         yield portable(f"CAST({{{values}}} AS {type})", type)

@@ -184,4 +184,6 @@ fn assert_few_are_refused(tally: &BTreeMap<String, u64>) {
         tally["agreed"] * 2 > all && refused * 25 < all,
         "{refused} of {all}"
     );
+    // Only forced spills may give this, where an operator has nothing to spill.
+    assert!(tally.get("out of memory").unwrap_or(&0) * 10 < all);
 }

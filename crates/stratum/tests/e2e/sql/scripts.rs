@@ -160,31 +160,22 @@ scripts!(
     json,
     keys,
     levels,
+    null_lists,
     nulls,
     optimizer,
+    outer_items,
     overflow,
     refusals,
     regrouping,
     samples,
+    statistics,
     subqueries,
     times,
     tokens
 );
 
 #[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_a_statistic_of_an_infinity_may_not_be_nan() {
-    run("non_finite").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_a_list_contains_one_that_is_null() {
-    run("null_lists").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "No field named")]
-async fn known_issue_a_list_cannot_hold_an_outer_column() {
-    run("outer_items").await;
+#[should_panic(expected = "status 400")]
+async fn known_issue_a_date_plus_a_number_cannot_be_rolled_up() {
+    run("rollup_keys").await;
 }

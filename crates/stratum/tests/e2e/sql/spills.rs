@@ -80,9 +80,16 @@ async fn the_joins_of_the_frugal_plan_are_right() {
 #[tokio::test]
 async fn a_long_subquery_keeps_its_order_under_a_filter() {
     let sorted = "(SELECT value FROM range(60000) ORDER BY 1 DESC LIMIT 50000) AS t";
-    let sql = format!("SELECT value FROM {sorted} WHERE value % {FORCES_FRUGAL} = 0");
+    let numbered = format!("(SELECT value, row_number() OVER () AS n FROM {sorted}) AS u");
     let expected = Vec::from_iter((10_000..60_000).step_by(2).rev().map(|it| [it]));
-    assert!(rows(&Bed::single().await, &sql).await == json!(expected));
+    let bed = Bed::single().await;
+    for filtered in [
+        format!("{sorted} WHERE value"),
+        format!("{numbered} WHERE n"),
+    ] {
+        let sql = format!("SELECT value FROM {filtered} % {FORCES_FRUGAL} = 0");
+        assert!(rows(&bed, &sql).await == json!(expected), "{sql}");
+    }
 }
 
 /// For the scripts: every other query is put to the plan for little memory too.
