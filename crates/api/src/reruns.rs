@@ -71,11 +71,10 @@ impl Reruns {
         loop {
             let outcome = attempt(meter.clone()).await;
             drop(room.take());
-            let was = |reason: Stopped| {
-                (outcome.as_ref()).is_err_and(|it| *it == QueryError::from(reason).into())
-            };
-            let may_fit =
-                was(Stopped::Crowded) || was(Stopped::TooLarge) && meter.could_be_frugal();
+            let may_fit = outcome.as_ref().is_err_and(|failure| {
+                let was = |reason: Stopped| *failure == QueryError::from(reason).into();
+                was(Stopped::Crowded) || was(Stopped::TooLarge) && meter.could_be_frugal()
+            });
             if !may_fit || time_left() < 4 * pause {
                 return outcome;
             }
