@@ -4,6 +4,9 @@
 //! The bucket's replies are dated. So whenever the date has gained on this machine's clocks, the
 //! machine may have been frozen. The bucket's clock may also just have been set, which costs a
 //! leader one more read of its lease.
+//!
+//! That needs a recent date to compare with, since clocks drift. A leader has one from each read of
+//! its lease, and passes it on to its followers in its heartbeats.
 
 use std::time::Duration;
 
@@ -42,6 +45,11 @@ impl Freezes {
             let earlier = noticed.map_or(Duration::ZERO, |(_, length)| length);
             *noticed = Some((now, earlier.saturating_add(frozen)));
         }
+    }
+
+    /// Measures from a `date` that the leader gave when it was `asked`, in place of any earlier one.
+    pub fn measure_from(&self, date: Nanos, asked: Instant) {
+        *self.best.lock() = Some((date, asked));
     }
 
     /// It may be far too much.

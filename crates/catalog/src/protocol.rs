@@ -191,6 +191,8 @@ pub struct Heartbeat {
     pub jumped: Nanos,
     /// The epoch of the leader that answers.
     pub term: u64,
+    /// The bucket's time by the dates of its replies, or 0. See `freezes`.
+    pub date: Nanos,
 }
 // Field 8 said whether single records got ids.
 message!(Heartbeat {
@@ -213,6 +215,7 @@ message!(Heartbeat {
     31 jumped,
     32 is_merely_slow,
     50 term,
+    51 date,
 });
 
 #[derive(Clone, Debug)]

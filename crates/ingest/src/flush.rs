@@ -5,6 +5,7 @@
 //!    mostly stored.
 //! 2. Encode the rows that are not stored yet, and upload the file. It names their ids, and any
 //!    file of the batch that was refused, in case the catalog is ever lost.
+//!    Meanwhile the leader confirms the time, if any request relies on it (`time_check`).
 //! 3. Commit the file with the new ids, or the ids alone if no row is left. Then answer.
 //!
 //! A client that has hung up, or has been refused, will probably send its request again. If that has
@@ -33,6 +34,7 @@ use tracing::{Instrument, Span};
 
 use crate::{
     Ack, WriteError, copies::Promise, cpu_pool::CpuPool, intake::Request, pressure::Pressure,
+    time_check::TimeCheck,
 };
 
 /// No round begins later than this: by then clients have given up, and will send their requests
@@ -178,7 +180,8 @@ impl Flusher {
             .filter(|is_kept| !**is_kept)
             .count();
         let ids = FileIds::of(&identities(&members), &selection, Some(object.began));
-        let outcome = match self
+        let time_check = TimeCheck::begin(&self.catalog, members.iter().map(|it| &it.request));
+        let entry = match self
             .encode(
                 &object.tenant,
                 &members,
@@ -189,21 +192,30 @@ impl Flusher {
             .await
         {
             Ok(Some(file)) => match self.upload(object, file).await {
-                Ok(entry) => self.commit(entry, flush, &members, selection.ids).await,
-                Err(error) => Err(error),
+                Ok(entry) => Some(entry),
+                Err(error) => return refuse(members, error),
             },
-            Ok(None) => self
-                .catalog
-                .commit_ids(selection.ids)
-                .await
-                .map_err(WriteError::unavailable),
+            Ok(None) => None,
             // Should one request break the encoder or outgrow its memory, halving finds it and spares the others.
             Err(_) if members.len() > 1 => {
                 return flush
                     .groups
                     .extend([members.split_off(members.len() / 2), members]);
             }
-            Err(error) => Err(error),
+            Err(error) => return refuse(members, error),
+        };
+        if let Some(time_check) = time_check {
+            let (refusal, applies) = time_check.verdict().await;
+            let mistimed = Vec::from_iter(members.extract_if(.., |it| applies(&it.request)));
+            if !mistimed.is_empty() {
+                refuse(mistimed, refusal);
+                entry.into_iter().for_each(|it| discard(flush, it.object));
+                return flush.groups.push(members);
+            }
+        }
+        let outcome = match entry {
+            Some(entry) => self.commit(entry, flush, &members, selection.ids).await,
+            None => (self.catalog.commit_ids(selection.ids).await).map_err(WriteError::unavailable),
         };
         match outcome {
             Ok(CommitOutcome::Committed(committed)) => {

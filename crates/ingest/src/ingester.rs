@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::{Either, ready};
+use futures::future::Either;
 use stratum_catalog::Catalog;
 use stratum_dedup::IdentityBuilder;
 use stratum_model::{DAY, Signal, Tenant, nanos};
@@ -22,6 +22,7 @@ use crate::{
     linger::Linger,
     memory::Budget,
     pressure::Pressure,
+    time_check::TimeCheck,
 };
 
 /// About 80,000 records, which take a tenth of a second to encode. More would lengthen the wait for
@@ -131,7 +132,7 @@ impl Ingester {
                     .instrument(span!("decode"))
                     .await?;
                 Ok::<_, WriteError>(match Ack::for_nothing_to_store(&request) {
-                    Some(ack) => Either::Left(ready(Ok(ack))),
+                    Some(ack) => Either::Left(ingester.ack_without_a_flush(request, ack)),
                     None => Either::Right(ingester.submit(envelope.tenant, request).wait()),
                 })
             }
@@ -201,6 +202,16 @@ impl Ingester {
         metrics::counter!("stratum_ingest_doubtful_records_total")
             .increment(request.identity.doubtful_rows.into());
         Ok(request)
+    }
+
+    async fn ack_without_a_flush(self, request: Request, ack: Ack) -> Result<Ack, WriteError> {
+        if let Some(time_check) = TimeCheck::begin(&self.batcher.flusher.catalog, [&request]) {
+            let (refusal, applies) = time_check.verdict().await;
+            if applies(&request) {
+                return Err(refusal);
+            }
+        }
+        Ok(ack)
     }
 
     fn submit(&self, tenant: Tenant, request: Request) -> PendingAnswer {

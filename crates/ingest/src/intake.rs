@@ -46,6 +46,9 @@ pub(crate) struct Request {
     pub rejections: Rejections,
     /// None of them is empty.
     pub parts: Vec<Rows>,
+    /// The clock by which it was decoded, if that stamped a log or found a record too new. Either is
+    /// wrong if the clock was behind.
+    pub relies_on: Option<Clock>,
     _memory: Reservation,
 }
 
@@ -143,6 +146,8 @@ impl Intake {
             part_bytes,
             rejections,
             mut memory,
+            clock,
+            unstamped_logs,
             ..
         } = self;
         let identity = identity.finish().map_err(too_many_ids)?;
@@ -150,11 +155,13 @@ impl Intake {
         let bytes = ((part_bytes + identity.memory_bytes()) * FLUSH_FACTOR).min(memory.bytes_max());
         memory.expect(0);
         resize_blocking(&mut memory, bytes)?;
+        let is_relied_on = unstamped_logs > 0 || rejections.count(Rejection::TooNew) > 0;
         Ok(Request {
             signal,
             identity,
             rejections,
             parts,
+            relies_on: is_relied_on.then_some(clock),
             _memory: memory,
         })
     }
@@ -261,6 +268,7 @@ mod tests {
             newest_accepted: 101 * DAY,
             corroborated: 100 * DAY,
             jumped: 0,
+            at: tokio::time::Instant::now(),
         };
         let check = |time, expected| assert_eq!(judge(stated(time).unwrap(), &clock), expected);
         check(70 * DAY - 1, Err(Rejection::TooOld));

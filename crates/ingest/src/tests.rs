@@ -335,6 +335,52 @@ async fn rows_without_an_identity_are_not_committed_by_a_leader_that_comes_after
     assert_eq!(cluster.stored().await.1, 2);
 }
 
+#[tokio::test]
+async fn what_was_decoded_by_a_frozen_clock_is_refused_and_spares_the_rest_of_its_batch() {
+    let cluster = Cluster::new().await;
+    let (clock, now) = (cluster.catalog.clock().unwrap(), cluster.now);
+    let frozen = Clock {
+        now: clock.now - 2 * DAY,
+        newest_accepted: clock.newest_accepted - 2 * DAY,
+        ..clock
+    };
+    let (stamped, too_new) = ([0, now - 3 * DAY], [now, now - 4 * DAY]);
+    let (members, replies): (Vec<_>, Vec<_>) = [
+        cluster.member_at(frozen, &stamped),
+        cluster.member_at(frozen, &too_new),
+        cluster.member_at(frozen, &[now - 5 * DAY]),
+        cluster.member_at(clock, &[0]),
+    ]
+    .into_iter()
+    .unzip();
+    cluster.flusher().flush(&Tenant::default(), members).await;
+    let answers = join_all(replies.into_iter().map(PendingAnswer::wait)).await;
+    let refused = |it| matches!(it, &Err(WriteError::Unavailable(_)));
+    assert_eq!(
+        Vec::from_iter(answers.iter().map(refused)),
+        [true, true, false, false]
+    );
+    assert_eq!(cluster.stored().await, (1, 2));
+
+    let ingester = cluster.ingester(Duration::ZERO);
+    for times in [stamped, too_new] {
+        let ack = write(&ingester, "a", &times).await.unwrap();
+        assert_eq!(ack.rejections().total(), 0);
+    }
+    assert_eq!(cluster.stored().await, (3, 6));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_request_is_rejected_as_too_new_by_a_time_that_cannot_be_confirmed() {
+    let cluster = Cluster::new().await;
+    let ingester = cluster.ingester(Duration::ZERO);
+    cluster.catalog_bucket.fail_under(Some(("", Fault::Error)));
+    let too_old = write(&ingester, "a", &[cluster.now - 31 * DAY]).await;
+    assert_eq!(too_old.unwrap().rejections().total(), 1);
+    let too_new = write(&ingester, "a", &[cluster.now + 2 * DAY]).await;
+    assert!(matches!(too_new, Err(WriteError::Unavailable(_))));
+}
+
 /// The node cannot tell this from a program that logs the line twice.
 #[tokio::test]
 #[should_panic(expected = "the line is stored once")]

@@ -3,14 +3,15 @@
 //! The cluster may have two times and not know which is right: see `state::cluster_clock`. A record
 //! is turned away for good only if it is out of range by both.
 
-use std::time::Duration;
-
 use stratum_model::{DAY, Nanos, SECOND, nanos};
+use tokio::time::Instant;
 
 use crate::{protocol::Heartbeat, state::DISAGREEMENT_MIN};
 
 /// While the two times disagree, the true one may be later than either.
 const FUTURE_IN_DOUBT: Nanos = 365 * DAY;
+/// More than two readings of the bucket's clock differ by, with a slow call to the leader.
+const LAG_MAX: Nanos = 5 * SECOND;
 
 /// The leader's last word on the time, carried on by this node's monotonic clock.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +32,8 @@ pub struct Clock {
     pub corroborated: Nanos,
     /// How far the bucket's clock has been seen to jump since then.
     pub jumped: Nanos,
+    /// When it said all that, by this node's monotonic clock.
+    pub at: Instant,
 }
 
 /// What `now` means in a query.
@@ -46,7 +49,9 @@ pub struct Now {
 }
 
 impl Clock {
-    pub(super) fn after(heartbeat: &Heartbeat, elapsed: Duration) -> Self {
+    /// Of a heartbeat that is taken to have been true `then`.
+    pub(super) fn carried_on(heartbeat: &Heartbeat, then: Instant, at: Instant) -> Self {
+        let elapsed = at.saturating_duration_since(then);
         let [now, earliest, corroborated] =
             [heartbeat.now, heartbeat.earliest, heartbeat.corroborated]
                 .map(|time| time.saturating_add(nanos(elapsed)));
@@ -69,7 +74,15 @@ impl Clock {
             newest_accepted: now.saturating_add(if is_in_doubt { FUTURE_IN_DOUBT } else { DAY }),
             corroborated,
             jumped: heartbeat.jumped,
+            at,
         }
+    }
+
+    /// Whether more time has passed between the two than the monotonic clock has counted, as it does
+    /// in a frozen machine.
+    pub fn lags_behind(&self, later: &Self) -> bool {
+        let counted = nanos(later.at.saturating_duration_since(self.at));
+        later.now.saturating_sub(self.now).saturating_sub(counted) > LAG_MAX
     }
 
     /// What `now` means in a query, on a node whose own clock says `wall_clock`.

@@ -8,7 +8,10 @@ use stratum_store::Store;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::clock::{Clock, Now};
+use super::{
+    clock::{Clock, Now},
+    writing::{ATTEMPT_TIMEOUT, DEADLINE},
+};
 use crate::{
     config::Config,
     error::{CatalogError, Result},
@@ -183,6 +186,22 @@ impl Catalog {
         Ok(self.carry_on(node::heard_since_waking(&self.link).await?))
     }
 
+    /// The time by a request to the bucket that leaves after this call, so it is right even if this
+    /// machine or the leader's was frozen with all its clocks. It waits for a leader as a commit does.
+    pub async fn confirmed_clock(&self) -> Result<Clock> {
+        let host = &self.link.around.host;
+        let began = host.now();
+        loop {
+            match node::heard_afresh(&self.link, ATTEMPT_TIMEOUT).await {
+                Ok(it) => return Ok(Clock::carried_on(&it.heartbeat, it.asked, it.asked)),
+                Err(error) if host.since(began) >= DEADLINE || self.stop.is_cancelled() => {
+                    return Err(error);
+                }
+                Err(_) => self.link.pause().await,
+            }
+        }
+    }
+
     /// What `now` means in a query on this node.
     pub async fn now_for_query(&self) -> Result<Now> {
         Ok(self.now_by(self.current_clock().await?))
@@ -194,10 +213,8 @@ impl Catalog {
     }
 
     fn carry_on(&self, heard: Heard) -> Clock {
-        Clock::after(
-            &heard.heartbeat,
-            self.link.around.host.since(heard.answered),
-        )
+        let now = self.link.around.host.now();
+        Clock::carried_on(&heard.heartbeat, heard.answered, now)
     }
 
     /// The current snapshot, or an earlier one again. If the leader cannot be reached, the current

@@ -17,10 +17,10 @@ use crate::{
 };
 
 /// Outlasts a takeover several times over.
-const DEADLINE: Duration = Duration::from_secs(20);
+pub(super) const DEADLINE: Duration = Duration::from_secs(20);
 /// In case a request or its reply is lost without a sign. A change of leader ends an attempt
 /// sooner.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
+pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Proof that a commit is durable. Only this module makes one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

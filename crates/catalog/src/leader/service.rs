@@ -227,6 +227,7 @@ impl Leader {
     }
 
     fn heartbeat(&self, state: &State) -> Heartbeat {
+        let host = &self.around.host;
         let stored = Heartbeat::of(state, self.clocks.bucket_now(), self.clocks.uptime());
         Heartbeat {
             earliest: stored.earliest.min(self.clocks.time_for_expiry()),
@@ -234,6 +235,7 @@ impl Leader {
             commits_per_second: self.commits.lock().per_second(self.clocks.uptime()),
             holder: self.leadership.holder,
             term: self.epochs.own_id,
+            date: host.freezes().bucket_time(host.now()).unwrap_or(0),
             is_read_only: self.leadership.is_read_only(),
             is_merely_slow: self.leadership.is_merely_slow(),
             peers_digest: self.membership.lock().peers_digest,
@@ -264,6 +266,7 @@ impl Heartbeat {
             commits_per_second: 0.0,
             holder: 0,
             term: 0,
+            date: 0,
             is_read_only: false,
             is_merely_slow: false,
             peers_digest: 0,

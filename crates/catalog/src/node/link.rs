@@ -356,8 +356,16 @@ impl Link {
     }
 
     pub async fn heartbeat(&self, timeout: Duration) -> Result<Heard> {
+        self.ask_for_heartbeat(&Request::Heartbeat, timeout).await
+    }
+
+    pub(super) async fn ask_for_heartbeat(
+        &self,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Heard> {
         let asked = self.around.host.now();
-        match self.call(&Request::Heartbeat, timeout).await? {
+        match self.call(request, timeout).await? {
             Reply::Heartbeat(heartbeat, _) => Ok(self.hear(heartbeat, asked)),
             _ => Err(Self::misunderstood()),
         }
@@ -388,11 +396,14 @@ impl Link {
     /// that.
     pub(super) fn confirm(&self, heard: Heard) {
         if self.around.replica.version() >= Some(heard.heartbeat.version) {
+            let date = Some(heard.heartbeat.date).filter(|date| *date != 0 && !self.leads());
             self.contact.update(|contact| {
-                contact.confirmed = contact
-                    .confirmed
-                    .filter(|known| known.asked > heard.asked)
-                    .or(Some(heard));
+                if contact.confirmed.is_none_or(|it| it.asked <= heard.asked) {
+                    contact.confirmed = Some(heard);
+                    if let Some(date) = date {
+                        self.around.host.freezes().measure_from(date, heard.asked);
+                    }
+                }
             });
         }
     }

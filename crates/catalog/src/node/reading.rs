@@ -25,7 +25,7 @@ use crate::{
     election::look_for_freeze,
     error::{CatalogError, Result},
     leader::SUSPENSION_IGNORED,
-    protocol::{Reply, Request},
+    protocol::Request,
     state::{Snapshot, State},
     world::within,
 };
@@ -189,7 +189,6 @@ async fn wait_for_date(link: &Link) {
 
 /// Fails unless the leader that was `heard` finds that it still has the lease.
 async fn confirm(link: &Link, heard: Heard) -> Result<()> {
-    let asked = link.around.host.now();
     // A slow bucket is waited for, but not a leader that has fallen silent.
     let silence = async {
         loop {
@@ -199,14 +198,10 @@ async fn confirm(link: &Link, heard: Heard) -> Result<()> {
     };
     let reply = tokio::select! {
         biased;
-        reply = link.call(&Request::Confirm, CONFIRM_TIMEOUT) => reply,
+        reply = link.ask_for_heartbeat(&Request::Confirm, CONFIRM_TIMEOUT) => reply,
         error = silence => error,
     };
-    let Reply::Heartbeat(heartbeat, _) = reply? else {
-        return Err(Link::misunderstood());
-    };
-    link.hear(heartbeat, asked);
-    if heartbeat.term != heard.heartbeat.term {
+    if reply?.heartbeat.term != heard.heartbeat.term {
         return Err(CatalogError::unavailable("the leader is changing"));
     }
     Ok(())
@@ -236,6 +231,17 @@ pub async fn heard_since_waking(link: &Link) -> Result<Heard> {
     };
     let patience = OUTAGE_AFTER.saturating_sub(failing_for.unwrap_or_default());
     within(patience, "asking the leader for the time", wait).await
+}
+
+/// A heartbeat whose time rests on no clock of this node or of the leader: the leader has read its
+/// lease for it, and so the bucket's date. It makes one attempt.
+pub async fn heard_afresh(link: &Link, timeout: Duration) -> Result<Heard> {
+    let latest = link.contact.read(|contact| contact.latest);
+    // A leader of an earlier release names no term, and does not know the request.
+    if latest.is_none_or(|it| it.heartbeat.term == 0) {
+        return link.heartbeat(timeout).await;
+    }
+    link.ask_for_heartbeat(&Request::Confirm, timeout).await
 }
 
 async fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Version) -> Result<()> {

@@ -12,6 +12,7 @@ use super::{
     cluster::{Cluster, Role},
     faults::put_to_work,
     scenarios::{INGEST, LEADER, QUERY, STANDBY, check, check_with, seconds, soon_collected},
+    sickness::slow_down,
     universe::Place,
 };
 use crate::Settings;
@@ -246,16 +247,77 @@ fn a_frozen_leader_that_reaches_the_bucket_keeps_the_stale_limit() {
     check(50, |cluster| query_a_frozen_leader(cluster, Duration::ZERO));
 }
 
+async fn query_a_frozen_follower(cluster: Cluster) {
+    let frozen = cluster.member(QUERY);
+    frozen.process.pause();
+    cluster.member(LEADER).process.kill();
+    cluster.expect_service(INGEST, seconds(12)).await;
+    sleep(seconds(70)).await;
+    frozen.process.resume(true);
+    frozen.worker.query().await.unwrap();
+}
+
 #[test]
 fn a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit() {
-    check(50, |cluster| async move {
-        let frozen = cluster.member(QUERY);
-        frozen.process.pause();
-        cluster.member(LEADER).process.kill();
+    check(50, query_a_frozen_follower);
+}
+
+/// It has had no cause to read the lease for so long that its clock could have drifted by as much.
+#[test]
+fn a_frozen_follower_that_had_long_been_in_touch_keeps_the_stale_limit() {
+    check(10, |cluster| async move {
+        sleep(seconds(3600)).await;
+        query_a_frozen_follower(cluster).await;
+    });
+}
+
+#[test]
+fn a_follower_that_was_frozen_with_its_leader_keeps_the_stale_limit() {
+    check(100, |cluster| async move {
+        let frozen = [LEADER, QUERY].map(|node| cluster.member(node));
+        frozen.iter().for_each(|node| node.process.pause());
         cluster.expect_service(INGEST, seconds(12)).await;
         sleep(seconds(70)).await;
-        frozen.process.resume(true);
-        frozen.worker.query().await.unwrap();
+        frozen.iter().for_each(|node| node.process.resume(true));
+        cluster.member(QUERY).worker.query().await.unwrap();
+    });
+}
+
+/// To a node that has not read the lease since, that looks like a freeze.
+#[test]
+fn an_earlier_jump_of_the_buckets_clock_costs_no_stale_answer() {
+    check(10, |cluster| async move {
+        let node = cluster.member(QUERY);
+        cluster.member(STANDBY).process.kill();
+        cluster.universe.stored.lock().clock_shift = 70 * SECOND;
+        sleep(seconds(120)).await;
+        cluster.member(LEADER).process.kill();
+        sleep(seconds(1)).await;
+        assert_eq!(node.worker.query().await, Ok(true));
+    });
+}
+
+/// The wait for the date is brief, and only queries at the outage's beginning have it.
+#[test]
+fn stale_answers_come_in_time_when_the_bucket_falls_silent() {
+    check(50, |cluster| async move {
+        let universe = &cluster.universe;
+        for node in cluster.nodes() {
+            slow_down(&cluster, node, Duration::from_hours(1));
+        }
+        if universe.chance(0.5) {
+            cluster.member(LEADER).process.pause();
+        }
+        let node = universe.pick(&[STANDBY, QUERY]).unwrap();
+        let worker = &cluster.member(node).worker;
+        let query = async |tenths: u32| {
+            let delay = Duration::from_millis(100) * tenths;
+            sleep(delay).await;
+            let limit = Duration::from_millis(if delay < seconds(3) { 2500 } else { 150 });
+            let answer = timeout(limit, worker.query()).await;
+            assert_eq!(answer, Ok(Ok(true)), "after {delay:?}");
+        };
+        futures::future::join_all((0..300).map(query)).await;
     });
 }
 
@@ -337,19 +399,26 @@ fn no_log_is_stamped_after_the_present_once_every_clock_has_stepped_back() {
     });
 }
 
-/// A log that states no time is stamped before its node has spoken to the leader or the bucket.
+/// A log that states no time is stamped before its node has spoken to the leader or the bucket. The
+/// ingester refuses it if that clock lags behind the confirmed one, and its retry is stamped anew.
 #[test]
-#[should_panic(expected = "a log is stamped with the time at which its node was frozen")]
-fn known_issue_a_node_that_was_frozen_with_all_its_clocks_stamps_its_first_logs_early() {
-    check(1, |cluster| async move {
-        let frozen = cluster.member(INGEST);
-        frozen.process.pause();
-        sleep(seconds(70)).await;
-        frozen.process.resume(true);
-        let stamp = frozen.worker.catalog.current_clock().await.unwrap().now;
-        assert!(
-            cluster.universe.true_time() - stamp < 5 * SECOND,
-            "a log is stamped with the time at which its node was frozen"
-        );
+fn a_stamp_is_found_to_lag_if_its_node_or_the_leader_was_frozen_with_all_its_clocks() {
+    check(100, |cluster| async move {
+        let universe = &cluster.universe;
+        let cases: [&[usize]; 4] = [&[], &[INGEST], &[LEADER], &[INGEST, LEADER, STANDBY, QUERY]];
+        let frozen = universe.pick(&cases).unwrap();
+        let processes = || frozen.iter().map(|node| cluster.member(*node).process);
+        processes().for_each(|it| it.pause());
+        sleep(universe.millis(10_000..70_000)).await;
+        processes().for_each(|it| it.resume(true));
+        let node = frozen.first().unwrap_or(&INGEST);
+        let catalog = cluster.member(*node).worker.catalog;
+        for is_retry in [false, true] {
+            let stamp = catalog.current_clock().await.unwrap();
+            let is_early = universe.true_time() - stamp.now > 5 * SECOND;
+            assert_eq!(is_early, !is_retry && !frozen.is_empty());
+            let confirmed = catalog.confirmed_clock().await.unwrap();
+            assert_eq!(stamp.lags_behind(&confirmed), is_early);
+        }
     });
 }
