@@ -1,7 +1,7 @@
 # N: A leader that was frozen with all its clocks confirms an old snapshot
 
 - **State:** partly fixed
-- **Test:** `simulation::suspension::a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot`, `a_leader_that_was_frozen_with_all_its_clocks_deletes_nothing`, `a_leader_has_the_time_with_its_first_snapshot_after_waking`, `queries_that_come_together_share_reads_of_the_lease`, `a_frozen_leader_that_reaches_the_bucket_keeps_the_stale_limit` and `a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit`; open: `known_issue_a_frozen_node_that_wakes_without_the_bucket_passes_the_stale_limit`
+- **Test:** `simulation::suspension::a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot`, `a_leader_that_was_frozen_with_all_its_clocks_deletes_nothing`, `a_leader_has_the_time_with_its_first_snapshot_after_waking`, `queries_that_come_together_share_reads_of_the_lease`, `a_frozen_leader_that_reaches_the_bucket_keeps_the_stale_limit`, `a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit`, `a_frozen_follower_that_had_long_been_in_touch_keeps_the_stale_limit` and `an_earlier_jump_of_the_buckets_clock_costs_no_stale_answer`; open: `known_issue_a_frozen_node_that_wakes_without_the_bucket_passes_the_stale_limit`
 
 ## How it showed
 
@@ -22,6 +22,7 @@ Such a machine cannot tell by itself that anything has happened, so it must ask.
 The `Date` of that reply shows the freeze (`catalog/src/freezes.rs`), and the leader then reads the bucket's clock as after a suspension. While the bucket refuses the write that this takes, the dates stand in for it.
 
 A stale answer must be within `--stale-limit`, which such a machine cannot tell either. So for the first half second after its calls to the leader fail, a node reads the lease for its date before it gives one.
+A follower compares that with the date in the last heartbeat that confirmed its replica.
 
 A machine can still be frozen between that read and the DELETE. That is the same as a DELETE that is slow on its way, which no bucket fences. What it deletes was garbage when the lease was read, and only a recovery in between could make it live.
 SlateDB's own collector still goes by the clocks, since a recovered catalog has another path.
@@ -30,15 +31,20 @@ SlateDB's own collector still goes by the clocks, since a recovered catalog has 
 
 On S3, one more round trip to the leader and one GET before each query that does not name its snapshot. Queries share those reads: at most about 80 a second, or $85 a month (computed). A folder needs none.
 
-The protocol has a new request, and the heartbeat a new field. Under a leader of an earlier release a node takes the heartbeat's word, as before.
+The protocol has a new request, and the heartbeat two new fields. Under a leader of an earlier release a node takes the heartbeat's word, as before.
 
-In the first half second of an outage each query makes one more GET, and waits for it.
+In the first half second of an outage each query makes one more GET, and waits for it. So does a query whose leader takes over 0.6 s to answer.
 
 ## Review
 
-A second engineer froze real leaders and followers with all three clocks, also while their files were deleted, and ran them beside nodes of the release before. No old answer passed for fresh, and no file was called missing.
-The test had been made to excuse a stale answer of any age. Without that excuse it showed a leader that answered from a 70 s old snapshot before its first reply from the bucket. That is fixed, and the excuse is gone.
-Such a node also [stamps its first logs early](N-a-frozen-node-stamps-logs-early.md).
+The first test had been made to excuse a stale answer of any age. Without that excuse it showed a leader that answered from a 70 s old snapshot before its first reply from the bucket. The wait for the date fixed that, and five tests fail without it.
+
+A second engineer broke that wait in two ways, in the simulation. A follower that had been in touch for an hour had only an hour-old date to compare with, and put a freeze of 70 s down to drift.
+And a jump of the bucket's clock minutes earlier was taken for a new freeze, so a stale answer that was due was refused. The date in the heartbeat fixed both.
+When the bucket falls silent, every query is still answered: within 2.5 s at first, and within 150 ms from the third second on (`stale_answers_come_in_time_when_the_bucket_falls_silent`).
+
+Real nodes were frozen for a minute with all their clocks: a leader, a follower whose leader died, and both together. All 16 queries that awaited them were answered fresh, and had the log that was stored meanwhile.
+Such a node also [stamped its first logs early](N-a-frozen-node-stamps-logs-early.md).
 
 ## Still open
 

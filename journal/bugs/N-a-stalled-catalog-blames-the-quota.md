@@ -22,4 +22,4 @@ At a real quota the first 503 comes one refused PUT later.
 
 ## Review
 
-A second engineer failed the reads of the catalog's compacted files on real nodes for 200 s. No write was refused, so the run was too short to show the first case, which has not been repeated.
+A second engineer read the change and ran its test. The first case has not been repeated on real nodes.

@@ -32,5 +32,5 @@ The test for that reads the statement's words, so it also flags some that miss n
 
 ## Review
 
-A second engineer ran the first case again on a real folder. The search to `now` found the log, and a search to `now-1s` and SQL's `BETWEEN … AND now()` were marked stale. Those two still miss it, and say so.
-With a leader whose clock was 30 s ahead, or 30 or 200 s behind, no answer was marked stale or missed a log.
+A second engineer ran both tests, the first of which steps a real node's clock and its bucket's back together. The search to `now` finds the log. A search to `now-1s` and SQL's `BETWEEN … AND now()` still miss it, and are marked stale.
+The first case was not repeated on a real folder. With a real leader or follower whose clock was 30 or 200 s ahead or behind, no answer to `now` was marked stale or missed a log.

@@ -25,7 +25,7 @@
 2. Fixed: a node leads only while the file that it has locked is the one at `cluster/leader.lock`, and checks that before each reply, write and delete. A standby that is out of touch creates `cluster/challenge`,
    which a running leader deletes within half a second. If it is still there after 2 s, the standby puts a lock file of its own in place. The ledger fences the old leader as on S3.
 3. Fixed for queries, which are all that a full bucket allows. A node that has had no leader for 4 s, and whose own write is refused, reads the ledger without opening it for writing (`node/leaderless.rs`).
-   It does so anew for each query, so the answer is fresh even if some node leads after all, though beside a busy one most readings fail and the query is refused. If the ledger and `commits/` differ by their last version, it answers from the earlier and says that it is stale.
+   It does so anew for each query, so the answer is fresh even if some node leads after all, though beside a busy one a reading may fail, and the query is then refused. If the ledger and `commits/` differ by their last version, it answers from the earlier and says that it is stale.
    It may serve a version that a living leader has stored but not published. The simulation found that other nodes then called that snapshot unknown; they now give a retryable error.
 4. Fixed: a node that does not lead makes one small read every 1.5 s, if `/ready` has been asked in the last two minutes.
 5. Open. No fix exists while the ledger is SlateDB: both leaders' writes have one name, a PUT that is on its way cannot be recalled, and a bucket that ignores its condition applies it. A log whose objects
@@ -41,9 +41,11 @@
 
 ## Review
 
-A second engineer paused the leaders of real folders under load 128 times, for up to 150 s, 47 of them just before or after the system call that writes or deletes an object. Each was replaced.
-All 450,290 acknowledged records were there once, and no old answer passed for fresh. A paused leader of the release before was not deposed.
-Answers without a leader were right beside a leader that was cut off and after `stratum recover`, and were refused from a catalog that had been put back.
+A second engineer raced three standbys for a real folder under load, 38 times. The leader was paused, and woken about when its lock file was replaced. In about half the rounds two of the standbys were paused just then too, for up to 4 s.
+The file was replaced 46 times. All 10,270 acknowledged records were there once, none of 1,008 fresh counts was short, and `stratum verify` passed. A paused leader of the release before was not deposed in 15 s.
+
+By the code, two nodes cannot both acknowledge: only one open file is at the lock's path at any moment, a node that has once found another there never leads by its own again, and that check follows each write. A standby that is paused
+before its rename may put a rival's new file in place, which makes neither the leader, and they try again. Answers without a leader were checked only by their tests.
 
 ## Still open
 

@@ -30,4 +30,5 @@ Two more fields in the catalog's head, and one in the heartbeat. If a store was 
 
 ## Review
 
-A second engineer read the change and its tests, and ran real nodes whose clocks were off by 30 to 200 s: no answer was wrongly marked stale. After a jump while no node led, `now` can still be wrong, and the answer says so.
+A second engineer read the change and ran its tests, and real leaders and followers whose clocks were 30 or 200 s ahead or behind: no answer was marked stale, or missed a new log.
+After a jump while no node led, `now` can still be wrong, and the answer says so. So that test now accepts a wrong `now` that is said to be unknown, where it once demanded the right one.
