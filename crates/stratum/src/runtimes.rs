@@ -25,8 +25,7 @@ const NICENESS_OF_LARGE_QUERIES: i32 = 9;
 /// One task writes the catalog, and every ack waits for it. As an equal among those threads it would
 /// get less of a busy processor than their output costs it. Finished files would then wait for their
 /// commits until the clients gave up, and sent the records again.
-fn niceness_of_ingest() -> i32 {
-    let own = machine::niceness();
+fn niceness_of_ingest(own: i32) -> i32 {
     // Anything less than 1 would leave them at the node's own, which may be far below zero.
     own.midpoint(NICENESS_BESIDE_WRITES).max(own).max(1)
 }
@@ -94,7 +93,7 @@ impl Runtimes {
             // Two at least, so that one long poll cannot hold up an ack or a lease.
             io: builder("io", cores.max(2), 0).build()?,
             catalog: builder("catalog", cores.max(2), 0).build()?,
-            ingest: builder("ingest", 1, niceness_of_ingest()).build()?,
+            ingest: builder("ingest", 1, niceness_of_ingest(machine::niceness())).build()?,
             queries: queries.build()?,
             large_queries: large_queries.transpose()?,
             transfers: builder("transfer", (cores / 2).max(2), niceness).build()?,
@@ -143,6 +142,16 @@ mod tests {
         // Tests that are run at a low priority themselves leave no room between.
         let has_room = machine::niceness() < NICENESS_BESIDE_WRITES - 1;
         assert!(!has_room || order.is_sorted_by(|a, b| a < b), "{order:?}");
+    }
+
+    #[test]
+    fn they_rank_so_on_a_node_of_negative_niceness_too() {
+        for own in -20..NICENESS_BESIDE_WRITES - 1 {
+            let ingest = niceness_of_ingest(own);
+            // `lower_priority` ignores zero and less.
+            let between = own.max(0) + 1..NICENESS_BESIDE_WRITES;
+            assert!(between.contains(&ingest), "{ingest} for {own}");
+        }
     }
 
     #[test]
