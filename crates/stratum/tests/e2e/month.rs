@@ -16,10 +16,10 @@ use crate::records::{DAY, HOUR, log, now, resource_logs, trace_id};
 const SERVICES: u64 = 200;
 const ROWS_EACH: u64 = 50;
 
-/// One of `batches` that divide an hour of yesterday. Every service has rows in it, with bodies that
-/// do not compress, and one in ten says "timeout".
-fn batch(number: u64, batches: u64, noise_bytes: usize) -> Export {
-    let start = now() / DAY * DAY - 12 * HOUR + number * HOUR / batches;
+/// One of `batches` that divide the `hour`. Every service has rows in it, with bodies that do not
+/// compress, and one in ten says "timeout".
+fn batch(hour: u64, number: u64, batches: u64, noise_bytes: usize) -> Export {
+    let start = hour + number * HOUR / batches;
     let keys = RandomState::new();
     let of_service = |service: u64| {
         let line = |row: u64| {
@@ -53,8 +53,10 @@ async fn settled_store(batches: u64, noise_bytes: usize) -> Bed {
         node("compact").env("STRATUM_MEMORY", "160MiB"),
     ])
     .await;
+    // Of yesterday. Were the date read for each batch, a run across midnight would fill two days.
+    let hour = now() / DAY * DAY - 12 * HOUR;
     for number in 0..batches {
-        bed.store(&batch(number, batches, noise_bytes)).await;
+        bed.store(&batch(hour, number, batches, noise_bytes)).await;
     }
     settle(&bed).await;
     bed
