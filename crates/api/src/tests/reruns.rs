@@ -107,3 +107,21 @@ async fn distinct_counts_that_are_too_large_for_the_node_take_the_frugal_plan() 
         .json();
     assert_eq!(answer["rows"], json!([[96_000, 1]]), "{answer}");
 }
+
+#[tokio::test]
+async fn work_that_is_too_large_by_its_frugal_way_too_is_refused_after_that_run() {
+    let node = node_under(Governor::new(1000 << 20, || None)).await;
+    for (can_start_again, expected) in [(true, &[false, true][..]), (false, &[false])] {
+        let runs = Arc::new(std::sync::Mutex::new(Vec::new()));
+        let noted = runs.clone();
+        let work = async move |_| {
+            let meter = Meter::current().unwrap();
+            noted.lock().unwrap().push(meter.is_frugal());
+            meter.offer_frugal_way();
+            Ok(Vec::<u8>::with_capacity(900 << 20))
+        };
+        let outcome = node.query_within(Duration::from_mins(1), || can_start_again, work);
+        assert_eq!(outcome.await.map(drop).unwrap_err().status, 400);
+        assert_eq!(*runs.lock().unwrap(), expected);
+    }
+}

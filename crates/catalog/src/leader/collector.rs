@@ -170,7 +170,8 @@ impl Collector {
             .refused
             .lock()
             .retain(|object| object.began >= floor);
-        self.collect_unknown(unknown, missing, uptime).await?;
+        self.collect_unknown(unknown, missing, uptime, floor)
+            .await?;
         let (bucket, grace) = (&self.around.bucket, self.around.settings.grace);
         bucket.remove_unfinished(grace).await
     }
@@ -203,6 +204,7 @@ impl Collector {
         objects: Vec<ObjectName>,
         missing: Option<ObjectName>,
         uptime: Duration,
+        floor: Version,
     ) -> Result<()> {
         metrics::gauge!("stratum_catalog_unknown_objects").set(objects.len() as f64);
         let (bucket, grace) = (&*self.around.bucket, self.around.settings.grace);
@@ -245,6 +247,8 @@ impl Collector {
             );
             return Ok(());
         }
+        // A recovery lists none of the files that merges had replaced, but takes their ids.
+        self.ids.archive_through(floor).await?;
         identity::check_unmixed(bucket).await?;
         for object in &due {
             tracing::warn!(%object, "deleting an unknown object");

@@ -3,6 +3,7 @@
 
 use serde_json::{Value, json};
 use stratum_lab::{
+    client::Export,
     cluster::{Cluster, Store},
     s3::Faults,
 };
@@ -12,7 +13,7 @@ use super::{
 };
 use crate::bed::{BINARY, Bed, eventually, node};
 use crate::operation::starting::check_refusal;
-use crate::records::{CENSUS, DAY, SECOND, census_of, log, logs_of, now};
+use crate::records::{CENSUS, DAY, SECOND, census_of, log, logs_of, now, numbered};
 
 const UNMERGING: &str = "ingest,query,catalog";
 const COMMITS_LOST: &str = "commits/ is gone, damaged or old";
@@ -202,6 +203,61 @@ async fn a_merge_that_was_never_committed_is_not_kept_without_a_word() {
         with_one_copy(damaged),
         with_none
     );
+}
+
+/// A store that was recovered just after the file of `export` was merged, and that file's path. The
+/// merge's other input was lost, so the new catalog lists its output and not that file, whose ids are
+/// in no segment yet.
+async fn recovered_after_a_merge(export: &Export) -> (Bed, String) {
+    let mut bed = Bed::start([node_with_grace(UNMERGING, "2s")]).await;
+    bed.store(export).await;
+    let flushed = copy_of(&bed, "data/").await.pop_first().unwrap().0;
+    store_batch(&bed, 10).await;
+    let other = without(&copy_of(&bed, "data/").await, &[&flushed]);
+    let other = other.into_keys().next().unwrap();
+    bed.cluster.add(node_with_grace("compact", "2s")).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    let progress = async || {
+        let backlog = bed.client(0).status().await.unwrap().compaction_backlog;
+        (copy_of(&bed, "index/").await.len(), backlog)
+    };
+    eventually("it is merged", progress, |it| it.0 > 0 && it.1 == 0).await;
+    stop(&mut bed).await;
+    let bed = holding(&without(&copy_of(&bed, "").await, &["catalog/", &other])).await;
+    run(&bed, "recover", &["--keep-all"]).await;
+    (bed, flushed)
+}
+
+async fn census_after_a_retry(mut bed: Bed, export: &Export) -> Value {
+    bed.cluster.start_stopped().await.unwrap();
+    bed.store(export).await;
+    bed.rows(CENSUS).await
+}
+
+#[tokio::test]
+async fn ids_are_archived_before_a_file_that_a_recovery_left_out_is_deleted() {
+    let export = numbered(now(), 0..100);
+    let (mut bed, flushed) = recovered_after_a_merge(&export).await;
+    bed.cluster.start_stopped().await.unwrap();
+    let is_there = async || copy_of(&bed, "data/").await.contains_key(&flushed);
+    eventually("it is deleted", is_there, |it| !it).await;
+    stop(&mut bed).await;
+
+    let lost = ["catalog/", "checkpoints/", "spare/"];
+    let bed = holding(&without(&copy_of(&bed, "").await, &lost)).await;
+    run(&bed, "recover", &["--keep-all"]).await;
+    assert_eq!(census_after_a_retry(bed, &export).await, census_of(110));
+}
+
+/// Builds up to 62a37f9 deleted files whose ids they had saved nowhere else.
+#[tokio::test]
+async fn ids_that_only_a_checkpoint_has_come_back() {
+    let export = numbered(now(), 0..100);
+    let (bed, flushed) = recovered_after_a_merge(&export).await;
+    let lost = ["catalog/", &flushed];
+    let bed = holding(&without(&copy_of(&bed, "").await, &lost)).await;
+    run(&bed, "recover", &["--keep-all"]).await;
+    assert_eq!(census_after_a_retry(bed, &export).await, census_of(110));
 }
 
 #[tokio::test]
