@@ -63,6 +63,7 @@ fn node_of(
         catalog,
         store,
         governor,
+        None,
     )
 }
 
@@ -72,6 +73,7 @@ fn governed_node(
     catalog: Catalog,
     store: Store,
     governor: std::sync::Arc<stratum_memory::Governor>,
+    workers: Option<stratum_worker::Config>,
 ) -> Node {
     let (node, memory_bytes) = (Node::new(Gate::for_this_machine(), String::new), 256 << 20);
     let ingest = stratum_ingest::Config {
@@ -90,7 +92,7 @@ fn governed_node(
         spill_dir: std::env::temp_dir(),
         fan_out_above_bytes: 0,
         peer_timeout: Default::default(),
-        workers: None,
+        workers,
         slow_query: Duration::MAX,
     };
     let engine = Engine::new(catalog.clone(), store.clone(), query);

@@ -9,9 +9,41 @@ use stratum_model::Tenant;
 use super::{bounds::store, *};
 
 async fn node_under(governor: Arc<Governor>) -> Node {
+    node_with(governor, None).await
+}
+
+async fn node_with(governor: Arc<Governor>, workers: Option<stratum_worker::Config>) -> Node {
     let (store, runtime) = (Store::in_memory(), tokio::runtime::Handle::current());
     let catalog = Catalog::for_tests(store.clone()).await;
-    governed_node([256 << 20; 2], runtime, catalog, store, governor)
+    governed_node([256 << 20; 2], runtime, catalog, store, governor, workers)
+}
+
+/// Only SQL that runs in workers has a frugal plan. Each is this program, running [`sql_worker`].
+fn workers() -> stratum_worker::Config {
+    let program = std::env::current_exe().unwrap().into();
+    let arguments = [
+        "--ignored",
+        "--nocapture",
+        "--exact",
+        "tests::reruns::sql_worker",
+    ];
+    stratum_worker::Config {
+        command: [program]
+            .into_iter()
+            .chain(arguments.map(Into::into))
+            .collect(),
+        // The other tests share this process, so its size means nothing.
+        memory_bytes: usize::MAX,
+        workers_bytes_max: 300 << 20,
+        shuffle_above_rows: u64::MAX,
+        always_spills: false,
+    }
+}
+
+#[test]
+#[ignore = "it is the main function of another test's workers"]
+fn sql_worker() {
+    stratum_worker::serve(|| ()).unwrap();
 }
 
 /// The status of a query that slowly comes to hold so much.
@@ -96,7 +128,7 @@ async fn distinct_counts_that_are_too_large_for_the_node_take_the_frugal_plan() 
         let meter = Meter::current()?;
         Some(usize::from(meter.bytes() > meter.assured_bytes()) << 30)
     };
-    let node = node_under(Governor::new(100 << 20, resident)).await;
+    let node = node_with(Governor::new(100 << 20, resident), Some(workers())).await;
     for part in 0..8 {
         let lines = (0..12_000).map(|it| format!("{part}{it:01000}"));
         store(&node, &Vec::from_iter(lines)).await;
