@@ -34,3 +34,5 @@ A second engineer found that the fixed size, at first a hard limit, refused what
 Eighteen people asked for large groups, joins, progressive answers and Flight streams of one node and of two, beside ingest and a tail. Over 253 reruns no answer was wrong, the tail gave each row once, and lone queries were answered afterwards.
 Twenty `/patterns` on starved cores got no answer on either commit, so the 504s cost no answers there. In the mixed crowd, 3 to 9 groupings were answered in 75 s, against 4 at 62a37f9: such a crowd gets far fewer than it would one at a time. `tests::reruns` fails without reruns, and if a second run repeats a Flight schema.
 The outside counts held on query nodes of 128 and 256 MiB.
+Another read the change to an assurance. A query is stopped only when the node is short, and a claim that doubles reaches the assured size, so reruns end in an answer, a 400 or the deadline.
+On a node of 512 MiB over 170 MB, large distinct counts and a grouping with a group for each row were right, or ran out of time on an overloaded machine. Six at once peaked at 459 MiB, and small ones among them were answered.

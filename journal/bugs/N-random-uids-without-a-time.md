@@ -28,4 +28,4 @@ No exact index can tell that a random id is new without either some memory for e
 Set `time_unix_nano`, as `deploy/collector.yaml` does for the logs to which it gives uids, or use ULIDs or UUIDs of version 7.
 
 ## Review
-A second engineer mixed 340,000 such logs among 17 million others, under leaders with 128 MiB, half of them in segments of 62a37f9 that have no filter. Whole and cut retries were all known, through takeovers and recoveries. What is still open was not measured again.
+A second engineer mixed 210,000 such logs among four times as many other records, under leaders of this build and of 62a37f9, whose segments have no filter. Whole and cut retries were all known, through three takeovers. What is still open was not measured again.

@@ -20,4 +20,4 @@ For about an hour after that upgrade, a batch asks about twice as many ids, and 
 What e3ae1b8 would itself have doubled is still doubled: a cut retry of records that it had stored over five minutes before, or at a rate at which it gave them no ids. A store that 62a37f9 has led has lost the old ids already.
 
 ## Review
-A second engineer read the change, and reran cut and regrouped retries of what e3ae1b8 had stored: from the ledger, from segments, and after `stratum recover --keep-all`. Each was stored once. An ingester that has heard no heartbeat yet asks about the old ids too.
+A second engineer had e3ae1b8 store 3,000 spans and logs, with uids, keys or neither, and killed it. They came again to this build, cut in two unless they had a key, before and after a restart. Each was stored once.

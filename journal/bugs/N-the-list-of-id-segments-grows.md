@@ -23,10 +23,11 @@ A look-up of an old id reads up to three lists that are not cached, one after th
 A store with more than 4,096 objects under `ids/` is listed at a slice a minute, so a missing copy may be noticed hours later. The manifest has one more field, from which the next leader goes on with the listing. Builds up to 62a37f9 cannot lead a store that has lists, and say to upgrade.
 
 ## Still open
-If both copies of a list are lost and it takes over 20 s to make again, as in a store of some 100,000 segments, the retries that it knew are stored twice until then.
+If both copies of a list are lost and it takes over 20 s to make again, as in a store of some 100,000 segments, the retries that it knew are stored twice until then. If a segment beneath it is unreadable in both copies too, that can take an hour.
 No cluster has been run for long enough to have millions of segments. `stratum recover` itself still holds an entry for each segment, as it does for each data file.
 
 ## Review
-A second engineer had 62a37f9 store 9 million logs, upgraded under load, and went on to 17 million, with lists, while leaders were killed and paused. No retry was doubled after lists were lost or damaged in one or both copies, or after repeated and killed recoveries. Expiry emptied `ids/` and spared what was live, and 62a37f9 refused to lead or recover and changed no id. 120 random runs of the index, with trees of height 4, missed nothing.
-Three bugs were found and fixed, each with a test in `index::tests::lists`. Segments that were unreadable for 20 s together with their list were left out of the new list and swept away for good; they are now waited for for an hour, as by a merge.
-An unreadable list was made again only once look-ups had begun to pass over it, which doubled 20,000 logs. And each leader began the sweep anew, so short terms never reached the end of `ids/`.
+Three bugs were found and fixed, and a second engineer saw a test in `index::tests::lists` fail without each fix. Segments that were unreadable for 20 s together with their list were left out of the new list and swept away for good; they are now waited for for an hour, as by a merge.
+An unreadable list was made again only once look-ups had begun to pass over it. And each leader began the sweep anew, so short terms never reached the end of `ids/`.
+With real nodes, a leader of 62a37f9 stored 7.8 million logs in 200 segments. This build took over, read that manifest and wrote a list. 62a37f9 then refused to lead, and said to upgrade. Both copies of the list were deleted, and it was made again. Cut retries were known before and after.
+In a store without lists, nodes of both builds ran side by side, and the lead went from old to new and back and forth again. Of a million spans and logs, all sent again whole or cut, each was stored once.
