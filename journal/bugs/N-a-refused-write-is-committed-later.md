@@ -18,12 +18,29 @@ It looks before every attempt. If a request has been given up, it sends a *withd
 flush is told so, or none ever can be. The other requests of the batch then begin again, with a new file.
 
 ## Cost
-The protocol between nodes has a new change, `Withdraw`, and the ledger a new outcome, `Withdrawn`. An older leader understands neither, so during an upgrade such a flush ends in a 503 for its whole batch, after up to 17 s.
+The protocol between nodes has a new change, `Withdraw`, and the ledger a new outcome, `Withdrawn`. An older leader understands neither, so during an upgrade such a flush ends in a 503 for its whole batch, once its attempts have run out.
 
 ## Still open
 An attempt that has reached the leader may still be applied after the refusal, as any request may whose reply is lost.
-A recovery may keep a withdrawn file that no later one replaces, as it may any upload that was not acknowledged.
+A recovery [keeps a withdrawn file](N-recover-keeps-a-refused-upload.md) that no later one replaces, as it may any upload that was not acknowledged.
 
 ## Review
-A second engineer cut an ingester off from its leaders and killed them, under clients that retry, wait or hang up, and then recovered the store. The leaders were of this build, of 62a37f9, and one of each.
-In six runs no acknowledged record was lost and none was doubled, before or after the recovery. The catalog's simulation now withdraws a third of the commits whose attempt fails.
+The catalog's simulation withdraws a third of the commits whose attempt fails, and holds on its 1,000 seeds of faults. A second engineer planted three bugs:
+
+| planted | caught by |
+|---|---|
+| The commit is never withdrawn | the first test above |
+| A withdrawal ignores an earlier outcome | the second test, and the simulation on 52 seeds of 200 |
+| A withdrawal's outcome is not kept, so a delayed attempt is applied after it | the simulation, on 1 seed of 200 |
+
+Then, with each node a process, the only leader was killed while an ingester's upload hung. Four clients sent a log each, two with an identity and two without. One of each pair hung up, the other waited for its 503, and all tried again once a leader was back.
+One run of each case, and the copies of each log without an identity:
+
+| ingester | leader | away for | after the retries | after `stratum recover` |
+|---|---|--:|--:|--:|
+| 62a37f9 | 62a37f9 | 5 s | **2** | **2** |
+| 5c287dd | 5c287dd | 5 s | 1 | 1 |
+| 5c287dd | 5c287dd | 18 s | 1 | **2** |
+| 5c287dd | 62a37f9, which also recovered | 5 s | 1 | **2** |
+
+No acknowledged log was lost, and none with an identity was doubled. So the fix holds on a running store, and the last two rows are [a bug of their own](N-recover-keeps-a-refused-upload.md).

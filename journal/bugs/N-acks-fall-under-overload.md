@@ -1,8 +1,10 @@
 # N: Under fivefold overload, acks fall to 54 to 76% of their peak
 
 - **State:** fixed
-- **Test:** in `dedup`, `index::tests::commits_are_not_refused_while_segments_are_merged` and `a_full_memtable_is_archived_in_a_few_turns`; `catalog::tests::a_commit_that_waits_for_the_archiver_is_not_sent_over_and_over`;
-  `ingest::tests::a_node_that_refuses_most_writes_makes_fewer_files`; `runtimes::tests::decoding_and_encoding_rank_below_the_catalog_and_above_queries`. The rate itself is held by `stratum-lab check --scenario overload --duration 60s`
+- **Test:** in `dedup`, `index::tests::commits_are_not_refused_while_segments_are_merged`, `what_is_archived_during_a_merge_outlasts_sweeps_failed_writes_and_takeovers` and `a_full_memtable_is_archived_in_a_few_turns`, and
+  `selection::tests::a_batch_is_kept_whole_only_where_taking_its_requests_in_turn_would_keep_it`; `catalog::tests::a_commit_that_waits_for_the_archiver_is_not_sent_over_and_over`;
+  `ingest::tests::a_node_that_refuses_most_writes_makes_fewer_files` and `pressure::tests::a_swamped_node_stays_so_while_it_waits_for_a_busy_leader`;
+  `runtimes::tests::decoding_and_encoding_rank_below_the_catalog_and_above_queries` and `they_rank_so_on_a_node_of_negative_niceness_too`. The rate itself is held by `stratum-lab check --scenario overload --duration 60s`
 
 ## How it showed
 The fixes since e3ae1b8 caused it. The promise is 80%. Each build ran the five seeds side by side on an otherwise idle machine, once. The servers of a run share one core. Thousands of records a second:
@@ -34,6 +36,7 @@ The SHA-256 of uploads is 2% of the core, at the peak and in overload alike. Nea
 3. A commit waits up to 3 s at the leader for room, instead of being refused. The ids that wait there [are bounded](U11-floods-and-unfinished-bodies.md). The archiver yields after 32,768 ids.
 4. A node that refuses most writes gathers each batch for half a second, and so makes 7 to 15 files a second where it made 40. It judges that over 2 s, which is how long refused clients stay away.
 5. Such a batch nearly always has a retry in it. Once that is answered and taken out, the rest no longer take the slow path of `Selection::of`, which was about 3% of the core.
+6. Once it has begun, the gathering of fix 4 goes on while most writes are refused, and any of them meets busy cores. A busy leader commits in bursts, and between them a node has little to compute, which used to end it.
 
 Every run follows, in order. The checker, its bucket and the compactors had four cores, one of which the servers shared. Other work kept the machine's other cores at a load of 200 to 500.
 Rates are thousands of records a second. A run with `--settle 1s` ends before the bucket is tidy, so it says nothing of `NoOrphans` and `Settles`.
@@ -56,12 +59,40 @@ Rates are thousands of records a second. A run with `--settle 1s` ends before th
 | | 11040 | 220 | 179 | 82% | |
 | | 14002 | 214 | 173 | 81% | |
 | | 11041 | 198 | 187 | 94% | |
+| be38df1: all five, merged with other fixes | not recorded | | | **72%** | Failed. A test suite was sharing the servers' core. Its rates were not recorded |
+| 5c287dd: all six, with default flags | 11040 | 167 | 172 | 103% | |
+| | 11041 | 181 | 185 | 102% | |
+| | 12040 | 203 | 187 | 92% | |
+| | 12070 | 197 | 179 | 91% | |
+| | 13004 | 187 | 189 | 101% | |
+| | 15001 | 207 | 182 | 88% | |
+| | 15002 | 217 | 182 | 84% | |
 
 No other promise broke, and no node passed its memory. Fix 5 can explain only a few points. The shares differ mostly by their peaks, each of which is the best 7.5 s of a core whose speed wanders by a fifth.
+
+The last seven were chosen beforehand and run once each, in turn, while the other 28 cores had a load of 60 to 150. Each kept every promise, `NoOrphans` and `Settles` too, and no node passed 847 MiB of its 1,024.
+They do not show that fix 6 helps: the rate under overload is what it was with five. Nor was the run of 72% repeated with a shared core, so it is not known whether that alone explains it.
+Any runs that were made while fix 6 was written went unrecorded.
 
 ## Cost
 Other programs on the same cores now outrank a node's decoding and encoding, and its queries and merges get more beside them than they did. While a node refuses most writes, an ack waits up to half a second longer for its batch.
 The peak is still a third below that of e3ae1b8, which is what the ids cost.
+By fix 6, files stay without bloom filters for as long as a node that was swamped goes on refusing most writes and is ever busy, even if a slow bucket has become the cause.
 
 ## Still open
-The margin is small. With the rates above under overload, a peak of about 230,000 would fail, and one of 224,000 has been seen. No run was made on an idle machine, or of an overload longer than a minute.
+The margin is small. Under overload the last seven runs acked 172,000 to 189,000 a second whatever their peak, so a peak of about 230,000 would fail, and ones of 217,000 and 224,000 have been seen. No run was made on an idle machine, or of an overload longer than a minute.
+A node that is started at a niceness of 9 or more has no room for the order of fix 1.
+
+## Review
+A second engineer made the last seven runs, and undid or broke each of these in turn:
+
+| planted | caught by |
+|---|---|
+| Fix 6 undone | `a_swamped_node_stays_so_…` |
+| Decoding stays at the niceness of a node that is started below zero | Only a test that was itself run at -15. So `they_rank_so_…` was added, which needs no privilege |
+| Fix 2 undone | `commits_are_not_refused_…` |
+| A merge forgets the segments that were archived during it | That test, and `what_is_archived_during_a_merge_…` |
+| Archiving during a merge sweeps, which can delete the merge's own output | `what_is_archived_during_a_merge_…` alone |
+| Fix 5 undone; or its shortcut taken though an id is stored | `a_batch_is_kept_whole_…` |
+
+Fixes 3 and 4 were not undone.

@@ -32,7 +32,12 @@ The leader's growth after floods was seen once, and has not been seen again. So 
 
 Leave a node's container room above `--memory`.
 
-The leader does not know whose ids a call has. So a tenant whose look-ups are slow can fill that room against another whose batches are as large, though never against one whose batches are under half the size.
+The leader does not know whose ids a call has. So a tenant whose look-ups are slow can fill that room against another whose batches are as large, though never against one whose batches count for under half as much.
+Since no call counts as over a third, two that are larger than that can be in at once, and together hold more than the bound.
 
 ## Review
 A second engineer attacked the bound on ids. A commit with as many as the bound needed the leader to be idle, so on a busy cluster it was refused for good, and once admitted it would have kept out every other call. The new test shows the first, and both are fixed.
+
+A third engineer saw that test fail with the old rule and pass with the new, and tried to starve a commit of 2.2M ids on a leader with the least room. A call of that size needs two thirds of it free.
+Beside five commits a second of 50,000, 150,000, 300,000 and 600,000 ids each, with writes of the catalog that take half a second, it was applied within 2.5 s of simulated time. Only at the last rate, 3M ids a second, did any of the others fail: 41 of 130.
+The floods, the keys and the bombs were not run again.

@@ -261,6 +261,20 @@ fn a_legacy_try_that_was_never_committed_is_left_out_or_doubted() {
     assert_eq!(outcome(&survey, None), (2, 2, vec![]));
 }
 
+/// No leader took the first try, and its client was refused. Neither file has an id for the row.
+#[test]
+#[should_panic(expected = "a try that was never committed is kept")]
+fn known_issue_a_refused_try_without_an_identity_is_kept_beside_its_retry() {
+    let mut survey = survey_of(["1:a", "2:a"].map(|file| Upload {
+        entry: entry(file),
+        lineage: Lineage::default(),
+    }));
+    survey.committed.insert(entry("2:a").object.clone());
+    survey.knows_all_commits = true;
+    let kept = plan_of(None, &survey).files;
+    assert!(kept.len() < 2, "a try that was never committed is kept");
+}
+
 /// They are compared a batch at a time.
 #[test]
 fn of_any_number_of_tries_one_is_kept() {
