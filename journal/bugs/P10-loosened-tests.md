@@ -49,6 +49,15 @@ that depends on a query two levels out. Write them as joins.
 The fixes of [W03](W03-sql-times-and-intervals.md) and [W09](W09-sql-misread.md) made two tests less strict. `fuzz_sql` and `plain_sql_is_answered_as_datafusion_answers_it` compared with plain DataFusion, which is wrong for 13 constructs.
 For those their reference now shares our dialect's code, so it cannot catch a mistake there. The comparison with PostgreSQL is meant to, but no one has checked that it generates all 13.
 
-A second engineer checked the merge policy. The two expected failures that were removed are covered by bounds as strict or stricter. Merging ends, since a settling merge leaves fewer files and a file is cut at most twelve times; it did in over 1,100 more random workloads.
-The model of a compactor of 160 MiB still left a service in four files for 2 seeds of 400, where two tiny files kept a pair apart. That is fixed: none of the 400 does, and the test has those two.
-The end-to-end test's hour is yesterday's, where any two files that fit are merged. A model of it with random timing left no service in over two files in 2,000 runs, and the test allows three.
+A second engineer checked the merge policy. The model of a compactor of 160 MiB still left a service in four files for 2 seeds of 400, where two tiny files kept a pair apart. That is fixed, and the test has those two seeds.
+
+A third checked that fix. The test fails without it, and with it none of the 400 seeds leaves over three files. No bound in `policy/simulation.rs` is looser than at 62a37f9, the first 20 seeds have the workloads that they had, and the two expected failures that were removed are covered by bounds as strict or stricter.
+Merging ends, since a settling merge has two inputs or more and one output, and a file is cut at most twelve times. It did in 500 more random workloads.
+
+Those seeds are the model's, and are fixed, so that test cannot fail by chance. The end-to-end test, which allows 6 GETs, has no seed: the noise in its bodies is random, and so is the order in which flushes and merges end.
+But its hour is yesterday's, where any two files that fit are merged.
+
+- In eight runs on a busy machine, six of them with random pauses between the batches, every look-up took 2 GETs.
+- A model of it with random timing left no service in over two files, which is 4 GETs, in 900 runs. That is evidence, and no proof.
+- A slow GET is not sent twice there: a node earns its first repeat with 20 GETs.
+- The test read the date for each batch, so a run across midnight would have filled two days. Made to do so, it took 4 GETs. It now reads the date once.
