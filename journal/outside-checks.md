@@ -17,7 +17,12 @@ The *usual faults* kill, pause and cut off nodes; make the bucket slow, full, si
 - **Large records:** long span names, many keys, large lines.
 - **Requests:** exports to the wrong route, different events with equal bytes, retries that were changed or cut differently, SQL on times and on grouped subqueries, spans far apart in one trace, and answers that must say that they are stale.
 
-## Every run
+Later additions:
+
+- **Faults:** a leader suspended, or frozen with all its clocks; a node's own clock weeks off; `commits/` lost with the catalog; a second recovery; and upgrades from e3ae1b8 and 62a37f9 while retries are under way.
+- **Scripts** for what the recorder cannot drive. Each starts real nodes and compares what was sent with what is stored. [The table of sets](#the-sets) lists them.
+
+## Runs up to 85d7cb6
 All ran on one shared machine of 32 cores, at a load average of 5 to 175. None was repeated. The added faults ran at 6,000 records a second or fewer.
 
 **Two known doublings showed in every run,** and the table leaves them out: a retried block of logs without an identity, and a single log that two differently cut blocks share. A server cannot tell either from a new, equal event, so it keeps both.
@@ -56,9 +61,104 @@ Neither lost a record or gave a wrong answer.
    On 85d7cb6 the same reproduction, run once, gave a 504 after 2.5 s. No run on it had a query outlive its timeout.
 2. **A write had no reply in 20 s** behind a leader that answered but could not commit, and 44 more were refused only after 12 to 20 s. [The fix](bugs/P05-writes-wait-for-a-leader.md).
    It did not recur on 85d7cb6: in seed 42003 the leader was stuck in the same way, and the slowest reply was a 503 after 17.4 s.
-   One flaw remains: 39 refusals in that run blamed the bucket's quota, though the fault fails only reads by the catalog's compactor.
+   But 39 refusals in that run [blamed the bucket's quota](bugs/N-a-stalled-catalog-blames-the-quota.md), though the fault fails only reads by the catalog's compactor.
 
-## A correction to the judge
+## The sets
+The first seven use the recorder, at 4,000 records a second but for `usual`. The rest are scripts.
+
+| set | what it does |
+| --- | --- |
+| usual | The unchanged recorder's default: 38 kinds of fault, 25,000 records a second |
+| recover | Recoveries after a change of retention, without `commits/`, and with the checkpoints lost or old |
+| leader | Leaders paused, suspended or frozen; wrong clocks; a node on a copy; damaged uploads |
+| hostile | Hostile clients and large records, while the catalog's compactor is stalled |
+| upgrade, rolling | From e3ae1b8 with all nodes stopped, or from 62a37f9 one at a time; then changes of leader, lost ids and a recovery |
+| mixed | 30 kinds of fault, usual and added, four at a time |
+| collector, dated | The real Collector with `deploy/collector.yaml`, over gRPC and HTTP, while it and the nodes are killed; the same on dated lines |
+| files, names | `stratum ingest` of rotating files and a pipe, and `search --follow`, under faults; 22 ways to name a rotated file |
+| runbook, folder, doors | The runbook's procedures; a folder that fills and moves; keys, limits, refusals, Jaeger and DuckDB |
+| frozen, stamps | Queries, and logs without a time, that wait in the sockets of a frozen node |
+| upgraded, orphans | Recoveries beside an upload that was never committed, of an older build or of this one |
+| deadlines, takeovers, moved | Timeouts under a flood of connections; how long acks stop when the leader fails; a running node pointed at a copy, and refused writes |
+
+## Runs on 62a37f9
+No seed was run twice. Other work kept the load average at 230 to 530 for most of them. Numbers in bold are [findings](#findings-since-62a37f9). The two known doublings are again left out.
+
+| set | seed (records acknowledged): what broke |
+| --- | --- |
+| usual | 52000 (10.2M): nothing else. 52514 (13.1M): nothing else, but vacuous: no index hit, three time limits not judged |
+| recover | 52100 (1.2M): a trace took 3.1 s. 52400 (1.2M): **10**, a trace took 4.2 s; vacuous: no summary merged, no short retention in a checkpoint. 52500 (1.1M): nothing else |
+| leader | 52101 (0.7M): **7**. 52401 (0.8M): **7**, **12**; vacuous: two time limits not judged |
+| hostile | 52102 (0.6M), 52402 (0.9M): nothing else |
+| upgrade | 52103 (0.4M): **6**, **18**; vacuous: no index hit, no stranger's key. 52403 (0.6M): **6**, **18**, traces took up to 3.7 s while e3ae1b8 ran |
+| rolling | 52104 (0.6M): nothing else, but vacuous: no index hit. 52404 (0.6M): nothing else |
+| mixed | 52115 (1.3M): **10**, **11**, a Flight SQL query took 15.9 s of 12, and the recorder's own mistake (below); vacuous: no short retention in a checkpoint |
+| collector | 52105, 52106, 52405: **17**. 52406: **13**, **17** |
+| files, names | 52107, 52407: **9**. 52113, 52413: **8**, **9** |
+| runbook | 52108: **19**. 52408: **10**, **19** |
+| folder | 52109, 52409: **20** |
+| doors | 52110: **3**, **4**. 52410: **3**, **4**, **5** |
+| frozen | 52111: **7**, **21**. 52311, 52411: **7**, **11**, **21** |
+| upgraded | 52112, 52412: **6**, **18** |
+| later scripts, as controls | 54317 (deadlines): **15**. 54318 (takeovers): stale answers at a full bucket without a leader. 54319 (moved): a listed file was missing, a store refused to start, and 12 refused lines were stored later; one case failed in its set-up |
+
+Two controls on e3ae1b8, 52200 (recover) and 52201 (leader), lost and doubled records and gave wrong answers. Both were also vacuous in part. With lines planted (seed 52190), 14 of the scripts' 15 comparisons failed as they must. The planting was then widened for the other.
+
+## Runs after the fixes
+The load average was 150 to 280 for be38df1, and 55 to 170 for 5c287dd. A run's seed is its column's plus its row's. "Held" means that nothing broke but, in the recorder's runs, the two known doublings. Sizes are records acknowledged.
+
+| set | seed | be38df1, 53000 | 5c287dd, 54000 |
+| --- | --: | --- | --- |
+| recover | 0 | cut off | 1.4M: held, but vacuous: no summary merged |
+| leader | 1 | 0.9M: held, but vacuous: the pause in acks was not judged | 0.9M: held |
+| hostile | 2 | 0.8M: **15** | 0.8M: held |
+| upgrade | 3 | cut off | 0.5M: held, but vacuous: no summary merged |
+| rolling | 4 | cut off | 0.5M: held |
+| collector, gRPC | 5 | **13**, **17** | **17** |
+| collector, HTTP | 6 | **17** | **17** |
+| files, runbook, folder, doors, frozen | 7 to 11 | held | held |
+| upgraded | 12 | **14** | **14** |
+| names | 13 | held | held |
+| usual | 14 | not run | 10.8M: held |
+| mixed | 15 | not run | 1.5M: **16** |
+| dated | 16 | **17** (seed 53050) | **17** |
+| deadlines | 17 | not run | **15** (seed 54217) |
+| takeovers, moved | 18, 19 | not run | held |
+| stamps | 20 | not run | **22** |
+| orphans | 21 | not run | Failed in its set-up. Mended, seed 54121: **16** |
+
+The runs that were cut off ended in a restart of the machine, before they were judged, and show nothing. The small cases of findings 3 and 6 to 11 were also run by themselves on be38df1, and held.
+`deadlines` first had a timeout of 2 s (seeds 54017 and 54117), with which its delay of 3 s passed within the judge's 2 s of slack. It now has one of 0.9 s.
+
+## Findings since 62a37f9
+17 to 22 were known before a run met them. Each file says what is still open.
+
+| | what happened | in the last run that tried it |
+| --: | --- | --- |
+| 3 | [A stalled export was refused after 70 s, not 60](bugs/N-a-stalled-export-is-refused-late.md) | gone |
+| 4 | [The API's description needed no key](bugs/N-the-description-needs-no-key.md) | gone |
+| 5 | [`stratum retention` exited with 1 for every failure](bugs/N-retention-exits-with-1.md) | gone |
+| 6 | [`recover` doubled a request that was retried across the upgrade from e3ae1b8](bugs/N-recover-doubles-across-the-upgrade.md), and exited with 0 | gone |
+| 7 | [A leader that woke from a freeze](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) gave a 400 for its successor's snapshots | gone |
+| 8 | [A file that pm2 had rotated was stored again](bugs/N-a-name-from-pm2-is-another-file.md) | gone |
+| 9 | [Equal first lines of two files were stored once](bugs/N-equal-openings-of-a-file.md), even from two folders | gone |
+| 10 | [After `--keep-all` without checkpoints, retries were doubled](bugs/N-ids-are-lost-with-the-checkpoints.md) | gone |
+| 11 | A suspended leader whose wall clock was set back [gave an old snapshot as fresh](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) | gone |
+| 12 | [A leader that woke from a long freeze](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) called a file missing that its successor had rightly deleted | not seen |
+| 13 | [A killed Collector read 100 lines again](bugs/N-a-line-that-the-collector-reads-again.md) | not seen with dated lines. For others it depends on where a kill falls |
+| 14 | With `catalog/` and `commits/` lost, `--keep-all` [keeps an upload of e3ae1b8 beside its retry](bugs/N-recover-doubles-across-the-upgrade.md), and exits with 3 | **still there** |
+| 15 | As a flood of connections without a key begins, a new connection [waits 3 s for a place](bugs/M03-keyless-clients.md), which its query's timeout does not count. The answers were right | **still there** |
+| 16 | With both copies of the checkpoints lost, `--keep-all` [keeps an upload that was never committed](bugs/L07-recover-without-checkpoints-doubles.md) beside the merged file that has its records, and exits with 3. It doubled 88 batches in seed 54015 | **still there**, even with `commits/` intact |
+| 17 | [A log that a program sends to the Collector twice is doubled](bugs/N-a-retry-to-the-collector-is-doubled.md) | **still there** for a single log; gone for a batch of 100 |
+| 18 | [A retry that was cut across the upgrade from e3ae1b8 was doubled](bugs/N-retry-cut-across-the-upgrade.md) | gone |
+| 19 | [`recover` exited with 0 though a file was lost with `commits/`](bugs/N-a-flush-lost-with-the-commits.md) | gone |
+| 20 | [On a folder, a paused leader kept the lead](bugs/U10-admitted-limits-of-leadership.md) | gone |
+| 21 | [A frozen leader gave an old snapshot as fresh](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) | gone |
+| 22 | [A frozen node stamped a log 42 s early](bugs/N-a-frozen-node-stamps-logs-early.md) | its fix came after 5c287dd |
+
+The slow traces and the late Flight SQL query on 62a37f9 came at load averages of 240 and more. They have not come again, and are not explained.
+
+## Changes to the judge
 In seed 31004 a block of six logs was sent twice. Its times were too coarse to prove a retry, so the second reply rightly counted all six as rejected for equalling stored records. The judge allowed five: never the log
 that the block shares with another. It now allows that log too, only if the very request was sent before and the whole block's times prove no retry.
 
@@ -66,16 +166,21 @@ A second engineer checked the change, and found it right and otherwise as strict
 The corrected judge found all 23 violations that were planted in a record to test it. Old and new share a leniency: they bound the count of rejected records from above, and judge a block's times part by part, so they
 would accept a rejection where a plain 200 is due.
 
+**Doubles after `recover --keep-all`** were at first put down to a documented gap. That excuse was narrowed to retries that came before the recovery, and then, at a reviewer's request, to recoveries that exit with 3.
+A planted double showed that it still covered any later one, so it was removed. Seed 54000 was judged both ways, with the same result. The judge found all 42 planted violations before (seed 52101) and after (54001).
+
+In seed 52115 the recorder itself waited for all nodes to be ready while another fault had paused one. It now waits before the next fault may strike. The set `usual` has none of these changes.
+
 ## The bugs' own cases
 Each of 99 scripts from an outside review shows one bug on e3ae1b8. On a398b6d 97 held, and two did not start for want of a program. On 85d7cb6 all 99 held, unchanged, in one run.
 
 The project's own checker was run on 85d7cb6 for overload alone, and [failed on all five seeds](bugs/N-acks-fall-under-overload.md).
 
 ## What the runs do not show
-- Scale or age: they last minutes, with lifetimes cut to seconds, and the bucket is a stand-in. One run of a seed can miss a race.
-- On e3ae1b8 the added faults did not bring out five known bugs: the store wedged by a stalled compactor, the unreadable merged page, memory under large lines, query threads held by hostile patterns,
-  and doubles after a recovery without checkpoints. A pass here says little about those.
-- On 099d924 the node on a copy refused to start because the copy was uneven, and the recovery after a change of retention had no checkpoint, so neither met its bug. Whether they did on 85d7cb6 was not established.
-  `recover --keep-all` was never run. In seed 42100 no query failed on a damaged data file, so that error was not judged.
-- That the bucket ends up with no leftover files was judged after the fixes only in seeds 31000, 42000 and 42100.
-- The web UI, loading files with `stratum ingest`, a real Collector and most of SQL were not exercised. Nor was a store written by an older build.
+- Scale or age: they last minutes, with lifetimes cut to seconds and at most 16 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
+- A rare race. Most sets ran once on each build, and one run can miss a bug: seed 52500 missed finding 10, and the set `recover` missed finding 16.
+- Times on a quiet machine, or throughput under overload. A time limit is judged with 1 or 2 s of slack, and the recorder judges most only when a fault strikes alone.
+- On e3ae1b8 the added faults did not bring out four known bugs: the store wedged by a stalled compactor, the unreadable merged page, memory under large lines, and query threads held by hostile patterns. A pass here says little about those.
+- A real suspension or freeze: a preloaded library hides a pause from the node's clocks. Nor a copy that has the leader's latest lease, or a frozen node that wakes without the bucket for long.
+- The web UI and most of SQL, correlated subqueries included, were not exercised. The scripts of the outside review are not among these sets.
+- Independence from the fixes: the later scripts were written after reading the guarantees and the bugs' files, though not the code.
