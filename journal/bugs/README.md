@@ -46,7 +46,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [E14](E14-recommended-collector-drops-lines.md) | The recommended Collector can make a request that is too large, and drops its lines | fixed | `go::collector::a_long_hole_in_a_file_costs_none_of_its_lines` |
 | [W01](W01-summaries-count-rows-twice.md) | Summaries count rows twice | fixed | `tests::summaries::a_bursty_day_whose_parts_have_different_gaps_counts_each_row_once` |
 | [W02](W02-range-join-that-spills.md) | A join without an equality miscounts once it spills | fixed | `sql::spills::a_join_without_an_equality_counts_each_row_once_when_it_spills` |
-| [W03](W03-sql-times-and-intervals.md) | Everyday SQL on times is wrong | partly fixed | `sql::scripts::known_issue_intervals_of_one_length_can_be_two_groups` |
+| [W03](W03-sql-times-and-intervals.md) | Everyday SQL on times is wrong | fixed | `sql::scripts::times` |
 | [W04](W04-relations-lose-distant-spans.md) | `in_trace:` and `under:` lose rows whose span is over 15 minutes away | fixed | `search_corners::relations_reach_as_far_on_every_page_and_in_every_piece` |
 | [W05](W05-searches-give-the-wrong-rows.md) | Searches give the wrong rows | fixed | `search_corners::what_is_pasted_keeps_its_punctuation` |
 | [W06](W06-stale-without-warning.md) | Stale answers come without a warning | fixed | `cli::answers::every_command_and_route_says_that_it_is_stale` |
@@ -56,7 +56,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [W10](W10-sql-frugal-plan.md) | The plan for little memory has a wrong FULL JOIN, and some statements do not spill | fixed | `sql::spills::the_joins_of_the_frugal_plan_are_right` |
 | [W11](W11-web-ui-shows-part-as-whole.md) | The web UI shows a part as the whole | fixed | `web/e2e/cuts.test.ts` |
 | [W12](W12-cli-output-cut.md) | The command line cuts or misorders its output in a pipe | fixed | `cli::answers::patterns_say_that_they_are_cut` |
-| [W13](W13-now-when-no-two-clocks-agree.md) | With a node's clock and the bucket's both wrong, `now` follows the bucket's | partly fixed | `simulation::suspension::known_issue_now_follows_a_bucket_whose_clock_jumped_while_no_node_led` |
+| [W13](W13-now-when-no-two-clocks-agree.md) | With a node's clock and the bucket's both wrong, `now` follows the bucket's | fixed | `simulation::suspension::now_is_right_though_no_two_clocks_agree` |
 | [W14](W14-has-token-misses-words.md) | `has_token` misses words | fixed | `operation::older_tokens::what_older_tokens_missed_is_found_at_once_and_then_derived_again` |
 | [W15](W15-find-the-cause-misses-errors-with-names.md) | "Find the cause" misses errors that each have a name in them | fixed | `tests::errors_that_each_have_a_word_of_their_own_are_found` |
 | [W16](W16-shown-sql-is-another-query.md) | The SQL that an answer shows is another query | fixed | `search_corners::the_sql_that_is_shown_has_every_step` |
@@ -82,34 +82,65 @@ The table names one test for each, and its file has the rest. A test named `know
 | [P06](P06-recover-resets-the-settings.md) | `recover` without `cluster/` resets the grace and the lifetimes | fixed | `accidents::salvage::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing` |
 | [P07](P07-untrue-words.md) | Untrue words in the documents, and a keys file's unknown field is ignored | fixed | `access::keys::tests::a_mistake_is_placed_but_not_quoted` |
 | [P08](P08-retry-after.md) | Python's SDK gives up after 5 s of an outage | fixed | `api::tests` |
-| [P09](P09-widened-limits.md) | Limits that were widened after a run had missed them | partly fixed | `simulation::sickness::known_issue_a_leader_that_loses_its_peers_is_ready_for_over_five_seconds` |
-| [P10](P10-loosened-tests.md) | Tests that were loosened round a bug | partly fixed | `policy::simulation::known_issue_history_in_order_takes_more_work_than_it_did` |
+| [P09](P09-widened-limits.md) | Limits that were widened after a run had missed them | partly fixed | `regexes::tests::a_long_search_is_left_soon_after_it_is_told_to` |
+| [P10](P10-loosened-tests.md) | Tests that were loosened round a bug | partly fixed | `policy::simulation::history_in_any_order` |
 | [U01](U01-failing-file-holds-up-merges.md) | One file that keeps failing to be read holds up the files beside it | fixed | `tests::poison::a_file_whose_reads_keep_failing_holds_up_no_others` |
 | [U02](U02-directories-not-synced.md) | A new store's parent, and a directory that another thread made, are not synced | fixed | `folder::tests::every_directory_above_a_file_is_synced_whoever_made_it` |
-| [U03](U03-recover-memory-and-snapshot.md) | `recover` needs much memory at a high rate, and its version may show expired rows | partly fixed | `rebuild::tests::known_issue_the_memory_of_a_recovery_grows_with_the_rate_of_writes` |
+| [U03](U03-recover-memory-and-snapshot.md) | `recover` needs much memory at a high rate, and its version may show expired rows | fixed | `accidents::salvage::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing` |
 | [U04](U04-damaged-reply-blames-the-file.md) | A damaged reply makes a sound file seem damaged, and hints drop `partial` | fixed | `tests::reads_outlast_faults_and_count_every_attempt` |
-| [U05](U05-logs-stamped-ahead-of-now.md) | After a folder's clock steps back, logs without a time are stamped ahead of `now` | open | `simulation::suspension::known_issue_logs_are_stamped_ahead_of_now_once_every_clock_has_stepped_back` |
+| [U05](U05-logs-stamped-ahead-of-now.md) | After a folder's clock steps back, logs without a time are stamped ahead of `now` | fixed | `accidents::present::a_range_that_ends_now_finds_logs_that_were_stamped_by_a_later_clock` |
 | [U06](U06-spills-and-workers.md) | A statement may fill the disk, and a worker can read its node's secrets | fixed | `worker::serve::run::tests::a_statement_cannot_fill_the_disk` |
 | [U07](U07-partial-shuffle-times-out.md) | With allow_partial, a shuffled statement over an unanswered file ends in a 504 | fixed | `sql::shuffles::a_statement_that_may_be_partial_spends_no_attempt_on_a_shuffle` |
-| [U08](U08-parse-and-relations-are-cut-unsaid.md) | `parse` reads only 64 KiB, and no answer says how far relations reach | fixed | `search_corners::parse_reads_the_whole_of_a_long_line_or_refuses` |
-| [U09](U09-unexplained-runs.md) | Results that the journal never explained | open | none |
-| [U10](U10-admitted-limits-of-leadership.md) | Limits of leadership that the documents admit | partly fixed | `catalog::tests::known_issue_no_node_takes_over_a_folder_from_a_paused_leader` |
+| [U08](U08-parse-and-relations-are-cut-unsaid.md) | `parse` reads only 64 KiB, and no answer says how far relations reach | fixed | `search_corners::parse_reads_the_whole_of_a_long_line` |
+| [U09](U09-unexplained-runs.md) | Results that the journal never explained | partly fixed | `accidents::power_cut::what_was_acknowledged_had_been_synced` |
+| [U10](U10-admitted-limits-of-leadership.md) | Limits of leadership that the documents admit | partly fixed | `simulation::two_leaders::known_issue_two_leaders_can_write_while_the_bucket_ignores_conditions` |
 | [U11](U11-floods-and-unfinished-bodies.md) | Many attribute keys, gzip bombs and an unfinished Flight body | partly fixed | `api::tests::a_flight_call_whose_body_never_ends_is_refused` |
 | [U12](U12-zstd-bombs-and-forged-addresses.md) | zstd bombs take a small node past its memory; forged `X-Forwarded-For` | fixed | `otlp::compression::tests::a_large_window_is_charged` |
-| [N](N-a-flush-lost-with-the-commits.md) | `recover` exits with 0 though a flushed file is lost, if `commits/` is lost too | open | `accidents::salvage::known_issue_a_flush_that_is_lost_with_the_copies_of_commits_goes_unnoticed` |
-| [N](N-a-frozen-leader-confirms-an-old-snapshot.md) | A leader that was frozen with all its clocks confirms an old snapshot | open | `simulation::suspension::known_issue_a_leader_that_was_frozen_with_all_its_clocks_confirms_an_old_snapshot` |
-| [N](N-a-retry-to-the-collector-is-doubled.md) | Logs that a program sends to the recommended Collector twice are stored twice | open | `go::collector::known_issue_a_batch_that_is_sent_to_the_collector_twice_is_doubled` |
+| [N](N-a-duration-with-its-unit-is-not-compared.md) | `took>1s` finds nothing where the value is `3s` | fixed | `search_corners::a_value_with_its_own_unit_is_compared_and_sorted_as_a_length_of_time` |
+| [N](N-a-flush-lost-with-the-commits.md) | `recover` exits with 0 though a flushed file is lost, if `commits/` is lost too | fixed | `accidents::salvage::a_flush_that_is_lost_with_the_copies_of_commits_is_not_passed_over` |
+| [N](N-a-frozen-leader-confirms-an-old-snapshot.md) | A leader that was frozen with all its clocks confirms an old snapshot | partly fixed | `known_issue_a_frozen_node_that_wakes_without_the_bucket_passes_the_stale_limit` |
+| [N](N-a-frozen-node-stamps-logs-early.md) | A node that was frozen with all its clocks stamps its first logs early | open | `simulation::suspension::known_issue_a_node_that_was_frozen_with_all_its_clocks_stamps_its_first_logs_early` |
+| [N](N-a-guard-does-not-guard.md) | `FILTER` and `CASE` do not keep a cast from the rows that they rule out | fixed | `sql::scripts::functions` |
+| [N](N-a-half-written-line-is-doubled.md) | `stratum ingest` stores half a line, and later the whole of it | partly fixed | `cli::files::known_issue_half_a_line_whose_writer_cannot_be_seen_is_stored_too` |
+| [N](N-a-line-that-the-collector-reads-again.md) | A line that the recommended Collector reads again after a kill is stored twice | partly fixed | `go::collector::known_issue_a_line_without_a_date_that_is_read_again_is_doubled` |
+| [N](N-a-long-subquery-loses-its-order.md) | A sorted subquery of more than one batch loses its order | fixed | `sql::spills::a_long_subquery_keeps_its_order_under_a_filter` |
+| [N](N-a-name-from-pm2-is-another-file.md) | `stratum ingest` stores a file again once pm2 has rotated it | fixed | `ingest::rotation::tests::only_what_rotation_adds_is_taken_off` |
+| [N](N-a-refused-write-is-committed-later.md) | A write that got its 503 is committed by a leader that comes later | fixed | `ingest::tests::rows_without_an_identity_are_not_committed_by_a_leader_that_comes_after_their_refusal` |
+| [N](N-a-retry-to-the-collector-is-doubled.md) | Logs that a program sends to the recommended Collector twice are stored twice | partly fixed | `go::collector::known_issue_a_batch_with_coarse_times_that_is_sent_to_the_collector_twice_is_doubled` |
 | [N](N-a-slow-bucket-moves-the-lead.md) | A bucket that takes a second for everyone makes the leader resign | fixed | `simulation::sickness::reads_that_take_about_as_long_as_their_timeout_move_no_lead` |
-| [N](N-acks-fall-under-overload.md) | Under fivefold overload, acks fall to 54 to 76% of their peak | open | none |
+| [N](N-a-sort-by-time-of-day-is-left-out.md) | A sort by the time of day is left out | fixed | `sql::scripts::functions` |
+| [N](N-a-stalled-catalog-blames-the-quota.md) | Writes are refused for the bucket's quota when only the catalog has stalled | fixed | `simulation::sickness::a_catalog_that_fails_by_itself_is_not_blamed_on_the_quota` |
+| [N](N-a-stalled-export-is-refused-late.md) | An export whose body stalls is refused after 70 s, not 60 | fixed | `tests::an_export_that_stalls_or_trickles_is_refused_after_a_minute` |
+| [N](N-a-subquery-is-drawn-twice.md) | `NOT IN`, `coalesce` and others work a varying value out twice | fixed | `sql::scripts::samples` |
+| [N](N-acks-fall-under-overload.md) | Under fivefold overload, acks fall to 54 to 76% of their peak | fixed | `index::tests::commits_are_not_refused_while_segments_are_merged` |
+| [N](N-advice-to-add-a-limit.md) | A search with a `limit` is told to add a LIMIT | fixed | `tests::bounds::the_advice_for_groups_that_are_too_large_works` |
 | [N](N-an-unanswered-probe-waits-a-period.md) | A leader acknowledges for 13 s after conditional PUTs have stopped | fixed | `simulation::suspension::a_probe_of_the_conditions_that_had_no_answer_is_soon_sent_again` |
+| [N](N-array-agg-takes-quadratic-time.md) | A large `array_agg` runs out of time, not memory, and a test fails now and then | fixed | `tests::hostile::memory::a_large_constant_that_is_copied_for_every_row_ends_alone` |
 | [N](N-block-without-identity-is-doubled.md) | A block without an identity is doubled if its 200 is lost | open | `known_issue_a_block_without_an_identity_is_doubled_if_its_ack_is_lost` |
+| [N](N-copies-of-commits-pile-up.md) | Copies of commits that cannot be deleted make every takeover slower | fixed | `simulation::scenarios::copies_of_commits_that_could_not_be_deleted_do_not_slow_a_takeover` |
 | [N](N-deposed-leaders-copy.md) | A deposed leader's copy of a commit outlasts the true one | fixed | `simulation::scenarios::a_deposed_leaders_copy_of_a_commit_is_never_the_only_one_left` |
-| [N](N-equal-openings-of-a-file.md) | `stratum ingest` stores once the lines with which two generations of a file begin alike | open | `cli::files::known_issue_two_generations_that_begin_with_equal_bytes_share_those_lines` |
+| [N](N-distinct-counts-are-refused-by-chance.md) | Large distinct counts are refused or answered by chance | fixed | `tests::reruns::distinct_counts_that_are_too_large_for_the_node_take_the_frugal_plan` |
+| [N](N-distinct-is-ignored.md) | Some aggregates ignore `DISTINCT` | fixed | `sql::scripts::functions` |
+| [N](N-endpoint-pointed-at-a-copy.md) | A running node whose endpoint is pointed at a copy destroys records of the original | partly fixed | `known_issue_a_leader_does_not_notice_a_copy_that_has_its_latest_lease` |
+| [N](N-equal-openings-of-a-file.md) | `stratum ingest` stores once the lines with which two generations of a file begin alike | partly fixed | `cli::files::known_issue_a_file_that_is_overwritten_with_equal_bytes_is_taken_for_a_copy` |
+| [N](N-equal-outer-rows-share-a-subquery.md) | Equal outer rows share one result of a correlated subquery | fixed | `sql::scripts::correlated` |
 | [N](N-equal-scalar-subqueries.md) | Scalar subqueries that differ only in their filters give one value | fixed | `sql::scripts::subqueries` |
-| [N](N-random-uids-without-a-time.md) | Logs with random uids and no stated time slow writes down as they accumulate | open | `known_issue_random_uids_of_logs_that_state_no_time_cost_a_read_each` |
-| [N](N-recovered-log-expires-early.md) | A recovered log without a time may expire early | partly fixed | `rebuild::tests::known_issue_of_two_tries_that_overlapped_the_earlier_stamp_may_be_kept` |
-| [N](N-retry-cut-across-the-upgrade.md) | A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled | open | `known_issue_a_retry_that_is_cut_across_the_upgrade_is_doubled` |
+| [N](N-floats-and-lists-as-keys.md) | Equal floats are different keys, and lists sort wrongly | fixed | `sql::scripts::keys` |
+| [N](N-functions-at-the-edges.md) | Functions and casts differ from PostgreSQL on edge values | fixed | `sql::scripts::functions` |
+| [N](N-ids-are-lost-with-the-checkpoints.md) | After a recovery without checkpoints, retries of merged records are doubled | fixed | `without_faults_ids_are_archived_before_their_files_are_deleted` |
+| [N](N-large-queries-are-refused.md) | Large queries are refused where they could wait, and get 200 or 400 by chance | fixed | `tests::reruns` |
+| [N](N-random-uids-without-a-time.md) | Logs with random uids and no stated time slow writes down as they accumulate | partly fixed | `known_issue_random_uids_cost_more_reads_once_their_filters_outgrow_the_cache` |
+| [N](N-rare-statements-fail-unnamed.md) | A few valid statements fail in DataFusion's words | partly fixed | `sql::scripts::known_issue_a_date_plus_a_number_cannot_be_rolled_up` |
+| [N](N-recover-doubles-across-the-upgrade.md) | `recover` doubles a request that was retried across the upgrade from e3ae1b8 | fixed | `rebuild::tests::a_legacy_try_that_was_never_committed_is_left_out_or_doubted` |
+| [N](N-recover-forgets-part-of-a-receipt.md) | After `recover`, a retry doubles a record that only one of two tries accepted | fixed | `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost` |
+| [N](N-recovered-log-expires-early.md) | A recovered log without a time may expire early | fixed | `rebuild::tests::of_two_tries_the_one_that_was_committed_is_kept` |
+| [N](N-retention-exits-with-1.md) | `stratum retention` exits with 1 whatever went wrong | fixed | `cli::a_key_is_taken_from_its_flag_or_the_environment` |
+| [N](N-retry-cut-across-the-upgrade.md) | A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled | fixed | `a_retry_that_is_regrouped_across_the_upgrade_from_e3ae1b8_is_stored_once` |
+| [N](N-right-answers-became-refusals.md) | SQL that e3ae1b8 answered rightly was refused | fixed | `sql::scripts::joins` |
+| [N](N-seccomp-kills-the-worker.md) | A seccomp filter that kills for Landlock makes SQL fail | fixed | `serve::confine::tests::a_filter_that_kills_for_landlock_leaves_the_worker_alive` |
 | [N](N-slow-refused-body-is-reset.md) | A refused export whose body takes over 10 s gets a reset, not its 429 | fixed | `discard::tests::a_slow_body_is_read_to_its_end_unless_it_stalls` |
 | [N](N-small-cut-piece-is-doubled.md) | A cut piece that is too small to have an identity is doubled | open | `known_issue_a_cut_piece_without_an_identity_is_doubled` |
-| [N](N-smallest-node-passes-its-memory.md) | A node of 128 MiB with every role passes its memory while it merges | open | `tests::poison::known_issue_the_smallest_compactor_keeps_within_its_share` |
-| [N](N-the-list-of-id-segments-grows.md) | The list of id segments grows with every record that is kept | open | `known_issue_the_manifest_grows_with_every_record` |
+| [N](N-small-node-answers-fewer.md) | An overloaded node of 1 GiB fails more queries than it did at e3ae1b8 | partly fixed | `tests::memory::a_count_over_many_services_leaves_others_room_to_read_ahead` |
+| [N](N-smallest-node-passes-its-memory.md) | A node of 128 MiB with every role passes its memory while it merges | fixed | `tests::poison::the_smallest_compactor_keeps_within_its_share` |
+| [N](N-the-description-needs-no-key.md) | `/api/v1/openapi.json` needs no key | fixed | `access::keys::every_route_needs_a_key_with_its_scope` |
+| [N](N-the-list-of-id-segments-grows.md) | The list of id segments grows with every record that is kept | fixed | `the_manifest_grows_far_slower_than_the_ids` |
