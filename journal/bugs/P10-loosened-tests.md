@@ -1,6 +1,6 @@
 # P10: Tests that were loosened round a bug
 
-- **State:** partly fixed
+- **State:** fixed
 - **Test:** in `compact`, `policy::simulation::history_in_any_order` and `a_small_compactor_also_lays_an_hour_out_by_service`; `month::a_dense_hour_ends_with_each_service_in_a_few_files`; and that of [P09](P09-widened-limits.md) for a leader without peers
 
 ## How it showed
@@ -14,7 +14,7 @@
 | It has no lists, decimals or zones | A second run of the generator has them, with PostgreSQL for its reference (`sql::random_queries_agree_with_postgresql_or_are_refused_by_name`). That compares nothing where PostgreSQL is not installed |
 | It passes 8.7% of its queries as refused | Under 1% are now, and the test fails at 4%. Most were correlated subqueries, which are answered (`sql::scripts::correlated`) |
 | `fuzz_sql` has only our own dialect for a reference on 13 constructs | The comparison with PostgreSQL reads the same list, and fails unless both agree on a statement with each. It had lacked `array_has` and `array_ndims` |
-| The sickness judge does not hold a leader that loses its peers to 5 s | **Open:** it would fail, as the simulation shows ([P09](P09-widened-limits.md)). The judge is unchanged |
+| The sickness judge does not hold a leader that loses its peers to 5 s | It does, and the server meets that ([P09](P09-widened-limits.md)) |
 | `history_in_any_order` went from 2.4 rewrites and 35 s to 2.6 and 45 for history in order, and from 45 s to 50 for shuffled history | Stricter than before: 2.2 rewrites and 26 s, and 40 s. It took 2.48, 40 s and 47 s, and now takes 2.08, 26 s and 38 s |
 | `month::a_dense_hour_ends_with_each_service_in_a_few_files` allows 8 GETs for 6 | Strict again, and so is the policy's model of that compactor |
 
@@ -39,15 +39,15 @@ And it lays scattered history out by service, which takes 73 s for 45, but leave
 
 None that the simulation shows beyond 0.03 rewrites, and a file more for a query at 120,000 rows a second. Such a subquery reads the outer rows twice.
 
-## Still open
+## Still refused
 
-A few rare subqueries are still refused by name: one in the `ON` of an outer join that refers to both sides, an aggregate of outer columns alone, and a `LIMIT` or window under `NOT IN`
+A few rare subqueries are refused by name (`sql::scripts::refusals`): one in the `ON` of an outer join that refers to both sides, an aggregate of outer columns alone, and a `LIMIT` or window under `NOT IN`
 that depends on a query two levels out. Write them as joins.
 
 ## Review
 
 The fixes of [W03](W03-sql-times-and-intervals.md) and [W09](W09-sql-misread.md) made two tests less strict. `fuzz_sql` and `plain_sql_is_answered_as_datafusion_answers_it` compared with plain DataFusion, which is wrong for 13 constructs.
-For those their reference now shares our dialect's code, so it cannot catch a mistake there. The comparison with PostgreSQL is meant to, but no one has checked that it generates all 13.
+For those their reference now shares our dialect's code, so it cannot catch a mistake there. The comparison with PostgreSQL now does, as the table says.
 
 A second engineer checked the merge policy. The model of a compactor of 160 MiB still left a service in four files for 2 seeds of 400, where two tiny files kept a pair apart. That is fixed, and the test has those two seeds.
 
