@@ -107,4 +107,22 @@ mod tests {
         let (_, waited) = tokio::join!(join_all((0..200).map(squat)), honest);
         assert!(waited.is_some_and(|it| it <= EVICTION_PAUSE), "{waited:?}");
     }
+
+    /// A query's deadline starts only once its request is read, so its answer is late by this wait.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "waited for a flood")]
+    async fn known_issue_a_client_that_connects_as_a_flood_begins_waits_past_a_short_timeout() {
+        let lobby = Lobby::new(10);
+        let squatters = (0..20).map(|_| visit(&lobby, Duration::from_secs(20)));
+        let honest = async {
+            sleep(Duration::from_millis(100)).await;
+            visit(&lobby, Duration::from_millis(300)).await
+        };
+        let (_, waited) = tokio::join!(join_all(squatters), honest);
+        let waited = waited.expect("it was evicted");
+        assert!(
+            waited.as_millis() < 900,
+            "it waited for a flood: {waited:?}"
+        );
+    }
 }

@@ -9,7 +9,7 @@ use stratum_lab::cluster::{Cluster, NodeSpec, Store};
 use stratum_lab::s3::{self, Family, ObjectInfo};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_stratum");
-const TIMEOUT: Duration = Duration::from_secs(240);
+pub const TIMEOUT: Duration = Duration::from_secs(240);
 
 /// A node small and quick enough for dozens to run at once.
 pub fn node(roles: &str) -> NodeSpec {

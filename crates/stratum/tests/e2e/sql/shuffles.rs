@@ -1,13 +1,16 @@
 //! Joins and groups that run on several nodes.
 
 use futures::future::join_all;
-use nix::sys::signal::{Signal, kill};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
 use serde_json::json;
 use stratum_lab::{client::Query, s3::Family};
 
 use super::{
     agree_with_duckdb, agree_with_postgresql,
-    workers::{is_busy, workers_of},
+    workers::{next_busy_worker_of, workers_of},
 };
 use crate::bed::{Bed, eventually, metric, node};
 use crate::records::{CENSUS, census_of, now, numbered};
@@ -18,7 +21,7 @@ const ANSWERED: &str = r#"stratum_sql_shuffles_total{outcome="answered"}"#;
 /// Each of three nodes computes for some seconds, after the first shuffle and before the second.
 const SLOW: &str =
     "SELECT count(*), count(DISTINCT a.body) FROM logs a JOIN logs b ON a.body = b.body
-    WHERE levenshtein(rpad(a.body, 140, 'x'), rpad(b.body, 140, 'y')) > 0";
+    WHERE levenshtein(rpad(a.body, 180, 'x'), rpad(b.body, 180, 'y')) > 0";
 
 /// Three nodes that shuffle all that they can, once they know of each other.
 async fn cluster() -> Bed {
@@ -93,15 +96,14 @@ async fn an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses() {
             },
             &bed.cluster.nodes[1],
         );
-        let harm = async {
-            let busy = async || workers_of(victim).into_iter().find(is_busy);
-            let worker = eventually("a worker is busy", busy, Option::is_some).await;
-            let node = victim
-                .pid()
-                .map(|pid| nix::unistd::Pid::from_raw(pid as i32));
-            kill(if is_for_node { node } else { worker }.unwrap(), signal).unwrap();
-        };
-        let (answer, ()) = tokio::join!(bed.client(0).query(&slow), harm);
+        let node = Pid::from_raw(victim.pid().unwrap() as i32);
+        // On a thread of its own, since a worker with eight cores is soon done.
+        let harm = tokio::task::spawn_blocking(move || {
+            let worker = next_busy_worker_of(node);
+            kill(if is_for_node { node } else { worker }, signal).unwrap();
+        });
+        let (answer, harmed) = tokio::join!(bed.client(0).query(&slow), harm);
+        harmed.unwrap();
         assert_eq!(
             json!(answer.unwrap().rows),
             json!([[ROWS, ROWS]]),

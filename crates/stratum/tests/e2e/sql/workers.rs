@@ -1,6 +1,11 @@
 //! SQL runs in worker processes, and what happens to those costs no other query.
 
-use std::{cell::Cell, fs, pin::pin, time::Duration};
+use std::{
+    cell::Cell,
+    fs,
+    pin::pin,
+    time::{Duration, Instant},
+};
 
 use futures::{StreamExt, future::select_all, stream};
 use nix::{
@@ -11,7 +16,7 @@ use serde_json::json;
 use stratum_lab::{client::Query, cluster::Node};
 
 use crate::access::KeyFile;
-use crate::bed::{Bed, eventually, metric, status_of};
+use crate::bed::{Bed, TIMEOUT, eventually, metric, status_of};
 use crate::records::{CENSUS, census_of, now, numbered};
 
 const ENDLESS: &str = "SELECT levenshtein(repeat('a', 5000000), repeat('b', 5000000))";
@@ -22,7 +27,11 @@ fn workers(bed: &Bed) -> Vec<Pid> {
 
 /// Its children.
 pub fn workers_of(node: &Node) -> Vec<Pid> {
-    let node = node.pid().unwrap().to_string();
+    children_of(Pid::from_raw(node.pid().unwrap() as i32))
+}
+
+fn children_of(node: Pid) -> Vec<Pid> {
+    let node = node.to_string();
     let child = |entry: fs::DirEntry| {
         let stat = fs::read_to_string(entry.path().join("stat")).ok()?;
         let (own, rest) = stat.split_once(" (")?;
@@ -41,13 +50,29 @@ fn is_running(worker: &Pid) -> bool {
 }
 
 /// Whether it has used a second of the processor, which only a dedicated worker is allowed at once.
-pub fn is_busy(worker: &Pid) -> bool {
+fn is_busy(worker: &Pid) -> bool {
     const TICKS_PER_SECOND: u64 = 100;
     let ticks = || {
         let stat = fs::read_to_string(format!("/proc/{worker}/stat")).ok()?;
         stat.rsplit_once(") ")?.1.split(' ').nth(11)?.parse().ok()
     };
     is_running(worker) && ticks() >= Some(TICKS_PER_SECOND)
+}
+
+/// Blocks until a worker of `node` is busy, and returns within milliseconds of that.
+pub fn next_busy_worker_of(node: Pid) -> Pid {
+    let (started, mut workers) = (Instant::now(), Vec::new());
+    loop {
+        // Listing every process takes long on a busy machine.
+        if !workers.iter().any(is_running) {
+            workers = children_of(node);
+        }
+        if let Some(worker) = workers.iter().find(|it| is_busy(it)) {
+            return *worker;
+        }
+        assert!(started.elapsed() < TIMEOUT, "no worker became busy");
+        std::thread::sleep(Duration::from_millis(5));
+    }
 }
 
 /// Waits for a busy worker, other than `former`.
