@@ -15,3 +15,6 @@ The test was wrong, and not the server. It now looks every 5 ms, on a thread of 
 
 ## Cost
 None.
+
+## Review
+A second engineer read the change, and found the cause plausible and the new test as strict. The race is narrowed and not closed: the test can still fail falsely, but never pass falsely.
