@@ -242,6 +242,10 @@ impl Renewal<'_> {
                     return Ok(false);
                 }
                 self.lease.confirm().await?;
+                // No read left during the probe. One must be answered before the next write, or on a
+                // slow bucket that too finds the leadership lapsed, and so on for ever.
+                let after_a_read = self.lease.around.host.now() + READ_PERIOD;
+                self.next_write = self.next_write.max(after_a_read);
             }
             (self.sound_serial, self.lease.seen) = (content.serial, Some((tag, now)));
             self.landed = now;

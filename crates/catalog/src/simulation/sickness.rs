@@ -217,6 +217,18 @@ fn a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one() {
     });
 }
 
+/// A fresh snapshot needs the leadership to last for a whole round trip.
+#[test]
+fn a_leader_whose_bucket_slows_down_at_once_does_not_keep_lapsing() {
+    check(300, |cluster| async move {
+        slow_down(&cluster, LEADER, cluster.universe.millis(600..1000));
+        cluster.member(STANDBY).process.kill();
+        sleep(seconds(10)).await;
+        let catalog = cluster.member(LEADER).worker.catalog;
+        assert_eq!(catalog.fresh_snapshot().await.err(), None);
+    });
+}
+
 #[test]
 fn a_query_node_that_loses_the_bucket_names_a_better_one_and_recovers() {
     check(50, |cluster| async move {
