@@ -1,7 +1,7 @@
 # N: A running node whose endpoint is pointed at a copy destroys records of the original
 
 - **State:** partly fixed
-- **Test:** `simulation::copies::a_node_whose_endpoint_is_pointed_at_a_copy_adds_nothing_to_the_original`, `a_leader_whose_endpoint_is_pointed_at_an_older_copy_acknowledges_nothing`, `a_slow_bucket_does_not_let_in_a_file_that_only_a_copy_has`, `known_issue_a_leader_does_not_notice_a_copy_that_has_its_latest_lease`, `simulation::seeds::the_invariants_hold_while_a_node_is_pointed_at_a_copy_of_the_store`
+- **Test:** `simulation::copies::a_node_whose_endpoint_is_pointed_at_a_copy_adds_nothing_to_the_original`, `a_leader_whose_endpoint_is_pointed_at_an_older_copy_acknowledges_nothing`, `a_slow_bucket_does_not_let_in_a_file_that_only_a_copy_has`, `a_leader_notices_a_copy_that_has_its_latest_lease_but_not_its_last_commit`, `a_leader_whose_last_copy_of_a_commit_is_deleted_soon_goes_on`, `looks_for_uploads_that_fail_hold_up_only_the_commits_that_need_them`, `known_issue_a_leader_does_not_notice_an_exact_copy`, `simulation::seeds::the_invariants_hold_while_a_node_is_pointed_at_a_copy_of_the_store`
 
 ## How it showed
 With a relay between a node and its bucket, which was switched to a copy, as a change of DNS would. An ingester acknowledged records whose file was only in the copy. A compactor's merge entered the original's catalog, which then deleted the inputs.
@@ -14,17 +14,25 @@ A leader acknowledged into the copy, and left the original's standby refusing it
 A commit or a swap from another node names its new objects, and the leader looks for each in its own bucket before it adds any (`catalog/src/node/place.rs`). If one is missing, that node must prove its place again.
 It does not look if the operation has been decided before, or is sure to be refused for an id that is stored.
 A leader already reads its lease before every ack. If that is older than one that it has seen, it ends its term.
+A replica that lags by under a second may have the latest lease. So beside each write the leader also looks for the previous version's object under `commits/`, and ends its term if that is missing.
 
 ## Cost
 A HEAD for each object that another node adds, before its commit. So the acks of every node but the leader are one small request later, however slow the bucket, and cost $1 a month more for each flush a second (computed). Calls have one more field, which 62a37f9 skips.
+While those HEADs fail, only the leader's own writes are acknowledged.
+
+A HEAD for each version of the catalog, beside its two PUTs and its GET: $8 to $16 a month under steady load (computed), and one more request of which an ack waits for the slowest.
+If `commits/` is deleted under a leader, writes pause for as long as it takes to open the catalog again.
 
 ## Still open
-A leader does not notice a copy that has its very latest lease, as a replica that lags by under a second would. What it acknowledges from then on is in the copy alone.
-If the copy is exact, no cure exists: it answers every request as the original would have. Peers whose uploads the leader lacks prove only that somebody has moved, and not who.
-If the copy lacks the last commits, the leader could tell by looking for its previous commit beside each new one. That has not been tried, and would cost a request for every version.
+A leader does not notice a copy that has both its latest lease and its last commit. What it acknowledges from then on is in the copy alone.
+No cure exists: such a copy answers every request as the original would have. Peers whose uploads the leader lacks prove only that somebody has moved, and not who.
 
-An endpoint that sends some of the *leader's* requests to each copy is not noticed either.
+An endpoint that sends some of the *leader's* requests to each copy is not always noticed either, since a look says nothing of where another request went.
 
 ## Review
 A second engineer found that while the bucket was slow, the leader looked beside the commit and not before it. A file that only the copy had was then listed, with its ids. The look now always comes first, and the new test fails otherwise.
-`a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` is unchanged: it had failed on looks for commits that were to be refused anyway. The story of copies had gained a node, and so other runs for its seeds. It now runs both ways.
+The story of copies had gained a node, and so other runs for its seeds. It now runs both ways.
+
+A third engineer saw both tests of a repointed ingester fail with the look taken out, and found no test made less strict. Looks that fail or hang hold up only the commits that need them, and move no lead.
+`a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` did fail with the look before the commit. It is unchanged, and passes since [a fault in renewing the lease](N-a-slowed-leader-keeps-lapsing.md) was fixed.
+The look for the previous commit is that engineer's, and has had no review. Its test fails without it.

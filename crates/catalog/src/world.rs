@@ -71,6 +71,8 @@ pub trait Bucket: Send + Sync {
     /// caused.
     async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>>;
     async fn has(&self, object: &ObjectName) -> Result<bool>;
+    /// The same, of a control object.
+    async fn has_path(&self, path: &str) -> Result<bool>;
     /// Every data file, index and rollup.
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>>;
     /// The data file whose name holds the highest version.

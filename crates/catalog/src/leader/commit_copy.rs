@@ -10,6 +10,9 @@
 //! not: it applies the operations again. If they were not acknowledged, their senders were told that
 //! they may yet be applied.
 //!
+//! Beside each write the leader also looks for the copy before it. So it acknowledges nothing into a
+//! replica of the store that lacks that one, should its endpoint be pointed there.
+//!
 //! Invariant: every version that anybody has seen has a copy, or a later one has. So the highest copy
 //! is out of date if any object's name holds a later version. Otherwise it tells `stratum recover`
 //! the retention, and which files and how many records there must be.
@@ -45,7 +48,7 @@ use crate::{
 const FOLDER: &str = "commits";
 /// Of the first attempt. Each further one may take that much longer.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-const WRITES_MAX: u32 = 6;
+const ATTEMPTS_MAX: u32 = 6;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Bytes can be damaged on their way, too.
 const READS_MAX: usize = 3;
@@ -136,15 +139,9 @@ impl CopyName {
     pub async fn write(self, bucket: &dyn Bucket, copy: &CommitCopy) -> Result<()> {
         let (path, mut bytes) = (self.path(), stratum_wire::encode(copy));
         bytes.extend(checksum(&bytes).to_le_bytes());
-        let (bytes, mut attempt) = (bytes::Bytes::from(bytes), 1);
-        loop {
-            let write = bucket.write(&path, bytes.clone(), Condition::Always);
-            match within(REQUEST_TIMEOUT * attempt, "copying a commit", write).await {
-                Err(_) if attempt < WRITES_MAX => sleep(RETRY_PAUSE * attempt).await,
-                written => return written.map(drop),
-            }
-            attempt += 1;
-        }
+        let bytes = bytes::Bytes::from(bytes);
+        let write = || bucket.write(&path, bytes.clone(), Condition::Always);
+        with_retries("copying a commit", write).await.map(drop)
     }
 
     /// `None` if it is damaged.
@@ -163,6 +160,19 @@ impl CopyName {
         }
         Ok(None)
     }
+}
+
+async fn with_retries<T, F>(what: &str, request: impl Fn() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    for attempt in 1..ATTEMPTS_MAX {
+        if let Ok(reply) = within(REQUEST_TIMEOUT * attempt, what, request()).await {
+            return Ok(reply);
+        }
+        sleep(RETRY_PAUSE * attempt).await;
+    }
+    within(REQUEST_TIMEOUT * ATTEMPTS_MAX, what, request()).await
 }
 
 /// One leader's copies.
@@ -216,6 +226,20 @@ impl CommitCopies {
     pub fn end_at(&self, head: &Head) -> bool {
         let (version, epoch) = (head.version, head.epoch);
         self.stored.read(|it| it.last().copied()) == Some(CopyName { version, epoch })
+    }
+
+    /// Fails unless the bucket still has the copy of the ledger's `last` version. Otherwise this node's
+    /// endpoint may now lead to a replica that lags, where no later version could ever be read.
+    pub async fn check_last_is_there(&self, last: &Head) -> Result<()> {
+        let (version, epoch) = (last.version, last.epoch);
+        let path = CopyName { version, epoch }.path();
+        let look = || self.around.bucket.has_path(&path);
+        if !self.end_at(last) || with_retries("looking for the last commit", look).await? {
+            return Ok(());
+        }
+        Err(CatalogError::Unavailable(format!(
+            "{path} is gone: it was deleted, or the store was restored, or is now another copy"
+        )))
     }
 
     /// The operations of the version after the ledger's `last`, if that has a copy. They were decided

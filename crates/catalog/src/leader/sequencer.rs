@@ -114,7 +114,8 @@ impl Sequencer {
             let copy = self.copies.write(&state, applied);
             // A recovery does not fence the old ledger, and a frozen machine trusts its old lease.
             let lease = self.leadership.until_seen_afresh().map(Ok);
-            let write = futures::future::try_join3(self.ledger.write(batch), copy, lease);
+            let last = self.copies.check_last_is_there(self.state.head());
+            let write = futures::future::try_join4(self.ledger.write(batch), copy, lease, last);
             within(WRITE_TIMEOUT, "writing the catalog", write).await?;
             log_retention(self.state.head(), state.head(), self.settings.grace);
             // If the bucket ignores conditions, a deposed leader's write is not fenced.

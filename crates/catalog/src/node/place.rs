@@ -18,7 +18,8 @@
 //!
 //! An endpoint may be pointed at a copy later. So before another node's operation adds objects, the
 //! leader looks for them, and a node whose upload it lacks must prove its place again. A leader whose
-//! own endpoint has moved finds an older lease, which it reads before every ack, and ends its term.
+//! own endpoint has moved finds an older lease, or no copy of its last commit. It looks at both before
+//! every ack, and then ends its term.
 //!
 //! A node that cannot write, as at a quota or with credentials for reading only, has weaker
 //! evidence: that it and the leader read the same lease. A copy that was made a moment ago would

@@ -158,8 +158,18 @@ impl Bucket for SimulatedBucket {
     }
 
     async fn has(&self, object: &ObjectName) -> Result<bool> {
-        let object = object.clone();
+        let (object, delay) = (object.clone(), self.universe.stored.lock().failing_looks);
+        if let Some(delay) = delay {
+            tokio::time::sleep(delay).await;
+            return Err(crate::CatalogError::unavailable("slow down"));
+        }
         self.request(move |universe| universe.oracle.lock().objects.contains_key(&object))
+            .await
+    }
+
+    async fn has_path(&self, path: &str) -> Result<bool> {
+        let path = path.to_owned();
+        self.request(move |universe| universe.stored.lock().control.contains_key(&path))
             .await
     }
 

@@ -5,8 +5,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use stratum_model::{Kind, Signal, Tenant, TimeRange};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -295,12 +296,11 @@ fn a_leader_whose_endpoint_is_pointed_at_an_older_copy_acknowledges_nothing() {
 
 /// As a replica would be that lags by less than the period of the lease's renewals.
 #[test]
-#[should_panic(expected = "it acknowledges into a copy that lacks its last commit")]
-fn known_issue_a_leader_does_not_notice_a_copy_that_has_its_latest_lease() {
-    check(1, |cluster| async move {
+fn a_leader_notices_a_copy_that_has_its_latest_lease_but_not_its_last_commit() {
+    check(20, |cluster| async move {
         let (replica, stored) = (copy_of(&cluster), &cluster.universe.stored);
-        assert_eq!(commit(&cluster, INGEST).await, Ok(true));
         let log = stored.lock().log.clone();
+        assert_eq!(commit(&cluster, INGEST).await, Ok(true));
         let lease = stored.lock().control[LEASE].clone();
         (replica.universe.stored.lock().control).insert(LEASE.into(), lease);
         copy_store(&replica.universe, &cluster.universe);
@@ -309,5 +309,62 @@ fn known_issue_a_leader_does_not_notice_a_copy_that_has_its_latest_lease() {
             commit(&cluster, LEADER).await.is_err(),
             "it acknowledges into a copy that lacks its last commit"
         );
+    });
+}
+
+/// It cannot tell that from a copy, until it has opened the ledger again.
+#[test]
+fn a_leader_whose_last_copy_of_a_commit_is_deleted_soon_goes_on() {
+    check(20, |cluster| async move {
+        let before = count_files(&cluster, QUERY).await;
+        (cluster.universe.stored.lock().control).retain(|path, _| !path.starts_with("commits/"));
+        let began = Instant::now();
+        assert_eq!(commit(&cluster, INGEST).await, Ok(true));
+        assert!(began.elapsed() < seconds(6));
+        assert_eq!(count_files(&cluster, QUERY).await, before + 1);
+    });
+}
+
+/// Such a copy answers every request as the original would have.
+#[test]
+#[should_panic(expected = "it acknowledges a file that the original lacks")]
+fn known_issue_a_leader_does_not_notice_an_exact_copy() {
+    check(5, |original| async move {
+        let copy = copy_of(&original);
+        original.universe.garbling.get_or_init(|| 0.0);
+        let files = || original.universe.oracle.lock().objects.len();
+        let (before, repointed) = (files(), (Place::Node(LEADER), copy.universe.clone()));
+        original.universe.network.lock().repointed = [repointed].into();
+        assert!(
+            commit(&original, LEADER).await.is_err() || files() > before,
+            "it acknowledges a file that the original lacks"
+        );
+    });
+}
+
+/// They fail at once, or hang. Each commit that waits for one has its place in the leader's intake.
+#[test]
+fn looks_for_uploads_that_fail_hold_up_only_the_commits_that_need_them() {
+    check(20, |cluster| async move {
+        let universe = &cluster.universe;
+        let before = count_files(&cluster, QUERY).await;
+        universe.stored.lock().failing_looks = universe.pick(&[seconds(0), seconds(3600)]);
+        let waiting = join_all((0..20).map(|_| commit(&cluster, INGEST)));
+        let meanwhile = async {
+            for _ in 0..10 {
+                let began = Instant::now();
+                assert_eq!(commit(&cluster, LEADER).await, Ok(true));
+                assert!(began.elapsed() < seconds(1));
+                sleep(Duration::from_millis(500)).await;
+            }
+            assert_eq!(count_files(&cluster, QUERY).await, before + 10);
+            universe.stored.lock().failing_looks = None;
+            Instant::now()
+        };
+        let (outcomes, healed) = futures::join!(waiting, meanwhile);
+        assert_eq!(outcomes, vec![Ok(true); 20]);
+        assert!(healed.elapsed() < seconds(5));
+        assert_eq!(count_files(&cluster, QUERY).await, before + 30);
+        assert_eq!(cluster.leaders(), [LEADER]);
     });
 }

@@ -75,6 +75,8 @@ pub struct Stored {
     pub refuses_deletes: bool,
     /// How long the reply to a PUT is held back, in milliseconds.
     pub slow_writes: Option<Range<u64>>,
+    /// Every look for an upload fails, after this long.
+    pub failing_looks: Option<Duration>,
     /// A control object for which every request fails.
     pub unreachable: Option<&'static str>,
     /// When each write of the lease arrived.

@@ -102,7 +102,11 @@ impl Bucket for StoreBucket {
     }
 
     async fn has(&self, object: &ObjectName) -> Result<bool> {
-        match self.store.raw().head(&object.to_string().into()).await {
+        self.has_path(&object.to_string()).await
+    }
+
+    async fn has_path(&self, path: &str) -> Result<bool> {
+        match self.store.raw().head(&path.into()).await {
             Ok(_) => Ok(true),
             Err(Error::NotFound { .. }) => Ok(false),
             Err(error) => Err(CatalogError::unavailable(error)),
