@@ -20,7 +20,7 @@ The premise is checked, and each breach is a *doubt* (`catalog/src/rebuild/`):
 - the last commit's copy names the newest 512 unmerged flushes, which must be there, and the number of records, which the files must reach.
 
 With any doubt, `recover` changes nothing, names the files and exits with 1. `--keep-all` is the way forward, and exits with 3. It keeps each merged file that has a lost input. The inputs that remain are dropped only if the merge's outputs
-add up to the rows of its inputs, which a merged file's lineage now records. If a file of the checkpoint is lost and others may hold its rows, the checkpoint is not used. Damaged files that are left out are copied to `damaged/`.
+add up to the rows of its inputs, which a merged file's lineage now records. Otherwise [their rows are compared](N-keep-all-doubles-records.md). If a file of the checkpoint is lost and others may hold its rows, the checkpoint is not used. Damaged files that are left out are copied to `damaged/`.
 
 The simulation rebuilds at every fifth step with an older checkpoint or none, and with a merged input lost or damaged. Nothing may be lost, nor doubled without a doubt. It failed the first version of this fix,
 which took a damaged merged file for replaceable though its own inputs were gone.

@@ -34,5 +34,5 @@ A second engineer found that while the bucket was slow, the leader looked beside
 The story of copies had gained a node, and so other runs for its seeds. It now runs both ways.
 
 A third engineer saw both tests of a repointed ingester fail with the look taken out, and found no test made less strict. Looks that fail or hang hold up only the commits that need them, and move no lead.
-`a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` did fail with the look before the commit. It is unchanged, and passes since [a fault in renewing the lease](N-a-slowed-leader-keeps-lapsing.md) was fixed.
+`a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` is unchanged, but is now close to its limit. With round trips of over a second, 5 runs of 400 took between 12 and 14.4 s to add a file, after batches that had nothing new.
 The look for the previous commit is that engineer's, and has had no review. Its test fails without it.

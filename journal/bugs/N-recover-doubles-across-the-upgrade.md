@@ -1,20 +1,35 @@
 # N: `recover` doubles a request that was retried across the upgrade from e3ae1b8
 
-- **State:** fixed
-- **Test:** `rebuild::tests::a_legacy_try_that_was_never_committed_is_left_out_or_doubted`
+- **State:** partly fixed
+- **Test:** `accidents::salvage::an_upload_of_e3ae1b8_that_was_retried_after_the_upgrade_is_kept_once`, `known_issue_an_upload_of_e3ae1b8_whose_retry_was_cut_is_doubled_without_commits`, `rebuild::tests::a_legacy_try_that_was_never_committed_is_left_out_or_doubted`, `file_ids::tests::a_legacy_file_repeats_only_the_rows_that_a_newer_one_holds`
 
 ## How it showed
 In a check from outside. A node of e3ae1b8 uploaded a request and was stopped before its commit. After the upgrade the retry was stored, once. `stratum recover` then kept both files, and exited with 0.
+After the first fix, the same check lost `commits/` too. `--keep-all` then kept both, and exited with 3.
 
 ## Cause
 Uploads are compared by their ids, and [those were redefined](../record-ids.md).
 
 ## Fix
 No leader that writes `commits/` has ever added a file of e3ae1b8. So a copy that names all live files tells for good whether such a file was committed, and one that was not is left out.
-The copies of 62a37f9 name only some files. Beside those, such an upload is a doubt. If there is any doubt, `--keep-all` keeps it.
+The copies of 62a37f9 name only some files. Beside those, or without any, such an upload is a doubt.
+
+An ingester works out the old ids of each request anyway, to ask the leader about them. A flushed file now keeps them beside the new ones. `--keep-all` ranks the files of e3ae1b8 after the others,
+and leaves out a row of theirs only if a newer file holds it at the same place under the same old id.
 
 ## Cost
-None.
+A flushed file has one more id for each request until it is merged, and one more for each record in the hour after that upgrade. They are in a new field of its lineage, which 62a37f9 skips.
+
+## Still open
+If `commits/` or anything else is lost with the catalog, `--keep-all` still keeps both tries where the retry's file lacks the old ids:
+
+- 62a37f9 stored the retry; or
+- the retry was cut, regrouped or encoded anew, and the leader had no old ids of records by then, as from an hour after the upgrade.
+
+It exits with 3. The old upload must still be in the bucket, and above the checkpoint's commit floor, so with a checkpoint this is possible only in the first quarter of an hour after the upgrade.
+
+Neither file's ids can be made from the other's rows. The old ones hash the bytes as they were sent. Both kinds are keyed by the idempotency key, which is stored nowhere.
+So two such files with equal rows may be two tries of one request, or two requests with different keys that were both acknowledged, and nothing in the bucket tells which. Comparing rows would lose the second request.
 
 ## Review
-A second engineer reran the first case with real nodes of both releases: 100 rows before the recovery, and 100 after.
+A second engineer reran the first case with real nodes of both releases: 100 rows before the recovery, and 100 after. The old ids in flushed files have had no review.

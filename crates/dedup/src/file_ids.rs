@@ -11,6 +11,10 @@
 //!
 //! Under the id of a request or a block, places count the refused records too, since two tries of
 //! it may have had different ones refused.
+//!
+//! A legacy file has other ids for the same records. So a newer file also keeps the legacy ids that
+//! its ingester asked about, and holds its rows under those too. They only ever make repeats of a
+//! legacy file's rows, since they are too weak to tell two newer records apart.
 
 use std::{
     collections::HashMap,
@@ -54,8 +58,10 @@ struct RequestIds {
     details: Rows,
     /// The first and last of [`Identity::accepted`], if any record was refused. Legacy files lack it.
     accepted: Option<(Nanos, Nanos)>,
+    /// What `ids` would be in a legacy file, as far as they were worked out. No commit stores them.
+    legacy_ids: Parts,
 }
-message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted });
+message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids });
 
 /// A request's parts, after its own id as if that were a block's. Their groups are not kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -177,12 +183,17 @@ impl FileIds {
     pub fn of(requests: &[&Identity], selection: &Selection, asked_after: Option<Version>) -> Self {
         let of_request = |(request, kept, equal_rows): (&&Identity, &Option<Vec<bool>>, &u32)| {
             let rows = request.rows.len() as u32;
-            let own = request.request.map(|id| Part {
+            let whole = |id| Part {
                 kind: IdKind::Request,
                 id,
                 shape: Shape::Block { refused_before: 0 },
                 group: 0,
                 rows: 0..rows,
+            };
+            let (own, legacy) = (request.request, request.legacy_request);
+            let legacy_parts = request.legacy_parts.iter().map(|part| Part {
+                shape: Shape::Named,
+                ..part.clone()
             });
             let parts = request.parts.iter().map(|part| Part {
                 group: 0,
@@ -198,11 +209,12 @@ impl FileIds {
                 receipt,
                 rows,
                 kept: kept.clone().unwrap_or_default(),
-                ids: Parts(own.into_iter().chain(parts).collect()),
+                ids: Parts(own.into_iter().map(whole).chain(parts).collect()),
                 refused: request.refused.clone(),
                 details: Rows(details.unwrap_or_default()),
                 accepted: (!request.refused.is_empty())
                     .then(|| request.accepted.clone().into_inner()),
+                legacy_ids: Parts(legacy.into_iter().map(whole).chain(legacy_parts).collect()),
             }
         };
         let requests = izip!(requests, &selection.kept_rows, &selection.equal_rows);
@@ -257,7 +269,7 @@ impl FileIds {
                     && (has_details || !needs_details(part))
             };
             let is_sound = [0, request.rows as usize].contains(&request.kept.len())
-                && request.ids.0.iter().all(is_sound);
+                && request.all_ids().all(is_sound);
             let left_out = request.kept.iter().filter(|is_kept| !**is_kept).count();
             is_sound.then(|| u64::from(request.rows) - left_out as u64)
         };
@@ -272,6 +284,10 @@ fn needs_details(part: &Part) -> bool {
 }
 
 impl RequestIds {
+    fn all_ids(&self) -> impl Iterator<Item = &Part> {
+        self.ids.0.iter().chain(&self.legacy_ids.0)
+    }
+
     /// No record of these times was refused.
     fn accepted(&self) -> RangeInclusive<Nanos> {
         match self.accepted {
@@ -344,7 +360,7 @@ impl HeldRows {
                 let row: Option<&Row> = request.details.0.get(row);
                 row.is_some_and(|row| row.time < self.dropped_before)
             };
-            for part in &request.ids.0 {
+            for part in request.all_ids() {
                 let Some(of_id) = self.by_id.get_mut(&(part.kind, part.id)) else {
                     continue;
                 };
@@ -380,8 +396,13 @@ impl HeldRows {
 
 #[cfg(test)]
 mod tests {
+    use stratum_model::{Signal, Tenant};
+
     use super::*;
-    use crate::identity::tests::identity;
+    use crate::{
+        IdentityBuilder,
+        identity::tests::{identity, identity_in},
+    };
 
     /// Each file is a request, and what was stored when it was flushed. Its repeats are marked `-`.
     fn check(files: &[(&str, &str)], expected: &[&str]) {
@@ -432,6 +453,36 @@ mod tests {
     fn neighbours_without_an_identity_are_no_repeats() {
         let (first, second) = ("a@1000 b@2000 x@1", "a@1000 b@2000 y@1");
         check(&[(first, ""), (second, first)], &["+++", "+++"]);
+    }
+
+    #[test]
+    fn a_legacy_file_repeats_only_the_rows_that_a_newer_one_holds() {
+        let file = |request, key: Option<&[u8]>, stored| {
+            let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, key);
+            let requests = [&identity_in(builder.with_legacy_parts(true), request)];
+            let stored = Selection::of(&[&identity(stored)], &Ids::default()).ids;
+            let file = FileIds::of(&requests, &Selection::of(&requests, &stored), None);
+            stratum_wire::decode::<FileIds>(&stratum_wire::encode(&file)).unwrap()
+        };
+        let check = |newer: FileIds, mut legacy: FileIds, expected: &str| {
+            let request = &mut legacy.requests[0];
+            request.ids.0 = std::mem::take(&mut request.legacy_ids.0);
+            let mut held = HeldRows::of_ids_in(std::slice::from_ref(&legacy), Nanos::MIN);
+            held.add(&newer);
+            let mark = |is_repeat| if is_repeat { '-' } else { '+' };
+            let marks = String::from_iter(held.add(&legacy).into_iter().map(mark));
+            assert_eq!(marks, expected);
+        };
+        let plain = |request| file(request, None, "");
+        check(plain("a@1 | x@1000"), plain("a@1 | x@1000"), "--");
+        check(plain("!a@1 b@2"), plain("a@1 b@2"), "+-");
+        check(plain("b@2 c@3 d@4"), plain("a@1 b@2 c@3"), "+--");
+        check(plain("span@2"), plain("span@1 span@2"), "+-");
+        check(plain("x@1000"), plain("x@1000"), "+");
+        check(file("a@1 | b@2", None, "b@2"), plain("a@1 | b@2"), "-+");
+        let keyed = |key| file("a@0 b@1", Some(key), "");
+        check(keyed(b"k"), keyed(b"k"), "--");
+        check(keyed(b"l"), keyed(b"k"), "++");
     }
 
     #[test]

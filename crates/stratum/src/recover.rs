@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use stratum_catalog::{
     CatalogError, DataFiles, InDoubt, Lineages, Opened, Progress, Recovery, Result, Upload,
 };
-use stratum_format::{FormatError, verify_checksums};
+use stratum_format::{EqualRows, FormatError, verify_checksums};
 use stratum_model::{Entry, Extent, Kind, ObjectName};
 use stratum_store::{Reads, Store, without_echo};
 use tokio::time::Instant;
@@ -138,6 +138,11 @@ fn unusable(error: FormatError) -> CatalogError {
 }
 
 impl Files {
+    async fn get(&self, file: &Entry) -> Result<Bytes> {
+        let whole = self.0.get(&file.object, file.bytes).await;
+        whole.map_err(unavailable)
+    }
+
     /// Of a file whose length is not known.
     async fn download(&self, file: &ObjectName) -> Result<Bytes> {
         let found = self.0.raw().head(&file.to_string().into()).await;
@@ -180,12 +185,17 @@ impl DataFiles for Files {
         Ok(Opened { upload, is_damaged })
     }
 
+    async fn repeats(&self, file: &Entry, others: &[Arc<Entry>]) -> Result<Vec<bool>> {
+        let mut rows = EqualRows::of(file, &self.get(file).await?).map_err(unusable)?;
+        for other in others {
+            let whole = self.get(other).await?;
+            rows.find_in(other, &whole).map_err(unusable)?;
+        }
+        Ok(rows.repeats())
+    }
+
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry> {
-        let whole = self
-            .0
-            .get(&input.object, input.bytes)
-            .await
-            .map_err(unavailable)?;
+        let whole = self.get(input).await?;
         let file = stratum_format::without_repeats(input, &whole, repeats).map_err(unusable)?;
         let entry = file.entry(output);
         self.0

@@ -58,6 +58,8 @@ const RECORDS_PER_WRITE: usize = 50_000;
 pub trait DataFiles: Lineages {
     /// Reads all of the file.
     async fn open(&self, file: &ObjectName) -> Result<Opened>;
+    /// For each row of `file`, whether one of the `others` has an equal row.
+    async fn repeats(&self, file: &Entry, others: &[Arc<Entry>]) -> Result<Vec<bool>>;
     /// Uploads as `output` the rows of `input` that are not `repeats`. Its lineage must be that of
     /// a merge.
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry>;
@@ -345,7 +347,8 @@ impl<'a> Rebuilt<'a> {
         if in_doubt == InDoubt::Stop && !plan.doubts.is_empty() {
             return Err(refusal(&plan.doubts));
         }
-        plan.keep_uncommitted_if_in_doubt();
+        plan.keep_uncommitted_if_in_doubt(survey, files, remains.dropped_before())
+            .await?;
 
         let checkpoint = checkpoint.filter(|_| !plan.ignores_checkpoint);
         let mut recovery = Recovery {
@@ -361,14 +364,22 @@ impl<'a> Rebuilt<'a> {
             if entry.object.kind == Kind::Data && !survey.is_sound(&entry.object) {
                 recovery.unreadable.push(entry.object.clone());
             }
-            if !file.repeats.is_empty() {
+            let mut repeats = file.repeats;
+            if !file.overlaps.is_empty() {
+                repeats = files.repeats(&entry, &file.overlaps).await?;
+                recovery.repeats += repeats.iter().filter(|it| **it).count() as u64;
+            }
+            if repeats.contains(&true) {
+                if !repeats.contains(&false) {
+                    continue;
+                }
                 // Below the new floor, so that no later recovery opens it.
                 let output = ObjectName {
                     began: remains.newest,
                     unique: around.host.random(),
                     ..entry.object.clone()
                 };
-                entry = Arc::new(files.cut(&entry, &file.repeats, output).await?);
+                entry = Arc::new(files.cut(&entry, &repeats, output).await?);
             }
             recovery
                 .doubtful

@@ -17,7 +17,7 @@ pub enum Doubt {
     #[error("{0} is gone or damaged, so a second upload of its requests cannot be recognised")]
     Incomparable(ObjectName),
     #[error(
-        "{0} is from before an upgrade, so a second upload of its requests cannot be recognised"
+        "{0} is from before an upgrade, so a second upload of its requests may not be recognised"
     )]
     Legacy(ObjectName),
     /// Ingesters do ask first.

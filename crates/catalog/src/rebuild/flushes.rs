@@ -4,7 +4,8 @@
 //! have been committed share no row. Only the others are *in question*: mostly the few that were
 //! under way when the nodes died. Each is compared with the files that rank before it.
 //!
-//! A legacy file cannot be compared with a newer one. But no leader that makes copies of commits has
+//! A legacy file has other ids than a newer one. Newer files keep some of those too, so it ranks after
+//! them, but its repeats may still go unnoticed. However, no leader that makes copies of commits has
 //! ever added a legacy file, so any such copy tells for good whether it was committed.
 //!
 //! The ids of all these files would not fit in memory. So those in question are taken a batch at a
@@ -15,7 +16,7 @@ use std::{cmp::Reverse, collections::HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use stratum_dedup::{FileIds, HeldRows};
-use stratum_model::{Nanos, ObjectName};
+use stratum_model::{Nanos, ObjectName, Version};
 
 use super::{Doubt, Lineages, Plan, Recovered, Survey, Upload, survey::Standing};
 use crate::error::Result;
@@ -51,8 +52,22 @@ pub(super) async fn add<'a>(
     lineages: &dyn Lineages,
     dropped_before: Nanos,
 ) -> Result<()> {
-    let (mut ranked, in_question) = sort(plan, standing, survey);
-    let mut rest = &in_question[..];
+    let in_question = sort(plan, standing, survey);
+    let (floor, files) = (standing.floor, &in_question);
+    compare(plan, files, floor, survey, lineages, dropped_before).await
+}
+
+/// Keeps each of the `files` in turn, less the rows that the plan has by then. `floor` is the
+/// checkpoint's.
+pub(super) async fn compare<'a>(
+    plan: &mut Plan<'a>,
+    files: &[&'a Upload],
+    floor: Option<Version>,
+    survey: &Survey,
+    lineages: &dyn Lineages,
+    dropped_before: Nanos,
+) -> Result<()> {
+    let mut rest = files;
     while let [first, others @ ..] = rest {
         let mut rows = first.entry.rows;
         let fitting = others.iter().take_while(|it| {
@@ -65,29 +80,25 @@ pub(super) async fn add<'a>(
         let own: Vec<_> = ids_of(lineages, batch).try_collect().await?;
         let mut held = HeldRows::of_ids_in(&own, dropped_before);
         let tenants: HashSet<_> = batch.iter().map(|it| &it.entry.object.tenant).collect();
-        let mut rivals = ranked.clone();
+        let mut rivals = plan.ranked.clone();
         rivals.retain(|it| tenants.contains(&it.entry.object.tenant));
         let mut rivals = ids_of(lineages, &rivals);
         while let Some(ids) = rivals.try_next().await? {
             held.add(&ids);
         }
         for (upload, ids) in batch.iter().zip(&own) {
-            let may_repeat_old = standing.floor.is_some_and(|it| ids.asked_after < Some(it));
+            let may_repeat_old = floor.is_some_and(|it| ids.asked_after < Some(it));
             let is_doubtful = may_repeat_old && !ids.is_empty();
             keep(plan, survey, upload, held.add(ids), is_doubtful);
         }
-        ranked.extend(batch);
+        plan.ranked.extend(batch);
     }
     Ok(())
 }
 
-/// Keeps the files that are known to have been committed. Returns those, and the ones in question
-/// in the order of their rank.
-fn sort<'a>(
-    plan: &mut Plan<'a>,
-    standing: &Standing,
-    survey: &'a Survey,
-) -> (Vec<&'a Upload>, Vec<&'a Upload>) {
+/// Keeps the files that are known to have been committed. Returns those in question, in the order
+/// of their rank.
+fn sort<'a>(plan: &mut Plan<'a>, standing: &Standing, survey: &'a Survey) -> Vec<&'a Upload> {
     let inputs = survey.uploads.iter().map(|it| &it.lineage.inputs);
     let merged: HashSet<_> = inputs.clone().flatten().collect();
     // Only what was committed is ever merged. But a file that a recovery has cut looks like a merge
@@ -102,16 +113,16 @@ fn sort<'a>(
 
     let is_upgraded = !survey.uploads.iter().all(Upload::is_legacy);
 
-    let (mut settled, mut in_question) = (Vec::new(), Vec::new());
+    let mut in_question = Vec::new();
     for upload in survey.uploads.iter().filter(|it| it.is_flushed()) {
         let file = &upload.entry.object;
         if standing.recent.contains(file) {
-            settled.extend(is_readable(file).then_some(upload));
+            plan.ranked.extend(is_readable(file).then_some(upload));
         } else if !standing.is_undecided(file) {
             continue;
         } else if committed.contains(file) && is_readable(file) {
             plan.files.push(Recovered::whole(&upload.entry, false));
-            settled.push(upload);
+            plan.ranked.push(upload);
         } else if refused.contains(file) {
             continue;
         } else if survey.knows_all_commits && !committed.contains(file) && !is_readable(file) {
@@ -148,9 +159,14 @@ fn sort<'a>(
     in_question.sort_by_key(|it| {
         let (file, newest_row) = (&it.entry.object, it.entry.times.hull().max);
         let age = Reverse((newest_row, file.began, file.unique));
-        (!is_readable(file), !merged.contains(file), age)
+        (
+            !is_readable(file),
+            it.is_legacy(),
+            !merged.contains(file),
+            age,
+        )
     });
-    (settled, in_question)
+    in_question
 }
 
 fn keep(

@@ -5,6 +5,10 @@
 //! and have as many rows as the inputs had. Otherwise both are kept, but for an input that is
 //! damaged: it would only make queries fail. A merge that dropped expired rows looks incomplete too.
 //!
+//! Where both are kept, an input loses the rows that equal one in an output. That is exact: a row's
+//! time, service and severity decide its output. So an output that has one of several equal rows has
+//! them all, of every input. The same goes for the outputs of two tries of a merge.
+//!
 //! Even so there is a doubt. The merge may never have been committed, and the files of the one that
 //! was may have been merged again and deleted, which leaves nothing to show that the two share rows.
 
@@ -17,6 +21,9 @@ use itertools::Itertools;
 use stratum_model::{Entry, Kind, ObjectName};
 
 use super::{Doubt, Plan, Recovered, Survey, Upload, survey::Standing};
+
+/// A file is cut in memory, at about a kilobyte a row. A larger one is kept whole.
+const CUT_ROWS_MAX: u64 = 1 << 21;
 
 /// All tries to merge one set of inputs.
 struct Merge<'a> {
@@ -61,8 +68,10 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
 
     // Newest first. To replace an input that was itself merged, that merge must be done too.
     let (mut replaced, mut added) = (HashSet::new(), Vec::new());
+    let mut overlaps = HashMap::<&ObjectName, Vec<&Arc<Entry>>>::new();
     for merge in merges(&merged, survey).iter().rev() {
-        let is_consumed = merge.outputs.iter().any(|it| replaced.contains(&it.object));
+        let is_consumed = |it: &ObjectName| replaced.contains(it) || overlaps.contains_key(it);
+        let is_consumed = merge.outputs.iter().any(|it| is_consumed(&it.object));
         if merge.inputs.iter().any(|it| is_lost(it)) || is_consumed && merge.is_complete {
             added.extend(merge.outputs.iter().map(|it| Recovered::whole(it, true)));
             let has_rows = |it: &ObjectName| survey.is_sound(it) || replaced.contains(it);
@@ -71,12 +80,32 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
             let is_useless = |it| has_rows && !survey.is_sound(it) && !standing.live.contains(it);
             let inputs = merge.inputs.iter().copied();
             replaced.extend(inputs.filter(|it| merge.is_complete || is_useless(it)));
+            if !merge.is_complete {
+                let mut sound = merge.outputs.clone();
+                sound.retain(|it| survey.is_sound(&it.object));
+                let outputs = sound.iter().enumerate().map(|(at, it)| (&it.object, at));
+                let inputs = merge.inputs.iter().map(|it| (*it, sound.len()));
+                for (file, count) in inputs.chain(outputs).filter(|it| it.1 > 0) {
+                    overlaps.entry(file).or_default().extend(&sound[..count]);
+                }
+            }
         }
     }
     plan.files.extend(added);
     let is_replaced = |it: &mut Recovered| replaced.contains(&it.entry.object);
     let removed: Vec<_> = plan.files.extract_if(.., is_replaced).collect();
-    for entry in removed.iter().map(|it| &it.entry).filter(|it| it.covered) {
+    let mut changed = removed.into_iter().map(|it| it.entry).collect_vec();
+    for file in plan.files.iter_mut().filter(|it| it.repeats.is_empty()) {
+        let entry = &file.entry;
+        if survey.is_sound(&entry.object) && entry.rows <= CUT_ROWS_MAX {
+            let others = overlaps.remove(&entry.object).into_iter().flatten();
+            let meets =
+                |it: &&Arc<Entry>| !it.times.hull().intersection(entry.times.hull()).is_empty();
+            file.overlaps = others.filter(meets).cloned().collect();
+            changed.extend((!file.overlaps.is_empty()).then(|| entry.clone()));
+        }
+    }
+    for entry in changed.iter().filter(|it| it.covered) {
         uncover(&mut plan.files, entry);
     }
 }

@@ -55,6 +55,9 @@ pub struct Recovered {
     /// Whether another file has each of its rows too, in the order in which they were sent. Empty
     /// if none has any. Otherwise it must be written again without them.
     pub repeats: Vec<bool>,
+    /// Sound files whose rows are kept. Any row of this one that equals one of theirs is a repeat too.
+    /// It has no other `repeats` then.
+    pub overlaps: Vec<Arc<Entry>>,
     /// Whether other rows of it may also be in another file.
     pub is_doubtful: bool,
 }
@@ -64,6 +67,7 @@ impl Recovered {
         Self {
             entry: entry.clone(),
             repeats: Vec::new(),
+            overlaps: Vec::new(),
             is_doubtful,
         }
     }
@@ -80,6 +84,8 @@ pub struct Plan<'a> {
     /// Whether the checkpoint's list of files was of no use.
     pub ignores_checkpoint: bool,
     pub flushed: Flushed<'a>,
+    /// The flushed files with which any further one is compared.
+    ranked: Vec<&'a Upload>,
     /// Sound legacy files that are left out, because the last commit does not know them.
     uncommitted: Vec<&'a Upload>,
     /// The files of the checkpoint that cannot be read, and that no merged file replaces.
@@ -124,11 +130,23 @@ impl Plan<'_> {
     }
 
     /// Once all doubts are in. Such a file may after all be the input of a merge that is lost.
-    pub fn keep_uncommitted_if_in_doubt(&mut self) {
-        for upload in self.uncommitted.extract_if(.., |_| !self.doubts.is_empty()) {
-            self.files.push(Recovered::whole(&upload.entry, true));
-            self.flushed.in_question.push(upload);
+    pub async fn keep_uncommitted_if_in_doubt(
+        &mut self,
+        survey: &Survey,
+        lineages: &dyn Lineages,
+        dropped_before: Nanos,
+    ) -> Result<()> {
+        if self.doubts.is_empty() {
+            return Ok(());
         }
+        let (files, kept) = (std::mem::take(&mut self.uncommitted), self.files.len());
+        self.ranked.retain(|it| survey.is_sound(&it.entry.object));
+        flushes::compare(self, &files, None, survey, lineages, dropped_before).await?;
+        for file in &mut self.files[kept..] {
+            file.is_doubtful = true;
+        }
+        self.flushed.in_question.extend(files);
+        Ok(())
     }
 
     /// The rows of its data files, before any repeat is left out.

@@ -242,7 +242,8 @@ fn a_legacy_try_that_was_never_committed_is_left_out_or_doubted() {
     let outcome = |survey: &Survey, doubt: Option<Doubt>| {
         let mut plan = plan_of(None, survey);
         plan.doubts.extend(doubt);
-        plan.keep_uncommitted_if_in_doubt();
+        let kept = plan.keep_uncommitted_if_in_doubt(survey, &InSurvey, Nanos::MIN);
+        futures::executor::block_on(kept).unwrap();
         let with_ids = plan.flushed.committed.len() + plan.flushed.in_question.len();
         (plan.files.len(), with_ids, plan.doubts)
     };
@@ -273,6 +274,38 @@ fn known_issue_a_refused_try_without_an_identity_is_kept_beside_its_retry() {
     survey.knows_all_commits = true;
     let kept = plan_of(None, &survey).files;
     assert!(kept.len() < 2, "a try that was never committed is kept");
+}
+
+/// The rows that `--keep-all` would keep, sorted.
+fn rows_kept(bucket: &[&str]) -> String {
+    let rows = |file: &Arc<Entry>| {
+        let letters = file.object.unique.to_be_bytes().into_iter().map(char::from);
+        letters.filter(char::is_ascii_lowercase)
+    };
+    let files = plan_for(None, bucket, |plan| plan.files);
+    let kept = files.iter().flat_map(|file| {
+        rows(&file.entry).filter(|row| !file.overlaps.iter().flat_map(rows).contains(row))
+    });
+    kept.sorted().collect()
+}
+
+#[test]
+fn a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing() {
+    // It was cut short before its second output, and so were two tries that cut elsewhere.
+    assert_eq!(rows_kept(&["2:bd", "3:ab 1:a 2:bd"]), "abd");
+    assert_eq!(rows_kept(&["3:ab 1:a 2:bcde", "4:bc 1:a 2:bcde"]), "abc");
+    // The input that remains was itself merged.
+    let bucket = ["1:b", "2:d", "3:bd 1:b 2:d", "5:ab 3:bd 4:a"];
+    assert_eq!(rows_kept(&bucket), "abd");
+}
+
+/// `3:abX` was never committed. The try that was has been merged again and deleted, and the
+/// checkpoints are lost.
+#[test]
+#[should_panic(expected = "a record is kept twice")]
+fn known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_checkpoint() {
+    let rows = rows_kept(&["3:abX 1:a 2:b", "6:abc 4:abY 5:c"]);
+    assert!(rows == "abc", "a record is kept twice: {rows}");
 }
 
 /// They are compared a batch at a time.

@@ -3,7 +3,7 @@
 //! checked. So they are as if the checkpoints were lost too, and every few steps as if the checkpoint
 //! were an old one, or a file that has been merged were lost or damaged.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -216,14 +216,18 @@ impl Expected<'_> {
         for Recovered {
             entry,
             repeats,
+            overlaps,
             is_doubtful,
         } in files
         {
             let rows = self.objects.get(&entry.object);
             let rows =
                 rows.unwrap_or_else(|| panic!("a rebuild would list the deleted {}", entry.object));
+            let elsewhere = overlaps.iter().flat_map(|it| &self.objects[&it.object]);
+            let elsewhere: HashSet<_> = elsewhere.collect();
             for (position, row) in rows.iter().enumerate() {
-                if row.time >= self.dropped_before && repeats.get(position) != Some(&true) {
+                let is_repeat = repeats.get(position) == Some(&true) || elsewhere.contains(row);
+                if row.time >= self.dropped_before && !is_repeat {
                     copies.entry(row.event).or_default().push(*is_doubtful);
                 }
             }

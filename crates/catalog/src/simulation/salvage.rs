@@ -341,6 +341,13 @@ impl DataFiles for Files {
         })
     }
 
+    async fn repeats(&self, file: &Entry, others: &[Arc<Entry>]) -> Result<Vec<bool>> {
+        let objects = &self.0.oracle.lock().objects;
+        let rows = others.iter().flat_map(|it| &objects[&it.object]);
+        let is_repeat = |row| rows.clone().contains(row);
+        Ok(objects[&file.object].iter().map(is_repeat).collect())
+    }
+
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry> {
         self.0.note("recovery that cuts a file");
         let bucket = SimulatedBucket::new(self.0.clone(), OPERATOR);

@@ -1,13 +1,11 @@
 //! How a data file holds its [`Lineage`]: in an extent of its own, which no query reads.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use stratum_model::{Entry, Extent, Lineage, ObjectName};
 
-use super::{container, encode_flush, footer::Contents, whole_file::WholeFile};
+use super::{container, footer::Contents};
 use crate::{
-    EncodedFile, FormatError,
+    FormatError,
     encoded::verified,
     error::Damage,
     sealed::{self, Packed},
@@ -71,24 +69,6 @@ pub fn describe(object: &ObjectName, whole: &Bytes) -> Result<Described, FormatE
 pub fn lineage_in(entry: &Entry, bytes: &[u8]) -> Result<Lineage, FormatError> {
     let opened = open(bytes, entry.rows);
     opened.map(|it| it.0).map_err(|it| it.of(&entry.object))
-}
-
-/// A flushed file again, as if merged, less the rows that are `repeats`. Those are in the order in
-/// which the rows were given, and must leave some.
-pub fn without_repeats(
-    entry: &Arc<Entry>,
-    whole: &Bytes,
-    repeats: &[bool],
-) -> Result<EncodedFile, FormatError> {
-    let mut positions = describe(&entry.object, whole)?.positions.into_iter();
-    let (file, mut batches) = (WholeFile::open(entry, whole)?, Vec::new());
-    for group in 0..file.footer.groups().len() {
-        let rows = file.whole_rows(group)?;
-        let is_kept = |_| positions.next().and_then(|at| repeats.get(at as usize)) != Some(&true);
-        let kept: Vec<_> = (0..rows.len()).map(is_kept).collect();
-        batches.extend(kept.contains(&true).then(|| rows.select(&kept)));
-    }
-    encode_flush(&batches, &Lineage::of_merge([entry]), false)
 }
 
 fn open(sealed: &[u8], rows: u64) -> Result<(Lineage, Vec<u32>), Damage> {

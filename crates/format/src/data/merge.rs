@@ -30,7 +30,8 @@ pub struct MergeOptions<'a> {
     /// The window that holds a time. No output has rows of two windows. None may cross a UTC day
     /// but [`Self::LEFT_UNCOVERED`].
     pub window_of: &'a dyn Fn(Nanos) -> TimeRange,
-    /// A file ends with the row group that passes this, and the window goes on in another.
+    /// A file ends with the row group that passes this, and the window goes on in another. Compaction
+    /// must not set it: a recovery relies on equal rows of one merge being in one output.
     pub file_bytes_max: u64,
     /// A row group ends when its rows have so many bytes, unless it would end sooner anyway.
     pub group_bytes_max: usize,

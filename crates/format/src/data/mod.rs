@@ -32,6 +32,7 @@ mod merge;
 mod merge_order;
 mod page;
 mod reader;
+mod repeats;
 mod schema;
 #[cfg(test)]
 mod stock_tests;
@@ -49,7 +50,8 @@ mod writer;
 pub use cover::index_and_roll_up;
 pub use flush::{encode_file, encode_flush};
 pub use footer::{Footer, Group, Segment};
-pub use lineage::{Described, describe, lineage_in, without_repeats};
+pub use lineage::{Described, describe, lineage_in};
 pub use merge::{MergeOptions, merge_files, rows_by_service, sample_times, visit_file};
 pub use reader::GroupReader;
+pub use repeats::{EqualRows, without_repeats};
 pub use whole_file::{check_file, verify_checksums};

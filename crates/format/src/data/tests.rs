@@ -457,6 +457,28 @@ fn a_file_describes_itself_without_the_catalog() {
 }
 
 #[test]
+fn an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it() {
+    let (mut sent, batches) = random_batches(7, 3000);
+    let with_ids = Lineage {
+        ids: "ids".into(),
+        ..Lineage::default()
+    };
+    for lineage in [with_ids, Lineage::default()] {
+        let input = stored(&encode_flush(&batches, &lineage, false).unwrap());
+        let inputs = [input.clone(), random_file(8, 5000).1];
+        let outputs = data_of(merge_files(&inputs, &hourly(0, u64::MAX)).unwrap());
+        let (entry, bytes) = &outputs[1];
+        let mut rows = EqualRows::of(&input.0, &input.1).unwrap();
+        rows.find_in(entry, bytes).unwrap();
+        let rest = without_repeats(&input.0, &input.1, &rows.repeats()).unwrap();
+        let window = TimeRange::window(entry.times.hull().min, HOUR);
+        sent.retain(|(_, span)| !window.covers(TimeRange::at(span.start)));
+        assert!(sent.len() < 2900);
+        assert_same(read_spans(&stored(&rest)), sent.clone());
+    }
+}
+
+#[test]
 fn a_stock_reader_sees_every_row() {
     let (_, (_, bytes)) = random_file(4, 20_000);
     let batches = ParquetRecordBatchReaderBuilder::try_new(bytes)

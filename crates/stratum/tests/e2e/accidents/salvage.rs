@@ -1,19 +1,24 @@
 //! `stratum recover` where more than the catalog is lost, old or damaged. It exits with 0 only if the
 //! store then has every acknowledged record once.
 
+use std::ops::RangeInclusive;
+
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use serde_json::{Value, json};
 use stratum_lab::{
     client::Export,
     cluster::{Cluster, Store},
     s3::Faults,
 };
+use stratum_model::{ObjectName, Version};
 
 use super::{
     Objects, copy_of, data_files, node_with_grace, put_all, stop, store_batch, until_logged,
 };
 use crate::bed::{BINARY, Bed, eventually, node};
+use crate::operation::samples::{exports_of, store_of_e3ae1b8};
 use crate::operation::starting::check_refusal;
-use crate::records::{CENSUS, DAY, SECOND, census_of, log, logs_of, now, numbered};
+use crate::records::{CENSUS, DAY, SECOND, attributes, census_of, log, logs_of, now, numbered};
 
 const UNMERGING: &str = "ingest,query,catalog";
 const COMMITS_LOST: &str = "commits/ is gone, damaged or old";
@@ -453,4 +458,95 @@ async fn a_flush_that_is_lost_with_the_copies_of_commits_is_not_passed_over() {
     };
     let (one, all) = ([&flushed[..]], ["data/"]);
     tokio::join!(check(&one, 10), check(&all, 0));
+}
+
+/// Commit e3ae1b8 uploaded the records 101 to 200 and died. After the upgrade they come again, in these
+/// `requests`. Then `catalog/` is `lost`, and more. Returns how many of each signal are kept.
+async fn kept_of_a_legacy_upload(requests: &[RangeInclusive<u64>], lost: &[&str]) -> [u64; 2] {
+    let mut bed = Bed::start([node(UNMERGING).flag("retention", "100years")]).await;
+    for export in requests.iter().cloned().flat_map(exports_of) {
+        bed.store(&export).await;
+    }
+    stop(&mut bed).await;
+    let mut store = without(&copy_of(&bed, "").await, &["catalog/"]);
+    // The sample's two newest data files are those flushes. Here they began at version 1.
+    let sample = store_of_e3ae1b8();
+    let files = sample.iter().filter(|it| it.0.starts_with("data/"));
+    let mut files = Vec::from_iter(files.map(|(path, bytes)| {
+        let name = ObjectName::parse(path).unwrap();
+        (name, hex::decode(bytes).unwrap())
+    }));
+    files.sort_by_key(|it| it.0.began);
+    for (mut name, bytes) in files.split_off(files.len() - 2) {
+        name.began = Version(1);
+        store.insert(name.to_string(), bytes);
+    }
+    let mut bed = holding(&without(&store, lost)).await;
+    let (code, said) = run(&bed, "recover", &["--keep-all"]).await;
+    assert!(code == 0 || code == 3, "{said}");
+    bed.cluster.start_stopped().await.unwrap();
+    [bed.count("logs").await, bed.count("spans").await]
+}
+
+#[tokio::test]
+async fn an_upload_of_e3ae1b8_that_was_retried_after_the_upgrade_is_kept_once() {
+    let check = async |requests: &[RangeInclusive<u64>], lost: &[&str], expected: u64| {
+        let kept = kept_of_a_legacy_upload(requests, lost).await;
+        assert_eq!(kept, [expected; 2], "{requests:?}, without {lost:?}");
+    };
+    let (retry, other) = ([101..=200], [1..=20]);
+    tokio::join!(
+        check(&retry, &[], 100),
+        check(&retry, &["commits/"], 100),
+        check(&other, &["commits/"], 120),
+    );
+}
+
+/// This store has no legacy ids of records, so its ingester works none out.
+#[tokio::test]
+#[should_panic(expected = "a retry is kept beside its first try")]
+async fn known_issue_an_upload_of_e3ae1b8_whose_retry_was_cut_is_doubled_without_commits() {
+    let [_, spans] = kept_of_a_legacy_upload(&[101..=150, 151..=200], &["commits/"]).await;
+    assert!(
+        spans == 100,
+        "a retry is kept beside its first try: {spans}"
+    );
+}
+
+/// A merge writes a file for each day. One of its two outputs is lost, and one of its two inputs.
+#[tokio::test]
+async fn an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    let [old, new] = [3, 1].map(|days| (now() - days * DAY) / SECOND * SECOND);
+    let line = |time, body: &str| LogRecord {
+        attributes: attributes(&[("route", "/pay"), (body, "x")]),
+        ..log(time, body)
+    };
+    let equal = |time| line(time, "equal");
+    bed.store(&logs_of("shop", [equal(new), line(new, "first")]))
+        .await;
+    let input = copy_of(&bed, "data/").await.pop_first().unwrap().0;
+    let second = [equal(new), equal(old), line(new, "second"), equal(old)];
+    bed.store(&logs_of("shop", second)).await;
+    stop(&mut bed).await;
+    let mut store = without(&copy_of(&bed, "").await, &["catalog/", &input]);
+    bed.cluster.add(node("compact")).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    let files = async || data_files(&bed).await.len();
+    eventually("they are merged", files, |it| *it > 3).await;
+    stop(&mut bed).await;
+
+    for (path, bytes) in copy_of(&bed, "data/").await {
+        let name = ObjectName::parse(&path).unwrap();
+        let file = stratum_format::describe(&name, &bytes.clone().into()).unwrap();
+        if file.lineage.inputs.len() == 2 && file.entry.times.hull().min == new as i64 {
+            store.insert(path, bytes);
+        }
+    }
+    let mut bed = holding(&store).await;
+    recover_in_doubt(&bed, &input).await;
+    bed.cluster.start_stopped().await.unwrap();
+    let sql = "SELECT body, count(*), count(DISTINCT time) FROM logs GROUP BY 1 ORDER BY 1";
+    let expected = json!([["equal", 4, 2], ["first", 1, 1], ["second", 1, 1]]);
+    assert_eq!(bed.rows(sql).await, expected);
 }

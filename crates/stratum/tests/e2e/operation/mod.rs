@@ -3,6 +3,6 @@
 mod alerts;
 mod logs;
 mod older_tokens;
-mod samples;
+pub mod samples;
 pub mod starting;
 pub mod verify;

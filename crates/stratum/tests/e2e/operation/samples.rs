@@ -30,7 +30,7 @@ fn exports(batch: u64) -> [Export; 2] {
     exports_of(batch * 100 + 1..=batch * 100 + 100)
 }
 
-fn exports_of(numbers: RangeInclusive<u64>) -> [Export; 2] {
+pub fn exports_of(numbers: RangeInclusive<u64>) -> [Export; 2] {
     let line = |number: u64| LogRecord {
         severity_number: if number.is_multiple_of(10) { 17 } else { 9 },
         trace_id: u128::from(number).to_be_bytes().into(),
@@ -151,6 +151,11 @@ fn samples() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/e2e/operation/samples")
 }
 
+pub fn store_of_e3ae1b8() -> Objects {
+    let sample = std::fs::read(samples().join("format-3.json.zst")).unwrap();
+    serde_json::from_slice(&zstd::decode_all(&*sample).unwrap()).unwrap()
+}
+
 #[tokio::test]
 async fn the_current_format_has_a_sample() {
     let objects = objects_of(&fill().await).await;
@@ -201,9 +206,7 @@ async fn every_sample_can_be_read_and_carried_on() {
 
 #[tokio::test]
 async fn a_retry_that_is_regrouped_across_the_upgrade_from_e3ae1b8_is_stored_once() {
-    let sample = std::fs::read(samples().join("format-3.json.zst")).unwrap();
-    let json = zstd::decode_all(&*sample).unwrap();
-    let mut bed = restore(&serde_json::from_slice(&json).unwrap()).await;
+    let mut bed = restore(&store_of_e3ae1b8()).await;
     bed.cluster.start_stopped().await.unwrap();
     for numbers in [1..=10, 91..=110, 200..=200] {
         bed.store(&exports_of(numbers)[1]).await;

@@ -1,0 +1,119 @@
+//! Finds the rows of a data file that another has too, and writes it again without them.
+//!
+//! A file's `repeats` have a value for each row: in the order in which the rows were given if the
+//! file has ids, and otherwise in the file's own.
+
+use std::{collections::HashMap, sync::Arc};
+
+use bytes::Bytes;
+use stratum_model::{Entry, Lineage};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{describe, encode_flush, whole_file::WholeFile};
+use crate::{AttributeMap, EncodedFile, Fixed, FormatError, Storage, rows::Table};
+
+/// Which rows of one file equal some row of others, in every column that came from its sender. It
+/// holds about 60 bytes for each row of that file, and nothing of the others.
+pub struct EqualRows {
+    /// Of each row, in the order of `repeats`.
+    hashes: Vec<u128>,
+    is_found: HashMap<u128, bool>,
+}
+
+impl EqualRows {
+    /// With none found yet.
+    pub fn of(entry: &Entry, whole: &Bytes) -> Result<Self, FormatError> {
+        let (mut positions, mut rows) = (positions(entry, whole)?, Vec::new());
+        for_each_hash(entry, whole, |hash| rows.push((positions.next(), hash)))?;
+        rows.sort_unstable();
+        Ok(Self {
+            hashes: rows.iter().map(|it| it.1).collect(),
+            is_found: rows.iter().map(|it| (it.1, false)).collect(),
+        })
+    }
+
+    /// Looks for them in another file.
+    pub fn find_in(&mut self, entry: &Entry, whole: &Bytes) -> Result<(), FormatError> {
+        for_each_hash(entry, whole, |hash| {
+            self.is_found.entry(hash).and_modify(|it| *it = true);
+        })
+    }
+
+    /// Those that were found.
+    pub fn repeats(&self) -> Vec<bool> {
+        self.hashes.iter().map(|it| self.is_found[it]).collect()
+    }
+}
+
+/// A file again, as if merged, less the rows that are `repeats`. Those must leave some.
+pub fn without_repeats(
+    entry: &Arc<Entry>,
+    whole: &Bytes,
+    repeats: &[bool],
+) -> Result<EncodedFile, FormatError> {
+    let mut positions = positions(entry, whole)?;
+    let (file, mut batches) = (WholeFile::open(entry, whole)?, Vec::new());
+    for group in 0..file.footer.groups().len() {
+        let rows = file.whole_rows(group)?;
+        let is_kept = |_| positions.next().and_then(|at| repeats.get(at)) != Some(&true);
+        let kept: Vec<_> = (0..rows.len()).map(is_kept).collect();
+        batches.extend(kept.contains(&true).then(|| rows.select(&kept)));
+    }
+    encode_flush(&batches, &Lineage::of_merge([entry]), false)
+}
+
+/// For each row of the file, its place among the `repeats`.
+fn positions(
+    entry: &Entry,
+    whole: &Bytes,
+) -> Result<impl Iterator<Item = usize> + use<>, FormatError> {
+    let given = describe(&entry.object, whole)?.positions;
+    Ok((0..).map(move |row| given.get(row).map_or(row, |it| *it as usize)))
+}
+
+fn for_each_hash(
+    entry: &Entry,
+    whole: &Bytes,
+    mut visit: impl FnMut(u128),
+) -> Result<(), FormatError> {
+    let (file, mut bytes) = (WholeFile::open(entry, whole)?, Vec::new());
+    for group in 0..file.footer.groups().len() {
+        let rows = file.whole_rows(group)?;
+        for row in 0..rows.len() {
+            bytes.clear();
+            write_row(rows.table(), row, &mut bytes);
+            visit(xxh3_128(&bytes));
+        }
+    }
+    Ok(())
+}
+
+/// Only equal rows give the same bytes, whichever files they are from.
+fn write_row(table: &Table, row: usize, bytes: &mut Vec<u8>) {
+    fn write(value: Option<impl AsRef<[u8]>>, bytes: &mut Vec<u8>) {
+        let value = value.as_ref().map(AsRef::as_ref);
+        bytes.extend(value.map_or(usize::MAX, <[u8]>::len).to_le_bytes());
+        bytes.extend(value.unwrap_or_default());
+    }
+    let columns = Fixed::of(table.signal).iter().copied();
+    for column in columns.filter(|it| *it != Fixed::Template) {
+        match column.storage() {
+            Storage::Time | Storage::Integer => {
+                write(table.integer(column, row).map(i64::to_le_bytes), bytes)
+            }
+            Storage::Label | Storage::Prose => write(table.text_at(column, row), bytes),
+            Storage::Id(_) => bytes.extend(table.id(column, row).to_le_bytes()),
+        }
+    }
+    for map in AttributeMap::ALL.map(|it| table.attribute_map(it)) {
+        let pairs = map.of_row(row).iter();
+        let pairs = pairs.map(|it| (table.str(map.keys[it.key as usize]), table.get(it.value)));
+        let mut pairs: Vec<_> = pairs.collect();
+        pairs.sort_unstable();
+        bytes.extend(pairs.len().to_le_bytes());
+        for (key, value) in pairs {
+            write(Some(key), bytes);
+            write(value, bytes);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+# N: `recover --keep-all` keeps some records twice
+
+- **State:** partly fixed
+- **Test:** `accidents::salvage::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has`, `rebuild::tests::a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing`, `known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_checkpoint`, `an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it`
+
+## How it showed
+By reading [L03](L03-recover-drops-merged-files.md) and [L07](L07-recover-without-checkpoints-doubles.md), which accept two kinds of double. In both, more than the catalog is lost, and the command exits with 3.
+
+1. An input of a merge is lost, so its outputs are kept. But they do not add up to its inputs: it was cut short, or dropped expired rows, or an output is lost too. So the inputs that remain are kept as well.
+2. A node died between an upload and its commit. The try that was committed has been merged again and deleted, and both copies of the checkpoint are lost.
+
+## Cause
+Only flushed files have ids, and rows were never compared.
+
+## Fix
+For the first kind, the recovery now compares rows (`format/src/data/repeats.rs`). An input that remains is written again without the rows that equal one in a sound output of its merge, and so is the output of a second try.
+Equal rows may be different records, but that loses none here. A row's time, service and severity decide which output it goes to, so an output that has one of several equal rows has them all, of every input.
+The simulation's check of rebuilds with a lost input applies these cuts too, and fails if one loses an event.
+
+## Cost
+Such a recovery downloads the outputs again for each input whose times they share, and holds the decoded rows of one input in memory. If that input was indexed, its tenant's indexes and rollups are built again.
+A merge must never split equal rows between two outputs.
+
+## Still open
+The second kind, for which no safe cure exists. The upload may have been committed after all, and its rows may equal those of another file by right: records without an identity are stored each time that they come,
+and so are equal requests with different keys. Once the files between the two are deleted, both histories leave the same data files, and leaving the upload out would lose records in one of them.
+
+Of the first kind, an input of over 2,097,152 rows is kept whole, since it would be cut in memory. Nor are rows compared across two merges that are both incomplete, or that shared only some inputs. Neither has been tried.
+
+## Review
+None yet.
