@@ -130,5 +130,5 @@ We also searched DataFusion's reports of wrong results, tried some 130 statement
 
 ## Not covered
 
-Functions that PostgreSQL lacks are compared only with DataFusion itself, and the generators make no structs or maps. Statistics get only finite values of moderate size. Arithmetic in the arguments of `range` and
+Functions that PostgreSQL lacks are compared only with DataFusion itself, and the generators make no structs or maps. Statistics get no huge integers. Arithmetic in the arguments of `range` and
 `generate_series` is refused unless it plainly fits, since DataFusion folds those before we see them.

@@ -18,4 +18,4 @@ Filters and projections right above a sort, or above a window without partitions
 
 ## Review
 A second engineer filtered sorted subqueries of 100,000 rows on three nodes that shuffle. The order was still lost where a window such as `row_number() OVER ()` stood between the sort and the filter.
-That is fixed, and the test has the case.
+That is fixed, and the test has the case. A third saw that case lose its order at 62a37f9.

@@ -14,6 +14,7 @@
 | `power(1, log(1, x))`; `a XOR a` of NULL | `x`; 0 | 1; NULL |
 | `regr_r2` of a level line | NULL | 1 |
 | `to_hex` of the `INT` -1; `regexp_like` with NULL for flags | 16 digits; false | 8 digits; NULL |
+| The `REAL`s 1 and -∞ as text | `1.0` and `-inf` | `1` and `-Infinity` |
 | A column of times of day, plus an interval | a 500 | the sum |
 | `list @> NULL`; `array_has_any(list, NULL)` | true; false | NULL |
 | `stddev_pop`, `corr` or `regr_sxy` of an infinity; its `regr_avgx` | 0, an infinity or NULL; NaN | NaN; the infinity |
@@ -28,8 +29,12 @@ Each is corrected in `sql::dialect`. The test now takes its forms from `pg_proc`
 `var_pop`, `stddev_pop`, `corr`, the covariances and the regressions share one accumulator of our own (`statistics`), and the comparison gives them infinities too.
 
 ## Cost
-`var_pop(DISTINCT ...)` is refused in a window and under `ROLLUP`, as the other statistics are. Each of `percentile_cont`, `var_pop`, `stddev_pop` and `corr` keeps an accumulator for each group, which is slower for very many groups. A cast of a float to a decimal goes through text.
+Each of `percentile_cont`, `var_pop`, `stddev_pop` and `corr` keeps an accumulator for each group, which is slower for very many groups. A cast of a float to a decimal goes through text.
 
 ## Review
-A second engineer found the grouped `corr` and the `nullif`, and fixed the last four rows of the table. Nobody else has tried to break those fixes.
+A second engineer found the grouped `corr` and the `nullif`, and fixed the last four rows of the table.
 A form that was both written by hand and in the catalog had come under the catalog's rule, by which any 400 passes. It is held to the stricter one again.
+
+A third saw the tests of those rows fail at 62a37f9, and found that the changes to the comparison with PostgreSQL only add cases and tighten rules. That engineer then put 168 statements of 16 statistics to PostgreSQL and to
+one node, to one that always spills and to three that shuffle: grouped, filtered, distinct, in seven kinds of window, and with NULLs, infinities and no rows. Two faults came with the new accumulator, and are fixed.
+It [took an `ORDER BY` for an argument](N-an-order-is-taken-for-an-argument.md), and `var_pop(DISTINCT ...)` had become a refusal in a window and under `ROLLUP`. The text of a `REAL` was found and fixed then too.

@@ -1,29 +1,35 @@
 # N: A few valid statements fail in DataFusion's words
 
 - **State:** partly fixed
-- **Test:** `sql::scripts::outer_items`; open: `sql::scripts::known_issue_a_date_plus_a_number_cannot_be_rolled_up`
+- **Test:** `sql::scripts::outer_items`, `sql::scripts::rollup_keys`, `sql::scripts::joins`, `sql::scripts::keys`; open: `sql::scripts::known_issue_a_key_of_rollup_cannot_start_with_a_parenthesis`, `sql::scripts::known_issue_a_subquery_does_not_find_a_bare_key_of_using`, `sql::scripts::known_issue_case_does_not_guard_a_correlated_subquery`
 
 ## How it showed
-Of 50,200 random queries, 7 got a 400 that does not name the construct. None is a wrong answer.
-
-| seeds | |
-|---|---|
-| 8000045, 8019167, 8016891 | Inside `ARRAY[...]`, a column of an outer query, or a `WITH` query, is not found |
-| 8017006, 8018696, 8014843 | A key of `ROLLUP` or `CUBE` that is a date plus a number, or a subscript of an expression in parentheses |
-| 7015923 | `string_agg`, ordered by a `CASE` of two kinds of text |
+Of 50,200 random queries, 7 got a 400 that does not name the construct. Statements written by hand found more.
 
 ## Cause
-The planner plans a list's items without their context. The others were not looked into.
+| seeds | | cause |
+|---|---|---|
+| 8000045, 8019167, 8016891, 8014843 | Inside `ARRAY[...]`, a column of an outer query, or a `WITH` query, is not found | The planner plans a list's items without their context |
+| 8017006, 8018696, 11011704 | A key of `ROLLUP` or `CUBE` that is a date plus a number | Type coercion changes the key's name |
+| 7015923 | Two kinds of text are compared | [A wrong answer](N-a-filter-tests-a-namesake.md) that happened to fail |
+| | `a.k` among the outputs, beside another that is called `k` | A schema cannot hold both names |
+| | `USING` of intervals, in a statement with a subquery | The keys were replaced by their lengths, and `USING` must have plain columns |
 
 ## Fix
-`ARRAY[...]` of anything but literals becomes a call of `make_array`.
+`ARRAY[...]` of anything but literals becomes a call of `make_array`. A computed key of a grouping set gets an alias (`sql::dialect::grouping_sets`). The output `a.k` is called `"a.k"` where `k` is taken.
+A join whose keys are replaced becomes one with `ON`.
 
 ## Cost
 None.
 
 ## Still open
-The second and third rows. So too a bare key of `USING` in a subquery, or beside `a.k` in the outputs, and a division by zero in a correlated subquery for a row that `CASE` keeps from it.
-Work the value out in a subquery first.
+Each is a 400, and none has come up in a random query. No fix has been tried.
+
+| | instead |
+|---|---|
+| A key of `ROLLUP` or `CUBE` that starts with a parenthesis and goes on after it, as `(a + 1) * 2` does, is a syntax error. The parser takes it for a list of keys | Put the whole key in parentheses |
+| A bare key of `USING` is not found in a subquery. It is called ambiguous beside `\|\|`, a minus sign, a subscript or `ANY`, and a duplicate beside `a.k` in the outputs of an inner join | Put its table's name before it |
+| A correlated subquery is worked out for the rows that `CASE` keeps from it too, so it may divide by zero | Divide by `nullif(k, 0)` |
 
 ## Review
-A second engineer fixed the first row, and found the last three cases.
+A second engineer fixed the first row of the causes. A third reran the seeds, and fixed the other rows. Nobody else has tried to break those fixes.

@@ -4,6 +4,8 @@
 //!   back, and a NaN stays for good. Here the window is a queue of two stacks, which only adds.
 //! - To share a sort among aggregates, it turns one's `ORDER BY` round and reverses the result. With
 //!   `DISTINCT` it forgets the second step. So such an aggregate cannot be turned.
+//! - It hands the keys of an `ORDER BY` to the aggregate after its arguments, and `count` or `corr`
+//!   takes them for further arguments. So an order that can make no difference is dropped.
 
 use std::sync::Arc;
 
@@ -22,10 +24,23 @@ use datafusion::{
     physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr},
 };
 
-use super::{array_agg::ArrayAgg, statistics::is_statistic};
+use super::{array_agg::ArrayAgg, ordered_input::SEQUENTIAL, statistics::is_statistic};
 
 /// Those of `statistics` cannot subtract, and slide in the same way.
 const SUBTRACTING: &[&str] = &["avg", "stddev", "sum", "var"];
+
+/// That of `WITHIN GROUP` stays, since it says which end a percentile counts from.
+pub(super) fn drop_needless_order(mut expr: Expr, _: &DFSchema) -> Result<Transformed<Expr>> {
+    if let Expr::AggregateFunction(call) = &mut expr
+        && !call.params.order_by.is_empty()
+        && !SEQUENTIAL.contains(&call.func.name())
+        && !call.func.supports_within_group_clause()
+    {
+        call.params.order_by.clear();
+        return Ok(Transformed::yes(expr));
+    }
+    Ok(Transformed::no(expr))
+}
 
 /// Corrects the top of `expr`, whose types are coerced.
 pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {

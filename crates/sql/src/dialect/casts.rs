@@ -1,10 +1,13 @@
 //! Casts that give other values in Arrow than in PostgreSQL, whether they were written or implied.
 
-use std::sync::Arc;
+use std::{
+    fmt::{Display, LowerExp},
+    sync::Arc,
+};
 
 use arrow::{
     array::{AsArray, Float64Array, StringViewArray},
-    datatypes::{DataType, Float64Type, IntervalMonthDayNano, IntervalUnit, TimeUnit},
+    datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalUnit, TimeUnit},
 };
 use datafusion::{
     common::{
@@ -45,7 +48,7 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         (Timestamp(..), _) if to.is_string() => TO_TEXT.call([old()]),
         _ if is_interval(&from) && to.is_string() => TO_TEXT.call([old()]),
         (Time64(_), _) if to.is_string() => TO_TEXT.call([old()]),
-        (Float64, _) if to.is_string() && value.as_literal().is_none() => {
+        (Float32 | Float64, _) if to.is_string() && value.as_literal().is_none() => {
             FLOAT_TO_TEXT.call([old()])
         }
         // DataFusion believes that this cast keeps the order, and would leave out a sort.
@@ -127,19 +130,29 @@ pub(super) const FLOAT_TO_TEXT: Function = Function {
     name: "float_to_text",
     returns: |_| Ok(DataType::Utf8View),
     kernel: |arguments| {
-        let text = |float: f64| match format!("{float:e}").split_once('e') {
-            None => float.to_string().replace("inf", "Infinity"),
-            Some((digits, power)) => match power.parse().unwrap_or(0) {
-                -4..15 => float.to_string(),
-                power => format!("{digits}e{power:+03}"),
-            },
-        };
-        let floats = arguments[0].as_primitive::<Float64Type>().iter();
         Ok(Arc::new(
-            floats.map(|it| it.map(text)).collect::<StringViewArray>(),
+            match arguments[0].as_primitive_opt::<Float32Type>() {
+                Some(floats) => float_texts(floats, f32::DIGITS),
+                None => float_texts(arguments[0].as_primitive::<Float64Type>(), f64::DIGITS),
+            },
         ))
     },
 };
+
+/// A float that has more than `digits_max` digits before its point gets an exponent.
+fn float_texts<F: Display + LowerExp>(
+    floats: impl IntoIterator<Item = Option<F>>,
+    digits_max: u32,
+) -> StringViewArray {
+    let text = |float: F| match format!("{float:e}").split_once('e') {
+        None => float.to_string().replace("inf", "Infinity"),
+        Some((digits, power)) => match power.parse().unwrap_or(0) {
+            power if (-4..digits_max as i32).contains(&power) => float.to_string(),
+            power => format!("{digits}e{power:+03}"),
+        },
+    };
+    floats.into_iter().map(|it| it.map(text)).collect()
+}
 
 /// A half is rounded to even if it is a float, and away from zero if it is a decimal. What is made of
 /// integers and of literals such as `1e6` is a decimal in PostgreSQL.

@@ -19,8 +19,8 @@ use super::{frugal, keys::has_intervals, unsupported};
 #[rustfmt::skip]
 const RIGHT: &[&str] = &[
     "approx_distinct", "array_agg", "avg", "bit_and", "bit_or", "bool_and", "bool_or", "count",
-    "first_value", "last_value", "max", "median", "min", "percentile_cont", "string_agg", "sum",
-    "var",
+    "first_value", "last_value", "max", "median", "min", "percentile_cont", "stddev_pop",
+    "string_agg", "sum", "var", "var_pop",
 ];
 
 pub(super) fn correct(

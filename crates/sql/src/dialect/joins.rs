@@ -211,19 +211,36 @@ fn replace_key(expr: &mut Expr, keys: &[Merged]) {
 /// Whether a join in `from` can give a row in which that table has none.
 pub(super) fn may_be_padded(table: &Ident, from: &[TableWithJoins]) -> bool {
     from.iter().any(|from| {
-        let may_be_it = |it: &TableFactor| name_of(it).is_none_or(|name| is_same(name, table));
-        let is_nested = |it: &TableFactor| matches!(it, TableFactor::NestedJoin { .. });
-        let mut is_on_the_left = may_be_it(&from.relation);
-        is_nested(&from.relation)
+        let is_padded_within = |it: &TableFactor| match it {
+            TableFactor::NestedJoin {
+                table_with_joins, ..
+            } => may_be_padded(table, std::slice::from_ref(table_with_joins)),
+            _ => false,
+        };
+        let mut is_on_the_left = may_hold(&from.relation, table);
+        is_padded_within(&from.relation)
             || from.joins.iter().any(|join| {
                 let (_, pads_left, pads_right) =
                     kind_of(&join.join_operator).unwrap_or((&JoinConstraint::None, true, true));
-                let is_padded =
-                    pads_left && is_on_the_left || pads_right && may_be_it(&join.relation);
-                is_on_the_left |= may_be_it(&join.relation);
-                is_padded || is_nested(&join.relation)
+                let is_on_the_right = may_hold(&join.relation, table);
+                let is_padded = pads_left && is_on_the_left || pads_right && is_on_the_right;
+                is_on_the_left |= is_on_the_right;
+                is_padded || is_padded_within(&join.relation)
             })
     })
+}
+
+/// Whether it may be that table, or a join in parentheses that has it.
+fn may_hold(relation: &TableFactor, table: &Ident) -> bool {
+    match relation {
+        TableFactor::NestedJoin {
+            table_with_joins: from,
+            alias: None,
+        } => (from.joins.iter().map(|it| &it.relation))
+            .chain([&from.relation])
+            .any(|it| may_hold(it, table)),
+        _ => name_of(relation).is_none_or(|name| is_same(name, table)),
+    }
 }
 
 /// `count(t.*)` counts the rows that have one of `t`. So that table gets a column which is never NULL.

@@ -21,9 +21,9 @@ use datafusion::{
     },
     functions_aggregate::first_last::{first_value, first_value_udaf},
     logical_expr::{
-        BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator,
-        SortExpr, WindowFrameBound, WindowFrameUnits, binary_expr, ident, utils::merge_schema,
-        when,
+        BinaryExpr, Distinct, Expr, ExprSchemable, JoinConstraint, LogicalPlan, LogicalPlanBuilder,
+        Operator, SortExpr, WindowFrameBound, WindowFrameUnits, binary_expr, ident,
+        utils::merge_schema, when,
     },
 };
 
@@ -271,6 +271,10 @@ pub(super) fn compare_keys(mut plan: LogicalPlan) -> Result<Transformed<LogicalP
             for (left, right) in &mut join.on {
                 is_changed |= use_flat_keys([left], join.left.schema());
                 is_changed |= use_flat_keys([right], join.right.schema());
+            }
+            // The keys of `USING` must be plain columns.
+            if is_changed {
+                join.join_constraint = JoinConstraint::On;
             }
         }
         LogicalPlan::Aggregate(_) => return group(plan),

@@ -16,6 +16,7 @@
 //! | `table_arguments` | folds them unchecked | what could overflow is refused |
 //! | `distinct_on` | filters before it picks | it becomes a window |
 //! | `distinct_values` | ignores `DISTINCT` in some aggregates | they are given only the first copy of each value |
+//! | `grouping_sets` | loses a key of `ROLLUP` or `CUBE` whose name changes as its types are coerced | each keeps its name |
 //! | `guards` | works out a cast for the rows that `FILTER` or `CASE` keeps from it | it does not |
 //! | `equivalences` | leaves out sorts of columns that were constant before an outer join | it is made to forget them |
 //! | `times` | has Arrow's intervals, zones and formats | PostgreSQL's |
@@ -58,6 +59,7 @@ mod equivalences;
 mod frugal;
 mod function;
 mod grammar;
+mod grouping_sets;
 mod guards;
 mod joins;
 mod keys;
@@ -134,6 +136,7 @@ pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
         .data
         .transform_up_with_subqueries(|node| {
             subqueries::make_nullable(node)?
+                .transform_data(grouping_sets::name_keys)?
                 .transform_data(casts::round_float_columns)?
                 .transform_data(typed::before_coercion)?
                 .transform_data(|node| distinct_values::correct(node, names))?

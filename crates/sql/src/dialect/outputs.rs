@@ -84,6 +84,7 @@ impl VisitorMut for Outputs<'_> {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         name_subqueries(select);
+        name_by_tables(select);
         // The planner knows positions only outside of `ROLLUP` and its like.
         let GroupByExpr::Expressions(keys, _) = &mut select.group_by else {
             return ControlFlow::Continue(());
@@ -159,6 +160,25 @@ fn name_subqueries(select: &mut Select) {
                 > 1
         {
             select.projection[at] = SelectItem::ExprWithAlias {
+                alias: Ident::with_quote('"', expr.to_string()),
+                expr: expr.clone(),
+            };
+        }
+    }
+}
+
+/// The planner refuses `t.k` beside an output that is called `k`. So the first is called `t.k`.
+fn name_by_tables(select: &mut Select) {
+    let alias = |output: &SelectItem| match output {
+        SelectItem::ExprWithAlias { alias, .. } => Some(normalized(alias).replace(HIDDEN, "")),
+        _ => None,
+    };
+    let aliases: HashSet<_> = select.projection.iter().filter_map(alias).collect();
+    for output in &mut select.projection {
+        if let SelectItem::UnnamedExpr(expr @ Expr::CompoundIdentifier(_)) = output
+            && column_name(expr).is_some_and(|it| aliases.contains(&it))
+        {
+            *output = SelectItem::ExprWithAlias {
                 alias: Ident::with_quote('"', expr.to_string()),
                 expr: expr.clone(),
             };

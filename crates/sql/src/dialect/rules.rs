@@ -92,6 +92,9 @@ pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Syn
     let mut rules = PhysicalOptimizer::new().rules;
     // It answers from exact statistics, which our tables do not have, and can misplace columns.
     rules.retain(|rule| rule.name() != "aggregate_statistics");
+    // It finds a filter's columns again by their names, of which a join can have two alike. Our scans
+    // take their filters from the logical plan, where they have been moved down already.
+    rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
     rules.insert(0, Arc::new(ForgetEquivalences));
     rules.insert(
         0,

@@ -12,11 +12,12 @@ use std::{
 
 use arrow::{
     array::{ArrayRef, AsArray},
+    compute::sort,
     datatypes::{DataType, Field, FieldRef, Float64Type},
 };
 use datafusion::{
     common::{Result, ScalarValue, internal_err},
-    functions_aggregate::all_default_aggregate_functions,
+    functions_aggregate::{all_default_aggregate_functions, variance::var_pop_udaf},
     logical_expr::{
         Accumulator, AggregateUDF, AggregateUDFImpl, Signature,
         function::{AccumulatorArgs, StateFieldsArgs},
@@ -156,15 +157,52 @@ impl AggregateUDFImpl for Statistic {
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        if call.is_distinct {
+            return var_pop_udaf().state_fields(call);
+        }
         let field = |it| Field::new(format!("{}[{it}]", call.name), DataType::Float64, true).into();
         Ok(["count", "x", "y", "xx", "yy", "xy"].map(field).into())
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        if call.is_distinct {
-            return internal_err!("`distinct_values` removes the copies before a statistic");
+        match (call.is_distinct, call.exprs) {
+            (false, _) => Ok(Box::new(Running(Moments::default(), self.formula))),
+            (true, [_]) => Ok(Box::new(OfDistinct(
+                var_pop_udaf().accumulator(call)?,
+                self.formula,
+            ))),
+            _ => internal_err!("`distinct_values` removes the copies of pairs before a statistic"),
         }
-        Ok(Box::new(Running(Moments::default(), self.formula)))
+    }
+}
+
+/// DataFusion's accumulator for `var_pop(DISTINCT ...)` collects the values. Its state is a list of them.
+#[derive(Debug)]
+struct OfDistinct(Box<dyn Accumulator>, Formula);
+
+impl Accumulator for OfDistinct {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.0.update_batch(values)
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.0.merge_batch(states)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        self.0.state()
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let values = self.state()?[0].to_array()?.as_list::<i32>().value(0);
+        let mut running = Running(Moments::default(), self.1);
+        // They come in the order of a hash table, and the rounding would vary with that.
+        running.update_batch(&[sort(&values, None)?])?;
+        running.evaluate()
+    }
+
+    fn size(&self) -> usize {
+        self.0.size()
     }
 }
 

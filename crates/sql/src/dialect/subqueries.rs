@@ -621,16 +621,17 @@ impl<'a> Outer<'a> {
     }
 }
 
-/// Whether it is correlated and calls `random()` or the like, other than in rows that are recorded.
+/// Whether it calls `random()` or the like for rows that depend on the outer query. Other rows are
+/// worked out once.
 fn draws_for_each_row(subquery: &LogicalPlan) -> Result<bool> {
     let stop_at_a_draw = |node: &LogicalPlan| {
-        Ok(match node {
-            LogicalPlan::Extension(_) => TreeNodeRecursion::Jump,
-            _ if node.expressions().iter().any(Expr::is_volatile) => TreeNodeRecursion::Stop,
-            _ => TreeNodeRecursion::Continue,
+        let draws = node.expressions().iter().any(Expr::is_volatile) && is_correlated(node);
+        Ok(match draws {
+            true => TreeNodeRecursion::Stop,
+            false => TreeNodeRecursion::Continue,
         })
     };
-    Ok(subquery.apply(stop_at_a_draw)? == TreeNodeRecursion::Stop && is_correlated(subquery))
+    Ok(subquery.apply(stop_at_a_draw)? == TreeNodeRecursion::Stop)
 }
 
 fn check_size(subquery: &LogicalPlan) -> Result<()> {

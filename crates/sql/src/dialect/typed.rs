@@ -19,6 +19,7 @@ use super::{aggregates, calls, casts, guards, keys, numbers, overflow, regexes};
 type Correction = fn(Expr, &DFSchema) -> Result<Transformed<Expr>>;
 
 const BEFORE_COERCION: &[Correction] = &[
+    aggregates::drop_needless_order,
     calls::shift,
     calls::keep_zoneless,
     casts::quoted_results,

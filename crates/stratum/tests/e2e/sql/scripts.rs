@@ -167,6 +167,7 @@ scripts!(
     overflow,
     refusals,
     regrouping,
+    rollup_keys,
     samples,
     statistics,
     subqueries,
@@ -175,7 +176,19 @@ scripts!(
 );
 
 #[tokio::test]
-#[should_panic(expected = "status 400")]
-async fn known_issue_a_date_plus_a_number_cannot_be_rolled_up() {
-    run("rollup_keys").await;
+#[should_panic(expected = "ParserError")]
+async fn known_issue_a_key_of_rollup_cannot_start_with_a_parenthesis() {
+    run("rollup_parentheses").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "No field named")]
+async fn known_issue_a_subquery_does_not_find_a_bare_key_of_using() {
+    run("outer_key").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "Divide by zero")]
+async fn known_issue_case_does_not_guard_a_correlated_subquery() {
+    run("guarded_subquery").await;
 }
