@@ -473,7 +473,10 @@ impl<'a> Outer<'a> {
         } {
             subquery = subquery.inputs()[0];
         }
-        let rows = self.decorrelate(subquery)?;
+        let rows = match with_draws_in_join(subquery, self.names)? {
+            Some(rows) => rows,
+            None => self.decorrelate(subquery)?,
+        };
         self.as_table(rows, vec![lit(true)])
     }
 
@@ -632,6 +635,29 @@ fn draws_for_each_row(subquery: &LogicalPlan) -> Result<bool> {
         })
     };
     Ok(subquery.apply(stop_at_a_draw)? == TreeNodeRecursion::Stop)
+}
+
+/// A join draws anew for each pair of rows. So if only the subquery's `WHERE` draws, those tests can be
+/// conditions of the join, and no domain is needed. The result must be joined only once.
+fn with_draws_in_join(
+    subquery: &LogicalPlan,
+    names: &AliasGenerator,
+) -> Result<Option<Decorrelated>> {
+    let LogicalPlan::Filter(filter) = subquery else {
+        return Ok(None);
+    };
+    if !draws_for_each_row(subquery)? || draws_for_each_row(&filter.input)? {
+        return Ok(None);
+    }
+    let tests = split_conjunction_owned(filter.predicate.clone()).into_iter();
+    let (drawn, others): (Vec<_>, Vec<_>) = tests.partition(Expr::is_volatile);
+    let rows = LogicalPlanBuilder::from(filter.input.clone());
+    let rows = rows.filter(conjunction(others).unwrap_or(lit(true)))?;
+    Ok(decorrelate(rows.plan(), names).ok().map(|mut it| {
+        // A bare equality would become a key, whose sides are drawn once for each row.
+        it.conditions.extend(drawn.into_iter().map(Expr::is_true));
+        it
+    }))
 }
 
 fn check_size(subquery: &LogicalPlan) -> Result<()> {
