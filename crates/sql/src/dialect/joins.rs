@@ -46,7 +46,7 @@ fn name_of(table: &TableFactor) -> Option<&Ident> {
     }
 }
 
-fn is_same(a: &Ident, b: &Ident) -> bool {
+pub(super) fn is_same(a: &Ident, b: &Ident) -> bool {
     let folded = |it: &Ident| match it.quote_style {
         Some(_) => it.value.clone(),
         None => it.value.to_lowercase(),
@@ -290,7 +290,12 @@ fn marked(table: &mut TableFactor) -> Option<Expr> {
 
 /// Edits each expression that is not in a subquery.
 fn in_own_query(part: &mut impl VisitMut, edit: impl FnMut(&mut Expr)) {
-    struct Own<F>(F, usize);
+    at_depth(0, part, edit);
+}
+
+/// Edits each expression that lies within exactly so many subqueries.
+pub(super) fn at_depth(depth: isize, part: &mut impl VisitMut, edit: impl FnMut(&mut Expr)) {
+    struct Own<F>(F, isize);
     impl<F: FnMut(&mut Expr)> VisitorMut for Own<F> {
         type Break = ();
 
@@ -311,5 +316,5 @@ fn in_own_query(part: &mut impl VisitMut, edit: impl FnMut(&mut Expr)) {
             ControlFlow::Continue(())
         }
     }
-    let _ = part.visit(&mut Own(edit, 0));
+    let _ = part.visit(&mut Own(edit, -depth));
 }

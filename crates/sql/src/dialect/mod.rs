@@ -8,6 +8,7 @@
 //! | `clauses` | parses the clauses of many dialects, and ignores some | they are refused |
 //! | `subqueries` | forgets that `IN` can be NULL, and moves conditions past any operator | we turn subqueries into joins ourselves (`correlation`, `domain`) |
 //! | `joins` | takes the left table's column for the key of `USING` | it is spelled out |
+//! | `bare_keys` | takes an outer query's column for the key of `USING`, and knows no type for it | it is found in its own query |
 //! | `keys` | compares intervals and floats by their bits | by their values |
 //! | `set_operations` | plans `EXCEPT ALL` and `INTERSECT ALL` without counting copies | copies are numbered |
 //! | `simplifier` | applies identities of two-valued logic | it cannot see the operands |
@@ -46,6 +47,7 @@
 
 mod aggregates;
 mod array_agg;
+mod bare_keys;
 mod calls;
 mod cast_names;
 mod casts;
@@ -99,6 +101,7 @@ use datafusion::{
 use stratum_scan::QueryError;
 
 pub(super) use self::{
+    bare_keys::mark_bare_keys,
     clauses::check_clauses,
     equivalences::ForgetExec,
     grammar::Grammar,

@@ -1,7 +1,5 @@
 //! Plans the operators whose results have other types in PostgreSQL than in DataFusion.
 
-use std::borrow::Cow;
-
 use arrow::datatypes::DataType;
 use datafusion::{
     common::{DFSchema, Result},
@@ -13,10 +11,9 @@ use datafusion::{
     },
     sql::sqlparser::ast::BinaryOperator,
 };
-use itertools::Itertools;
 
 use super::{
-    numbers,
+    bare_keys, numbers,
     times::{arithmetic, fields::DatePart},
 };
 
@@ -30,7 +27,10 @@ impl ExprPlanner for Operators {
         mut operation: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        let schema = &*with_bare_keys(schema)?;
+        if let Some(column) = bare_keys::resolve(&operation, schema)? {
+            return Ok(PlannerResult::Planned(column));
+        }
+        let schema = &*bare_keys::typed(schema)?;
         // NULL is in no list. DataFusion's functions find it in one that has a NULL.
         let searched = match operation.op {
             BinaryOperator::AtArrow => Some(&mut operation.left),
@@ -77,19 +77,4 @@ impl ExprPlanner for Operators {
         let call = ScalarUDF::from(DatePart).call(arguments);
         Ok(PlannerResult::Planned(call))
     }
-}
-
-/// A bare key of `USING` is a column of both tables, and has no type until the planner picks the left
-/// one. In this schema it has that one's already. Any other such name is refused later, as ambiguous.
-fn with_bare_keys(schema: &DFSchema) -> Result<Cow<'_, DFSchema>> {
-    let all = || schema.fields().iter();
-    let shared = all().map(|it| it.name()).duplicates();
-    let keys =
-        Vec::from_iter(shared.filter_map(|name| all().find(|it| it.name() == name).cloned()));
-    if keys.is_empty() {
-        return Ok(Cow::Borrowed(schema));
-    }
-    let mut wider = DFSchema::from_unqualified_fields(keys.into(), Default::default())?;
-    wider.merge(schema);
-    Ok(Cow::Owned(wider))
 }
