@@ -1,7 +1,7 @@
 # N: A few valid statements fail in DataFusion's words
 
 - **State:** partly fixed
-- **Test:** `sql::scripts::outer_items`, `sql::scripts::rollup_keys`, `sql::scripts::joins`, `sql::scripts::keys`; open: `sql::scripts::known_issue_a_key_of_rollup_cannot_start_with_a_parenthesis`, `sql::scripts::known_issue_a_subquery_does_not_find_a_bare_key_of_using`, `sql::scripts::known_issue_case_does_not_guard_a_correlated_subquery`
+- **Test:** `sql::scripts::outer_items`, `sql::scripts::rollup_keys`, `sql::scripts::joins`, `sql::scripts::keys`; open: `sql::scripts::known_issue_a_key_of_rollup_cannot_start_with_a_parenthesis`, `sql::scripts::known_issue_a_subquery_does_not_find_a_bare_key_of_using`, `sql::scripts::known_issue_case_does_not_guard_a_correlated_subquery`, `sql::scripts::known_issue_an_aggregate_ordered_by_an_attribute_may_not_be_planned`
 
 ## How it showed
 Of 50,200 random queries, 7 got a 400 that does not name the construct. Statements written by hand found more.
@@ -23,13 +23,14 @@ A join whose keys are replaced becomes one with `ON`.
 None.
 
 ## Still open
-Each is a 400, and none has come up in a random query. No fix has been tried.
+Each is a 400. Only the last has come up in a random query. No fix has been tried.
 
 | | instead |
 |---|---|
 | A key of `ROLLUP` or `CUBE` that starts with a parenthesis and goes on after it, as `(a + 1) * 2` does, is a syntax error. The parser takes it for a list of keys | Put the whole key in parentheses |
-| A bare key of `USING` is not found in a subquery. It is called ambiguous beside `\|\|`, a minus sign, a subscript or `ANY`, and a duplicate beside `a.k` in the outputs of an inner join | Put its table's name before it |
+| A bare key of `USING` is not found in a subquery. It is called ambiguous beside `\|\|`, a minus sign, a subscript or `ANY`, in a later `ON` and in the `WHERE` of a `NATURAL` join, and a duplicate beside `a.k` in the outputs of an inner join | Put its table's name before it |
 | A correlated subquery is worked out for the rows that `CASE` keeps from it too, so it may divide by zero | Divide by `nullif(k, 0)` |
+| Seed 12045430, at e3ae1b8 too: `string_agg`, ordered by a `CASE` on an attribute, above a `LEFT` and a `FULL` join. DataFusion's last check finds that the sort's key is not the aggregate's, though they print alike | Work the key out in a subquery |
 
 ## Review
 A second engineer fixed the first row of the causes. A third reran the seeds, and fixed the other rows. Nobody else has tried to break those fixes.

@@ -192,3 +192,9 @@ async fn known_issue_a_subquery_does_not_find_a_bare_key_of_using() {
 async fn known_issue_case_does_not_guard_a_correlated_subquery() {
     run("guarded_subquery").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "does not satisfy order requirements")]
+async fn known_issue_an_aggregate_ordered_by_an_attribute_may_not_be_planned() {
+    run("sorted_aggregate").await;
+}
