@@ -17,10 +17,8 @@ Both tables have the key, so its bare name is ambiguous to the planner until it 
 
 ## Cost
 A subquery that names its outer query's key without a table is refused by name, if a query further out has a column of that name. It was given that column.
+So is any bare name that reaches past a `NATURAL` join from a subquery of it.
 In a later `ON`, or in the `WHERE` of a `NATURAL` join, a subquery's bare key is now [called ambiguous](N-rare-statements-fail-unnamed.md), as it is outside of subqueries.
-
-## Not covered
-By the code, a bare key is still taken from too far out if it lies two or more subqueries below its join, or one below a `NATURAL` join, and a query around that join has a column of the same name.
 
 ## Review
 Nobody else has tried to break this fix.

@@ -1,7 +1,7 @@
 # N: SQL that e3ae1b8 answered rightly was refused
 
-- **State:** fixed. What is still refused is refused on purpose
-- **Test:** `sql::scripts::joins`, `sql::scripts::functions`, `sql::scripts::samples`
+- **State:** partly fixed
+- **Test:** `sql::scripts::joins`, `sql::scripts::functions`, `sql::scripts::samples`, `sql::scripts::statistics`, `sql::scripts::correlated`; open: `sql::scripts::known_issue_a_draw_within_two_correlated_subqueries_is_refused`
 
 ## How it showed
 The fixes of [W03](W03-sql-times-and-intervals.md) and [W09](W09-sql-misread.md) refused more than had been wrong:
@@ -23,7 +23,12 @@ These are answered. `sql::dialect::joins` spells out the key of `USING`, and giv
 ## Cost
 None.
 
-## Still refused
+## Still open
+A correlated `IN` or scalar subquery that calls `random()` is refused by name if it lies within another correlated subquery, or in a recursion. Write it as a join, or as `EXISTS`.
+Commit e3ae1b8 answered it, with [one draw for all equal outer rows](N-equal-outer-rows-share-a-subquery.md). That is right only where no two outer rows are equal, or the draw makes no difference.
+To tell the outer rows apart they must be numbered and recorded, and rows that depend on a query further out cannot be recorded. `EXISTS` does without that. The others would have to read their draws twice, or group them.
+
+## Refused on purpose
 Some forms that e3ae1b8 took are still refused. PostgreSQL refuses them too, or means something else by them:
 
 - `^` between integers where only an integer will do: it is now a power. Write `XOR`.
@@ -37,3 +42,6 @@ Some forms that e3ae1b8 took are still refused. PostgreSQL refuses them too, or 
 ## Review
 A second engineer put 31 statements with `USING` and `count(t.*)` to this build, to 62a37f9 and to PostgreSQL. None was answered wrongly, and none that 62a37f9 answered was refused.
 Some [still fail unnamed](N-rare-statements-fail-unnamed.md).
+
+A third found three more, and fixed them: `count(t.*)` of a table that is in parentheses but not padded, `var_pop(DISTINCT ...)` under `ROLLUP` or in a window, and `EXISTS` with `random()` in a recursion or another subquery.
+The random statements that are refused by name were [put to e3ae1b8](../sql-answers.md#a-hundred-thousand-twice) too. Nobody else has tried to break these fixes.

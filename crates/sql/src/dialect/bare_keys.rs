@@ -5,32 +5,35 @@
 //! come back to the join. No hook sees a name as it is planned, but one sees each operator. So a name
 //! that may be a key is made the operand of an operator of our own, which [`resolve`] takes off again.
 
-use std::{borrow::Cow, ops::ControlFlow};
+use std::{
+    borrow::Cow,
+    ops::{ControlFlow, RangeInclusive},
+};
 
 use datafusion::{
     common::{DFSchema, Result},
     logical_expr::{self, ident, planner::RawBinaryExpr},
     sql::sqlparser::ast::{
         AccessExpr, BinaryOperator, Expr, Ident, JoinConstraint, Query, Select, Statement,
-        TableFactor, TableWithJoins, VisitMut, VisitorMut,
+        TableFactor, TableWithJoins, Value, Visit, VisitMut, Visitor, VisitorMut,
     },
 };
 use itertools::Itertools;
 
 use super::{
-    joins::{at_depth, is_same, kind_of},
-    syntax::{number, take},
+    joins::{at_depths, is_same, kind_of, name_of},
+    syntax::take,
     unsupported,
 };
+use crate::pushdown::text_of;
 
-/// The join is in the name's own query.
-const OWN: &str = "own key";
-/// The join is in the query around that.
-const OUTER: &str = "outer key";
+/// Its right operand is NULL if the join is in the name's own query. If the name is in a subquery, it
+/// lists the tables of the join's query and of all within that. Any other table lies too far out.
+const MARK: &str = "bare key";
 
 /// It must be the last change to the syntax, since the others look for bare names.
 pub(crate) fn mark_bare_keys(statement: &mut Statement) {
-    let _ = statement.visit(&mut Marks);
+    let _ = VisitMut::visit(statement, &mut Marks);
 }
 
 /// `None` for any other operator than ours.
@@ -38,23 +41,23 @@ pub(super) fn resolve(
     operation: &RawBinaryExpr,
     schema: &DFSchema,
 ) -> Result<Option<logical_expr::Expr>> {
-    let mark = match &operation.op {
-        BinaryOperator::Custom(it) if it == OWN || it == OUTER => it,
-        _ => return Ok(None),
+    let RawBinaryExpr { op, left, right } = operation;
+    if !matches!(op, BinaryOperator::Custom(it) if it == MARK) {
+        return Ok(None);
+    }
+    let logical_expr::Expr::OuterReferenceColumn(_, column) = left else {
+        return Ok(Some(left.clone()));
     };
-    Ok(Some(match &operation.left {
-        logical_expr::Expr::OuterReferenceColumn(_, column) => {
-            if schema.has_column_with_unqualified_name(&column.name) {
-                ident(&column.name)
-            } else if mark == OUTER {
-                let construct = "a bare key of an outer query's USING";
-                return Err(unsupported(construct, "put its table's name before it"));
-            } else {
-                operation.left.clone()
-            }
-        }
-        other => other.clone(),
-    }))
+    if schema.has_column_with_unqualified_name(&column.name) {
+        return Ok(Some(ident(&column.name)));
+    }
+    if let (Some(near), Some(table)) = (text_of(right), &column.relation)
+        && !near.lines().any(|it| it == table.table().to_lowercase())
+    {
+        let construct = "a bare key of an outer query's USING or NATURAL";
+        return Err(unsupported(construct, "put its table's name before it"));
+    }
+    Ok(Some(left.clone()))
 }
 
 /// A bare key of `USING` is a column of both tables, and has no type until the planner picks the left
@@ -107,20 +110,20 @@ impl Keys {
         }
     }
 
-    /// Marks the names in `part` itself, or with `OUTER` those in its subqueries.
-    fn mark(&self, part: &mut impl VisitMut, mark: &str) {
-        let marks_all = self.is_natural && mark == OWN;
-        if self.named.is_empty() && !marks_all {
-            return;
-        }
-        at_depth((mark == OUTER).into(), part, |expr| match expr {
+    fn is_empty(&self) -> bool {
+        self.named.is_empty() && !self.is_natural
+    }
+
+    /// Marks the names that lie within so many subqueries of `part`.
+    fn mark(&self, part: &mut impl VisitMut, depths: RangeInclusive<usize>, operand: &Value) {
+        at_depths(depths, part, |expr| match expr {
             Expr::Identifier(name)
-                if marks_all || self.named.iter().any(|it| is_same(it, name)) =>
+                if self.is_natural || self.named.iter().any(|it| is_same(it, name)) =>
             {
                 *expr = Expr::BinaryOp {
                     left: take(expr).into(),
-                    op: BinaryOperator::Custom(mark.to_owned()),
-                    right: number(0).into(),
+                    op: BinaryOperator::Custom(MARK.to_owned()),
+                    right: Expr::value(operand.clone()).into(),
                 };
             }
             // The parts of `t.attributes['k']` are not names of their own.
@@ -150,25 +153,48 @@ fn unmark(expr: &mut Expr) {
     }
 }
 
+/// The names of its tables, at any depth, one on each line.
+fn tables_in(part: &impl Visit) -> Value {
+    struct Names(Vec<String>);
+    impl Visitor for Names {
+        type Break = ();
+
+        fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<()> {
+            self.0
+                .extend(name_of(table).map(|it| it.value.to_lowercase()));
+            ControlFlow::Continue(())
+        }
+    }
+    let mut names = Names(Vec::new());
+    let _ = part.visit(&mut names);
+    Value::SingleQuotedString(names.0.into_iter().unique().join("\n"))
+}
+
 struct Marks;
 
 impl VisitorMut for Marks {
     type Break = ();
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
-        if let Some(keys) = query.body.as_select().map(Keys::of) {
-            keys.mark(&mut query.order_by, OWN);
+        let keys = query.body.as_select().map(Keys::of);
+        if let Some(keys) = keys.filter(|it| !it.is_empty()) {
+            let near = tables_in(query);
+            keys.mark(&mut query.order_by, 0..=0, &Value::Null);
+            keys.mark(&mut query.order_by, 1..=usize::MAX, &near);
         }
         ControlFlow::Continue(())
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         let keys = Keys::of(select);
-        keys.mark(select, OWN);
-        // A table in `FROM` does not see the join that it is part of.
-        let from = std::mem::take(&mut select.from);
-        keys.mark(select, OUTER);
-        select.from = from;
+        if !keys.is_empty() {
+            let near = tables_in(select);
+            keys.mark(select, 0..=0, &Value::Null);
+            // A table in `FROM` does not see the join that it is part of.
+            let from = std::mem::take(&mut select.from);
+            keys.mark(select, 1..=usize::MAX, &near);
+            select.from = from;
+        }
         ControlFlow::Continue(())
     }
 }

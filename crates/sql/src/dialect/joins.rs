@@ -4,7 +4,7 @@
 //! both, and takes the left one. So a bare `k` is replaced by what it stands for, and a later
 //! `USING (k)` by an `ON`. Where the text does not tell which table has the key, `clauses` refuses it.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, JoinConstraint,
@@ -31,7 +31,7 @@ pub(super) fn kind_of(join: &JoinOperator) -> Option<(&JoinConstraint, bool, boo
     }
 }
 
-fn name_of(table: &TableFactor) -> Option<&Ident> {
+pub(super) fn name_of(table: &TableFactor) -> Option<&Ident> {
     match table {
         TableFactor::Table {
             alias: Some(alias), ..
@@ -290,12 +290,16 @@ fn marked(table: &mut TableFactor) -> Option<Expr> {
 
 /// Edits each expression that is not in a subquery.
 fn in_own_query(part: &mut impl VisitMut, edit: impl FnMut(&mut Expr)) {
-    at_depth(0, part, edit);
+    at_depths(0..=0, part, edit);
 }
 
-/// Edits each expression that lies within exactly so many subqueries.
-pub(super) fn at_depth(depth: isize, part: &mut impl VisitMut, edit: impl FnMut(&mut Expr)) {
-    struct Own<F>(F, isize);
+/// Edits each expression that lies within so many subqueries.
+pub(super) fn at_depths(
+    depths: RangeInclusive<usize>,
+    part: &mut impl VisitMut,
+    edit: impl FnMut(&mut Expr),
+) {
+    struct Own<F>(F, usize, RangeInclusive<usize>);
     impl<F: FnMut(&mut Expr)> VisitorMut for Own<F> {
         type Break = ();
 
@@ -310,11 +314,11 @@ pub(super) fn at_depth(depth: isize, part: &mut impl VisitMut, edit: impl FnMut(
         }
 
         fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-            if self.1 == 0 {
+            if self.2.contains(&self.1) {
                 self.0(expr);
             }
             ControlFlow::Continue(())
         }
     }
-    let _ = part.visit(&mut Own(edit, -depth));
+    let _ = part.visit(&mut Own(edit, 0, depths));
 }

@@ -198,3 +198,9 @@ async fn known_issue_case_does_not_guard_a_correlated_subquery() {
 async fn known_issue_an_aggregate_ordered_by_an_attribute_may_not_be_planned() {
     run("sorted_aggregate").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "that two nested subqueries depend on")]
+async fn known_issue_a_draw_within_two_correlated_subqueries_is_refused() {
+    run("nested_draws").await;
+}
