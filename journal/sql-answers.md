@@ -128,6 +128,40 @@ On one more, seed 8007083, the two differ and we follow the standard: in a `ROLL
 We also searched DataFusion's reports of wrong results, tried some 130 statements modelled on them, and put 9,081 queries of its own tests to Stratum, to commit e3ae1b8 and to PostgreSQL. That found
 [a missing sort](bugs/N-a-sort-by-time-of-day-is-left-out.md), [ignored `DISTINCT`s](bugs/N-distinct-is-ignored.md), [guards that do not guard](bugs/N-a-guard-does-not-guard.md) and an inexact `percentile_cont`.
 
+## A hundred thousand, twice
+
+Both runs used the generators and judges of `make fuzz-sql`, on nodes over a folder. The first was on a build with the fixes of [filters](bugs/N-a-filter-tests-a-namesake.md) and [orders](bugs/N-an-order-is-taken-for-an-argument.md).
+It found four wrong answers, all from [one bug](bugs/N-a-bare-key-is-misread.md). The second was on a build with that fixed, and found none.
+
+| plan | first run: against DuckDB; PostgreSQL | second run |
+|---|--:|--:|
+| As it comes, and one in 23 for little memory too | 47,000 each, from 12,000,000; 13,000,000 | 49,000 each, from 14,000,000; 15,000,000 |
+| Spills forced, every other one by both plans | 1,500 each, from 12,600,000; 13,600,000 | 500 each, from 14,600,000; 15,600,000 |
+| On three nodes, which shuffled 29% | 1,500 each, from 12,700,000; 13,700,000 | 500 each, from 14,700,000; 15,700,000 |
+
+| | first | second | share of the second |
+|---|--:|--:|--:|
+| Agree | 96,415 | 96,322 | 96.3% |
+| The reference refuses it | 2,882 | 2,965 | 3.0% |
+| An overflow, in both or only here | 304 | 317 | 0.32% |
+| Refused: a subquery in an outer join's `ON` that refers to both sides | 148 | 170 | 0.17% |
+| Refused: an aggregate that cannot slide over a window | 91 | 86 | 0.09% |
+| Refused: a `LIMIT` or window that two nested subqueries depend on | 56 | 61 | 0.06% |
+| Refused: aggregates with conflicting orders | 40 | 37 | 0.04% |
+| Refused: one name for two expressions, or an ambiguous name | 15 | 21 | 0.02% |
+| Refused: a reference to an outer query, an aggregate of outer columns alone, or too deep a nest | 9 | 3 | 0.003% |
+| Made to spill with nothing to spill | 35 | 15 | 0.015% |
+| [A 400 that names nothing](bugs/N-rare-statements-fail-unnamed.md), still open: seeds 12045430; 15030212 and 15030252 | 1 | 2 | 0.002% |
+| Differs from PostgreSQL 15 as seed 8007083 does, and follows the standard: 15047420 | 0 | 1 | 0.001% |
+| **Wrong** | **4** | **0** | |
+
+Of those that agree, 42% have no rows. A run of 21,800 on the build before the first had found no wrong answer. So a further run may well find another.
+
+One change came after the second run: the refusal of a bare key in a deeper subquery. With it, of 5,000 more against each reference, from 16,000,000 and 17,000,000, none was wrong or failed unnamed.
+
+We put the 337 statements that the first run's plain nodes refused by name to commit e3ae1b8. It answered three rightly: 12026832, 12045625 and 13010303. Each has a construct that it could not run either,
+in a place that cannot affect the answer, such as a sort key after all the keys of `GROUP BY`.
+
 ## Not covered
 
 Functions that PostgreSQL lacks are compared only with DataFusion itself, and the generators make no structs or maps. Statistics get no huge integers. Arithmetic in the arguments of `range` and

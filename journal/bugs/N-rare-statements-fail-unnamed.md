@@ -30,7 +30,9 @@ Each is a 400. Only the last has come up in a random query. No fix has been trie
 | A key of `ROLLUP` or `CUBE` that starts with a parenthesis and goes on after it, as `(a + 1) * 2` does, is a syntax error. The parser takes it for a list of keys | Put the whole key in parentheses |
 | A bare key of `USING` is not found in a subquery. It is called ambiguous beside `\|\|`, a minus sign, a subscript or `ANY`, in a later `ON` and in the `WHERE` of a `NATURAL` join, and a duplicate beside `a.k` in the outputs of an inner join | Put its table's name before it |
 | A correlated subquery is worked out for the rows that `CASE` keeps from it too, so it may divide by zero | Divide by `nullif(k, 0)` |
-| Seed 12045430, at e3ae1b8 too: `string_agg`, ordered by a `CASE` on an attribute, above a `LEFT` and a `FULL` join. DataFusion's last check finds that the sort's key is not the aggregate's, though they print alike | Work the key out in a subquery |
+| Seeds 12045430 (at e3ae1b8 too), 15030212 and 15030252: a grouped `string_agg` near an outer join, ordered by a `CASE` that tests an attribute or an interval. DataFusion's last check finds that the sort's key is not the aggregate's, though they print alike | Work the key out in a subquery |
+
+For the last, a projection of the keys below the aggregate, among the `cautious_rules`, should do.
 
 ## Review
 A second engineer fixed the first row of the causes. A third reran the seeds, and fixed the other rows. Nobody else has tried to break those fixes.

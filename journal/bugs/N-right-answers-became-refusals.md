@@ -28,6 +28,9 @@ A correlated `IN` or scalar subquery that calls `random()` is refused by name if
 Commit e3ae1b8 answered it, with [one draw for all equal outer rows](N-equal-outer-rows-share-a-subquery.md). That is right only where no two outer rows are equal, or the draw makes no difference.
 To tell the outer rows apart they must be numbered and recorded, and rows that depend on a query further out cannot be recorded. `EXISTS` does without that. The others would have to read their draws twice, or group them.
 
+Three of 94,000 random statements are refused by name though e3ae1b8 answered them: seeds 12026832, 12045625 and 13010303. They have aggregates with conflicting orders, or one that cannot slide over a window.
+It could not run those either, but here they cannot affect the answer, and it seems to have optimised them away. Leave them out. No fix has been tried.
+
 ## Refused on purpose
 Some forms that e3ae1b8 took are still refused. PostgreSQL refuses them too, or means something else by them:
 
