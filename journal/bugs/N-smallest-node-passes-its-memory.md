@@ -1,7 +1,7 @@
 # N: A node of 128 MiB with every role passes its memory while it merges
 
 - **State:** partly fixed
-- **Test:** `tests::poison::the_smallest_compactor_keeps_within_its_share` and `tests::poison::the_smallest_compactor_merges_wide_rows` in `compact`
+- **Test:** `tests::poison::the_smallest_compactor_keeps_within_its_share` and `tests::poison::the_smallest_compactor_merges_wide_rows` in `compact`; open: `known_issue_the_smallest_node_with_every_role_passes_its_memory`
 
 ## How it showed
 With `--memory 128MiB` and 50 MiB of 2 kB lines of prose, a node peaked at 133 and 143 MiB in two runs, and e3ae1b8 at 142. Four other kinds of wide rows stayed
@@ -21,7 +21,8 @@ Files with full row groups, which a larger node or an earlier release wrote, may
 
 ## Still open
 With 50 MB of 2 kB lines whose words are drawn evenly from 20,000, such a node peaked at 135, 130 and 129 MiB before any query, and 62a37f9 at 159. A distinct count of those lines then took it to 145 or 150 MiB before it was refused,
-since the queries of a small node may always hold 64 MiB. No cure has been tried. Give a node with every role 256 MiB.
+since the queries of a small node may always hold 64 MiB. That was on a folder, where the test reached 144 to 156 MiB in eight runs, with four such counts at once. On S3, with one at a time, it stayed at 121 to 128.
+No cure has been tried. Give a node with every role 256 MiB.
 
 ## Review
 A second engineer found that the test of wide rows failed whenever it ran first in its process. With row groups of an eighth, a first merge took all of its 34 MiB, and tables that are built on first use tipped it over.

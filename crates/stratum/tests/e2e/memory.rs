@@ -1,8 +1,10 @@
 //! A node stays under `--memory`, whatever its queries' estimates say.
 
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::json;
+use stratum_lab::cluster::{Cluster, Store};
 
-use crate::bed::{Bed, node};
+use crate::bed::{BINARY, Bed, eventually, node};
 use crate::records::*;
 use crate::search::post;
 
@@ -40,4 +42,41 @@ async fn the_smallest_node_answers_a_searchs_first_screen() {
         let (status, answer) = post(&bed, 1, route, json!({})).await;
         assert_eq!(status, 200, "{route}: {answer}");
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the node passed its --memory")]
+async fn known_issue_the_smallest_node_with_every_role_passes_its_memory() {
+    let (dir, spec) = (
+        tempfile::tempdir().unwrap(),
+        node("all")
+            .flag("memory", "128MiB")
+            .flag("cache-size", "256MiB"),
+    );
+    let cluster = Cluster::start(BINARY, Store::folder(dir.path()), [spec])
+        .await
+        .unwrap();
+    let (client, writer) = (cluster.nodes[0].client(), cluster.fleet("ingest"));
+    let mut random = StdRng::seed_from_u64(1);
+    let word = |at| String::from_iter((0..2 + at % 8).map(|_| random.random_range('a'..='z')));
+    let words = Vec::from_iter((0..20_000).map(word));
+    for _ in 0..100 {
+        let mut word = || &words[random.random_range(0..words.len())][..];
+        let line = |_| log(now(), &Vec::from_iter((0..310).map(|_| word())).join(" "));
+        writer
+            .send(&logs_of("cart", (0..250).map(line)))
+            .await
+            .unwrap();
+    }
+    let backlog = async || client.status().await.unwrap().compaction_backlog;
+    eventually("all is merged", backlog, |it| *it == 0).await;
+    for _ in 0..3 {
+        let sql = "SELECT count(DISTINCT time), count(DISTINCT body) FROM logs";
+        futures::future::join_all([sql; 4].map(|sql| client.sql(sql))).await;
+    }
+    let peak_mib = cluster.nodes[0].usage().peak_rss_bytes >> 20;
+    assert!(
+        peak_mib <= 128,
+        "the node passed its --memory: {peak_mib} MiB"
+    );
 }
