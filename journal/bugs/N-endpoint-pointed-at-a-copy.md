@@ -34,5 +34,5 @@ A second engineer found that while the bucket was slow, the leader looked beside
 The story of copies had gained a node, and so other runs for its seeds. It now runs both ways.
 
 A third engineer saw both tests of a repointed ingester fail with the look taken out, and found no test made less strict. Looks that fail or hang hold up only the commits that need them, and move no lead.
-`a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` is unchanged, but is now close to its limit. With round trips of over a second, 5 runs of 400 took between 12 and 14.4 s to add a file, after batches that had nothing new.
+`a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` is unchanged, and passes, but by the luck of its 20 seeds: its 12 s also cover any batches that happen to have nothing new. Of 400 seeds, 5 took longer with both looks, and 3 with neither.
 The look for the previous commit is that engineer's, and has had no review. Its test fails without it.
