@@ -1,7 +1,7 @@
 # N: A leader that was frozen with all its clocks confirms an old snapshot
 
 - **State:** partly fixed
-- **Test:** `simulation::suspension::a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot`, `a_leader_that_was_frozen_with_all_its_clocks_deletes_nothing`, `a_leader_has_the_time_with_its_first_snapshot_after_waking`, `queries_that_come_together_share_reads_of_the_lease`, `a_frozen_leader_that_reaches_the_bucket_keeps_the_stale_limit`, `a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit`, `a_frozen_follower_that_had_long_been_in_touch_keeps_the_stale_limit` and `an_earlier_jump_of_the_buckets_clock_costs_no_stale_answer`; open: `known_issue_a_frozen_node_that_wakes_without_the_bucket_passes_the_stale_limit`
+- **Test:** `simulation::suspension::a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot`, `a_leader_that_was_frozen_with_all_its_clocks_deletes_nothing`, `a_leader_has_the_time_with_its_first_snapshot_after_waking`, `queries_that_come_together_share_reads_of_the_lease`, `a_frozen_leader_that_reaches_the_bucket_keeps_the_stale_limit`, `a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit`, `a_frozen_follower_that_had_long_been_in_touch_keeps_the_stale_limit`, `an_earlier_freeze_costs_no_stale_answer_after_a_short_one` and `an_earlier_jump_of_the_buckets_clock_costs_no_stale_answer`; open: `known_issue_a_frozen_node_that_wakes_without_the_bucket_passes_the_stale_limit`
 
 ## How it showed
 
@@ -45,6 +45,10 @@ When the bucket falls silent, every query is still answered: within 2.5 s at fir
 
 Real nodes were frozen for a minute with all their clocks: a leader, a follower whose leader died, and both together. All 16 queries that awaited them were answered fresh, and had the log that was stored meanwhile.
 Such a node also [stamped its first logs early](N-a-frozen-node-stamps-logs-early.md).
+
+A third engineer tried the date in the heartbeat, by reading and in the simulation. A node added up every freeze that it had ever noticed, so after one of 70 s, a later one of 10 s cost it a stale answer that was due.
+It now counts only those since its replica was confirmed (`catalog/src/gaps.rs`), and the test fails without that.
+Read but not run: a follower now compares the dates of its own replies with those of the leader's. If the two reach servers whose clocks differ by more than `--stale-limit`, the follower's being ahead, it takes that for a freeze and refuses stale answers.
 
 ## Still open
 

@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 use stratum_model::{Nanos, nanos};
 use tokio::time::Instant;
 
+use crate::gaps::Gaps;
+
 /// A date is in whole seconds, and a reply may be late.
 const GAIN_MIN: Duration = Duration::from_secs(3);
 /// For this long an earlier date is put down to a slow reply, or to another of the bucket's servers.
@@ -23,8 +25,7 @@ const DATE_LIFETIME: Duration = Duration::from_mins(1);
 pub struct Freezes {
     /// The date that lagged least, and when it arrived.
     best: Mutex<Option<(Nanos, Instant)>>,
-    /// When the last was noticed, and the length of all.
-    noticed: Mutex<Option<(Instant, Duration)>>,
+    noticed: Mutex<Gaps>,
 }
 
 impl Freezes {
@@ -41,9 +42,7 @@ impl Freezes {
         let frozen = gain.saturating_sub(slept_since(arrived));
         // A monotonic clock may run a little slow.
         if frozen > GAIN_MIN + elapsed / 16 {
-            let mut noticed = self.noticed.lock();
-            let earlier = noticed.map_or(Duration::ZERO, |(_, length)| length);
-            *noticed = Some((now, earlier.saturating_add(frozen)));
+            self.noticed.lock().add(now, frozen);
         }
     }
 
@@ -54,8 +53,7 @@ impl Freezes {
 
     /// It may be far too much.
     pub fn since(&self, earlier: Instant) -> Duration {
-        let noticed = self.noticed.lock().filter(|(at, _)| *at >= earlier);
-        noticed.map_or(Duration::ZERO, |(_, length)| length)
+        self.noticed.lock().since(earlier)
     }
 
     /// The bucket's time by the dates of its replies, if they have any.

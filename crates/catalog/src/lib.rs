@@ -40,6 +40,7 @@ mod config;
 mod election;
 mod error;
 mod freezes;
+mod gaps;
 mod identity;
 mod leader;
 mod node;

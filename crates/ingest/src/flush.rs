@@ -5,7 +5,7 @@
 //!    mostly stored.
 //! 2. Encode the rows that are not stored yet, and upload the file. It names their ids, and any
 //!    file of the batch that was refused, in case the catalog is ever lost.
-//!    Meanwhile the leader confirms the time, if any request relies on it (`time_check`).
+//!    Before the upload the leader confirms the time, if any request relies on it (`time_check`).
 //! 3. Commit the file with the new ids, or the ids alone if no row is left. Then answer.
 //!
 //! A client that has hung up, or has been refused, will probably send its request again. If that has
@@ -181,7 +181,7 @@ impl Flusher {
             .count();
         let ids = FileIds::of(&identities(&members), &selection, Some(object.began));
         let time_check = TimeCheck::begin(&self.catalog, members.iter().map(|it| &it.request));
-        let entry = match self
+        let file = match self
             .encode(
                 &object.tenant,
                 &members,
@@ -191,11 +191,7 @@ impl Flusher {
             )
             .await
         {
-            Ok(Some(file)) => match self.upload(object, file).await {
-                Ok(entry) => Some(entry),
-                Err(error) => return refuse(members, error),
-            },
-            Ok(None) => None,
+            Ok(file) => file,
             // Should one request break the encoder or outgrow its memory, halving finds it and spares the others.
             Err(_) if members.len() > 1 => {
                 return flush
@@ -209,12 +205,14 @@ impl Flusher {
             let mistimed = Vec::from_iter(members.extract_if(.., |it| applies(&it.request)));
             if !mistimed.is_empty() {
                 refuse(mistimed, refusal);
-                entry.into_iter().for_each(|it| discard(flush, it.object));
                 return flush.groups.push(members);
             }
         }
-        let outcome = match entry {
-            Some(entry) => self.commit(entry, flush, &members, selection.ids).await,
+        let outcome = match file {
+            Some(file) => match self.upload(object, file).await {
+                Ok(entry) => self.commit(entry, flush, &members, selection.ids).await,
+                Err(error) => Err(error),
+            },
             None => (self.catalog.commit_ids(selection.ids).await).map_err(WriteError::unavailable),
         };
         match outcome {

@@ -361,6 +361,8 @@ async fn what_was_decoded_by_a_frozen_clock_is_refused_and_spares_the_rest_of_it
         [true, true, false, false]
     );
     assert_eq!(cluster.stored().await, (1, 2));
+    let uploads = cluster.flusher().store.list(Kind::Data).count().await;
+    assert_eq!(uploads, 1, "a recovery could find the refused logs");
 
     let ingester = cluster.ingester(Duration::ZERO);
     for times in [stamped, too_new] {

@@ -1,12 +1,12 @@
-//! Checks the time by which requests were decoded, before they are committed or acknowledged.
+//! Checks the time by which requests were decoded, before they are uploaded or acknowledged.
 //!
 //! A machine that was frozen with all its clocks wakes with the time at which it stopped, and cannot
 //! tell. It would stamp logs with that time, and after a day it would reject new records as too new.
 //! So the leader is asked to confirm the time, which costs it a read of its lease. That runs beside the
-//! upload, and only for requests that relied on the clock.
+//! encoding, and only for requests that relied on the clock.
 //!
-//! If the clock was behind, the request is refused before its commit is sent. The node has learnt the
-//! time by then, so a retry succeeds.
+//! If the clock was behind, the request is refused before its file is uploaded, since a recovery would
+//! keep that file. The node has learnt the time by then, so a retry succeeds.
 
 use stratum_catalog::{Catalog, Clock};
 use tokio_util::task::AbortOnDropHandle;

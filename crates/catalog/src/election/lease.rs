@@ -98,14 +98,11 @@ impl Content {
     }
 
     pub async fn read(around: Surroundings) -> Result<Option<(Self, Tag)>> {
-        let Surroundings { host, bucket, .. } = around;
-        let found = within(READ_TIMEOUT, "reading the lease", bucket.read(PATH)).await?;
+        let found = within(READ_TIMEOUT, "reading the lease", around.bucket.read(PATH)).await?;
         let Some((bytes, tag)) = found else {
             return Ok(None);
         };
-        if let Some(date) = bucket.last_date() {
-            (host.freezes()).notice(date, host.now(), |then| host.slept_since(then));
-        }
+        note_date(&around);
         let damaged =
             |error| CatalogError::Unusable(format!("{PATH} is damaged ({error}): delete it"));
         Ok(Some((
@@ -123,7 +120,15 @@ impl Content {
         let bytes = serde_json::to_vec(&self).expect("plain data always encodes");
         let write = around.bucket.write(PATH, bytes.into(), condition);
         let tag = within(REQUEST_TIMEOUT, "writing the lease", write).await?;
+        note_date(&around);
         Ok(tag.map(|tag| (self, tag)))
+    }
+}
+
+/// For every reply that can confirm the lease, so that a leader which is confirmed has the time.
+fn note_date(Surroundings { host, bucket, .. }: &Surroundings) {
+    if let Some(date) = bucket.last_date() {
+        (host.freezes()).notice(date, host.now(), |then| host.slept_since(then));
     }
 }
 

@@ -247,7 +247,7 @@ fn a_frozen_leader_that_reaches_the_bucket_keeps_the_stale_limit() {
     check(50, |cluster| query_a_frozen_leader(cluster, Duration::ZERO));
 }
 
-async fn query_a_frozen_follower(cluster: Cluster) {
+async fn query_a_frozen_follower(cluster: &Cluster) {
     let frozen = cluster.member(QUERY);
     frozen.process.pause();
     cluster.member(LEADER).process.kill();
@@ -259,7 +259,9 @@ async fn query_a_frozen_follower(cluster: Cluster) {
 
 #[test]
 fn a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit() {
-    check(50, query_a_frozen_follower);
+    check(50, |cluster| async move {
+        query_a_frozen_follower(&cluster).await;
+    });
 }
 
 /// It has had no cause to read the lease for so long that its clock could have drifted by as much.
@@ -267,7 +269,7 @@ fn a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit() {
 fn a_frozen_follower_that_had_long_been_in_touch_keeps_the_stale_limit() {
     check(10, |cluster| async move {
         sleep(seconds(3600)).await;
-        query_a_frozen_follower(cluster).await;
+        query_a_frozen_follower(&cluster).await;
     });
 }
 
@@ -293,6 +295,20 @@ fn an_earlier_jump_of_the_buckets_clock_costs_no_stale_answer() {
         sleep(seconds(120)).await;
         cluster.member(LEADER).process.kill();
         sleep(seconds(1)).await;
+        assert_eq!(node.worker.query().await, Ok(true));
+    });
+}
+
+#[test]
+fn an_earlier_freeze_costs_no_stale_answer_after_a_short_one() {
+    check(10, |cluster| async move {
+        let node = cluster.member(QUERY);
+        query_a_frozen_follower(&cluster).await;
+        sleep(seconds(120)).await;
+        node.process.pause();
+        cluster.member(STANDBY).process.kill();
+        sleep(seconds(10)).await;
+        node.process.resume(true);
         assert_eq!(node.worker.query().await, Ok(true));
     });
 }
@@ -420,5 +436,57 @@ fn a_stamp_is_found_to_lag_if_its_node_or_the_leader_was_frozen_with_all_its_clo
             let confirmed = catalog.confirmed_clock().await.unwrap();
             assert_eq!(stamp.lags_behind(&confirmed), is_early);
         }
+    });
+}
+
+/// In a few of these runs a write of the lease confirms it, before any read has.
+#[test]
+fn a_frozen_leader_confirms_the_true_time_though_its_renewal_is_due() {
+    check(500, |cluster| async move {
+        let (universe, leader) = (&cluster.universe, cluster.member(LEADER));
+        cluster.member(STANDBY).process.kill();
+        sleep(universe.millis(3000..4200)).await;
+        pause_all(&cluster);
+        sleep(seconds(40)).await;
+        leader.process.resume(true);
+        let confirmed = leader.worker.catalog.confirmed_clock().await.unwrap();
+        let lag = universe.true_time() - confirmed.now;
+        assert!(lag < 5 * SECOND, "{lag}");
+    });
+}
+
+/// However long its request waits, and whatever happens meanwhile to the leader or the node.
+#[test]
+fn a_right_stamp_is_not_found_to_lag() {
+    check(300, |cluster| async move {
+        let (universe, node) = (&cluster.universe, cluster.member(INGEST));
+        let catalog = &node.worker.catalog;
+        let stamp = catalog.current_clock().await.unwrap();
+        sleep(universe.millis(0..20_000)).await;
+        let (leader, shift) = (cluster.member(LEADER).process, 1008 * HOUR);
+        let fault = async {
+            sleep(universe.millis(0..60)).await;
+            match universe.roll(0..7) {
+                0 => leader.kill(),
+                1 => leader.set_wall_clock(universe.pick(&[shift, -shift]).unwrap()),
+                2 => (node.process).set_wall_clock(universe.pick(&[shift, -shift]).unwrap()),
+                3 => universe.stored.lock().clock_shift = -shift,
+                4 => universe.stored.lock().is_full = Some(true),
+                5 => slow_down(&cluster, LEADER, universe.millis(100..1500)),
+                _ => {
+                    let paused = universe.pick(&[&leader, &node.process]).unwrap();
+                    paused.pause();
+                    sleep(universe.millis(0..10_000)).await;
+                    paused.resume(false);
+                }
+            }
+        };
+        let checks = async {
+            for _ in 0..20 {
+                let confirmed = catalog.confirmed_clock().await.unwrap();
+                assert!(!stamp.lags_behind(&confirmed), "{stamp:?} {confirmed:?}");
+            }
+        };
+        futures::join!(fault, checks);
     });
 }

@@ -11,16 +11,16 @@ use std::time::Duration;
 use stratum_model::{Nanos, nanos};
 use tokio::time::Instant;
 
+use crate::gaps::Gaps;
+
 /// Well within the 100 ms that a rival waits beyond a lease's validity. Smaller gains add up.
 const GAIN_MIN: Nanos = 20_000_000;
-const REMEMBERED_MAX: usize = 16;
 
 pub struct Suspensions {
     origin: std::time::Instant,
     /// The wall clock less the monotonic one was at most this, when it was last taken note of.
     lead: Option<Nanos>,
-    /// When each was noticed, and its length. Oldest first.
-    noticed: Vec<(Instant, Duration)>,
+    noticed: Gaps,
 }
 
 impl Suspensions {
@@ -28,7 +28,7 @@ impl Suspensions {
         Self {
             origin: std::time::Instant::now(),
             lead: None,
-            noticed: Vec::new(),
+            noticed: Gaps::default(),
         }
     }
 
@@ -45,18 +45,13 @@ impl Suspensions {
             most.min(*lead)
         };
         if gain > GAIN_MIN {
-            if self.noticed.len() == REMEMBERED_MAX {
-                let (_, oldest) = self.noticed.remove(0);
-                self.noticed[0].1 = self.noticed[0].1.saturating_add(oldest);
-            }
             let length = Duration::from_nanos(gain.unsigned_abs());
-            self.noticed.push((Instant::now(), length));
+            self.noticed.add(Instant::now(), length);
         }
     }
 
     pub fn since(&self, earlier: Instant) -> Duration {
-        let later = self.noticed.iter().filter(|(at, _)| *at >= earlier);
-        later.fold(Duration::ZERO, |sum, it| sum.saturating_add(it.1))
+        self.noticed.since(earlier)
     }
 }
 
