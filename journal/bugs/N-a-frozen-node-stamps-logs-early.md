@@ -41,4 +41,6 @@ the leader's death, wall clocks an hour off either way on the leader and on an i
 No acknowledged log was lost, doubled or stamped over 5 s before it was sent, and every run ended with all writes taken. Four requests were refused for their time, and none of them was stored: two at a jump ahead, and two at a pause of their node.
 Overload of the processors was not tried on purpose, though the machine had about three runnable threads for each core.
 
+Both runs were repeated after the mends. The jumps brought 40 refusals, and no log was there twice after the recovery. Under the faults none was lost, doubled or early, and four were refused for their time, all at a jump ahead.
+
 In the simulation a stamp that waits up to 20 s is not found to lag under such faults (`a_right_stamp_is_not_found_to_lag`).
