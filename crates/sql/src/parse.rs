@@ -71,7 +71,7 @@ async fn as_planned(
     dialect::name_outputs(query, state, is_strict);
     dialect::hide_namesakes(query);
     dialect::restate(query);
-    dialect::mark_bare_keys(query);
+    dialect::mark_bare_keys(query, is_strict);
     Ok(state.statement_to_plan(statement).await?)
 }
 

@@ -4,7 +4,7 @@
 //! both, and takes the left one. So a bare `k` is replaced by what it stands for, and a later
 //! `USING (k)` by an `ON`. Where the text does not tell which table has the key, `clauses` refuses it.
 
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, JoinConstraint,
@@ -289,17 +289,8 @@ fn marked(table: &mut TableFactor) -> Option<Expr> {
 }
 
 /// Edits each expression that is not in a subquery.
-fn in_own_query(part: &mut impl VisitMut, edit: impl FnMut(&mut Expr)) {
-    at_depths(0..=0, part, edit);
-}
-
-/// Edits each expression that lies within so many subqueries.
-pub(super) fn at_depths(
-    depths: RangeInclusive<usize>,
-    part: &mut impl VisitMut,
-    edit: impl FnMut(&mut Expr),
-) {
-    struct Own<F>(F, usize, RangeInclusive<usize>);
+pub(super) fn in_own_query(part: &mut impl VisitMut, edit: impl FnMut(&mut Expr)) {
+    struct Own<F>(F, usize);
     impl<F: FnMut(&mut Expr)> VisitorMut for Own<F> {
         type Break = ();
 
@@ -314,11 +305,11 @@ pub(super) fn at_depths(
         }
 
         fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-            if self.2.contains(&self.1) {
+            if self.1 == 0 {
                 self.0(expr);
             }
             ControlFlow::Continue(())
         }
     }
-    let _ = part.visit(&mut Own(edit, 0, depths));
+    let _ = part.visit(&mut Own(edit, 0));
 }
