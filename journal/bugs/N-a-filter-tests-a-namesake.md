@@ -15,7 +15,19 @@ lies right on another above a join, as it does above rows that are recorded for 
 The physical rule is left out (`sql::dialect::rules`). It is meant for scans that take physical filters, and ours take theirs from the logical plan.
 
 ## Cost
-Two filters in a row stay two operators. Not measured.
+Two filters in a row stay two operators. No cost was seen in 23 ordinary statements on 4 million records: filtered joins of logs and spans, top tens, and filters over subqueries, unions, groups and windows.
+Each was put five times to 5c287dd and to the fix in turn, with the cache off, on a busy machine.
+
+| | before | after |
+|---|---|---|
+| the plan's operators, the files read and the answer | | the same for all 23 |
+| bytes read | | the same for 17. The others differ either way, as they do between runs of one build |
+| sum of the median times | 6.7 s | 6.9 s |
+| sum of the mean CPU times | 3.3 s | 3.0 s |
+| peak resident memory with `--memory 3GiB` | 701 MiB | 628 MiB |
+| the same with `--memory 256MiB`, in one pass | 183 MiB | 185 MiB |
+
+In that pass both builds refused a `lag` over all logs for want of memory, and the old one a `DISTINCT ON` too. On fresh nodes both answered them, three times of three.
 
 ## Review
-Nobody else has tried to break this fix.
+A second engineer measured the cost, and checked that no operator of ours takes a physical filter. Dynamic filters, which the rule also carries, were off already. Nothing broke.

@@ -17,4 +17,4 @@ The `ORDER BY` is dropped from every aggregate but those whose result depends on
 None.
 
 ## Review
-Nobody else has tried to break this fix.
+A second engineer put 11 statements with ordered aggregates to PostgreSQL too: with `DISTINCT`, `FILTER`, `ROLLUP` and `WITHIN GROUP`, beside `string_agg`, and in a correlated subquery. All agreed.

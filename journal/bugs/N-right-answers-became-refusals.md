@@ -47,4 +47,5 @@ A second engineer put 31 statements with `USING` and `count(t.*)` to this build,
 Some [still fail unnamed](N-rare-statements-fail-unnamed.md).
 
 A third found three more, and fixed them: `count(t.*)` of a table that is in parentheses but not padded, `var_pop(DISTINCT ...)` under `ROLLUP` or in a window, and `EXISTS` with `random()` in a recursion or another subquery.
-The random statements that are refused by name were [put to e3ae1b8](../sql-answers.md#a-hundred-thousand-twice) too. Nobody else has tried to break these fixes.
+The random statements that are refused by name were [put to e3ae1b8](../sql-answers.md#a-hundred-thousand-twice) too.
+A fourth put 11 statements of those three kinds to PostgreSQL, none with a recursion. Ten agreed. `count(t.*)` of a padded table in parentheses was refused by name, as before.
