@@ -17,22 +17,23 @@ Of 50,200 random queries, 7 got a 400 that does not name the construct. Statemen
 
 ## Fix
 `ARRAY[...]` of anything but literals becomes a call of `make_array`. A computed key of a grouping set gets an alias (`sql::dialect::grouping_sets`). The output `a.k` is called `"a.k"` where `k` is taken.
-A join whose keys are replaced becomes one with `ON`.
+A join whose keys are replaced becomes one with `ON`. A [bare key](N-a-bare-key-is-misread.md) is found beside `||` or a minus sign, in a later `ON`, and in most subqueries.
 
 ## Cost
 None.
 
 ## Still open
-Each is a 400. Only the last has come up in a random query. No fix has been tried.
+Each is a 400. Only the last has come up in a random query. No fix has been tried for what remains.
 
 | | instead |
 |---|---|
 | A key of `ROLLUP` or `CUBE` that starts with a parenthesis and goes on after it, as `(a + 1) * 2` does, is a syntax error. The parser takes it for a list of keys | Put the whole key in parentheses |
-| A bare key of `USING` is not found in a subquery. It is called ambiguous beside `\|\|`, a minus sign, a subscript or `ANY`, in a later `ON` and in the `WHERE` of a `NATURAL` join, and a duplicate beside `a.k` in the outputs of an inner join | Put its table's name before it |
+| A subquery does not find the bare key of a `RIGHT`, `FULL` or `NATURAL` join, of one in parentheses, or of a `LEFT` join that is not the first. A bare key is a duplicate beside `a.k` in the outputs of an inner join, and is not matched within an expression that both `SELECT DISTINCT` and `ORDER BY` have | Put its table's name before it |
 | A correlated subquery is worked out for the rows that `CASE` keeps from it too, so it may divide by zero | Divide by `nullif(k, 0)` |
 | Seeds 12045430 (at e3ae1b8 too), 15030212 and 15030252: a grouped `string_agg` near an outer join, ordered by a `CASE` that tests an attribute or an interval. DataFusion's last check finds that the sort's key is not the aggregate's, though they print alike | Work the key out in a subquery |
 
 For the last, a projection of the keys below the aggregate, among the `cautious_rules`, should do.
 
 ## Review
-A second engineer fixed the first row of the causes. A third reran the seeds, and fixed the other rows. Nobody else has tried to break those fixes.
+A second engineer fixed the first row of the causes. A third reran the seeds, and fixed the other rows. A fourth put eight statements of those rows' kinds to PostgreSQL.
+Seven agreed, and one with the same key twice in a `ROLLUP` was refused by name, as before.
