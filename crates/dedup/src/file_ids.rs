@@ -302,8 +302,13 @@ impl RequestIds {
     }
 
     /// Each row of `part`, with its place under the part's id.
-    fn places(&self, part: &Part) -> impl Iterator<Item = (usize, usize)> {
+    fn places<'a>(
+        &'a self,
+        part: &'a Part,
+        twins: &mut Twins,
+    ) -> impl Iterator<Item = (usize, usize)> + use<'a> {
         let (Range { start, end }, shape) = (part.range(), part.shape);
+        let first = twins.first_place(part);
         let refused_up_to = |row| self.refused.partition_point(|&it| it as usize <= row);
         (start..end).map(move |row| {
             let refused = match shape {
@@ -315,8 +320,23 @@ impl RequestIds {
                         - refused_up_to(start)
                 }
             };
-            (row, row - start + refused)
+            (row, first + row - start + refused)
         })
+    }
+}
+
+/// A legacy file gives the same id to equal records of one block, which are all meant. So the places of
+/// each follow those of the one before it in its request, and a row of another file cancels only one.
+#[derive(Default)]
+struct Twins(HashMap<Id, usize>);
+
+impl Twins {
+    fn first_place(&mut self, part: &Part) -> usize {
+        if part.shape != Shape::Named {
+            return 0;
+        }
+        let next = self.0.entry(part.id).or_default();
+        std::mem::replace(next, *next + part.rows.len())
     }
 }
 
@@ -360,11 +380,12 @@ impl HeldRows {
                 let row: Option<&Row> = request.details.0.get(row);
                 row.is_some_and(|row| row.time < self.dropped_before)
             };
+            let mut twins = Twins::default();
             for part in request.all_ids() {
                 let Some(of_id) = self.by_id.get_mut(&(part.kind, part.id)) else {
                     continue;
                 };
-                for (row, place) in request.places(part) {
+                for (row, place) in request.places(part, &mut twins) {
                     of_id.resize(of_id.len().max(place + 1), false);
                     of_id[place] |= held[row] || (request.is_kept(row) && !is_gone(row));
                 }
@@ -384,8 +405,9 @@ impl HeldRows {
             is_in_piece[piece].fill(true);
         }
         let mut held = vec![false; request.rows as usize];
+        let mut twins = Twins::default();
         for (part, of_id) in known {
-            for (row, place) in request.places(part) {
+            for (row, place) in request.places(part, &mut twins) {
                 let counts = part.shape != Shape::Pair || is_in_piece[row];
                 held[row] |= counts && of_id.get(place) == Some(&true);
             }
@@ -479,6 +501,9 @@ mod tests {
         check(plain("b@2 c@3 d@4"), plain("a@1 b@2 c@3"), "+--");
         check(plain("span@2"), plain("span@1 span@2"), "+-");
         check(plain("x@1000"), plain("x@1000"), "+");
+        check(plain("span@1"), plain("span@1 span@1"), "-+");
+        check(plain("a@1 b@2"), plain("a@1 b@2 a@1 b@2"), "--++");
+        check(plain("span@1 span@1 span@2"), plain("span@1 span@1"), "--");
         check(file("a@1 | b@2", None, "b@2"), plain("a@1 | b@2"), "-+");
         let keyed = |key| file("a@0 b@1", Some(key), "");
         check(keyed(b"k"), keyed(b"k"), "--");

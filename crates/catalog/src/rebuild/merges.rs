@@ -22,8 +22,8 @@ use stratum_model::{Entry, Kind, ObjectName};
 
 use super::{Doubt, Plan, Recovered, Survey, Upload, survey::Standing};
 
-/// A file is cut in memory, at about a kilobyte a row. A larger one is kept whole.
-const CUT_ROWS_MAX: u64 = 1 << 21;
+/// To compare a file takes up to 100 bytes of memory for each of its rows. A larger one is kept whole.
+const CUT_ROWS_MAX: u64 = 1 << 24;
 
 /// All tries to merge one set of inputs.
 struct Merge<'a> {

@@ -2,6 +2,7 @@
 
 mod limits;
 mod poison;
+mod recovery;
 mod stepping;
 
 use std::{collections::BTreeSet, iter::repeat_n, sync::Arc, time::Duration};

@@ -7,7 +7,7 @@ use std::{
 
 use arrow::{array::AsArray, datatypes::TimestampNanosecondType};
 use bytes::Bytes;
-use stratum_model::{DAY, Entry, Lineage, Nanos, TimeRange};
+use stratum_model::{DAY, Entry, Lineage, Nanos, Signal, TimeRange};
 
 use super::{
     copy::CopiedGroup,
@@ -73,15 +73,7 @@ pub fn merge_files(
         .iter()
         .map(|(entry, bytes)| WholeFile::open(entry, bytes))
         .collect::<Result<Vec<_>, _>>()?;
-    let mut counts = KeyCounts::default();
-    for file in &files {
-        for map in AttributeMap::ALL {
-            for (key, count) in &file.footer.contents.keys(map).counts {
-                counts.add(map, key, *count);
-            }
-        }
-    }
-    let schema = Schema::new(first.signal, Fixed::of(first.signal), &counts)?;
+    let schema = schema_of(first.signal, &files)?;
     let lineage = Lineage::of_merge(inputs.iter().map(|(entry, _)| entry));
 
     let cover = (!first.covered).then(Cover::whole);
@@ -105,6 +97,19 @@ pub fn merge_files(
         Next::Group(copied) => outputs.append_copy(copied),
     })?;
     outputs.finish()
+}
+
+/// For a file of the rows of `files`.
+pub(super) fn schema_of(signal: Signal, files: &[WholeFile]) -> Result<Schema, FormatError> {
+    let mut counts = KeyCounts::default();
+    for file in files {
+        for map in AttributeMap::ALL {
+            for (key, count) in &file.footer.contents.keys(map).counts {
+                counts.add(map, key, *count);
+            }
+        }
+    }
+    Ok(Schema::new(signal, Fixed::of(signal), &counts)?)
 }
 
 /// Shows each row group of a whole file to `visit`, if it has a service that is taken. Of the fixed

@@ -9,8 +9,16 @@ use bytes::Bytes;
 use stratum_model::{Entry, Lineage};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{describe, encode_flush, whole_file::WholeFile};
-use crate::{AttributeMap, EncodedFile, Fixed, FormatError, Storage, rows::Table};
+use super::{
+    describe, lineage,
+    merge::schema_of,
+    whole_file::WholeFile,
+    writer::{FileWriter, Purpose},
+};
+use crate::{
+    AttributeMap, EncodedFile, Fixed, FormatError, Storage,
+    rows::{Source, Table, sorted},
+};
 
 /// Which rows of one file equal some row of others, in every column that came from its sender. It
 /// holds about 60 bytes for each row of that file, and nothing of the others.
@@ -45,21 +53,35 @@ impl EqualRows {
     }
 }
 
-/// A file again, as if merged, less the rows that are `repeats`. Those must leave some.
+/// A file again, as if merged, less the rows that are `repeats`. Those must leave some. It decodes one
+/// row group at a time.
 pub fn without_repeats(
     entry: &Arc<Entry>,
     whole: &Bytes,
     repeats: &[bool],
 ) -> Result<EncodedFile, FormatError> {
     let mut positions = positions(entry, whole)?;
-    let (file, mut batches) = (WholeFile::open(entry, whole)?, Vec::new());
+    let file = WholeFile::open(entry, whole)?;
+    let schema = schema_of(entry.signal, std::slice::from_ref(&file))?;
+    let mut writer = FileWriter::new(schema.clone(), Purpose::Flush);
     for group in 0..file.footer.groups().len() {
         let rows = file.whole_rows(group)?;
         let is_kept = |_| positions.next().and_then(|at| repeats.get(at)) != Some(&true);
         let kept: Vec<_> = (0..rows.len()).map(is_kept).collect();
-        batches.extend(kept.contains(&true).then(|| rows.select(&kept)));
+        if !kept.contains(&true) {
+            continue;
+        }
+        let source = Source::new(rows.select(&kept), |map, key| schema.layout.slot(map, key));
+        let places = sorted(&[(source.table(), 0..source.table().len())]);
+        let mut rest = &places[..];
+        while !rest.is_empty() {
+            rest = writer.append(&[&source], rest)?;
+        }
+        // A merge may have copied the next group, which is then out of order with this one.
+        writer.close_group()?;
     }
-    encode_flush(&batches, &Lineage::of_merge([entry]), false)
+    let lineage = Lineage::of_merge([entry]);
+    writer.finish(&lineage::seal(&lineage, 0, std::iter::empty())?)
 }
 
 /// For each row of the file, its place among the `repeats`.

@@ -271,7 +271,8 @@ impl FileWriter {
         self.blooms.push(bloom);
     }
 
-    fn close_group(&mut self) -> Result<(), FormatError> {
+    /// It must have a row.
+    pub fn close_group(&mut self) -> Result<(), FormatError> {
         let chunks = self.open_group.encode(&self.schema, self.paging)?;
         let fingerprint = self.can_be_copied().then(|| copy::fingerprint(&chunks));
         let group = Group {
