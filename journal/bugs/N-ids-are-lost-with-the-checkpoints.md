@@ -23,3 +23,4 @@ A second engineer put that back, and 2 of 60 stories with faults then had ids in
 With real nodes, 62a37f9 left ids in a checkpoint alone, and this build recovered them. It then deleted replaced files while idle, and lost the catalog and the checkpoints. Cut retries of spans, uids and keys were stored once each time.
 With every segment unreadable, a retention of 5 s still emptied `data/` and `ids/` in 25 s.
 One bug was found and fixed: with a grace under five minutes, the files that a recovery had left out were deleted before their ids were archived, which made 210 rows of 110.
+A third engineer saw that test fail in the same way with the wait taken out, and checked in the code that a recovery puts all its ids below its first commit floor, so that the wait covers them.

@@ -1,7 +1,7 @@
 # N: `recover --keep-all` keeps some records twice
 
 - **State:** partly fixed
-- **Test:** `accidents::salvage::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has`, `rebuild::tests::a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing`, `known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_checkpoint`, `an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it`
+- **Test:** `accidents::salvage::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has`, `rebuild::tests::a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing`, `known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_checkpoint`, `an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it`, `no_merge_parts_equal_rows`, `a_file_is_cut_in_far_less_memory_than_its_rows_take`
 
 ## How it showed
 By reading [L03](L03-recover-drops-merged-files.md) and [L07](L07-recover-without-checkpoints-doubles.md), which accept two kinds of double. In both, more than the catalog is lost, and the command exits with 3.
@@ -18,14 +18,19 @@ Equal rows may be different records, but that loses none here. A row's time, ser
 The simulation's check of rebuilds with a lost input applies these cuts too, and fails if one loses an event.
 
 ## Cost
-Such a recovery downloads the outputs again for each input whose times they share, and holds the decoded rows of one input in memory. If that input was indexed, its tenant's indexes and rollups are built again.
+Such a recovery downloads the outputs again for each input whose times they share, and holds up to 100 bytes for each row of one input in memory. If that input was indexed, its tenant's indexes and rollups are built again.
 A merge must never split equal rows between two outputs.
 
 ## Still open
 The second kind, for which no safe cure exists. The upload may have been committed after all, and its rows may equal those of another file by right: records without an identity are stored each time that they come,
 and so are equal requests with different keys. Once the files between the two are deleted, both histories leave the same data files, and leaving the upload out would lose records in one of them.
 
-Of the first kind, an input of over 2,097,152 rows is kept whole, since it would be cut in memory. Nor are rows compared across two merges that are both incomplete, or that shared only some inputs. Neither has been tried.
+Of the first kind, an input of over 16,777,216 rows is kept whole, for the memory that comparing it would take. Nor are rows compared across two merges that are both incomplete, or that shared only some inputs. Neither has been tried.
 
 ## Review
-None yet.
+A second engineer saw the first two tests fail with the comparison taken out, and checked that no merge parts equal rows. In this build, 62a37f9 and e3ae1b8, compaction cuts only by time, service and retention class, and never by size.
+Real nodes of all three took 1.6 to 2.5 million rows, in which each line came three times in one request, and made 90 to 113 merges of data each. No data file had a line once or twice.
+`no_merge_parts_equal_rows` now holds this, with expiry and retention classes, and fails if merges are cut by size.
+
+One bug was found and fixed. A cut held every decoded row of its file, and only their number was limited, so a merged file of long lines could take tens of gigabytes. It now decodes one row group at a time.
+Its test cuts 300 MB of text within 150 MiB, and fails without that. This change has had no review of its own.

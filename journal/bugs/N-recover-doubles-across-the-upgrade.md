@@ -32,4 +32,7 @@ Neither file's ids can be made from the other's rows. The old ones hash the byte
 So two such files with equal rows may be two tries of one request, or two requests with different keys that were both acknowledged, and nothing in the bucket tells which. Comparing rows would lose the second request.
 
 ## Review
-A second engineer reran the first case with real nodes of both releases: 100 rows before the recovery, and 100 after. The old ids in flushed files have had no review.
+A second engineer reran the first case with real nodes of both releases: 100 rows before the recovery, and 100 after.
+
+Another saw the first and the last test fail without the old ids in flushed files (200 rows for 100), and found a way to lose a record. e3ae1b8 gave one id to equal spans, or equal pairs of logs, in one block, and stored them all.
+A newer file that held one of them cancelled them all. Each row now cancels one. The last test has these cases, and fails without that. This change has had no review of its own.
