@@ -22,6 +22,7 @@
 //! checkpoint, and later ones refer to it in place of those files.
 
 use std::{
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -29,11 +30,11 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::future::{Either, join_all, select_ok};
 use parking_lot::Mutex;
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Version, checksum};
 use stratum_wire::message;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::surroundings::Surroundings;
 use crate::{
@@ -175,6 +176,22 @@ where
     within(REQUEST_TIMEOUT * ATTEMPTS_MAX, what, request()).await
 }
 
+/// Like [`with_retries`], but a first request that is slow may still answer. Giving up on one after
+/// another would use up a commit's time on a bucket whose every read takes some seconds.
+async fn with_hedging<T, F>(what: &str, request: impl Fn() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    let (mut first, others) = (pin!(request()), pin!(with_retries(what, &request)));
+    match timeout(REQUEST_TIMEOUT, &mut first).await {
+        Ok(Ok(reply)) => Ok(reply),
+        Ok(Err(_)) => others.await,
+        Err(_) => select_ok([Either::Left(first), Either::Right(others)])
+            .await
+            .map(|(reply, _)| reply),
+    }
+}
+
 /// One leader's copies.
 pub struct CommitCopies {
     around: Surroundings,
@@ -234,7 +251,7 @@ impl CommitCopies {
         let (version, epoch) = (last.version, last.epoch);
         let path = CopyName { version, epoch }.path();
         let look = || self.around.bucket.has_path(&path);
-        if !self.end_at(last) || with_retries("looking for the last commit", look).await? {
+        if !self.end_at(last) || with_hedging("looking for the last commit", look).await? {
             return Ok(());
         }
         Err(CatalogError::Unavailable(format!(

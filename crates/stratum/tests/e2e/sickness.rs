@@ -5,6 +5,7 @@ use stratum_lab::s3::{Family, Faults, Outage};
 
 use crate::balancer::Balancer;
 use crate::bed::{Bed, eventually, forgetful_node, metric, node, status_of};
+use crate::progress::store_then_slow;
 use crate::records::{CENSUS, census_of, now, numbered};
 
 async fn set_outage(bed: &Bed, outage: Option<Outage>) {
@@ -119,4 +120,11 @@ async fn a_bucket_at_its_quota_is_queried_though_every_node_is_restarted() {
     set_outage(&bed, None).await;
     bed.store(&numbered(now(), 10..20)).await;
     assert_eq!(bed.rows(CENSUS).await, census_of(20));
+}
+
+#[tokio::test]
+async fn a_bucket_whose_reads_take_four_seconds_still_takes_writes() {
+    let bed = Bed::start([node("ingest,catalog")]).await;
+    store_then_slow(&bed, 0, 4000.0).await;
+    bed.store(&numbered(now(), 100..200)).await;
 }
