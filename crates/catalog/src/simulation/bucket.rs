@@ -168,6 +168,9 @@ impl Bucket for SimulatedBucket {
     }
 
     async fn has_path(&self, path: &str) -> Result<bool> {
+        if self.universe.stored.lock().refuses_looks_for_paths {
+            return Err(crate::CatalogError::unavailable("slow down"));
+        }
         let path = path.to_owned();
         self.request(move |universe| universe.stored.lock().control.contains_key(&path))
             .await

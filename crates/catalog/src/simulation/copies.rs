@@ -325,6 +325,43 @@ fn a_leader_whose_last_copy_of_a_commit_is_deleted_soon_goes_on() {
     });
 }
 
+#[test]
+fn a_lone_leader_goes_on_after_each_loss_of_its_commits_however_long_it_was_idle() {
+    check(10, |cluster| async move {
+        cluster.member(STANDBY).process.kill();
+        let before = count_files(&cluster, QUERY).await;
+        for idle in [0, 1, 300] {
+            (cluster.universe.stored.lock().control).retain(|it, _| !it.starts_with("commits/"));
+            sleep(seconds(idle)).await;
+            let began = Instant::now();
+            assert_eq!(commit(&cluster, INGEST).await, Ok(true));
+            assert!(began.elapsed() < seconds(6));
+        }
+        assert_eq!(count_files(&cluster, QUERY).await, before + 3);
+    });
+}
+
+#[test]
+fn queries_go_on_while_looks_for_the_last_commit_fail() {
+    check(10, |cluster| async move {
+        cluster.universe.stored.lock().refuses_looks_for_paths = true;
+        let write = async {
+            for _ in 0..3 {
+                commit(&cluster, INGEST).await.ok();
+            }
+        };
+        let read = async {
+            for _ in 0..60 {
+                cluster.member(QUERY).worker.query().await.unwrap();
+                sleep(seconds(1)).await;
+            }
+        };
+        futures::join!(write, read);
+        cluster.universe.stored.lock().refuses_looks_for_paths = false;
+        cluster.expect_service(INGEST, seconds(8)).await;
+    });
+}
+
 /// Such a copy answers every request as the original would have.
 #[test]
 #[should_panic(expected = "it acknowledges a file that the original lacks")]

@@ -6,15 +6,19 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
+use stratum_dedup::{IdentityBuilder, Ids, LegacyDigest, Selection};
+use stratum_model::{Log, Origin, Signal, Tenant};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{
     cluster::{Cluster, Role},
     faults::{self, put_to_work},
+    oracle::Row,
     scenarios::{INGEST, LEADER, QUERY, STANDBY, check, seconds},
     universe::{Place, Universe},
 };
+use crate::CommitOutcome;
 
 pub async fn story(universe: Arc<Universe>) {
     let (cluster, quiet) = faults::begin(universe.clone(), seconds(2));
@@ -214,6 +218,55 @@ fn a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one() {
             }
         })
         .await;
+    });
+}
+
+/// The flushes that took longest in the test above, at its seed 190, spelled out so that they do not
+/// depend on the dice. Each refusal waits for a write of the ledger.
+#[test]
+#[should_panic(expected = "no file was added in 12 s")]
+fn known_issue_refused_commits_hold_up_a_new_file_on_a_very_slow_bucket() {
+    check(1, |cluster| async move {
+        // The oracle knows only the ids of its own senders.
+        cluster.universe.garbling.get_or_init(|| 0.0);
+        let worker = cluster.member(INGEST).worker;
+        let time = worker.catalog.clock().unwrap().now;
+        let commit = async |key: &[u8]| {
+            let mut request = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(key));
+            let (origin, log) = (Origin::default(), Log::default());
+            request.add_log(&origin, &log, LegacyDigest::default(), time, Ok(()));
+            request.end_block().unwrap();
+            let ids = Selection::of(&[&request.finish().unwrap()], &Ids::default()).ids;
+            let upload = worker.upload(vec![Row { event: 0, time }], Default::default());
+            let entry = upload.await.unwrap();
+            worker.catalog.commit(entry, ids).await.unwrap()
+        };
+        commit(b"old").await;
+        for node in cluster.nodes() {
+            slow_down(&cluster, node, Duration::from_millis(1100));
+        }
+        sleep(seconds(30)).await;
+        let began = Instant::now();
+        for _ in 0..4 {
+            assert_eq!(commit(b"old").await, CommitOutcome::AlreadyStored);
+        }
+        assert!(matches!(commit(b"new").await, CommitOutcome::Committed(_)));
+        assert!(began.elapsed() < seconds(12), "no file was added in 12 s");
+    });
+}
+
+/// Wherever in the cycle of renewals the bucket slows down, and however far.
+#[test]
+fn a_leader_whose_bucket_has_slowed_down_stays_fresh() {
+    check(100, |cluster| async move {
+        slow_down(&cluster, LEADER, cluster.universe.millis(500..1600));
+        cluster.member(STANDBY).process.kill();
+        sleep(seconds(30)).await;
+        let catalog = cluster.member(LEADER).worker.catalog;
+        for _ in 0..10 {
+            assert_eq!(catalog.fresh_snapshot().await.err(), None);
+            sleep(cluster.universe.millis(0..1500)).await;
+        }
     });
 }
 

@@ -77,6 +77,8 @@ pub struct Stored {
     pub slow_writes: Option<Range<u64>>,
     /// Every look for an upload fails, after this long.
     pub failing_looks: Option<Duration>,
+    /// So does every look for a control object, at once.
+    pub refuses_looks_for_paths: bool,
     /// A control object for which every request fails.
     pub unreachable: Option<&'static str>,
     /// When each write of the lease arrived.
