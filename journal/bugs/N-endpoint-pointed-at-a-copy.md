@@ -1,7 +1,7 @@
 # N: A running node whose endpoint is pointed at a copy destroys records of the original
 
 - **State:** partly fixed
-- **Test:** `simulation::copies::a_node_whose_endpoint_is_pointed_at_a_copy_adds_nothing_to_the_original`, `a_leader_whose_endpoint_is_pointed_at_an_older_copy_acknowledges_nothing`, `a_slow_bucket_does_not_let_in_a_file_that_only_a_copy_has`, `a_leader_notices_a_copy_that_has_its_latest_lease_but_not_its_last_commit`, `a_leader_whose_last_copy_of_a_commit_is_deleted_soon_goes_on`, `looks_for_uploads_that_fail_hold_up_only_the_commits_that_need_them`, `known_issue_a_leader_does_not_notice_an_exact_copy`, `simulation::seeds::the_invariants_hold_while_a_node_is_pointed_at_a_copy_of_the_store`
+- **Test:** `simulation::copies::a_node_whose_endpoint_is_pointed_at_a_copy_adds_nothing_to_the_original`, `a_leader_whose_endpoint_is_pointed_at_an_older_copy_acknowledges_nothing`, `a_slow_bucket_does_not_let_in_a_file_that_only_a_copy_has`, `a_leader_notices_a_copy_that_has_its_latest_lease_but_not_its_last_commit`, `a_leader_whose_last_copy_of_a_commit_is_deleted_soon_goes_on`, `a_lone_leader_goes_on_after_each_loss_of_its_commits_however_long_it_was_idle`, `queries_go_on_while_looks_for_the_last_commit_fail`, `looks_for_uploads_that_fail_hold_up_only_the_commits_that_need_them`, `known_issue_a_leader_does_not_notice_an_exact_copy`, `simulation::seeds::the_invariants_hold_while_a_node_is_pointed_at_a_copy_of_the_store`
 
 ## How it showed
 With a relay between a node and its bucket, which was switched to a copy, as a change of DNS would. An ingester acknowledged records whose file was only in the copy. A compactor's merge entered the original's catalog, which then deleted the inputs.
@@ -18,10 +18,11 @@ A replica that lags by under a second may have the latest lease. So beside each 
 
 ## Cost
 A HEAD for each object that another node adds, before its commit. So the acks of every node but the leader are one small request later, however slow the bucket, and cost $1 a month more for each flush a second (computed). Calls have one more field, which 62a37f9 skips.
-While those HEADs fail, only the leader's own writes are acknowledged.
+While those HEADs alone fail, only the leader's own writes are acknowledged.
 
 A HEAD for each version of the catalog, beside its two PUTs and its GET: $8 to $16 a month under steady load (computed), and one more request of which an ack waits for the slowest.
 If `commits/` is deleted under a leader, writes pause for as long as it takes to open the catalog again.
+While this HEAD fails, each write ends the leader's term, and its successor acknowledges it. Simulated, a flush then took 2 to 3 s, and a tenth of the queries were marked stale.
 
 ## Still open
 A leader does not notice a copy that has both its latest lease and its last commit. What it acknowledges from then on is in the copy alone.
@@ -33,6 +34,14 @@ An endpoint that sends some of the *leader's* requests to each copy is not alway
 A second engineer found that while the bucket was slow, the leader looked beside the commit and not before it. A file that only the copy had was then listed, with its ids. The look now always comes first, and the new test fails otherwise.
 The story of copies had gained a node, and so other runs for its seeds. It now runs both ways.
 
-A third engineer saw both tests of a repointed ingester fail with the look taken out, and found no test made less strict. Looks that fail or hang hold up only the commits that need them, and move no lead.
-`a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` is unchanged, and passes, but by the luck of its 20 seeds: its 12 s also cover any batches that happen to have nothing new. Of 400 seeds, 5 took longer with both looks, and 3 with neither.
-The look for the previous commit is that engineer's, and has had no review. Its test fails without it.
+A third engineer saw both tests of a repointed ingester fail with the look taken out, and found no test made less strict. Looks for uploads that fail or hang hold up only the commits that need them, and move no lead.
+`a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` is unchanged, and passes, but [by the luck of its 20 seeds](N-refused-commits-on-a-very-slow-bucket.md).
+The look for the previous commit is that engineer's.
+
+A fourth engineer saw its test fail without it, and tried to make it depose an honest leader. A leader looks only for an object that it has written or listed itself, and removes that only after the next commit.
+- Simulated, the object was found missing once in 400 runs with random faults, by a leader that had been deposed some 70 versions earlier. It never was in 150 runs with slow links and a full bucket, or in 150 with recoveries.
+- A real node on a folder took writes after an upgrade from e3ae1b8 and from 62a37f9, after being killed, after `commits/` was deleted while it was down, and after `stratum recover`. None of these ended its term.
+  Deleting `commits/` under it did, and that write took 0.9 s. Each record was there once at the end.
+- The simulation's failing HEADs had spared this look. What it costs when it fails too is now under Cost, and has a test.
+
+That review missed that the look [gave up too soon on slow reads](N-slow-reads-stop-commits.md), which an end-to-end test showed.
