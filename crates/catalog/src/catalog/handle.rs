@@ -255,7 +255,8 @@ impl Catalog {
     }
 
     /// As [`Catalog::snapshot`], but with only the rows that were stored after the version `after`,
-    /// in the files that they arrived in. Those last as long as `after` itself can be read.
+    /// in the files that they arrived in, even if they have expired since. Those last as long as
+    /// `after` itself can be read.
     pub async fn arrivals(&self, after: Version, at: Option<Version>) -> Result<Snapshot> {
         node::snapshot(
             &self.link,

@@ -137,6 +137,10 @@ impl State {
 
     /// The files that ingesters committed after `after`, up to `version`, whether or not they have
     /// been merged since. Both must lie between the read floor and this state's own version.
+    ///
+    /// None of their rows counts as expired. A reader passes each version once, so what it got would
+    /// otherwise depend on when it asked, and a row that a longer retention brings back would be
+    /// behind it for good.
     pub fn arrivals(&self, after: Version, version: Version) -> Snapshot {
         let mut file_index = FileIndex::default();
         for record in self.records_from(Position::after(after)) {
@@ -149,7 +153,7 @@ impl State {
         }
         Snapshot {
             version,
-            expired_before: self.head.timeline.expired_before(version),
+            expired_before: Nanos::MIN,
             dropped_before: self.head.timeline.dropped_before(),
             file_index,
             is_stale: false,

@@ -7,6 +7,7 @@ use stratum_lab::s3::Family;
 
 use crate::bed::{Bed, eventually, forgetful_node, node, status_of};
 use crate::records::{DAY, log, logs_of, now, span, spans_of, trace_id};
+use crate::search::{ask, cells};
 
 #[tokio::test]
 async fn shortening_the_retention_expires_and_deletes_old_records() {
@@ -40,6 +41,34 @@ async fn shortening_the_retention_expires_and_deletes_old_records() {
     )
     .await;
     assert_eq!(bed.rows("SELECT body FROM logs").await, json!([["new"]]));
+}
+
+#[tokio::test]
+async fn a_tail_skips_nothing_that_expires_before_it_asks() {
+    let bed = Bed::single().await;
+    let retain = |retention: &str| {
+        let mut command = bed.cluster.nodes[0].command("retention");
+        let output = command.arg(retention).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    let start = ask(&bed, "/tail", json!({ "wait_ms": 0 })).await;
+    let from_start = json!({ "cursor": start["next"], "wait_ms": 0 });
+    let logs = [log(now() - 10 * DAY, "old"), log(now(), "new")];
+    bed.store(&logs_of("shop", logs)).await;
+    let prompt = ask(&bed, "/tail", from_start.clone()).await;
+    assert_eq!(cells(&prompt, "/body"), ["old", "new"]);
+
+    retain("5d");
+    assert_eq!(bed.rows("SELECT body FROM logs").await, json!([["new"]]));
+    let late = ask(&bed, "/tail", from_start).await;
+    retain("30d");
+    assert_eq!(bed.count("logs").await, 2);
+    let from_late = json!({ "cursor": late["next"], "wait_ms": 0 });
+    let rest = ask(&bed, "/tail", from_late).await;
+    assert_eq!(
+        [cells(&late, "/body"), cells(&rest, "/body")].concat(),
+        ["old", "new"]
+    );
 }
 
 #[tokio::test]
