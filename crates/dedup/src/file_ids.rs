@@ -239,16 +239,25 @@ impl FileIds {
     /// Its receipts also cover what those that are `stored` do.
     pub fn to_ids_beside(&self, stored: &Ids) -> Ids {
         Ids::from_fn(|wanted| {
-            let items = self.requests.iter().flat_map(|request| {
+            let parts = self.requests.iter().flat_map(|request| {
                 let parts = request.ids.0.iter().filter(move |part| part.kind == wanted);
-                parts.map(move |part| {
-                    let (id, own) = match part.kind {
-                        IdKind::Request => (part.id, Some(request.receipt)),
-                        IdKind::Block | IdKind::Record => part.item(&request.details.0),
-                    };
-                    let unite = |own| stored[wanted].get(id)?.1?.united(own, &request.accepted());
-                    (id, own.and_then(unite).or(own))
-                })
+                parts.map(move |part| (request, part))
+            });
+            // The file may have several tries itself. Each widens the receipt, as in its commit.
+            let mut receipts = HashMap::new();
+            let items = parts.map(|(request, part)| {
+                let (id, own) = match part.kind {
+                    IdKind::Request => (part.id, Some(request.receipt)),
+                    IdKind::Block | IdKind::Record => part.item(&request.details.0),
+                };
+                let widen = |own| {
+                    let before = receipts.get(&id).copied();
+                    let before = before.or_else(|| stored[wanted].get(id)?.1);
+                    let united = before.and_then(|it| it.united(own, &request.accepted()));
+                    receipts.insert(id, united.unwrap_or(own));
+                    united.unwrap_or(own)
+                };
+                (id, own.map(widen))
             });
             items.chain(self.revised[wanted].iter()).collect()
         })
@@ -508,6 +517,16 @@ mod tests {
         let keyed = |key| file("a@0 b@1", Some(key), "");
         check(keyed(b"k"), keyed(b"k"), "--");
         check(keyed(b"l"), keyed(b"k"), "++");
+    }
+
+    #[test]
+    fn two_tries_in_one_file_have_the_receipts_that_their_commit_stored() {
+        let tries = ["!a@1 b@2 c@3", "a@1 b@2 c@3!", "!a@1 b@2 c@3!"].map(identity);
+        for requests in tries.iter().permutations(2) {
+            let selection = Selection::of(&requests, &Ids::default());
+            let ids = FileIds::of(&requests, &selection, None).to_ids();
+            assert_eq!(ids, *selection.ids);
+        }
     }
 
     #[test]

@@ -167,7 +167,10 @@ pub(crate) async fn recover_in(
         let (version, epoch) = (state.version(), around.host.random());
         leadership.until_valid().await?;
         // It fails if the two copies are of different stores, so the old catalog must still work.
-        let manifest = manifest.unwrap_or_else(|| ClusterManifest::new(settings));
+        let manifest = match manifest {
+            Some(manifest) => manifest,
+            None => ClusterManifest::replace_lost(bucket, settings).await?,
+        };
         manifest.restore(bucket).await?;
         let mut copy = CommitCopy::of(state.head(), settings, now);
         copy.has_doubts = !rebuilt.recovery.doubts.is_empty();
@@ -303,7 +306,8 @@ impl Remains {
         }
     }
 
-    /// It only grows, so an old checkpoint's is safe.
+    /// It only grows within one catalog, so an old checkpoint's is safe. But a recovery that did not
+    /// know it has set it back, and older rows may have been accepted since.
     fn dropped_before(&self) -> Nanos {
         let copied = self
             .last_commit
@@ -311,8 +315,11 @@ impl Remains {
             .iter()
             .map(|it| it.dropped_before)
             .min();
-        let saved = self.checkpoint.iter().map(|it| it.dropped_before);
+        // That recovery may have skipped ahead from a version somewhat before the checkpoint's.
+        let oldest = Version(self.newest.0.saturating_sub(Version::RECOVERY_GAP / 2));
+        let saved = self.checkpoint.iter().filter(|it| it.version >= oldest);
         saved
+            .map(|it| it.dropped_before)
             .chain(copied.filter(|_| self.last_commit.is_current))
             .fold(Nanos::MIN, Ord::max)
     }

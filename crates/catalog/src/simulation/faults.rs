@@ -112,10 +112,10 @@ pub fn put_to_work(member: Member, quiet: &CancellationToken) {
         });
     }
     member.keep_doing(100_000, quiet, |worker| async move {
-        worker
-            .catalog
-            .set_retention(random_retention(&worker.universe))
-            .await
+        let retention = random_retention(&worker.universe);
+        worker.catalog.set_retention(retention).await?;
+        (worker.universe.oracle.lock()).acknowledged_retention(retention);
+        Ok(())
     });
     if member.role != Role::Ingest {
         member.keep_doing(1500, quiet, |worker| async move { worker.compact().await });

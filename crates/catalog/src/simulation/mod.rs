@@ -24,6 +24,7 @@ mod oracle;
 mod process;
 mod rebuilding;
 mod rebuilding_ids;
+mod recoveries;
 mod salvage;
 mod scenarios;
 mod seeds;

@@ -37,6 +37,7 @@ struct Truth {
     live: OrdMap<ObjectName, Arc<Entry>>,
     expired_before: Nanos,
     dropped_before: Nanos,
+    retention: Duration,
     uptime: Duration,
     durable_at: Instant,
 }
@@ -55,6 +56,8 @@ pub struct Oracle {
     pub misdated_through: Option<Version>,
     /// The shortest that any version has had.
     retention_min: Option<Duration>,
+    /// The last version to have had a retention when that was acknowledged.
+    retention_acknowledged: Option<Version>,
     /// Objects that no node uploaded, and when they appeared.
     strangers: HashMap<ObjectName, Instant>,
     pub objects: BTreeMap<ObjectName, Vec<Row>>,
@@ -239,6 +242,7 @@ impl Oracle {
                 live,
                 expired_before,
                 dropped_before,
+                retention: head.retention,
                 uptime: head.uptime,
                 durable_at: Instant::now(),
             },
@@ -297,6 +301,7 @@ impl Oracle {
             .collect(),
             expired_before: head.expired_before(),
             dropped_before,
+            retention: head.retention,
             uptime: head.uptime,
             durable_at: Instant::now(),
         };
@@ -371,6 +376,24 @@ impl Oracle {
         {
             self.acknowledged.push((Instant::now(), version));
         }
+    }
+
+    pub fn acknowledged_retention(&mut self, retention: Duration) {
+        let mut versions = self.versions.iter();
+        let version = versions.rfind(|it| it.1.retention == retention);
+        self.retention_acknowledged = self.retention_acknowledged.max(version.map(|it| *it.0));
+    }
+
+    /// That of the version before `last`, unless a later one has been acknowledged.
+    pub fn retention_if_undone(&self, last: Version) -> Option<Duration> {
+        let before = self.versions.get(&Version(last.0 - 1))?;
+        (self.retention_acknowledged < Some(last)).then_some(before.retention)
+    }
+
+    /// Rows before this time have been dropped for good, by this catalog or a lost one.
+    pub fn ever_dropped_before(&self) -> Nanos {
+        let last = self.versions.values().next_back().expect("nodes have run");
+        last.dropped_before.max(self.ever_dropped_before)
     }
 
     /// A writer was told whether the new object that it uploaded was added.

@@ -8,7 +8,7 @@
 //! refuses must have changed nothing. It must then succeed once the objects are put back, or else
 //! lose nothing when told to keep all. The oracle goes on judging the store that it leaves.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, iter::once, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -39,7 +39,7 @@ use crate::{
 const ROUNDS: usize = 3;
 const GRACE: Duration = Duration::from_secs(2);
 /// The node at which `stratum recover` is run.
-const OPERATOR: usize = 20;
+pub const OPERATOR: usize = 20;
 /// Each must happen in some run.
 pub const EVENTS: [&str; 8] = [
     "killed recovery",
@@ -222,7 +222,7 @@ fn harm<K: Ord + Clone>(
 
 async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     let universe = &cluster.universe;
-    let retentions = possible_retentions(universe).await;
+    let (last_copies, mut retentions) = last_retentions(universe).await;
     universe.oracle.lock().is_recovering = true;
     universe.stored.lock().ledger.clear();
     let intact = Contents::of(universe);
@@ -239,6 +239,7 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     worst.put(universe);
     let mut outcome = recover(cluster, InDoubt::Stop).await;
     let mut has_lost_ids = harmed.segments != intact.segments;
+    let mut given = &harmed;
     if let Err(refusal) = &outcome {
         assert!(worst != intact, "only the catalog was lost, but: {refusal}");
         assert!(
@@ -247,6 +248,7 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
         );
         if universe.chance(0.3) {
             universe.note("recovery after a put back");
+            given = &intact;
             intact.put(universe);
             (outcome, has_lost_ids) = (recover(cluster, InDoubt::Stop).await, false);
         } else {
@@ -262,18 +264,16 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
 
     let recovery = outcome.unwrap();
     let Recovery { retention, .. } = recovery;
+    if !(last_copies.iter()).any(|it| given.control.contains_key(&it.path())) {
+        let oracle = universe.oracle.lock();
+        retentions.extend(oracle.retention_if_undone(last_copies[0].version));
+    }
     assert!(
         retentions.contains(&retention)
             || !recovery.doubts.is_empty() && retention > Duration::from_hours(10_000),
         "the retention is {retention:?}, and was one of {retentions:?}"
     );
-    // Queries fail until the files that it names are put back.
-    for file in &recovery.unreadable {
-        assert_ne!(recovery.doubts, []);
-        let mut oracle = universe.oracle.lock();
-        oracle.damaged.remove(file);
-        (oracle.objects).insert(file.clone(), intact.files[file].clone());
-    }
+    put_back_unreadable(universe, &recovery, &intact, backups);
     let stored = universe.stored.lock();
     if (stored.id_segments.keys()).any(|it| !intact.segments.contains_key(it)) && !has_lost_ids {
         universe.note("recovery that writes segments");
@@ -282,21 +282,47 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     (universe.oracle.lock()).recovered(&head, &recovery, has_lost_ids);
 }
 
-/// The last that was acknowledged, and any that was proposed since.
-async fn possible_retentions(universe: &Arc<Universe>) -> Vec<Duration> {
+/// Queries fail until that is done. A recovery must name each such file, and the store must have had
+/// it. The one exception is a file whose rows had all been dropped for good: without `commits/`, an
+/// older checkpoint that lists it is the last word on it.
+fn put_back_unreadable(
+    universe: &Universe,
+    recovery: &Recovery,
+    intact: &Contents,
+    backups: &[Contents],
+) {
+    let mut oracle = universe.oracle.lock();
+    for entry in &recovery.live {
+        let (file, is_named) = (&entry.object, recovery.unreadable.contains(&entry.object));
+        if !is_named && !oracle.damaged.contains_key(file) {
+            continue;
+        }
+        assert!(!is_named || !recovery.doubts.is_empty());
+        let was_dropped = entry.times.hull().max < oracle.ever_dropped_before();
+        assert!(is_named || was_dropped, "{file} is damaged, and not named");
+        let mut sources = once(intact).chain(backups.iter().filter(|_| was_dropped));
+        let rows = sources.find_map(|it| it.files.get(file));
+        let rows = rows.unwrap_or_else(|| panic!("{file} is listed, and had been replaced"));
+        oracle.damaged.remove(file);
+        oracle.objects.insert(file.clone(), rows.clone());
+    }
+}
+
+/// The copies of the highest version, and their retentions: the last that was acknowledged, or any
+/// that was proposed since.
+async fn last_retentions(universe: &Arc<Universe>) -> (Vec<CopyName>, Vec<Duration>) {
     let bucket = SimulatedBucket::new(universe.clone(), OPERATOR);
-    let (names, mut retentions) = (CopyName::list(&bucket).await.unwrap(), Vec::new());
-    for name in names
-        .iter()
-        .filter(|it| it.version == names[names.len() - 1].version)
-    {
+    let (mut names, mut retentions) = (CopyName::list(&bucket).await.unwrap(), Vec::new());
+    let last = names[names.len() - 1].version;
+    names.retain(|it| it.version == last);
+    for name in &names {
         retentions.push(name.read(&bucket).await.unwrap().unwrap().retention);
     }
-    retentions
+    (names, retentions)
 }
 
 /// Perhaps after an attempt that is killed.
-async fn recover(cluster: &Cluster, in_doubt: InDoubt) -> Result<Recovery> {
+pub async fn recover(cluster: &Cluster, in_doubt: InDoubt) -> Result<Recovery> {
     let universe = &cluster.universe;
     let attempt = async |limit| {
         let (process, around) = cluster.surroundings(OPERATOR, false);
@@ -319,7 +345,7 @@ async fn recover(cluster: &Cluster, in_doubt: InDoubt) -> Result<Recovery> {
     outcome.expect("a recovery never ended")
 }
 
-struct Files(Arc<Universe>);
+pub struct Files(pub Arc<Universe>);
 
 #[async_trait]
 impl Lineages for Files {

@@ -54,6 +54,17 @@ impl ClusterManifest {
         }
     }
 
+    /// For a recovery that has found neither copy. The write of an earlier attempt, which was killed,
+    /// may still arrive. Whichever arrives first counts.
+    pub async fn replace_lost(bucket: &dyn Bucket, settings: Settings) -> Result<Self> {
+        if let Some(manifest) = Self::find(bucket).await? {
+            return Ok(manifest);
+        }
+        Self::new(settings).create(bucket, PATH).await?;
+        let found = Self::read(bucket, PATH).await?;
+        found.ok_or_else(|| CatalogError::unavailable(format!("{PATH} was deleted meanwhile")))
+    }
+
     /// Creates the store if the place is empty and there are `settings`. Also returns whether it did.
     pub async fn load(bucket: &dyn Bucket, settings: Option<Settings>) -> Result<(Self, bool)> {
         let mut attempts = 0;

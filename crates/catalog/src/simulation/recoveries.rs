@@ -1,0 +1,114 @@
+//! Recoveries that follow one another in ways that the random story (`salvage`) seldom meets.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use stratum_model::{HOUR, Kind, Lineage, Signal, Tenant, TimeRange};
+use tokio::time::sleep;
+
+use super::{
+    cluster::Cluster,
+    oracle::Row,
+    salvage::{Files, OPERATOR, recover},
+    scenarios::{LEADER, check, check_with, seconds, soon_collected},
+};
+use crate::{
+    CommitOutcome, InDoubt, Progress, Settings, catalog::recover_in, leader::rows, state::Head,
+    system::ClusterManifest,
+};
+
+const CHECKPOINTS: [&str; 2] = ["checkpoints/", "spare/"];
+
+/// Kills every node. Returns what was in the `folders`, which are lost with the catalog.
+async fn lose(cluster: &Cluster, folders: &[&str]) -> BTreeMap<String, Bytes> {
+    for node in cluster.nodes() {
+        cluster.member(node).process.kill();
+    }
+    sleep(seconds(9)).await;
+    cluster.universe.oracle.lock().is_recovering = true;
+    let stored = &mut *cluster.universe.stored.lock();
+    stored.ledger.clear();
+    let is_lost = |path: &String, _: &mut _| folders.iter().any(|it| path.starts_with(it));
+    stored.control.extract_if(.., is_lost).collect()
+}
+
+/// Starts one node on the outcome.
+async fn recover_all(cluster: &Cluster) {
+    let recovery = recover(cluster, InDoubt::KeepAll).await.unwrap();
+    let head = cluster.universe.stored.lock().ledger[&rows::HEAD_KEY].clone();
+    let head: Head = rows::decode(&head).unwrap();
+    (cluster.universe.oracle.lock()).recovered(&head, &recovery, false);
+    cluster.start(LEADER, cluster.member(LEADER).role);
+    cluster.expect_service(LEADER, seconds(25)).await;
+}
+
+/// The first recovery knows of no horizon, so a record of an hour ago is then accepted. The second
+/// finds a checkpoint from before the first, by which that record would have been dropped.
+async fn put_back_a_checkpoint_of_a_lost_catalog(cluster: Cluster, also_lost: &[&str]) {
+    let universe = &cluster.universe;
+    universe.oracle.lock().skips_rebuilds = true;
+    // Every file expires, and is deleted.
+    sleep(seconds(90)).await;
+    cluster.expect_service(LEADER, seconds(5)).await;
+    let mut old = lose(&cluster, &[CHECKPOINTS[0], CHECKPOINTS[1], "commits/"]).await;
+    old.retain(|path, _| !path.starts_with("commits/"));
+    assert!(!old.is_empty(), "there is no checkpoint");
+    recover_all(&cluster).await;
+
+    let (worker, time) = (cluster.member(LEADER).worker, universe.true_time() - HOUR);
+    assert!(time >= worker.catalog.clock().unwrap().oldest_accepted);
+    let upload = worker.upload(vec![Row { event: 0, time }], Lineage::default());
+    let file = upload.await.unwrap();
+    let outcome = worker.catalog.commit(file.clone(), Arc::default()).await;
+    assert!(matches!(outcome, Ok(CommitOutcome::Committed(_))));
+
+    lose(&cluster, &[&CHECKPOINTS, also_lost].concat()).await;
+    universe.stored.lock().control.extend(old);
+    recover_all(&cluster).await;
+    sleep(seconds(90)).await;
+    let catalog = cluster.member(LEADER).worker.catalog;
+    let snapshot = catalog.fresh_snapshot().await.unwrap();
+    let mut live = snapshot.entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL);
+    assert!(
+        live.any(|it| it.object == file.object),
+        "the record is lost"
+    );
+    assert!(snapshot.expired_before() <= time, "the record is hidden");
+}
+
+#[test]
+fn a_checkpoint_from_before_an_earlier_recovery_drops_no_row() {
+    let settings = Settings {
+        retention: seconds(40),
+        ..soon_collected()
+    };
+    check_with(settings, 5, |cluster| {
+        put_back_a_checkpoint_of_a_lost_catalog(cluster, &[])
+    });
+    check_with(settings, 5, |cluster| {
+        put_back_a_checkpoint_of_a_lost_catalog(cluster, &["commits/"])
+    });
+}
+
+#[test]
+fn a_recovery_adopts_the_manifest_that_a_killed_one_had_sent() {
+    check(5, |cluster| async move {
+        const PATH: &str = "cluster/charter.json";
+        let universe = &cluster.universe;
+        universe.oracle.lock().skips_rebuilds = true;
+        lose(&cluster, &["cluster/", "catalog/"]).await;
+        let late = serde_json::to_vec(&ClusterManifest::new(cluster.settings));
+        let late = Bytes::from(late.unwrap());
+        let arrive = |progress| {
+            if let Progress::Writing = progress {
+                (universe.stored.lock().control).insert(PATH.into(), late.clone());
+            }
+        };
+        let (_, around) = cluster.surroundings(OPERATOR, false);
+        let (bucket, files) = (around.bucket.clone(), Files(universe.clone()));
+        let recovery = recover_in(around, &files, InDoubt::Stop, &arrive).await;
+        recovery.unwrap();
+        ClusterManifest::load(&*bucket, None).await.unwrap();
+        assert_eq!(universe.stored.lock().control[PATH], late);
+    });
+}

@@ -1,0 +1,19 @@
+# N: After `recover`, a retry doubles a record if two tries of its request were flushed together
+
+- **State:** fixed
+- **Test:** `file_ids::tests::two_tries_in_one_file_have_the_receipts_that_their_commit_stored`, in `stratum-dedup`
+
+## How it showed
+Seed 22235 of `the_invariants_hold_across_recoveries_whatever_else_is_lost`, at 1ef0c25: a version held a row twice. Two tries of one request were in one batch. One had its oldest record refused, and the other its newest. The commit stored all three records, under a receipt for all three. After a recovery, which had no doubts, a third try stored the oldest again.
+
+## Cause
+The file keeps a receipt for each try, and of those only the one with the newest row counted. [An earlier fix](N-recover-forgets-part-of-a-receipt.md) united the receipts of different files only.
+
+## Fix
+The tries of one file are united in turn, by the rule that their commit used. No format changes, so it applies to files that are already stored. Seed 22235 passes with it.
+
+## Cost
+A recovery makes one hash table of requests and blocks for each file.
+
+## Review
+None yet. It has not been tried with real nodes.
