@@ -12,7 +12,7 @@ The seeds are those of 1ef0c25. The new checks make no request, so each seed gav
 | 21709 | The story damaged a file that had expired. A recovery listed it again, from a checkpoint, without reading it. In the next round the story harmed nothing, and the recovery refused because of that file | It took "nothing was harmed in this round" for "nothing is damaged" | Unchanged. The story repairs such a file after each recovery. A new check fails if a damaged file is listed and not named, unless every row of it had been dropped for good |
 | 21135 | The last version changed the retention, and the leader was suspended before it could acknowledge that. The story deleted that version's copy, its only trace. The recovery kept the retention before | It allowed only the last version's retention. The promise is the last that was acknowledged | The same. The retention of the version before passes only if the last version's copies are gone and no retention of it was acknowledged |
 
-The same seeds showed three faults of the recovery: [an old horizon](N-recover-brings-back-an-old-horizon.md), [a late manifest](N-a-killed-recovery-leaves-a-manifest.md) and [a forgotten try](N-recover-forgets-a-try-in-the-same-file.md).
+The same seeds showed three faults of the recovery: [an old horizon](N-recover-brings-back-an-old-horizon.md), [a late manifest](N-a-killed-recovery-leaves-a-manifest.md) and [a forgotten try](N-recover-forgets-a-try-in-the-same-file.md). The new check for damaged files showed [a fourth](N-a-second-attempt-names-no-damaged-file.md).
 
 ## Review
 The new checks have not been reviewed yet.

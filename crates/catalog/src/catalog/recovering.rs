@@ -174,6 +174,7 @@ pub(crate) async fn recover_in(
         manifest.restore(bucket).await?;
         let mut copy = CommitCopy::of(state.head(), settings, now);
         copy.has_doubts = !rebuilt.recovery.doubts.is_empty();
+        copy.unreadable.clone_from(&rebuilt.recovery.unreadable);
         remains.last_commit.hand_on(&mut copy);
         CopyName { version, epoch }.write(bucket, &copy).await?;
 
@@ -366,10 +367,16 @@ impl<'a> Rebuilt<'a> {
             damaged: remains.damaged.clone(),
             ..Recovery::default()
         };
+        let copies = remains.last_commit.copies.iter();
+        let named_before: HashSet<_> = copies.flat_map(|it| &it.unreadable).collect();
         for file in plan.files {
             let mut entry = file.entry;
             if entry.object.kind == Kind::Data && !survey.is_sound(&entry.object) {
                 recovery.unreadable.push(entry.object.clone());
+            } else if named_before.contains(&entry.object) {
+                let Opened { upload, is_damaged } = files.open(&entry.object).await?;
+                let is_unreadable = is_damaged || upload.is_none();
+                (recovery.unreadable).extend(is_unreadable.then(|| entry.object.clone()));
             }
             let mut repeats = file.repeats;
             if !file.overlaps.is_empty() {

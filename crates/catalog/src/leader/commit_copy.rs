@@ -79,8 +79,10 @@ pub struct CommitCopy {
     pub has_doubts: bool,
     /// Otherwise `files` are only some of those, as in a legacy copy.
     pub names_all_files: bool,
+    /// Of a recovery: the files that it lists and could not read, for a second attempt to name again.
+    pub unreadable: Vec<ObjectName>,
 }
-message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files });
+message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable });
 
 impl CommitCopy {
     /// With no operations or files.
@@ -97,6 +99,7 @@ impl CommitCopy {
             checkpoint: None,
             has_doubts: false,
             names_all_files: false,
+            unreadable: Vec::new(),
         }
     }
 }

@@ -112,3 +112,22 @@ fn a_recovery_adopts_the_manifest_that_a_killed_one_had_sent() {
         assert_eq!(universe.stored.lock().control[PATH], late);
     });
 }
+
+/// Had the first attempt been killed after its checkpoint, nobody would have seen its report.
+#[test]
+fn a_second_attempt_names_the_damaged_files_that_the_first_listed() {
+    check(5, |cluster| async move {
+        let oracle = &cluster.universe.oracle;
+        oracle.lock().skips_rebuilds = true;
+        lose(&cluster, &[]).await;
+        let file = oracle.lock().live().keys().next().unwrap().clone();
+        oracle.lock().damaged.insert(file.clone(), true);
+        for _ in 0..2 {
+            let recovery = recover(&cluster, InDoubt::KeepAll).await.unwrap();
+            assert_eq!(recovery.unreadable, std::slice::from_ref(&file));
+        }
+        oracle.lock().damaged.clear();
+        let recovery = recover(&cluster, InDoubt::KeepAll).await.unwrap();
+        assert_eq!(recovery.unreadable, []);
+    });
+}
