@@ -18,7 +18,7 @@ expired at the current version. So a row was given if the reader asked between i
 ## Fix
 `State::arrivals` counts no row as expired. What a tail gives between two versions is then the same wherever its answers divide them.
 The rows are there to be read: a file that was committed after a version is kept for as long as that version can be read, and a tail whose
-cursor is older gets a 410. The checker is unchanged.
+cursor is older gets a 410. The checker is unchanged. The fault test was then run once, at a load of 120, and passed; it meets this case only by chance.
 
 ## Cost
 A tail that is behind can give a record that a shorter retention already hides from new queries, for at most `--snapshot-lifetime`,
