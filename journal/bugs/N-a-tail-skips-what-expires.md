@@ -25,4 +25,4 @@ A tail that is behind can give a record that a shorter retention already hides f
 as a query of an earlier snapshot can. No format or protocol changed.
 
 ## Review
-None yet.
+A second engineer read the change and every use of the horizon, and found no fault. No other case was run.

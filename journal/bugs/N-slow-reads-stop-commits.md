@@ -14,3 +14,6 @@ The first look stays open while the others are tried, and any may answer.
 
 ## Cost
 None.
+
+## Review
+A second engineer read the change, and found no fault. No other case was run.
