@@ -34,7 +34,7 @@ impl Kind {
         matches!(self, Kind::Index | Kind::Summary)
     }
 
-    fn extension(self) -> &'static str {
+    pub fn extension(self) -> &'static str {
         match self {
             Kind::Data => "parquet",
             Kind::Index | Kind::Rollup | Kind::Summary => self.folder(),

@@ -4,12 +4,13 @@ use std::{collections::HashMap, fmt::Display, process::ExitCode, sync::Arc, time
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use stratum_catalog::{
     CatalogError, DataFiles, InDoubt, Lineages, Opened, Progress, Recovery, Result, Upload,
 };
-use stratum_format::{EqualRows, FormatError, verify_checksums};
+use stratum_format::{EqualRows, FormatError, RowHashes, verify_checksums};
 use stratum_model::{Entry, Extent, Kind, ObjectName};
 use stratum_store::{Reads, Store, without_echo};
 use tokio::time::Instant;
@@ -19,6 +20,9 @@ use crate::flags::STORE_DEFAULT;
 const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 /// Bytes can be damaged on their way, too.
 const ATTEMPTS: usize = 3;
+/// Of the files with which others are compared, so that each is read once. They take 128 MiB.
+const HASHED_ROWS_MAX: u64 = 1 << 23;
+const COMPARED_AT_ONCE_MAX: usize = 8;
 /// The store can be served, but may lack records or hold some twice.
 const EXIT_IN_DOUBT: u8 = 3;
 
@@ -51,7 +55,11 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         true => InDoubt::KeepAll,
         false => InDoubt::Stop,
     };
-    let files = Files(store.clone(), Mutex::default());
+    let files = Files {
+        store: store.clone(),
+        lineages: Mutex::default(),
+        hashed: Mutex::default(),
+    };
     let recovery = stratum_catalog::recover(store, &files, in_doubt, &show).await?;
     report(&recovery);
     Ok(match recovery.doubts.is_empty() {
@@ -126,8 +134,18 @@ fn list(heading: &str, objects: &[impl Display]) {
     }
 }
 
-/// With the place of the lineage in each file that has been opened.
-struct Files(Store, Mutex<HashMap<ObjectName, Extent>>);
+struct Files {
+    store: Store,
+    /// The place of the lineage in each file that has been opened.
+    lineages: Mutex<HashMap<ObjectName, Extent>>,
+    hashed: Mutex<Hashed>,
+}
+
+#[derive(Default)]
+struct Hashed {
+    files: HashMap<ObjectName, RowHashes>,
+    rows: u64,
+}
 
 fn unavailable(error: impl ToString) -> CatalogError {
     CatalogError::Unavailable(without_echo(&error.to_string()))
@@ -139,23 +157,26 @@ fn unusable(error: FormatError) -> CatalogError {
 
 impl Files {
     async fn get(&self, file: &Entry) -> Result<Bytes> {
-        let whole = self.0.get(&file.object, file.bytes).await;
+        let whole = self.store.get(&file.object, file.bytes).await;
         whole.map_err(unavailable)
     }
 
     /// Of a file whose length is not known.
     async fn download(&self, file: &ObjectName) -> Result<Bytes> {
-        let found = self.0.raw().head(&file.to_string().into()).await;
+        let found = self.store.raw().head(&file.to_string().into()).await;
         let bytes = found.map_err(unavailable)?.size;
-        self.0.get(file, bytes).await.map_err(unavailable)
+        self.store.get(file, bytes).await.map_err(unavailable)
     }
 }
 
 #[async_trait]
 impl Lineages for Files {
     async fn ids(&self, Upload { entry, .. }: &Upload) -> Result<Bytes> {
-        let (extents, reads) = ([self.1.lock()[&entry.object]], Reads::default());
-        let read = self.0.read_uncached(&entry.object, &extents, &reads).await;
+        let (extents, reads) = ([self.lineages.lock()[&entry.object]], Reads::default());
+        let read = self
+            .store
+            .read_uncached(&entry.object, &extents, &reads)
+            .await;
         let lineage = stratum_format::lineage_in(entry, &read.map_err(unavailable)?[0]);
         Ok(lineage.map_err(unusable)?.ids)
     }
@@ -168,7 +189,9 @@ impl DataFiles for Files {
         for _ in 0..ATTEMPTS {
             let whole = self.download(file).await?;
             let checked = stratum_format::describe(file, &whole).and_then(|described| {
-                self.1.lock().insert(file.clone(), described.lineage_at);
+                self.lineages
+                    .lock()
+                    .insert(file.clone(), described.lineage_at);
                 let (entry, lineage) = (Arc::new(described.entry), described.lineage);
                 verify_checksums(&upload.insert(Upload { entry, lineage }).entry, &whole).map(drop)
             });
@@ -187,9 +210,27 @@ impl DataFiles for Files {
 
     async fn repeats(&self, file: &Entry, others: &[Arc<Entry>]) -> Result<Vec<bool>> {
         let mut rows = EqualRows::of(file, &self.get(file).await?).map_err(unusable)?;
+        let mut unread = Vec::new();
         for other in others {
-            let whole = self.get(other).await?;
-            rows.find_in(other, &whole).map_err(unusable)?;
+            match self.hashed.lock().files.get(&other.object) {
+                Some(hashes) => rows.find_among(hashes),
+                None => unread.push(other.clone()),
+            }
+        }
+        let read = |it: Arc<Entry>| async move { self.get(&it).await.map(|whole| (it, whole)) };
+        let mut reads = stream::iter(unread)
+            .map(read)
+            .buffered(COMPARED_AT_ONCE_MAX);
+        while let Some((other, whole)) = reads.try_next().await? {
+            let hashed = &mut *self.hashed.lock();
+            if hashed.rows + other.rows > HASHED_ROWS_MAX {
+                rows.find_in(&other, &whole).map_err(unusable)?;
+                continue;
+            }
+            let hashes = RowHashes::of(&other, &whole).map_err(unusable)?;
+            rows.find_among(&hashes);
+            hashed.rows += other.rows;
+            hashed.files.insert(other.object.clone(), hashes);
         }
         Ok(rows.repeats())
     }
@@ -198,7 +239,7 @@ impl DataFiles for Files {
         let whole = self.get(input).await?;
         let file = stratum_format::without_repeats(input, &whole, repeats).map_err(unusable)?;
         let entry = file.entry(output);
-        self.0
+        self.store
             .put(&entry.object, file.bytes)
             .await
             .map_err(unavailable)?;

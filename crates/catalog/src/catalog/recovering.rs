@@ -33,8 +33,8 @@ use crate::{
     error::{CatalogError, Result},
     leader::{self, CommitCopy, CopyName, Leadership, Mark, Surroundings, UNKNOWN_PATH, rows},
     rebuild::{
-        Checkpoint, Doubt, Flushed, Lineages, Survey, Upload, files_to_open, files_to_search,
-        rebuild,
+        Checkpoint, Doubt, Flushed, Lineages, Markers, Survey, Upload, files_to_open,
+        files_to_search, rebuild,
     },
     settings::Settings,
     state::{Head, Position, Record, State, Timeline},
@@ -58,7 +58,7 @@ const RECORDS_PER_WRITE: usize = 50_000;
 pub trait DataFiles: Lineages {
     /// Reads all of the file.
     async fn open(&self, file: &ObjectName) -> Result<Opened>;
-    /// For each row of `file`, whether one of the `others` has an equal row.
+    /// For each row of `file`, whether an equal row of the `others` is left to cancel it.
     async fn repeats(&self, file: &Entry, others: &[Arc<Entry>]) -> Result<Vec<bool>>;
     /// Uploads as `output` the rows of `input` that are not `repeats`. Its lineage must be that of
     /// a merge.
@@ -266,6 +266,7 @@ impl Remains {
                 present: present.collect(),
                 committed: last_commit.committed(),
                 knows_all_commits: last_commit.names_all_files(),
+                markers: Markers::list(bucket).await?,
                 ..Survey::default()
             },
             segments,
@@ -380,8 +381,12 @@ impl<'a> Rebuilt<'a> {
             }
             let mut repeats = file.repeats;
             if !file.overlaps.is_empty() {
-                repeats = files.repeats(&entry, &file.overlaps).await?;
-                recovery.repeats += repeats.iter().filter(|it| **it).count() as u64;
+                let found = files.repeats(&entry, &file.overlaps).await?;
+                repeats.resize(found.len(), false);
+                for (is_repeat, is_found) in repeats.iter_mut().zip(found) {
+                    recovery.repeats += u64::from(is_found && !*is_repeat);
+                    *is_repeat |= is_found;
+                }
             }
             if repeats.contains(&true) {
                 if !repeats.contains(&false) {

@@ -14,6 +14,8 @@
 //!
 //! Any other that a listing finds is *unknown*, and waits out the grace period from when it was
 //! found. Most are uploads whose writer died. But it may hold records that the catalog has lost.
+//! The files that have its rows too may go much sooner, so it is given one of the [`Markers`] before
+//! any of them does.
 //!
 //! A listing may hold anything: a name twice, or an operator's copy of a file under another tenant.
 //! So objects are only ever compared by their full names. And however one came to be chosen, it is
@@ -36,7 +38,7 @@ use super::{
 use crate::{
     error::Result,
     identity,
-    rebuild::Checkpoint,
+    rebuild::{Checkpoint, Markers},
     state::{Position, Record, State},
     world::Condition,
 };
@@ -121,12 +123,32 @@ impl Collector {
             record.removed > Some(collected) && !retained.contains_key(&record.entry.object)
         });
 
+        let to_delete: HashSet<_> = removed.iter().map(|it| &it.entry.object).collect();
+        let mut unlisted = BTreeSet::new();
+        let mut listing = self.around.bucket.objects();
+        while let Some(object) = listing.try_next().await? {
+            if let Some(was_shown) = retained.get_mut(&object) {
+                *was_shown = true;
+            } else if object.began < floor
+                && !to_delete.contains(&object)
+                && unlisted.len() < UNKNOWN_OBJECTS_MAX
+            {
+                unlisted.insert(object);
+            }
+        }
+        drop(listing);
+
+        let bucket = &*self.around.bucket;
+        let markers: Markers = unlisted.iter().cloned().collect();
+        let old_markers = Markers::list(bucket).await?;
+        // A full store refuses them, and deleting what is unknown may make room.
+        let marked = markers.write(bucket, &old_markers).await;
         if !removed.is_empty() {
+            marked?;
             self.ids.archive_through(floor).await?;
             // It replaces the older checkpoints.
             self.leadership.until_seen_afresh().await;
-            let (bucket, settings) = (&*self.around.bucket, self.around.settings);
-            Checkpoint::save(bucket, &state, Vec::new(), settings).await?;
+            Checkpoint::save(bucket, &state, Vec::new(), self.around.settings).await?;
             copies.rely_on_checkpoint(state.version());
         }
         let deleted = self.delete_removed(&state, removed).await;
@@ -138,16 +160,6 @@ impl Collector {
         self.has_failed_to_delete = deleted.is_err();
         deleted?;
 
-        let mut unlisted = BTreeSet::new();
-        let mut listing = self.around.bucket.objects();
-        while let Some(object) = listing.try_next().await? {
-            if let Some(was_shown) = retained.get_mut(&object) {
-                *was_shown = true;
-            } else if object.began < floor && unlisted.len() < UNKNOWN_OBJECTS_MAX {
-                unlisted.insert(object);
-            }
-        }
-        drop(listing);
         retained.retain(|_, was_shown| !*was_shown);
         let missing = live_data_file_among(&state, &retained.into_keys().collect());
         let uptime = state.head().uptime;
@@ -172,7 +184,8 @@ impl Collector {
             .retain(|object| object.began >= floor);
         self.collect_unknown(unknown, missing, uptime, floor)
             .await?;
-        let (bucket, grace) = (&self.around.bucket, self.around.settings.grace);
+        let (bucket, grace) = (&*self.around.bucket, self.around.settings.grace);
+        old_markers.remove(bucket, &markers).await?;
         bucket.remove_unfinished(grace).await
     }
 

@@ -18,7 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use stratum_dedup::{FileIds, HeldRows};
 use stratum_model::{Nanos, ObjectName, Version};
 
-use super::{Doubt, Lineages, Plan, Recovered, Survey, Upload, survey::Standing};
+use super::{Doubt, Lineages, Plan, Recovered, Survey, Upload, survey::Standing, unlisted};
 use crate::error::Result;
 
 /// Of a batch, whose ids then take up to 200 MB. Tests must meet several batches too.
@@ -156,12 +156,14 @@ fn sort<'a>(plan: &mut Plan<'a>, standing: &Standing, survey: &'a Survey) -> Vec
 
     // The first to have a row keeps it. A log without a time is stamped anew at each try, and must
     // not expire by the earlier stamp.
+    let aside = unlisted::set_aside(survey);
     in_question.sort_by_key(|it| {
         let (file, newest_row) = (&it.entry.object, it.entry.times.hull().max);
         let age = Reverse((newest_row, file.began, file.unique));
         (
             !is_readable(file),
             it.is_legacy(),
+            aside.contains(file),
             !merged.contains(file),
             age,
         )

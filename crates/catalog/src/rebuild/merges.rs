@@ -10,7 +10,8 @@
 //! them all, of every input. The same goes for the outputs of two tries of a merge.
 //!
 //! Even so there is a doubt. The merge may never have been committed, and the files of the one that
-//! was may have been merged again and deleted, which leaves nothing to show that the two share rows.
+//! was may have been merged again and deleted, which leaves only a marker to show that the two share
+//! rows (`unlisted`).
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -20,10 +21,10 @@ use std::{
 use itertools::Itertools;
 use stratum_model::{Entry, Kind, ObjectName};
 
-use super::{Doubt, Plan, Recovered, Survey, Upload, survey::Standing};
+use super::{Doubt, Plan, Recovered, Survey, Upload, survey::Standing, unlisted};
 
 /// To compare a file takes up to 100 bytes of memory for each of its rows. A larger one is kept whole.
-const CUT_ROWS_MAX: u64 = 1 << 24;
+pub(super) const CUT_ROWS_MAX: u64 = 1 << 24;
 
 /// All tries to merge one set of inputs.
 struct Merge<'a> {
@@ -65,6 +66,11 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
     if plan.doubts.len() == doubts {
         return;
     }
+
+    let aside = unlisted::set_aside(survey);
+    let (mut spare, merged): (Vec<_>, Vec<_>) =
+        (merged.iter().copied()).partition(|it| aside.contains(&it.entry.object));
+    spare.retain(|it| it.lineage.inputs.iter().any(is_lost));
 
     // Newest first. To replace an input that was itself merged, that merge must be done too.
     let (mut replaced, mut added) = (HashSet::new(), Vec::new());
@@ -108,6 +114,8 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
     for entry in changed.iter().filter(|it| it.covered) {
         uncover(&mut plan.files, entry);
     }
+    let spare = spare.iter().map(|it| &it.entry).collect_vec();
+    unlisted::compare(plan, &aside, &spare, survey);
 }
 
 /// Each after those that made its inputs. One whose inputs are all among those of a complete one is

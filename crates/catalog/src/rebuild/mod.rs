@@ -19,7 +19,8 @@
 //! That rests on one premise: all that the checkpoint lists, and all that was committed after it,
 //! can still be read. The collector sees to that for the newest checkpoint. But this one may be
 //! older, and files get lost. So the premise is checked, and each breach of it is a [`Doubt`]. The
-//! plan then still holds every record that any sound file has, but may hold some twice (`merges`).
+//! plan then still holds every record that any sound file has, but may hold some twice (`merges`,
+//! `unlisted`).
 //!
 //! The ids are those of the segments under `ids/`, of the checkpoint, and of the flushed files that
 //! were not refused. A commit that added no row left no file, so its ids may be forgotten. Its
@@ -32,6 +33,7 @@ mod merges;
 mod survey;
 #[cfg(test)]
 pub(crate) mod tests;
+mod unlisted;
 
 use std::{collections::HashSet, sync::Arc};
 
@@ -43,6 +45,7 @@ pub use self::{
     doubt::Doubt,
     flushes::{Flushed, ids_of},
     survey::{Lineages, Survey, Upload},
+    unlisted::Markers,
 };
 #[cfg(test)]
 pub(crate) use self::{checkpoint::FOLDERS, survey::InSurvey};
@@ -55,8 +58,8 @@ pub struct Recovered {
     /// Whether another file has each of its rows too, in the order in which they were sent. Empty
     /// if none has any. Otherwise it must be written again without them.
     pub repeats: Vec<bool>,
-    /// Sound files whose rows are kept. Any row of this one that equals one of theirs is a repeat too.
-    /// It has no other `repeats` then.
+    /// Sound files whose rows are kept. Each of those makes a repeat of one equal row of this file
+    /// too.
     pub overlaps: Vec<Arc<Entry>>,
     /// Whether other rows of it may also be in another file.
     pub is_doubtful: bool,

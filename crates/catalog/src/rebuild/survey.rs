@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stratum_dedup::FileIds;
 use stratum_model::{Entry, Lineage, ObjectName, Version};
 
-use super::Checkpoint;
+use super::{Checkpoint, Markers};
 use crate::error::{CatalogError, Result};
 
 /// A data file in the bucket, as it describes itself.
@@ -73,6 +73,7 @@ pub struct Survey {
     pub committed: HashSet<ObjectName>,
     /// Whether those are all that were live at the last commit, but for the checkpoint's.
     pub knows_all_commits: bool,
+    pub markers: Markers,
 }
 
 impl Survey {

@@ -61,11 +61,15 @@ fn plan_of<'a>(checkpoint: Option<&Checkpoint>, survey: &'a Survey) -> Plan<'a> 
     futures::executor::block_on(rebuild(checkpoint, survey, &InSurvey, Nanos::MIN)).unwrap()
 }
 
-/// A merged file is followed by its inputs, and a damaged one begins with `!`.
+/// A merged file is followed by its inputs, a damaged one begins with `!`, and a marked one with `?`.
 fn plan_for<T>(checkpoint: Option<&Checkpoint>, bucket: &[&str], read: impl Fn(Plan) -> T) -> T {
     let (mut survey, mut uploads) = (Survey::default(), Vec::new());
+    let marked = bucket
+        .iter()
+        .filter_map(|it| it.strip_prefix('?')?.split(' ').next());
+    survey.markers = marked.map(|it| entry(it).object.clone()).collect();
     for line in bucket {
-        let mut files = line.trim_start_matches('!').split(' ').map(entry);
+        let mut files = line.trim_start_matches(['!', '?']).split(' ').map(entry);
         let (entry, inputs) = (files.next().unwrap(), files.collect_vec());
         survey.present.insert(entry.object.clone());
         let lineage = Lineage::of_merge(&inputs);
@@ -299,11 +303,37 @@ fn a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing() {
     assert_eq!(rows_kept(&bucket), "abd");
 }
 
-/// `3:abX` was never committed. The try that was has been merged again and deleted, and the
-/// checkpoints are lost.
+/// The marked files were never committed. The tries that were have been merged again and deleted, and
+/// the checkpoints are lost.
+#[test]
+fn an_upload_whose_committed_twin_is_deleted_gives_way_if_it_is_marked() {
+    let merged = "6:abc 4:abY 5:c";
+    assert_eq!(rows_kept(&["?3:abX 1:a 2:b", merged]), "abc");
+    assert_eq!(rows_kept(&["?3:abX", merged]), "abc");
+    // Not all of its requests came again.
+    assert_eq!(rows_kept(&["?3:bd", merged]), "abcd");
+    // It has an input that the other try did not take, or was itself merged.
+    assert_eq!(rows_kept(&["2:d", "?3:ad 1:a 2:d", merged]), "abcd");
+    let chain = ["?3:abX 1:a 2:b", "?6:abcX 3:abX 5:c", merged];
+    assert_eq!(rows_kept(&chain), "abc");
+    // Without a marker it may be live, and its rows other records that are equal.
+    assert_eq!(rows_kept(&["3:abX", merged]), "aabbc");
+}
+
+#[test]
+fn a_marked_file_keeps_the_rows_that_no_other_has() {
+    assert_eq!(rows_kept(&["?3:ab 1:a 2:b"]), "ab");
+    assert_eq!(rows_kept(&["?3:abX 1:a 2:b", "?3:abY 1:a 2:b"]), "ab");
+    assert_eq!(rows_kept(&["2:b", "?3:ab 1:a 2:b"]), "ab");
+    // A merge is passed over for its inputs, or takes the place of one that is damaged.
+    assert_eq!(rows_kept(&["?1:a", "2:b", "3:ab 1:a 2:b"]), "ab");
+    check(None, &["!1:a", "2:b", "?3:ab 1:a 2:b"], &["3:ab"], false);
+}
+
+/// It came after the last sweep, from a node that had been frozen since before the other try.
 #[test]
 #[should_panic(expected = "a record is kept twice")]
-fn known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_checkpoint() {
+fn known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_marker() {
     let rows = rows_kept(&["3:abX 1:a 2:b", "6:abc 4:abY 5:c"]);
     assert!(rows == "abc", "a record is kept twice: {rows}");
 }

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     error::{CatalogError, Result},
     leader::{CopyName, Mark, UNKNOWN_PATH},
-    rebuild::Checkpoint,
+    rebuild::{Checkpoint, Markers},
     world::{Bucket, Condition, Ledger, Permit, Tag},
 };
 
@@ -149,6 +149,7 @@ impl Bucket for StoreBucket {
                     .iter()
                     .any(|folder| SegmentName::parse(path, folder).is_some())
                 || Checkpoint::version_at(path).is_some()
+                || Markers::file_of(path).is_some()
                 || CopyName::parse(path).is_some()
                 || Mark::parse(path).is_some()
                 || generation::is_of_ledger(path)

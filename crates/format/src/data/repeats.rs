@@ -20,12 +20,12 @@ use crate::{
     rows::{Source, Table, sorted},
 };
 
-/// Which rows of one file equal some row of others, in every column that came from its sender. It
-/// holds about 60 bytes for each row of that file, and nothing of the others.
+/// Which rows of one file equal some row of others, in every column that came from its sender. A row
+/// of those stands for one of this file. It holds about 60 bytes for each row of that file, and nothing of the others.
 pub struct EqualRows {
     /// Of each row, in the order of `repeats`.
     hashes: Vec<u128>,
-    is_found: HashMap<u128, bool>,
+    times_found: HashMap<u128, u64>,
 }
 
 impl EqualRows {
@@ -36,20 +36,43 @@ impl EqualRows {
         rows.sort_unstable();
         Ok(Self {
             hashes: rows.iter().map(|it| it.1).collect(),
-            is_found: rows.iter().map(|it| (it.1, false)).collect(),
+            times_found: rows.iter().map(|it| (it.1, 0)).collect(),
         })
     }
 
     /// Looks for them in another file.
     pub fn find_in(&mut self, entry: &Entry, whole: &Bytes) -> Result<(), FormatError> {
-        for_each_hash(entry, whole, |hash| {
-            self.is_found.entry(hash).and_modify(|it| *it = true);
-        })
+        for_each_hash(entry, whole, |hash| self.count(hash))
+    }
+
+    /// The same, in one that has been read before.
+    pub fn find_among(&mut self, other: &RowHashes) {
+        other.0.iter().for_each(|hash| self.count(*hash));
+    }
+
+    fn count(&mut self, hash: u128) {
+        self.times_found.entry(hash).and_modify(|it| *it += 1);
     }
 
     /// Those that were found.
-    pub fn repeats(&self) -> Vec<bool> {
-        self.hashes.iter().map(|it| self.is_found[it]).collect()
+    pub fn repeats(mut self) -> Vec<bool> {
+        let take = |hash: &u128| {
+            let left = self.times_found.entry(*hash).or_default();
+            std::mem::replace(left, left.saturating_sub(1)) > 0
+        };
+        self.hashes.iter().map(take).collect()
+    }
+}
+
+/// What [`EqualRows`] needs of another file: 16 bytes for each row.
+pub struct RowHashes(Vec<u128>);
+
+impl RowHashes {
+    pub fn of(entry: &Entry, whole: &Bytes) -> Result<Self, FormatError> {
+        let mut hashes = Vec::new();
+        for_each_hash(entry, whole, |hash| hashes.push(hash))?;
+        hashes.shrink_to_fit();
+        Ok(Self(hashes))
     }
 }
 

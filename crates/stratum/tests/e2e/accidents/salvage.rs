@@ -18,7 +18,9 @@ use super::{
 use crate::bed::{BINARY, Bed, eventually, node};
 use crate::operation::samples::{exports_of, store_of_e3ae1b8};
 use crate::operation::starting::check_refusal;
-use crate::records::{CENSUS, DAY, SECOND, attributes, census_of, log, logs_of, now, numbered};
+use crate::records::{
+    CENSUS, DAY, SECOND, attributes, census_of, log, logs_of, now, numbered, span, spans_of,
+};
 
 const UNMERGING: &str = "ingest,query,catalog";
 const COMMITS_LOST: &str = "commits/ is gone, damaged or old";
@@ -549,4 +551,72 @@ async fn an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has
     let sql = "SELECT body, count(*), count(DISTINCT time) FROM logs GROUP BY 1 ORDER BY 1";
     let expected = json!([["equal", 4, 2], ["first", 1, 1], ["second", 1, 1]]);
     assert_eq!(bed.rows(sql).await, expected);
+}
+
+/// A store in which `export` was uploaded and never committed, and its retry has been stored, merged
+/// and deleted. No node is running.
+async fn with_an_upload_that_outlived_its_retry(export: &Export) -> Bed {
+    let mut elsewhere = Bed::start([node(UNMERGING)]).await;
+    elsewhere.store(export).await;
+    stop(&mut elsewhere).await;
+    let (path, upload) = copy_of(&elsewhere, "data/").await.pop_first().unwrap();
+    let mut name = ObjectName::parse(&path).unwrap();
+    name.began = Version(1);
+
+    let mut bed = Bed::start([node_with_grace(UNMERGING, "1h")]).await;
+    bed.store(export).await;
+    let flushed = data_files(&bed).await.remove(0);
+    bed.put(&name.to_string(), upload).await;
+    bed.cluster.add(node_with_grace("compact", "1h")).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    let files = async || data_files(&bed).await;
+    eventually("it is deleted", files, |it| !it.contains(&flushed)).await;
+    stop(&mut bed).await;
+    bed
+}
+
+/// How many logs and spans are recovered from `data/` alone.
+async fn kept_of_the_data_files(bed: &Bed) -> [u64; 2] {
+    let mut bed = holding(&copy_of(bed, "data/").await).await;
+    let (code, said) = run(&bed, "recover", &["--keep-all"]).await;
+    assert_eq!(code, 3, "{said}");
+    bed.cluster.start_stopped().await.unwrap();
+    [bed.count("logs").await, bed.count("spans").await]
+}
+
+#[tokio::test]
+async fn an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints() {
+    let check = async |export: Export, expected| {
+        let bed = with_an_upload_that_outlived_its_retry(&export).await;
+        assert_eq!(kept_of_the_data_files(&bed).await, expected);
+    };
+    let spans = spans_of("shop", (1..=20).map(|id| span(1, id, "pay", now())));
+    // It has no identity, so the third of these is another record, which is committed and not merged.
+    let equal_by_right = async {
+        let line = logs_of("shop", [log(now() / SECOND * SECOND, "equal")]);
+        let mut bed = with_an_upload_that_outlived_its_retry(&line).await;
+        bed.cluster.nodes[0].start().unwrap();
+        assert_eq!(bed.count("logs").await, 1);
+        bed.store(&line).await;
+        bed.cluster.nodes[0].terminate().await.unwrap();
+        assert_eq!(kept_of_the_data_files(&bed).await, [2, 0]);
+    };
+    tokio::join!(
+        check(numbered(now(), 0..100), [100, 0]),
+        check(spans, [0, 20]),
+        equal_by_right
+    );
+}
+
+/// Each try is stamped with the time of its arrival.
+#[tokio::test]
+#[should_panic(expected = "a log is kept twice")]
+async fn known_issue_an_upload_whose_retry_has_other_rows_is_doubled_without_checkpoints() {
+    let timeless = LogRecord {
+        attributes: attributes(&[("log.record.uid", "1")]),
+        ..LogRecord::default()
+    };
+    let bed = with_an_upload_that_outlived_its_retry(&logs_of("shop", [timeless])).await;
+    let [logs, _] = kept_of_the_data_files(&bed).await;
+    assert!(logs != 2, "a log is kept twice");
 }
