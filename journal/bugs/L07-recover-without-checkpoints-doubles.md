@@ -14,7 +14,7 @@ Once the files that an upload shares its inputs or its requests with have been d
 ## Fix
 
 Each checkpoint is also saved in `spare/`, and a recovery takes the newest sound one of either folder. If both are lost and anything has been deleted, that is a doubt (L03): it changes nothing and exits with 1.
-With `--keep-all` it keeps one of two tries of a merge that wrote the same bytes, and drops a merge whose inputs are all among those of a complete one. Any other such upload is kept, and the exit status is 3.
+With `--keep-all` it keeps one of two tries of a merge that wrote the same bytes, and drops a merge whose inputs are all among those of a complete one. Any other such upload is kept, [less the rows that other files have if it is marked](N-an-upload-outlives-its-retry.md), and the exit status is 3.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # N: `recover --keep-all` keeps some records twice
 
 - **State:** partly fixed
-- **Test:** `accidents::salvage::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has`, `rebuild::tests::a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing`, `known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_checkpoint`, `an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it`, `no_merge_parts_equal_rows`, `a_file_is_cut_in_far_less_memory_than_its_rows_take`
+- **Test:** `accidents::salvage::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has`, `rebuild::tests::a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing`, `an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it`, `no_merge_parts_equal_rows`, `a_file_is_cut_in_far_less_memory_than_its_rows_take`
 
 ## How it showed
 By reading [L03](L03-recover-drops-merged-files.md) and [L07](L07-recover-without-checkpoints-doubles.md), which accept two kinds of double. In both, more than the catalog is lost, and the command exits with 3.
@@ -22,8 +22,7 @@ Such a recovery downloads the outputs again for each input whose times they shar
 A merge must never split equal rows between two outputs.
 
 ## Still open
-The second kind, for which no safe cure exists. The upload may have been committed after all, and its rows may equal those of another file by right: records without an identity are stored each time that they come,
-and so are equal requests with different keys. Once the files between the two are deleted, both histories leave the same data files, and leaving the upload out would lose records in one of them.
+The second kind is [a bug of its own](N-an-upload-outlives-its-retry.md).
 
 Of the first kind, an input of over 16,777,216 rows is kept whole, for the memory that comparing it would take. Nor are rows compared across two merges that are both incomplete, or that shared only some inputs. Neither has been tried.
 
