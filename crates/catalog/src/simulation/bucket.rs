@@ -111,7 +111,9 @@ impl Bucket for SimulatedBucket {
     }
 
     fn last_date(&self) -> Option<Nanos> {
-        let time = self.universe.true_time() + self.universe.stored.lock().clock_shift;
+        let ahead = self.universe.stored.lock().dates_ahead_for;
+        let ahead = ahead.filter(|it| it.0 == self.route.0).map_or(0, |it| it.1);
+        let time = self.universe.true_time() + self.universe.stored.lock().clock_shift + ahead;
         Some(time / SECOND * SECOND)
     }
 

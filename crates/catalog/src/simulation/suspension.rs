@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use stratum_model::{HOUR, SECOND};
+use stratum_model::{HOUR, Nanos, SECOND};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -296,6 +296,45 @@ fn an_earlier_jump_of_the_buckets_clock_costs_no_stale_answer() {
         cluster.member(LEADER).process.kill();
         sleep(seconds(1)).await;
         assert_eq!(node.worker.query().await, Ok(true));
+    });
+}
+
+async fn query_a_follower_whose_server_is_ahead(cluster: &Cluster, lead: Nanos) {
+    let node = cluster.member(QUERY);
+    cluster.member(STANDBY).process.kill();
+    cluster.universe.stored.lock().dates_ahead_for = Some((Place::Node(QUERY), lead));
+    sleep(seconds(120)).await;
+    cluster.member(LEADER).process.kill();
+    sleep(seconds(1)).await;
+    assert_eq!(node.worker.query().await, Ok(true), "no stale answer");
+}
+
+/// It takes the difference between its own dates and the leader's for a freeze.
+#[test]
+#[should_panic(expected = "no stale answer")]
+fn known_issue_a_follower_whose_server_is_far_ahead_gives_no_stale_answer() {
+    check(1, |cluster| async move {
+        query_a_follower_whose_server_is_ahead(&cluster, 70 * SECOND).await;
+    });
+}
+
+/// Its snapshot is within the stale limit, but after what it takes for a freeze it distrusts its time.
+#[test]
+#[should_panic(expected = "no time")]
+fn known_issue_a_follower_whose_server_is_a_little_ahead_waits_for_the_time() {
+    check(1, |cluster| async move {
+        query_a_follower_whose_server_is_ahead(&cluster, 10 * SECOND).await;
+        let now = cluster.member(QUERY).worker.catalog.now_for_query().await;
+        assert!(now.is_ok(), "no time");
+    });
+}
+
+#[test]
+fn a_follower_whose_server_is_two_seconds_ahead_answers_stale() {
+    check(10, |cluster| async move {
+        query_a_follower_whose_server_is_ahead(&cluster, 2 * SECOND).await;
+        let catalog = cluster.member(QUERY).worker.catalog;
+        catalog.now_for_query().now_or_never().unwrap().unwrap();
     });
 }
 

@@ -85,6 +85,8 @@ pub struct Stored {
     pub lease_writes: Vec<Instant>,
     /// How far the bucket's clock is ahead of the true time.
     pub clock_shift: Nanos,
+    /// This node reaches a server whose replies are dated so much later still.
+    pub dates_ahead_for: Option<(Place, Nanos)>,
     pub ignores_conditions_since: Option<Instant>,
     /// The addresses whose lease was taken in the moments before a probe, and when.
     pub displaced: Vec<(String, Instant)>,

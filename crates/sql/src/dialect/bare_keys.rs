@@ -11,15 +11,16 @@ use datafusion::{
     common::{Column, DFSchema, Result},
     logical_expr::{self, UNNAMED_TABLE, ident, planner::RawBinaryExpr},
     sql::sqlparser::ast::{
-        AccessExpr, BinaryOperator, Expr, Ident, Join, JoinConstraint, Query, Select, SelectItem,
-        Statement, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
+        AccessExpr, BinaryOperator, Distinct, Expr, Ident, Join, JoinConstraint, OrderByKind,
+        Query, Select, SelectItem, Statement, TableFactor, TableWithJoins, Value, VisitMut,
+        VisitorMut,
     },
 };
 use itertools::Itertools;
 
 use super::{
     joins::{in_own_query, is_same, kind_of, name_of},
-    syntax::take,
+    syntax::{take, within_parentheses},
     unsupported,
 };
 use crate::pushdown::text_of;
@@ -196,8 +197,10 @@ impl Keys {
         in_own_query(part, |expr| {
             mark(expr, OWN, |name| {
                 let is_output = outputs.iter().any(|output| match output {
-                    SelectItem::UnnamedExpr(Expr::CompoundIdentifier(parts)) => {
-                        parts.last().is_some_and(|it| is_same(it, name))
+                    SelectItem::UnnamedExpr(expr) => is_column_of_table(expr, name),
+                    // The planner drops an alias that is the column's own name.
+                    SelectItem::ExprWithAlias { expr, alias } => {
+                        is_same(alias, name) && is_column_of_table(expr, name)
                     }
                     other => matches!(other, SelectItem::QualifiedWildcard(..)),
                 });
@@ -216,6 +219,11 @@ impl Keys {
             let _ = part.visit(&mut Subqueries { keys, far, near });
         }
     }
+}
+
+fn is_column_of_table(expr: &Expr, name: &Ident) -> bool {
+    matches!(within_parentheses(expr), Expr::CompoundIdentifier(parts)
+        if parts.last().is_some_and(|it| is_same(it, name)))
 }
 
 /// Marks `expr` if it is a name for which there is an `operand`.
@@ -331,6 +339,22 @@ struct Marks {
     is_strict: bool,
 }
 
+impl Marks {
+    /// Of `ORDER BY` or `DISTINCT ON`, where a name inside an expression does not mean an output.
+    fn mark_sort_key(&self, expr: &mut Expr, keys: &Keys, select: &Select) {
+        let may_be_output =
+            !self.is_strict || matches!(within_parentheses(expr), Expr::Identifier(_));
+        keys.mark_own(
+            expr,
+            if may_be_output {
+                &select.projection
+            } else {
+                &[]
+            },
+        );
+    }
+}
+
 impl VisitorMut for Marks {
     type Break = ();
 
@@ -343,7 +367,12 @@ impl VisitorMut for Marks {
         self.scopes.pop();
         if let Some(select) = query.body.as_select() {
             let keys = Keys::of(select);
-            keys.mark_own(&mut query.order_by, &select.projection);
+            let order = query.order_by.as_mut().map(|it| &mut it.kind);
+            if let Some(OrderByKind::Expressions(all)) = order {
+                for key in all {
+                    self.mark_sort_key(&mut key.expr, &keys, select);
+                }
+            }
             keys.mark_outer(&mut query.order_by, &self.scopes);
         }
         ControlFlow::Continue(())
@@ -362,7 +391,11 @@ impl VisitorMut for Marks {
             return ControlFlow::Continue(());
         };
         let mut distinct = select.distinct.take();
-        keys.mark_own(&mut distinct, &select.projection);
+        if let Some(Distinct::On(all)) = &mut distinct {
+            for key in all {
+                self.mark_sort_key(key, &keys, select);
+            }
+        }
         let outputs = match self.is_strict {
             true => Vec::new(),
             false => select.projection.clone(),

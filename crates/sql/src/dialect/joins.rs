@@ -7,13 +7,14 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, JoinConstraint,
-    JoinOperator, OrderByKind, Query, Select, SelectItem, SetExpr, Statement, TableFactor,
-    TableWithJoins, VisitMut, VisitorMut,
+    BinaryOperator, Distinct, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
+    JoinConstraint, JoinOperator, OrderByKind, Query, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, SetExpr, Statement, TableFactor, TableWithJoins, VisitMut,
+    VisitorMut,
 };
 use datafusion::sql::sqlparser::{dialect::GenericDialect, parser::Parser};
 
-use super::syntax::{call, number};
+use super::syntax::{call, number, uncover_name, within_parentheses};
 
 pub(crate) fn spell_out_joins(statement: &mut Statement) {
     let _ = statement.visit(&mut Joins);
@@ -63,6 +64,8 @@ fn column(table: &TableFactor, name: &Ident) -> Option<Expr> {
 struct Merged {
     key: Ident,
     value: Expr,
+    /// Those that are known to have a column of its name.
+    tables: Vec<Ident>,
     /// Whether the left table's column can be NULL where the key is not.
     is_padded: bool,
 }
@@ -81,6 +84,9 @@ fn merged_keys(from: &mut TableWithJoins, restates: bool) -> Vec<Merged> {
             let earlier = all.extract_if(.., |it| is_same(&it.key, key)).next();
             let was_padded = earlier.as_ref().is_some_and(|it| it.is_padded);
             let first = column(&from.relation, key).filter(|_| at == 0);
+            let mut tables = earlier.as_ref().map_or(Vec::new(), |it| it.tables.clone());
+            tables.extend(name_of(&from.relation).filter(|_| at == 0).cloned());
+            tables.extend(name_of(&join.relation).cloned());
             let left = earlier.map(|it| it.value).or(first);
             let right = column(&join.relation, key);
             let both = left.clone().zip(right.clone());
@@ -95,6 +101,7 @@ fn merged_keys(from: &mut TableWithJoins, restates: bool) -> Vec<Merged> {
             all.extend(value.map(|value| Merged {
                 key: key.clone(),
                 value,
+                tables,
                 is_padded: was_padded || pads_left,
             }));
         }
@@ -143,9 +150,9 @@ impl VisitorMut for Joins {
         else {
             return ControlFlow::Continue(());
         };
-        let mut keys = Vec::from_iter(select.from.iter_mut().flat_map(|it| merged_keys(it, false)));
-        keys.retain(|it| it.is_padded);
+        let keys = padded_keys(select);
         for expr in order.iter_mut().map(|it| &mut it.expr) {
+            uncover_name(expr);
             // A bare name means an output, if there is one.
             let output = select.projection.iter().position(|output| {
                 matches!((output, &*expr),
@@ -161,7 +168,10 @@ impl VisitorMut for Joins {
             match output {
                 Some(at) if select.projection.iter().all(is_plain) => *expr = number(at as u64 + 1),
                 Some(_) => {}
-                None => in_own_query(expr, |it| replace_key(it, &keys)),
+                None => {
+                    use_output(expr, select, &keys);
+                    in_own_query(expr, |it| replace_key(it, &keys));
+                }
             }
             if !has_any_star(select) {
                 in_own_query(expr, |it| count_a_column(it, &mut select.from));
@@ -175,6 +185,15 @@ impl VisitorMut for Joins {
             return ControlFlow::Continue(());
         }
         let (restates, may_mark) = (!has_star(select), !has_any_star(select));
+        let mut distinct = select.distinct.take();
+        if let Some(Distinct::On(all)) = &mut distinct {
+            let keys = padded_keys(select);
+            for expr in all {
+                uncover_name(expr);
+                use_output(expr, select, &keys);
+            }
+        }
+        select.distinct = distinct;
         let from = select.from.iter_mut();
         let mut keys = Vec::from_iter(from.flat_map(|it| merged_keys(it, restates)));
         in_own_query(&mut select.selection, |it| replace_key(it, &keys));
@@ -197,6 +216,44 @@ impl VisitorMut for Joins {
         });
         select.from = from;
         ControlFlow::Continue(())
+    }
+}
+
+fn padded_keys(select: &mut Select) -> Vec<Merged> {
+    let all = select.from.iter_mut().flat_map(|it| merged_keys(it, false));
+    all.filter(|it| it.is_padded).collect()
+}
+
+/// If `expr` is the name of one of the `keys` and of an output, it becomes that output's expression.
+fn use_output(expr: &mut Expr, select: &Select, keys: &[Merged]) {
+    let Expr::Identifier(name) = &*expr else {
+        return;
+    };
+    let Some(merged) = keys.iter().find(|it| is_same(&it.key, name)) else {
+        return;
+    };
+    let output = select.projection.iter().find_map(|output| match output {
+        SelectItem::ExprWithAlias { expr, alias } => is_same(alias, name).then(|| expr.clone()),
+        SelectItem::UnnamedExpr(expr) => is_called(expr, name).then(|| expr.clone()),
+        SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
+            let table = table.0.last()?.as_ident()?;
+            let has_key = merged.tables.iter().any(|it| is_same(it, table));
+            has_key.then(|| Expr::CompoundIdentifier(vec![table.clone(), name.clone()]))
+        }
+        _ => None,
+    });
+    if let Some(output) = output {
+        *expr = output;
+    }
+}
+
+/// Whether an output without an alias has that name.
+fn is_called(output: &Expr, name: &Ident) -> bool {
+    match within_parentheses(output) {
+        Expr::Identifier(it) => is_same(it, name),
+        Expr::CompoundIdentifier(parts) => parts.last().is_some_and(|it| is_same(it, name)),
+        Expr::Cast { expr, .. } => is_called(expr, name),
+        _ => false,
     }
 }
 

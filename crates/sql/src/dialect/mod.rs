@@ -63,6 +63,7 @@ mod function;
 mod grammar;
 mod grouping_sets;
 mod guards;
+mod inputs;
 mod joins;
 mod keys;
 mod nested;

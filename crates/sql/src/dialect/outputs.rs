@@ -14,20 +14,28 @@ use datafusion::{
         planner::IdentNormalizer,
         sqlparser::ast::{
             Distinct, Expr, GroupByExpr, Ident, OrderByKind, Query, Select, SelectItem, SetExpr,
-            SetQuantifier, Statement, TableFactor, Value, Visit, VisitMut, Visitor, VisitorMut,
+            SetQuantifier, Statement, Value, Visit, VisitMut, Visitor, VisitorMut,
             visit_expressions,
         },
     },
 };
-use stratum_model::Signal;
-use stratum_plan::table;
+
+use super::{inputs::Inputs, syntax::uncover_name};
 
 /// Ends the name that an output goes by meanwhile.
 const HIDDEN: &str = " (output)";
 
 /// With `hides` off, a name inside an expression of `ORDER BY` can still mean an output.
 pub(crate) fn name_outputs(statement: &mut Statement, state: &SessionState, hides: bool) {
-    let _ = VisitMut::visit(statement, &mut Outputs { state, hides });
+    let inputs = Inputs::default();
+    let _ = VisitMut::visit(
+        statement,
+        &mut Outputs {
+            state,
+            hides,
+            inputs,
+        },
+    );
 }
 
 /// Gives a planned query's outputs their names back.
@@ -49,6 +57,7 @@ pub(crate) fn reveal(plan: LogicalPlan) -> Result<LogicalPlan> {
 struct Outputs<'a> {
     state: &'a SessionState,
     hides: bool,
+    inputs: Inputs,
 }
 
 impl VisitorMut for Outputs<'_> {
@@ -56,6 +65,7 @@ impl VisitorMut for Outputs<'_> {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
         use SetQuantifier::{AllByName, ByName, DistinctByName};
+        self.inputs.note_with(query);
         match &mut *query.body {
             SetExpr::Select(select) => {
                 let mut keys = match query.order_by.as_mut().map(|it| &mut it.kind) {
@@ -70,7 +80,8 @@ impl VisitorMut for Outputs<'_> {
                 if self.hides && query.pipe_operators.is_empty() {
                     name_casts(select);
                     keys.iter_mut().for_each(|key| use_alias(select, key));
-                    hide_namesakes_of_inputs(select, &mut keys);
+                    let columns = self.inputs.of_from(&select.from);
+                    hide_namesakes_of_inputs(select, &mut keys, columns);
                 }
             }
             SetExpr::SetOperation {
@@ -218,12 +229,14 @@ fn use_alias(select: &Select, key: &mut Expr) {
     }
 }
 
-fn hide_namesakes_of_inputs(select: &mut Select, keys: &mut [&mut Expr]) {
+fn hide_namesakes_of_inputs(select: &mut Select, keys: &mut [&mut Expr], columns: HashSet<String>) {
     let mut bare_keys: Vec<&mut Expr> = keys.iter_mut().map(|it| &mut **it).collect();
     if let Some(Distinct::On(more)) = &mut select.distinct {
         bare_keys.extend(more);
     }
+    bare_keys.iter_mut().for_each(|key| uncover_name(key));
     let (mut used, mut inputs) = (Names::default(), Names::default());
+    inputs.all = columns;
     for key in bare_keys.extract_if(.., |it| !matches!(it, Expr::Identifier(_))) {
         let _ = Visit::visit(&*key, &mut used);
     }
@@ -248,7 +261,7 @@ fn hide_namesakes_of_inputs(select: &mut Select, keys: &mut [&mut Expr]) {
     }
 }
 
-/// The columns that are named outside of subqueries, and those of `logs` or `spans` if that is.
+/// The columns that are named outside of subqueries.
 #[derive(Default)]
 struct Names {
     all: HashSet<String>,
@@ -267,18 +280,6 @@ impl Visitor for Names {
 
     fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
         self.depth -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<()> {
-        if let (TableFactor::Table { name, .. }, 0) = (table, self.depth) {
-            let name = name.to_string().to_lowercase();
-            for signal in Signal::ALL.into_iter().filter(|it| it.name() == name) {
-                let schema = table::schema(signal);
-                self.all
-                    .extend(schema.fields().iter().map(|it| it.name().clone()));
-            }
-        }
         ControlFlow::Continue(())
     }
 
@@ -306,21 +307,21 @@ fn place(key: &Expr, outputs: &[SelectItem]) -> Option<usize> {
     is_plain.then_some(at)
 }
 
-fn expr_of(output: &SelectItem) -> Option<&Expr> {
+pub(super) fn expr_of(output: &SelectItem) -> Option<&Expr> {
     match output {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
         _ => None,
     }
 }
 
-fn name_of(output: &SelectItem) -> Option<String> {
+pub(super) fn name_of(output: &SelectItem) -> Option<String> {
     match output {
         SelectItem::ExprWithAlias { alias, .. } => Some(normalized(alias)),
         other => column_name(expr_of(other)?),
     }
 }
 
-fn cast_column(expr: &Expr) -> Option<String> {
+pub(super) fn cast_column(expr: &Expr) -> Option<String> {
     match expr {
         Expr::Cast { expr, .. } => column_name(expr).or_else(|| cast_column(expr)),
         _ => None,
@@ -335,6 +336,6 @@ fn column_name(expr: &Expr) -> Option<String> {
     }
 }
 
-fn normalized(name: &Ident) -> String {
+pub(super) fn normalized(name: &Ident) -> String {
     IdentNormalizer::new(true).normalize(name.clone())
 }

@@ -389,3 +389,17 @@ pub(super) fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Exp
         within_group: Vec::new(),
     })
 }
+
+pub(super) fn within_parentheses(expr: &Expr) -> &Expr {
+    match expr {
+        Expr::Nested(inner) => within_parentheses(inner),
+        other => other,
+    }
+}
+
+/// To PostgreSQL, `ORDER BY (n)` has a bare name, and so means an output.
+pub(super) fn uncover_name(key: &mut Expr) {
+    if let name @ Expr::Identifier(_) = within_parentheses(key) {
+        *key = name.clone();
+    }
+}

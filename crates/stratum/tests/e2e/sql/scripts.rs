@@ -169,6 +169,7 @@ scripts!(
     regrouping,
     rollup_keys,
     samples,
+    sort_names,
     statistics,
     subqueries,
     times,
@@ -185,6 +186,18 @@ async fn known_issue_a_key_of_rollup_cannot_start_with_a_parenthesis() {
 #[should_panic(expected = "No field named")]
 async fn known_issue_a_subquery_does_not_find_a_bare_key_of_using() {
     run("outer_key").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_a_star_does_not_put_the_keys_of_using_first() {
+    run("using_star").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_a_key_of_using_has_the_type_of_its_left_column() {
+    run("using_types").await;
 }
 
 #[tokio::test]
