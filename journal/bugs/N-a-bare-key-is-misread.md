@@ -1,7 +1,7 @@
 # N: A bare key of `USING` is taken from an outer query, or has no type
 
-- **State:** fixed
-- **Test:** `sql::scripts::joins`
+- **State:** partly fixed
+- **Test:** `sql::scripts::joins`, `sql::scripts::sort_names`; open: `sql::scripts::known_issue_a_star_does_not_put_the_keys_of_using_first`, `sql::scripts::known_issue_a_star_loses_a_key_of_a_subquerys_using`, `sql::scripts::known_issue_a_key_of_using_has_the_type_of_its_left_column` and `sql::scripts::known_issue_an_output_hides_the_key_of_a_join_in_parentheses`
 
 ## How it showed
 Four of 100,000 random statements were answered wrongly: seeds 12016530, 12019849, 12022255 and 12039209. In `logs WHERE trace_id IN (SELECT trace_id FROM a JOIN b USING (trace_id))`, the inner `trace_id`
@@ -24,6 +24,9 @@ The planner tells us only the name of the table in which it found a column. So s
 - A name whose table is called the same as one outside the join, unless that is the subquery's own table.
 
 They were given the outer column. That was right if the name was no key, or if the two columns were equal.
+A key of a join in parentheses may be called ambiguous instead, where the planner used to take an outer query's column.
+
+`USING` or `NATURAL` beside parentheses that hold a `RIGHT` or `FULL` join by that key is refused, even where no row is padded.
 
 ## Review
 A second engineer put 668 statements to the first fix, to 5c287dd and to PostgreSQL, most of them joins of logs and spans by `trace_id` within `IN`, `EXISTS` and `LATERAL`. Twelve were still answered wrongly:
@@ -32,4 +35,30 @@ A second engineer put 668 statements to the first fix, to 5c287dd and to Postgre
 - `SELECT b.k ... a LEFT JOIN b USING (k) GROUP BY k, b.k` grouped by `b.k` alone.
 
 Thirteen that 5c287dd had answered rightly were refused, and a key that three tables share was called ambiguous. The second engineer rewrote the marks as described above.
-Now none of the 668 is answered wrongly, and five that 5c287dd answered rightly are refused, all of the kinds under Cost. The five seeds above agree with DuckDB, and of 10,000 further random statements none differs. Nobody else has tried to break the rewrite.
+Now none of the 668 is answered wrongly, and five that 5c287dd answered rightly are refused, all of the kinds under Cost. The five seeds above agree with DuckDB, and of 10,000 further random statements none differs.
+
+A third engineer put about 100 statements by hand to the rewrite and to PostgreSQL, and 21,500 from a generator of joins by `USING` and `NATURAL`, with subqueries, `WITH`, `LATERAL`, groups, windows, quoted names and aliases that shadow keys.
+About a third of those were refused, by 5c287dd too. Another 5,000 of the usual random statements, from seed 77100000, had no wrong answer. These were wrong, and are mended:
+
+- **By the rewrite:** `SELECT b.k AS k ... a LEFT JOIN b USING (k) ORDER BY k` sorted by the key and not by the output, and so did `(b.k)` and `DISTINCT ON (k)`. With `SELECT DISTINCT` it was refused.
+- After a `RIGHT` or `FULL` join, the same happened with an output `b.k` or `b.*`. Conversely, `ORDER BY k + 0` took such an output for the key.
+- `c JOIN (a RIGHT JOIN b USING (k)) USING (k)` joined by `a.k`, and lost rows. It is now refused, as it is without the parentheses wherever it cannot be spelt out.
+- Without any join, `SELECT k AS x FROM t ORDER BY x + 0` sorted by the output if `t` was a subquery or a `WITH` query and its column `x` was named nowhere else. `sql::dialect::inputs` now finds such columns. `ORDER BY (x)` now means the output.
+
+Without the mends, 14 of the 15 statements of `sort_names` fail, and the two new ones of `joins` count 0 for 1. Nobody else has tried to break the mends.
+
+Of the first 13,500 generated statements, 21 that 5c287dd had answered rightly were refused. The eleven that were read are of the kinds under Cost, but for two with an output of the key's name.
+Nested up to 20 deep in six ways, the marks took no exponential time. They take cubic time in the joins of one `FROM`: 2 s for 600, where planning 300 took over 4 s with or without them.
+Nested `EXISTS` and chains of `FULL JOIN ... USING` take exponential time, as at 5c287dd: 16 of either take seconds. The deadline ended those that reached it.
+
+## Still open
+These come from how the planner keeps both columns of a key, and were the same at 5c287dd. No fix has been tried.
+
+| | instead |
+|---|---|
+| `*` over an inner join with `USING` does not put the keys first, and among three tables may show a key twice. That matters where columns are taken by position | Name the columns |
+| `*` over tables `a` and `b` leaves out `b.k` if a subquery has `a JOIN b USING (k)` under the same names | Give the subquery's tables other aliases |
+| A key has the type of its left column and not the common type, so `k / 2` is an integer division though the right one is a `DOUBLE` | Cast the left column |
+| If the join is in parentheses, `SELECT b.k ... ORDER BY k + 0` sorts by the output and not by the key | Put its table's name before it |
+
+For `*`, spelling out the columns before planning should do. That needs each table's exact columns, in order.

@@ -1,7 +1,7 @@
 # N: A leader that was frozen with all its clocks confirms an old snapshot
 
 - **State:** partly fixed
-- **Test:** `simulation::suspension::a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot`, `a_leader_that_was_frozen_with_all_its_clocks_deletes_nothing`, `a_leader_has_the_time_with_its_first_snapshot_after_waking`, `queries_that_come_together_share_reads_of_the_lease`, `a_frozen_leader_that_reaches_the_bucket_keeps_the_stale_limit`, `a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit`, `a_frozen_follower_that_had_long_been_in_touch_keeps_the_stale_limit`, `an_earlier_freeze_costs_no_stale_answer_after_a_short_one` and `an_earlier_jump_of_the_buckets_clock_costs_no_stale_answer`; open: `known_issue_a_frozen_node_that_wakes_without_the_bucket_passes_the_stale_limit`
+- **Test:** `simulation::suspension::a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot`, `a_leader_that_was_frozen_with_all_its_clocks_deletes_nothing`, `a_leader_has_the_time_with_its_first_snapshot_after_waking`, `queries_that_come_together_share_reads_of_the_lease`, `a_frozen_leader_that_reaches_the_bucket_keeps_the_stale_limit`, `a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit`, `a_frozen_follower_that_had_long_been_in_touch_keeps_the_stale_limit`, `an_earlier_freeze_costs_no_stale_answer_after_a_short_one` and `an_earlier_jump_of_the_buckets_clock_costs_no_stale_answer`; open: `known_issue_a_frozen_node_that_wakes_without_the_bucket_passes_the_stale_limit`, `known_issue_a_follower_whose_server_is_far_ahead_gives_no_stale_answer` and `known_issue_a_follower_whose_server_is_a_little_ahead_waits_for_the_time`
 
 ## How it showed
 
@@ -48,9 +48,14 @@ Such a node also [stamped its first logs early](N-a-frozen-node-stamps-logs-earl
 
 A third engineer tried the date in the heartbeat, by reading and in the simulation. A node added up every freeze that it had ever noticed, so after one of 70 s, a later one of 10 s cost it a stale answer that was due.
 It now counts only those since its replica was confirmed (`catalog/src/gaps.rs`), and the test fails without that.
-Read but not run: a follower now compares the dates of its own replies with those of the leader's. If the two reach servers whose clocks differ by more than `--stale-limit`, the follower's being ahead, it takes that for a freeze and refuses stale answers.
+
+That engineer suspected that a follower whose bucket server is ahead of the leader's would refuse stale answers. A fourth showed it in the simulation, with leads of 70 s and 10 s. A lead of 2 s did no harm.
 
 ## Still open
 
 If the bucket does not answer it within that half second, or its calls were already failing when it was frozen, a node can give an answer that is marked stale but is older than `--stale-limit`.
 Without any reply it cannot tell that from a short outage, in which a stale answer is promised.
+
+A follower compares the dates of its own replies with the leader's. If it reaches a server of the bucket whose clock is more than about 3 s ahead of the one that the leader reaches, it takes the difference for a freeze once the leader stops answering.
+It then waits for a leader to tell it the time, which SQL and searches ask for, and so gives them no stale answer. Past `--stale-limit` it refuses the snapshot too. By the code, a real freeze of that length has the same effect.
+No answer is wrong. Keep the clocks of the bucket's servers in step. No fix has been tried: to tell the two apart, a follower would need a recent date from its own server.

@@ -44,3 +44,8 @@ Overload of the processors was not tried on purpose, though the machine had abou
 Both runs were repeated after the mends. The jumps brought 40 refusals, and no log was there twice after the recovery. Under the faults none was lost, doubled or early, and four were refused for their time, all at a jump ahead.
 
 In the simulation a stamp that waits up to 20 s is not found to lag under such faults (`a_right_stamp_is_not_found_to_lag`).
+
+A third engineer read the upload's wait for the check, ran nothing, and found no fault.
+The limits on a write's wait are kept outside the flush, in `Ingester::write`, so they hold whichever step is slow. A call to a leader that is replaced ends at once.
+While it waits, a flush has no lock and no encoder, and each batch has a task of its own, so nothing can deadlock. Another batch waits only for ids that this one holds, which lapse within 3 s.
+If no leader confirms, the batch keeps its memory for up to 24 s, much as when its commit finds none, and those of its requests that rely on no clock wait with the rest.

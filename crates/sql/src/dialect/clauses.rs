@@ -73,8 +73,9 @@ fn check_using(from: &[TableWithJoins], select: &Select, order: &Option<OrderBy>
                 check_using(std::slice::from_ref(table_with_joins), select, order)?;
             }
         }
-        let mut padded_keys: Vec<String> = Vec::new();
+        let mut padded_keys = padded_keys_in(&table.relation);
         for join in &table.joins {
+            padded_keys.extend(padded_keys_in(&join.relation));
             let Some((constraint, pads_left, pads_right)) = kind_of(&join.join_operator) else {
                 continue;
             };
@@ -82,23 +83,17 @@ fn check_using(from: &[TableWithJoins], select: &Select, order: &Option<OrderBy>
                 constraint,
                 JoinConstraint::Using(_) | JoinConstraint::Natural
             );
-            let named = match constraint {
-                JoinConstraint::Using(keys) => &keys[..],
-                _ => &[],
-            };
-            let named = named
-                .iter()
-                .map(|it| it.to_string().to_lowercase().replace('"', ""));
+            let named = keys_of(constraint);
             let may_lack_key = match constraint {
                 JoinConstraint::Natural => !padded_keys.is_empty(),
-                _ => named.clone().any(|it| padded_keys.contains(&it)),
+                _ => named.iter().any(|it| padded_keys.contains(it)),
             };
             refuse(
                 may_lack_key,
                 "USING or NATURAL after a RIGHT or FULL join with USING",
                 "use ON, with coalesce of the earlier keys",
             )?;
-            padded_keys.extend(named.filter(|_| pads_left));
+            padded_keys.extend(named.into_iter().filter(|_| pads_left));
             refuse(
                 merges && (pads_left || pads_right) && has_star,
                 "* over an outer join with USING or NATURAL",
@@ -121,6 +116,35 @@ fn check_using(from: &[TableWithJoins], select: &Select, order: &Option<OrderBy>
         }
     }
     Flow::Continue(())
+}
+
+fn keys_of(constraint: &JoinConstraint) -> Vec<String> {
+    let JoinConstraint::Using(keys) = constraint else {
+        return Vec::new();
+    };
+    Vec::from_iter(
+        keys.iter()
+            .map(|it| it.to_string().to_lowercase().replace('"', "")),
+    )
+}
+
+/// The keys of the `RIGHT` and `FULL` joins in a join in parentheses.
+fn padded_keys_in(table: &TableFactor) -> Vec<String> {
+    let TableFactor::NestedJoin {
+        table_with_joins: from,
+        ..
+    } = table
+    else {
+        return Vec::new();
+    };
+    let mut keys = padded_keys_in(&from.relation);
+    for join in &from.joins {
+        keys.extend(padded_keys_in(&join.relation));
+        if let Some((constraint, true, _)) = kind_of(&join.join_operator) {
+            keys.extend(keys_of(constraint));
+        }
+    }
+    keys
 }
 
 /// The planner takes `count(t.*)` for `count(*)`, and so counts rows in which `t` has no partner.

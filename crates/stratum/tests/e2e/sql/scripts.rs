@@ -201,6 +201,18 @@ async fn known_issue_a_key_of_using_has_the_type_of_its_left_column() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_a_star_loses_a_key_of_a_subquerys_using() {
+    run("using_elsewhere").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_an_output_hides_the_key_of_a_join_in_parentheses() {
+    run("using_in_parentheses").await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "Divide by zero")]
 async fn known_issue_case_does_not_guard_a_correlated_subquery() {
     run("guarded_subquery").await;
