@@ -37,7 +37,7 @@ A second engineer put 668 statements to the first fix, to 5c287dd and to Postgre
 Thirteen that 5c287dd had answered rightly were refused, and a key that three tables share was called ambiguous. The second engineer rewrote the marks as described above.
 Now none of the 668 is answered wrongly, and five that 5c287dd answered rightly are refused, all of the kinds under Cost. The five seeds above agree with DuckDB, and of 10,000 further random statements none differs.
 
-A third engineer put about 100 statements by hand to the rewrite and to PostgreSQL, and 21,500 from a generator of joins by `USING` and `NATURAL`, with subqueries, `WITH`, `LATERAL`, groups, windows, quoted names and aliases that shadow keys.
+A third engineer put about 100 statements by hand to the rewrite and to PostgreSQL, and 21,500 (the last 8,000 after most of the mends) from a generator of joins by `USING` and `NATURAL`, with subqueries, `WITH`, `LATERAL`, groups, windows, quoted names and aliases that shadow keys.
 About a third of those were refused, by 5c287dd too. Another 5,000 of the usual random statements, from seed 77100000, had no wrong answer. These were wrong, and are mended:
 
 - **By the rewrite:** `SELECT b.k AS k ... a LEFT JOIN b USING (k) ORDER BY k` sorted by the key and not by the output, and so did `(b.k)` and `DISTINCT ON (k)`. With `SELECT DISTINCT` it was refused.
@@ -46,9 +46,11 @@ About a third of those were refused, by 5c287dd too. Another 5,000 of the usual 
 - Without any join, `SELECT k AS x FROM t ORDER BY x + 0` sorted by the output if `t` was a subquery or a `WITH` query and its column `x` was named nowhere else. `sql::dialect::inputs` now finds such columns. `ORDER BY (x)` now means the output.
 
 Without the mends, 14 of the 15 statements of `sort_names` fail, and the two new ones of `joins` count 0 for 1. Nobody else has tried to break the mends.
+After all but the refusal, 9,000 random statements from seed 77200000 had no wrong answer by DuckDB, and of 3,000 put to PostgreSQL one differed. That is seed 77201608, `GROUP BY ROLLUP (x) HAVING NOT (x AND x)` for a boolean expression `x`.
+PostgreSQL gives two rows, though only one group can have `x` false. Stratum gives one.
 
-Of the first 13,500 generated statements, 21 that 5c287dd had answered rightly were refused. The eleven that were read are of the kinds under Cost, but for two with an output of the key's name.
-Nested up to 20 deep in six ways, the marks took no exponential time. They take cubic time in the joins of one `FROM`: 2 s for 600, where planning 300 took over 4 s with or without them.
+Of the first 13,500 generated statements, 21 that 5c287dd had answered rightly were refused. The fifteen that were read are of the kinds under Cost, but for two with an output of the key's name.
+Subqueries nested in six ways, 12 to 20 deep, were planned about as quickly as at 5c287dd. The marks take cubic time in the joins of one `FROM`: 2 s for 600, where planning 300 took over 4 s with or without them.
 Nested `EXISTS` and chains of `FULL JOIN ... USING` take exponential time, as at 5c287dd: 16 of either take seconds. The deadline ended those that reached it.
 
 ## Still open
