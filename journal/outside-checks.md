@@ -79,6 +79,7 @@ The first seven use the recorder, at 4,000 records a second but for `usual`. The
 | runbook, folder, doors | The runbook's procedures; a folder that fills and moves; keys, limits, refusals, Jaeger and DuckDB |
 | frozen, stamps | Queries, and logs without a time, that wait in the sockets of a frozen node |
 | upgraded, orphans | Recoveries beside an upload that was never committed, of an older build or of this one |
+| too old | A log beyond the retention, while the bucket's clock is behind |
 | deadlines, takeovers, moved | Timeouts under a flood of connections; how long acks stop when the leader fails; a running node pointed at a copy, and refused writes |
 
 ## Runs on 62a37f9
@@ -100,40 +101,42 @@ No seed was run twice. Other work kept the load average at 230 to 530 for most o
 | doors | 52110: **3**, **4**. 52410: **3**, **4**, **5** |
 | frozen | 52111: **7**, **21**. 52311, 52411: **7**, **11**, **21** |
 | upgraded | 52112, 52412: **6**, **18** |
-| later scripts, as controls | 54317 (deadlines): **15**. 54318 (takeovers): stale answers at a full bucket without a leader. 54319 (moved): a listed file was missing, a store refused to start, and 12 refused lines were stored later; one case failed in its set-up |
+| later scripts, as controls | 54317 (deadlines): **15**. 54318 (takeovers): stale answers at a full bucket without a leader. 54319 (moved): a listed file was missing, a store refused to start, and 12 refused lines were stored later; one case failed in its set-up. 55122 (too old): **23** |
 
 Two controls on e3ae1b8, 52200 (recover) and 52201 (leader), lost and doubled records and gave wrong answers. Both were also vacuous in part. With lines planted (seed 52190), 14 of the scripts' 15 comparisons failed as they must. The planting was then widened for the other.
 
 ## Runs after the fixes
-The load average was 150 to 280 for be38df1, and 55 to 170 for 5c287dd. A run's seed is its column's plus its row's. "Held" means that nothing broke but, in the recorder's runs, the two known doublings. Sizes are records acknowledged.
+The load average was 150 to 280 for be38df1, and 40 to 170 for the others. A run's seed is its column's plus its row's. "Held" means that nothing broke but, in the recorder's runs, the two known doublings. Sizes are records acknowledged.
 
-| set | seed | be38df1, 53000 | 5c287dd, 54000 |
-| --- | --: | --- | --- |
-| recover | 0 | cut off | 1.4M: held, but vacuous: no summary merged |
-| leader | 1 | 0.9M: held, but vacuous: the pause in acks was not judged | 0.9M: held |
-| hostile | 2 | 0.8M: **15** | 0.8M: held |
-| upgrade | 3 | cut off | 0.5M: held, but vacuous: no summary merged |
-| rolling | 4 | cut off | 0.5M: held |
-| collector, gRPC | 5 | **13**, **17** | **17** |
-| collector, HTTP | 6 | **17** | **17** |
-| files, runbook, folder, doors, frozen | 7 to 11 | held | held |
-| upgraded | 12 | **14** | **14** |
-| names | 13 | held | held |
-| usual | 14 | not run | 10.8M: held |
-| mixed | 15 | not run | 1.5M: **16** |
-| dated | 16 | **17** (seed 53050) | **17** |
-| deadlines | 17 | not run | **15** (seed 54217) |
-| takeovers, moved | 18, 19 | not run | held |
-| stamps | 20 | not run | **22** |
-| orphans | 21 | not run | Failed in its set-up. Mended, seed 54121: **16** |
+| set | seed | be38df1, 53000 | 5c287dd, 54000 | 1ef0c25, 55000 |
+| --- | --: | --- | --- | --- |
+| recover | 0 | cut off | 1.4M: held, but vacuous: no summary merged | 1.1M: held |
+| leader | 1 | 0.9M: held, but vacuous: the pause in acks was not judged | 0.9M: held | 0.9M: held |
+| hostile | 2 | 0.8M: **15** | 0.8M: held | 0.8M: held |
+| upgrade | 3 | cut off | 0.5M: held, but vacuous: no summary merged | 0.6M: held |
+| rolling | 4 | cut off | 0.5M: held | 0.6M: held |
+| collector, gRPC | 5 | **13**, **17** | **17** | **13**, **17** |
+| collector, HTTP | 6 | **17** | **17** | **13**, **17** |
+| files, runbook, folder, doors, frozen | 7 to 11 | held | held | held |
+| upgraded | 12 | **14** | **14** | held |
+| names | 13 | held | held | held |
+| usual | 14 | not run | 10.8M: held | 14.1M: held |
+| mixed | 15 | not run | 1.5M: **16** | 1.2M: **16**, **23** |
+| dated | 16 | **17** (seed 53050) | **17** | **17** |
+| deadlines | 17 | not run | **15** (seed 54217) | **15** |
+| takeovers, moved | 18, 19 | not run | held | held |
+| stamps | 20 | not run | **22** | held |
+| orphans | 21 | not run | Failed in its set-up. Mended, seed 54121: **16** | **16** |
+| too old | 22 | not run | not run | **23** |
 
 The runs that were cut off ended in a restart of the machine, before they were judged, and show nothing. The small cases of findings 3 and 6 to 11 were also run by themselves on be38df1, and held.
 `deadlines` first had a timeout of 2 s (seeds 54017 and 54117), with which its delay of 3 s passed within the judge's 2 s of slack. It now has one of 0.9 s.
+Seed 55015 doubled 36 batches in the course of four recoveries, with no census between them. One was that of finding 16, but it is not proved that this one did it.
 
 ## Findings since 62a37f9
 17 to 22 were known before a run met them. Each file says what is still open.
 
-| | what happened | in the last run that tried it |
+| | what happened | on 1ef0c25 |
 | --: | --- | --- |
 | 3 | [A stalled export was refused after 70 s, not 60](bugs/N-a-stalled-export-is-refused-late.md) | gone |
 | 4 | [The API's description needed no key](bugs/N-the-description-needs-no-key.md) | gone |
@@ -145,16 +148,17 @@ The runs that were cut off ended in a restart of the machine, before they were j
 | 10 | [After `--keep-all` without checkpoints, retries were doubled](bugs/N-ids-are-lost-with-the-checkpoints.md) | gone |
 | 11 | A suspended leader whose wall clock was set back [gave an old snapshot as fresh](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) | gone |
 | 12 | [A leader that woke from a long freeze](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) called a file missing that its successor had rightly deleted | not seen |
-| 13 | [A killed Collector read 100 lines again](bugs/N-a-line-that-the-collector-reads-again.md) | not seen with dated lines. For others it depends on where a kill falls |
-| 14 | With `catalog/` and `commits/` lost, `--keep-all` [keeps an upload of e3ae1b8 beside its retry](bugs/N-recover-doubles-across-the-upgrade.md), and exits with 3 | **still there** |
-| 15 | As a flood of connections without a key begins, a new connection [waits 3 s for a place](bugs/M03-keyless-clients.md), which its query's timeout does not count. The answers were right | **still there** |
-| 16 | With both copies of the checkpoints lost, `--keep-all` [keeps an upload that was never committed](bugs/L07-recover-without-checkpoints-doubles.md) beside the merged file that has its records, and exits with 3. It doubled 88 batches in seed 54015 | **still there**, even with `commits/` intact |
+| 13 | [A killed Collector read 100 lines again](bugs/N-a-line-that-the-collector-reads-again.md) | **still there** for lines without a date: 100 and 240 were doubled. Not seen with dated ones |
+| 14 | With `catalog/` and `commits/` lost, `--keep-all` [keeps an upload of e3ae1b8 beside its retry](bugs/N-recover-doubles-across-the-upgrade.md), and exits with 3 | gone |
+| 15 | As a flood of connections without a key begins, a new connection [waits 3 s for a place](bugs/N-a-query-waits-for-a-flood.md), which its query's timeout does not count. The answers were right | **still there** |
+| 16 | With both copies of the checkpoints lost, `--keep-all` [keeps an upload that was never committed](bugs/N-an-upload-outlives-its-retry.md) beside the merged file that has its records, and exits with 3. It doubled 88 batches in seed 54015 | **still there**, even with `commits/` intact. A partial fix came later |
 | 17 | [A log that a program sends to the Collector twice is doubled](bugs/N-a-retry-to-the-collector-is-doubled.md) | **still there** for a single log; gone for a batch of 100 |
 | 18 | [A retry that was cut across the upgrade from e3ae1b8 was doubled](bugs/N-retry-cut-across-the-upgrade.md) | gone |
 | 19 | [`recover` exited with 0 though a file was lost with `commits/`](bugs/N-a-flush-lost-with-the-commits.md) | gone |
 | 20 | [On a folder, a paused leader kept the lead](bugs/U10-admitted-limits-of-leadership.md) | gone |
 | 21 | [A frozen leader gave an old snapshot as fresh](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) | gone |
-| 22 | [A frozen node stamped a log 42 s early](bugs/N-a-frozen-node-stamps-logs-early.md) | its fix came after 5c287dd |
+| 22 | [A frozen node stamped a log 42 s early](bugs/N-a-frozen-node-stamps-logs-early.md) | gone |
+| 23 | While the bucket's clock was 40 days behind, a log of 40 days ago was stored and shown, though the retention was 30. It was hidden once the clock was right, and no other record was harmed | **still there** |
 
 The slow traces and the late Flight SQL query on 62a37f9 came at load averages of 240 and more. They have not come again, and are not explained.
 
@@ -177,6 +181,7 @@ Each of 99 scripts from an outside review shows one bug on e3ae1b8. On a398b6d 9
 The project's own checker was run on 85d7cb6 for overload alone, and [failed on all five seeds](bugs/N-acks-fall-under-overload.md).
 
 ## What the runs do not show
+- **The commits after 1ef0c25.** They change recovery, the collector's sweep, the check of the time, the look for the last commit, the tail and SQL. Two seeds were [rerun with the fix of finding 16](bugs/N-an-upload-outlives-its-retry.md) by its author.
 - Scale or age: they last minutes, with lifetimes cut to seconds and at most 16 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
 - A rare race. Most sets ran once on each build, and one run can miss a bug: seed 52500 missed finding 10, and the set `recover` missed finding 16.
 - Times on a quiet machine, or throughput under overload. A time limit is judged with 1 or 2 s of slack, and the recorder judges most only when a fault strikes alone.
