@@ -45,13 +45,19 @@ About a third of those were refused, by 5c287dd too. Another 5,000 of the usual 
 - `c JOIN (a RIGHT JOIN b USING (k)) USING (k)` joined by `a.k`, and lost rows. It is now refused, as it is without the parentheses wherever it cannot be spelt out.
 - Without any join, `SELECT k AS x FROM t ORDER BY x + 0` sorted by the output if `t` was a subquery or a `WITH` query and its column `x` was named nowhere else. `sql::dialect::inputs` now finds such columns. `ORDER BY (x)` now means the output.
 
-Without the mends, 14 of the 15 statements of `sort_names` fail, and the two new ones of `joins` count 0 for 1. Nobody else has tried to break the mends.
+Without the mends, 14 of the 15 statements of `sort_names` fail, and the two new ones of `joins` count 0 for 1.
 After all but the refusal, 9,000 random statements from seed 77200000 had no wrong answer by DuckDB, and of 3,000 put to PostgreSQL one differed. That is seed 77201608, `GROUP BY ROLLUP (x) HAVING NOT (x AND x)` for a boolean expression `x`.
 PostgreSQL gives two rows, though only one group can have `x` false. Stratum gives one.
 
 Of the first 13,500 generated statements, 21 that 5c287dd had answered rightly were refused. The fifteen that were read are of the kinds under Cost, but for two with an output of the key's name.
 Subqueries nested in six ways, 12 to 20 deep, were planned about as quickly as at 5c287dd. The marks take cubic time in the joins of one `FROM`: 2 s for 600, where planning 300 took over 4 s with or without them.
 Nested `EXISTS` and chains of `FULL JOIN ... USING` take exponential time, as at 5c287dd: 16 of either take seconds. The deadline ended those that reached it.
+
+A fourth engineer put about 11,000 generated statements to the mends, to 5c287dd and to PostgreSQL. They sort by an alias, a position, an aggregate or an expression of an alias, with `DISTINCT`, `GROUP BY`, `UNION`, `WITH` and `USING`.
+Of the 6,488 that PostgreSQL answers, none is answered wrongly or newly refused, 120 were wrong at 5c287dd, and 93 were refused and are now right.
+Of the others, 67 are newly refused. Those that were read have an alias with the name of a text input inside arithmetic or the like, as in `SELECT n AS body FROM t ORDER BY body + 1`.
+
+About 100 more by hand showed the refusal under Cost, and one fault that the mends made wider: an `ORDER BY` after a query in parentheses, below.
 
 ## Still open
 These come from how the planner keeps both columns of a key, and were the same at 5c287dd. No fix has been tried.
@@ -64,3 +70,7 @@ These come from how the planner keeps both columns of a key, and were the same a
 | If the join is in parentheses, `SELECT b.k ... ORDER BY k + 0` sorts by the output and not by the key | Put its table's name before it |
 
 For `*`, spelling out the columns before planning should do. That needs each table's exact columns, in order.
+
+Apart from `USING`: in `(SELECT k AS x FROM t ORDER BY x + 0 LIMIT 2) EXCEPT ALL SELECT 7 ORDER BY x`, the last `ORDER BY` sorts by the input `t.x` and not by the output. So it does after `INTERSECT ALL`, or straight after the parentheses. After `UNION ALL` it is refused.
+An output that has the name of an input goes by another while its query is planned, and gets its own back only in a `FROM` or at the end. At 5c287dd that happened only if the input was a column of `logs` or `spans`, or was named elsewhere in the query.
+Write `SELECT * FROM` before the parentheses. Doing so before planning should cure it.

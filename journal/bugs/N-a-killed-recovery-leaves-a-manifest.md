@@ -16,4 +16,7 @@ A recovery that found no manifest looks again when it needs one, writes its own 
 Four more requests in such a recovery.
 
 ## Review
-None yet. It has not been tried with real nodes.
+A second engineer read the fix, and found no fault. A manifest that arrives late is treated as one that had been there at the first look, and two copies of different stores are still refused before the old catalog is touched.
+No node can create a store meanwhile, since a recovery without a manifest needs an object in the bucket, and a node then refuses to. Only a manifest that somebody copies in could be another store's, as before the fix.
+
+With a real node on a folder, a recovery after the loss of `cluster/` and `catalog/` kept both records. The late PUT itself was not tried outside the simulation.

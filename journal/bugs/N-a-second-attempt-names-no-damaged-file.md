@@ -16,4 +16,5 @@ A recovery's commit copy names the files that it could not read. The next attemp
 A new field in the commit copy of a recovery, which earlier releases skip.
 
 ## Review
-None yet. It has not been tried with real nodes.
+A second engineer damaged a file of a real store on a folder, and ran `recover --keep-all` three times to its end, with no node in between. At 5c287dd only the first run named the file. With the fix all three did.
+Once the file was put back, a fourth run named none, and a query counted each of the three records once. By reading: the new field changes only what is reported, and not which files or ids are kept. No fault was found.

@@ -15,4 +15,8 @@ The seeds are those of 1ef0c25. The new checks make no request, so each seed gav
 The same seeds showed three faults of the recovery: [an old horizon](N-recover-brings-back-an-old-horizon.md), [a late manifest](N-a-killed-recovery-leaves-a-manifest.md) and [a forgotten try](N-recover-forgets-a-try-in-the-same-file.md). The new check for damaged files showed [a fourth](N-a-second-attempt-names-no-damaged-file.md).
 
 ## Review
-The new checks have not been reviewed yet.
+A second engineer read the old and the new checks against the recovery's code, and did not run the seeds again. Each old check failed a recovery that had done right, and no seed, limit or rate of faults was changed.
+
+- **20370:** a file may come from a backup only if its newest row is before the oracle's own horizon of dropped rows. The check for lost records has always ended at that horizon. Any other file that is named and was not in the bucket still fails the run, and so does naming one without a doubt.
+- **21709:** the refusal was right, since a file that the catalog listed was damaged. The assertion is unchanged, and the new one is stricter than having none: it found a fault. The repair covers only files of dropped rows, beyond those that were repaired before.
+- **21135:** one more retention passes, and only when the last version's copies are gone and nobody was told of it. An acknowledgement is put down to the latest version with that retention, which errs towards failing. The story's one call of `set_retention` records it with no wait in between.

@@ -20,4 +20,8 @@ A checkpoint's horizon counts only if no recovery can have followed it. A recove
 With such a checkpoint and no current `commits/`, dropped rows that are still in some file are shown until the retention is set, as after a recovery without any checkpoint.
 
 ## Review
-None yet. It has not been tried with real nodes.
+A second engineer read the fix, and followed the three steps with a real node on a folder, a retention of 5 s and a grace of 2 s. A record an hour old was acknowledged after the first recovery.
+After the second, a query did not find it at 5c287dd, and found it once with the fix. With both builds, the second recovery left out ten files that the old checkpoint no longer listed and the first recovery had brought back, and it reported the shortfall.
+
+By reading: the fix can only move the horizon back, which deletes nothing. A record that was accepted after a recovery is in a file whose name has a version beyond the gap, so the old checkpoint is passed over whenever such a record is there.
+An attempt that is killed after its commit copy hands the horizon on in that copy. No fault was found.

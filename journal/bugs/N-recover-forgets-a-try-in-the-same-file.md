@@ -16,4 +16,6 @@ The tries of one file are united in turn, by the rule that their commit used. No
 A recovery makes one hash table of requests and blocks for each file.
 
 ## Review
-None yet. It has not been tried with real nodes.
+A second engineer compared the fix with what a commit does (`Batch::meet`), by reading alone, and found no fault. A receipt that is too wide would lose a record, since its retry would be left out.
+But two receipts are united only if the later try refused nothing between them, so the union covers no record that both tries refused. That also holds where the recovery unites and the commit did not need to, as for rows stamped on arrival.
+A file of e3ae1b8 never has two tries of one request. It has not been tried with real nodes.
