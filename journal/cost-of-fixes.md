@@ -1,13 +1,16 @@
 # What the bug fixes cost
 
-Commit ddcfe70 has the first fixes of [the bugs](bugs/) that were found at e3ae1b8. **They make writes dearer.** A live record takes 21% more CPU, the median ack is
-about a fifth later, and the nodes send a quarter to a third more PUTs. `stratum ingest` takes 2.4 times as long. Queries on nodes with room to spare are about as fast as before.
-No checked answer was wrong or stale. Commits after ddcfe70 were not timed in this way. On one shared core, the peak rate of 85d7cb6 is a third lower, and [its rate under overload](bugs/N-acks-fall-under-overload.md) two thirds.
+Commit 5ad1ec0 has nearly all the fixes of [the bugs](bugs/) that were found since e3ae1b8. **They make writes dearer, and queries a little slower.** A live record takes 24% more CPU, the median ack is
+about a quarter later, and the nodes send a quarter to a third more PUTs. The median everyday query takes 30 to 40 ms longer. `stratum ingest` takes 85% longer. No checked answer was wrong, and none was stale.
+On one shared core, the peak rate is a third lower, and [the rate under overload](bugs/N-acks-fall-under-overload.md) about half. Commits after 5ad1ec0 were not timed.
+
+Commit ddcfe70, with only the first fixes, was measured in the same way. Its CPU for a record (+21%), its PUTs and its bill were about the same, its median acks 20 ms sooner, and its median queries as fast as e3ae1b8's.
+Its `stratum ingest` took 136% longer, on a different file, and its node of 1 GiB failed 4 to 17 scans.
 
 ## How it was measured
 
 The two commits took turns, the older first, three runs each, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else. Both were built with
-`cargo build --release --locked -p stratum -p stratum-lab`, and ddcfe70's `stratum-lab` drove both, with `--binary`. Each commit loaded its own stores.
+`cargo build --release --locked -p stratum -p stratum-lab`, and 5ad1ec0's `stratum-lab` drove both, with `--binary`. Each commit loaded its own stores.
 A run is these four at once, each on cores of its own:
 
     taskset -c 0-9 stratum-lab bench --preset ingest --records 5M --span 1h --rate 250k --cores 6 \
@@ -26,72 +29,74 @@ with a time, a level, a short message and a user.
 A cell has the median, and the lowest and highest. A change is given only where the new median lies outside the old range. It is bold where the two ranges do not overlap either.
 With three runs the ranges are narrow, so a change of a few percent says little. "History" is what was loaded and compacted before the timed minute.
 
-| | e3ae1b8 | ddcfe70 | change |
+| | e3ae1b8 | 5ad1ec0 | change |
 |---|--:|--:|--:|
 | **Ingest, 250,000 records/s** | | | |
-| µs of CPU a live record, with compaction | 13.0 (12.7–13.1) | 15.8 (15.3–16.3) | **+21%** |
-| ack p50, ms | 441 (439–444) | 515 (508–536) | **+17%** |
-| ack p99, ms | 826 (805–874) | 902 (866–994) | +9% |
-| PUTs | 2,231 (2,216–2,242) | 2,937 (2,900–3,001) | **+32%** |
-| times written | 4.90 (4.90–4.97) | 5.45 (5.45–5.46) | **+11%** |
-| largest node, MB | 1,518 (1,471–1,594) | 1,810 (1,686–2,217) | **+19%** |
-| history: bytes a record | 63.7 (62.5–65.1) | 54.6 (54.6–54.7) | **−14%** |
-| history: µs of CPU a record | 12.6 (12.6–14.0) | 13.5 (13.5–14.1) |  |
+| µs of CPU a live record, with compaction | 13.2 (13.1–13.8) | 16.3 (15.3–17.0) | **+24%** |
+| ack p50, ms | 439 (433–443) | 535 (518–543) | **+22%** |
+| ack p99, ms | 836 (821–894) | 953 (936–1,053) | **+14%** |
+| PUTs | 2,202 (2,188–2,234) | 2,971 (2,950–3,034) | **+35%** |
+| times written | 4.76 (4.74–4.99) | 5.36 (5.14–5.41) | **+13%** |
+| largest node, MB | 1,526 (1,463–1,576) | 2,041 (1,632–2,362) | **+34%** |
+| history: bytes a record | 64.2 (63.0–64.4) | 54.8 (54.8–63.1) | −15% |
+| history: µs of CPU a record | 12.5 (12.2–14.9) | 13.5 (12.8–14.8) |  |
 | **`dense`, 200 people, 25,000 records/s** | | | |
-| one term: p50, ms | 139 (138–139) | 143 (142–144) | **+3%** |
-| one term: p99, ms | 283 (283–292) | 311 (297–322) | **+10%** |
-| one service: p50, ms | 137 (137–138) | 142 (141–145) | **+4%** |
-| one service: p99, ms | 652 (645–678) | 648 (568–654) |  |
-| rows: p50, ms | 249 (246–250) | 253 (244–254) | +2% |
-| rows: p99, ms | 699 (695–745) | 729 (696–774) |  |
-| needles: p50, ms | 165 (165–173) | 160 (157–162) | **−3%** |
-| needles: p99, ms | 548 (540–612) | 584 (567–587) |  |
-| scans: p50, ms | 303 (302–303) | 303 |  |
-| scans: p99, ms | 311 (308–312) | 312 (310–315) |  |
+| one term: p50, ms | 144 (139–144) | 179 (177–182) | **+24%** |
+| one term: p99, ms | 319 (308–322) | 351 (326–355) | **+10%** |
+| one service: p50, ms | 142 (137–147) | 180 (179–182) | **+27%** |
+| one service: p99, ms | 697 (623–715) | 742 (631–770) | +6% |
+| rows: p50, ms | 253 (234–256) | 285 (280–287) | **+13%** |
+| rows: p99, ms | 715 (694–760) | 766 (726–853) | +7% |
+| needles: p50, ms | 160 (155–164) | 202 (199–208) | **+26%** |
+| needles: p99, ms | 548 (500–570) | 598 (594–638) | **+9%** |
+| scans: p50, ms | 303 | 303 |  |
+| scans: p99, ms | 311 (309–313) | 309 (308–315) |  |
 | failed, of about 2,250 | 0 | 0 |  |
-| ack p50, ms | 267 (265–274) | 318 (310–319) | **+19%** |
-| ack p99, ms | 546 (545–588) | 636 (618–659) | **+16%** |
-| PUTs | 1,765 (1,761–1,818) | 2,195 (2,192–2,217) | **+24%** |
-| times written | 3.67 (3.65–3.68) | 3.85 (3.85–3.86) | **+5%** |
-| nodes' cores in use | 3.24 (3.23–3.36) | 3.50 (3.33–3.54) | +8% |
-| largest node, MB | 903 (821–949) | 1,214 (1,115–1,240) | **+34%** |
-| history: bytes a record | 50.7 (50.6–50.7) | 50.7 (50.6–50.7) |  |
-| history: µs of CPU a record | 9.3 (9.2–9.9) | 10.4 (10.3–10.8) | **+12%** |
+| ack p50, ms | 272 (270–272) | 339 (328–346) | **+25%** |
+| ack p99, ms | 574 (520–587) | 770 (685–772) | **+34%** |
+| PUTs | 1,774 (1,771–1,816) | 2,205 (2,203–2,222) | **+24%** |
+| times written | 3.71 (3.64–3.74) | 3.89 (3.86–3.92) | **+5%** |
+| nodes' cores in use | 3.37 (3.20–3.45) | 3.37 (3.16–3.64) |  |
+| largest node, MB | 902 (839–1,020) | 1,189 (999–1,221) | +32% |
+| history: bytes a record | 50.6 (50.5–50.6) | 50.6 |  |
+| history: µs of CPU a record | 9.0 (9.0–10.4) | 10.4 (10.1–11.3) |  |
 | **`wide`, one node of 1 GiB, 200 people, 25,000 records/s** | | | |
-| everyday queries asked | 1,169 (1,166–1,434) | 1,088 (1,053–1,128) | **−7%** |
-| everyday queries failed | 4 (1–6) | 5 (3–5) |  |
-| scans failed, of 51 to 74 | 1 (0–4) | 17 (4–17) | +16 scans |
-| one term: p50, ms | 6,668 (1,740–7,621) | 7,139 (6,615–7,875) |  |
-| one term: p99, ms | 21,639 (18,695–22,781) | 26,041 (24,573–26,123) | **+20%** |
-| one service: p99, ms | 10,029 (9,777–11,720) | 12,763 (10,631–13,355) | +27% |
-| needles: p99, ms | 15,855 (15,544–17,541) | 17,971 (17,750–18,003) | **+13%** |
-| times written | 6.6 (6.5–6.8) | 4.8 (4.4–5.8) | **−27%** |
-| backlog at the start | 162 (152–172) | 222 (195–223) | **+37%** |
-| backlog at the end | 490 (482–623) | 565 (515–567) |  |
-| files at the end | 630 (609–658) | 822 (777–822) | **+30%** |
-| largest node, MB | 739 (720–741) | 744 (696–747) | +1% |
+| everyday queries asked | 1,165 (1,134–1,563) | 1,223 (1,133–1,273) |  |
+| everyday queries failed | 3 (2–6) | 2 |  |
+| scans failed, of 55 to 81 | 1 (0–5) | 1 (0–9) |  |
+| one term: p50, ms | 7,045 (2,925–7,399) | 6,831 (5,614–7,789) |  |
+| one term: p99, ms | 22,758 (8,301–23,639) | 20,211 (13,330–20,220) |  |
+| one service: p99, ms | 10,287 (7,114–10,839) | 10,609 (8,104–11,398) |  |
+| needles: p50, ms | 5,281 (2,654–5,567) | 759 (518–963) | **−86%** |
+| needles: p99, ms | 17,066 (9,388–17,150) | 16,489 (14,151–17,754) |  |
+| times written | 5.9 (4.8–6.7) | 5.2 (4.7–6.1) |  |
+| backlog at the start | 166 (151–188) | 171 (160–181) |  |
+| backlog at the end | 476 (270–478) | 510 (500–574) | **+7%** |
+| files at the end | 589 (518–619) | 741 (625–745) | **+26%** |
+| largest node, MB | 741 (730–1,001) | 744 (737–745) |  |
+| history: µs of CPU a record | 15.5 (14.8–16.5) | 17.5 (17.3–18.2) | **+13%** |
 | **`acks`, 10 requests/s** | | | |
-| ack p50, ms | 219 (217–223) | 266 (262–267) | **+21%** |
-| ack p99, ms | 478 (469–511) | 577 (542–586) | **+21%** |
-| dollars a month for requests | 308 (303–324) | 403 (386–407) | **+31%** |
+| ack p50, ms | 227 (222–230) | 287 (286–299) | **+26%** |
+| ack p99, ms | 485 (484–491) | 589 (561–629) | **+21%** |
+| dollars a month for requests | 314 (303–321) | 403 (400–406) | **+28%** |
 | **`stratum ingest`, a million lines** | | | |
-| seconds | 3.3 (3.2–3.7) | 7.8 (7.4–8.0) | **+136%** |
-| the command's own CPU, s | 3.2 (3.2–3.6) | 9.0 (8.5–9.2) | **+181%** |
+| seconds | 3.8 (3.7–3.8) | 6.9 (6.8–7.1) | **+85%** |
+| the command's own CPU, s | 3.7 (3.6–3.8) | 8.4 (8.3–8.5) | **+128%** |
 
 ## What the figures say
 
 No run was profiled, and no fix was timed alone. The causes named here are what the fixes are known to add.
 
-- **Requests to the bucket.** Each version of the catalog now has a second copy ([L09](bugs/L09-lost-last-commit.md)), as have the ids of records ([E09](bugs/E09-ids-lost.md)), and a commit
-  waits for the slowest of two PUTs and a GET ([L08](bugs/L08-a-suspended-leader.md)). With $16 for storage, a store of 100 GB a day now costs about $420 a month, and **misses
-  [its aim of $400](acks.md)**. It cost about $325.
-- **`stratum ingest`** now gives each line of a named file an id ([E03](bugs/E03-ingest-doubles-files.md)). It loads 130,000 lines a second, where it loaded 300,000, and the command's own CPU is the limit.
-- **Memory.** The largest node is 300 MB larger under ingest and on `dense`, of the 8 GiB that it may take. The cause is not known. The node of 1 GiB stayed under 750 MB.
-- **The node of 1 GiB is overloaded on both commits**: median waits are seconds, and over 1% of the queries for rows failed in every run but the old commit's first. As many everyday queries fail as before, but
-  their p99s are 13 to 27% longer, and **in two runs of three a third of the scans failed**. A scan fails if it is refused or has shown nothing in 10 s; which it was, was not recorded. The old commit's median scan already waited 7 s in two runs.
-- **Its compactor is further behind, and does not rewrite more.** One earlier run, on a busy machine, had live data written 20.9 times against 6.4, and a backlog of 320 against 187. The first did not recur, and the backlog at the end is within the old range.
-  But the backlog after loading is 37% larger, and 30% more files are left at the end. "Times written" is bytes uploaded over the store's growth. It is unsteady when the history is still being compacted, as here, since that uploads bytes while it shrinks the store.
-- **Space.** The benchmark counts the files that the catalog lists, and not the ids of records, which add [about 38 bytes a record](record-ids.md#what-it-costs) (computed). Without them a record of `dense` takes the same 50.7 bytes. The 14% less on `thin` is unexplained, and should not be counted as a gain: the stores were small and minutes old.
+- **Requests to the bucket.** Each version of the catalog now has a second copy ([L09](bugs/L09-lost-last-commit.md)), as have the ids of records ([E09](bugs/E09-ids-lost.md)). A commit
+  waits for the slowest of two PUTs, a GET ([L08](bugs/L08-a-suspended-leader.md)) and a HEAD, and before those for [a HEAD of a peer's upload](bugs/N-endpoint-pointed-at-a-copy.md). In `acks`, the copies add about $90 a month, the HEADs $12 and the reads of the lease $6, while fewer writes of the catalog save $20.
+  With $16 for storage, a store of 100 GB a day now costs about $420 a month, and **misses [its aim of $400](acks.md)**. It cost about $330.
+- **Queries** wait for [a read of the lease](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md), unless they name their snapshot. That one GET fits the 30 to 40 ms that every everyday class lost. Their p99s are 6 to 10% longer, and the nodes use no more cores.
+- **`stratum ingest`** now gives each line of a named file an id ([E03](bugs/E03-ingest-doubles-files.md)). It loads 145,000 lines a second, where it loaded 265,000, and the command's own CPU is the limit.
+- **Memory.** The largest node is 500 MB larger under ingest and 300 MB on `dense`, of the 8 GiB that it may take, and varies much from run to run. The node of 1 GiB stayed under 750 MB, where e3ae1b8's once took 1,001.
+- **The node of 1 GiB is overloaded on both commits, about equally**: most waits are seconds. Needles are the exception, [now that traces by id do not queue behind searches](bugs/N-small-node-answers-fewer.md).
+  Every scan that failed, on either commit, had shown nothing in 10 s. The everyday queries that failed ran out of time, but for one that e3ae1b8 refused with a 429.
+- **Its compactor is further behind, and does not rewrite more.** A quarter more files are left at the end. "Times written" is bytes uploaded over the store's growth. It is unsteady when the history is still being compacted, as here, since that uploads bytes while it shrinks the store.
+- **Space.** The benchmark counts the files that the catalog lists, and not the ids of records, which add [about 42 bytes a record](record-ids.md#what-it-costs) with their filters (computed). Without them a record of `dense` takes the same 50.6 bytes. The 15% less under ingest, in two runs of three, is unexplained, and should not be counted as a gain: the stores were small and minutes old.
 
 Larger stores, longer runs, dashboards and failovers were not timed.
 
@@ -107,9 +112,24 @@ Each bug's file has the rest.
 | `partial_success` counts repeats that chance could explain, and names a field that was skipped. An export with such a field and no record is a 400 | E01, L06 |
 | An export gets a 413 if it needs over 1.1M ids, over 10 s to decode, or far more memory to encode than its rows take | E10, M04, M01 |
 | A write gets a 503 after 8 s without a leader, or 17 s without a commit. `Retry-After` is 2 s | P05, P08 |
-| A page can be shorter than its `limit`. A cursor from e3ae1b8 may be refused. A query that could never fit is a 400, and large ones that run together get more 429s | M02, M08, W04 |
+| A page can be shorter than its `limit`. A cursor from e3ae1b8 may be refused. A query that could never fit is a 400 | M02, M08, W04 |
 | SQL has PostgreSQL's zones, casts, names of columns and regular expressions. A few rare forms are refused by name | W03, W07, W09 |
 | `stratum recover` refuses where it is in doubt, unless given `--keep-all` | L03, L07 |
 | Uploads that were never committed get a marker under `data/unlisted/`, and replaced files are deleted only after a listing of the bucket | [N](bugs/N-an-upload-outlives-its-retry.md) |
 | `stratum ingest` gives each line a uid, and does not recognise files that e3ae1b8 loaded | E03 |
 | A leader whose lease has lapsed does nothing until it has read it again. Of two nodes that cannot reach each other, one takes no writes | L08, U10 |
+| **Since 62a37f9** | |
+| **62a37f9 cannot lead a store once its segments of ids are in lists,** and says to upgrade. Each new segment has a Bloom filter. Commits are refused while merges of ids are 256 segments behind | [lists](bugs/N-the-list-of-id-segments-grows.md), [filters](bugs/N-random-uids-without-a-time.md) |
+| The protocol has a new change, `Withdraw`. Under an older leader, a flush that needs it ends in a 503 for its whole batch | [refused writes](bugs/N-a-refused-write-is-committed-later.md) |
+| Heartbeats, leases, lineages and the copies in `commits/` gain fields, and the bucket a folder that marks uploads that were never committed. 62a37f9 skips them | [P09](bugs/P09-widened-limits.md), [copies](bugs/N-a-flush-lost-with-the-commits.md), [marks](bugs/N-an-upload-outlives-its-retry.md) |
+| On S3, a fresh query waits for a read of the lease, and so does a flush with logs that state no time. Queries share those reads: at most $85 a month (computed). With round trips of over 2 s, answers are stale, and later refused | [queries](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md), [flushes](bugs/N-a-frozen-node-stamps-logs-early.md), P09 |
+| The leader makes a HEAD for each upload of a peer, and one for each version of the catalog. While the former fail, only its own writes are acknowledged | [copies of a bucket](bugs/N-endpoint-pointed-at-a-copy.md) |
+| No file is deleted while ids cannot be archived, or while listings fail | [ids](bugs/N-ids-are-lost-with-the-checkpoints.md), [marks](bugs/N-an-upload-outlives-its-retry.md) |
+| To recover a store that e3ae1b8 wrote last takes `--keep-all`, and exits with 3. A recovery without current `commits/` can take much longer | [commits](bugs/N-a-flush-lost-with-the-commits.md), [U03](bugs/U03-recover-memory-and-snapshot.md) |
+| Decoding and encoding run at niceness 5, so other programs outrank them. While a node refuses most writes, an ack is up to half a second later | [overload](bugs/N-acks-fall-under-overload.md) |
+| A large query waits and runs again in place of a quick 429, and so more of them end in a 504. A search for a slow pattern gets a 429 while 256 others run | [large queries](bugs/N-large-queries-are-refused.md), M05 |
+| A few more rare forms of SQL are refused by name, and subqueries with `random()` are not shuffled | [bare keys](bugs/N-a-bare-key-is-misread.md), [subqueries](bugs/N-equal-outer-rows-share-a-subquery.md) |
+| The OpenAPI description needs a key, if the node has any | [OpenAPI](bugs/N-the-description-needs-no-key.md) |
+| `stratum retention` exits with 2 to 5, as other commands do, in place of 1 | [exit codes](bugs/N-retention-exits-with-1.md) |
+| `stratum ingest` keeps notes in `~/.local/state/stratum`. A file that is edited within its first 256 lines counts as new | [equal openings](bugs/N-equal-openings-of-a-file.md) |
+| With `deploy/collector.yaml`, the Collector takes 32 to 39 µs of CPU for a line, where it took 17 to 19, and needs `HOSTNAME` | [rereads](bugs/N-a-line-that-the-collector-reads-again.md), [retries](bugs/N-a-retry-to-the-collector-is-doubled.md) |

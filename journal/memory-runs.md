@@ -62,7 +62,7 @@ Three counts, in all, by service and by a scan of the bodies, each gave the numb
 
 ## Why the largest node grew
 
-It is [300 MB larger under ingest](cost-of-fixes.md). With each role on a node of its own, 4M records gave these peaks, in MiB:
+It is [300 to 500 MB larger under ingest](cost-of-fixes.md). With each role on a node of its own, 4M records gave these peaks, in MiB:
 
 | | leader | its cached ids | ingester | compactor |
 |---|--:|--:|--:|--:|

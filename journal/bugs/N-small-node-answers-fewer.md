@@ -6,7 +6,7 @@
   so only a timing could show it. `stratum-lab bench` does.
 
 ## How it showed
-With 200 people on `wide`, [17 scans failed where 1 had](../cost-of-fixes.md). On both commits a trace by id waited as long as any search: 25 s on a busy machine.
+With 200 people on `wide`, 17 scans failed at ddcfe70 where 1 had. On both commits a trace by id waited as long as any search: 25 s on a busy machine.
 
 ## Cause
 No scan was refused. Each that failed had shown nothing in 10 s, on a node where all searches queue for 15 places. The median wait was 7 s already, so a small loss of throughput takes many past the limit.
@@ -19,12 +19,20 @@ A query there computes for 50 to 100 ms, and waits about a second for the bucket
 What is decoded from summaries has a pool of its own. A query that reads summaries then waited 5.1 ms for the bucket for each of its GETs, against 6.4 before and 4.8 at e3ae1b8, in one run each.
 Traces by id count as a tenant of their own among the places to run, as SQL does. Their median wait in that crowd fell from 25 s to 0.4.
 
+[The case that first showed it](../cost-of-fixes.md) was run again on a quiet machine, three times for each commit, and no longer tells them apart by their failures or their p99s:
+
+| | e3ae1b8 | 5ad1ec0 |
+|---|--:|--:|
+| scans failed, of 55 to 81 | 1, 0, 5 | 0, 9, 1 |
+| everyday queries failed, of 1,133 to 1,563 | 6, 2, 3 | 2, 2, 2 |
+| median wait of a needle, s | 5.6, 2.7, 5.3 | 1.0, 0.5, 0.8 |
+
 ## Cost
 Queries may hold a further 3/16 of their share of `--memory`, which had been slack.
 
 ## Still open
-The second cause. In [the runs](../memory-runs.md), on a machine so busy that nodes had little over one core, more everyday queries ran out of time than at e3ae1b8 on `dense`.
-The quiet run that showed the 17 scans was not repeated. Give a crowd of 200 more than 1 GiB, or nodes that do not ingest.
+The second cause. In those quiet runs a record took 13% more CPU to load, and 26% more files were left at the end. In [the runs](../memory-runs.md), on a machine so busy that nodes had little over one core, more everyday queries ran out of time than at e3ae1b8 on `dense`.
+Give a crowd of 200 more than 1 GiB, or nodes that do not ingest.
 
 ## Review
-A second engineer read the change and ran the outside counts on query nodes of 128 and 256 MiB, where 1,662 answers were right. The crowd of 200 was not repeated.
+A second engineer read the change and ran the outside counts on query nodes of 128 and 256 MiB, where 1,662 answers were right.
