@@ -35,7 +35,5 @@ With both copies of the checkpoint lost, such an upload is still kept beside its
 - if it has no marker: no leader of this build has swept since it arrived, or `data/unlisted/` is lost too. Then the data files are the same as if it were live;
 - if it has over 16,777,216 rows.
 
-While this was tested, seed 454 of `the_invariants_hold_while_links_are_slow_and_the_bucket_is_full` failed with `UnknownVersion(53)`. It was not traced, and the seeds have moved since. One suspect is `check_not_pending`, which asks the bucket only about the version just after its own.
-
 ## Review
 None yet.

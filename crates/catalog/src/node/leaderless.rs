@@ -133,13 +133,17 @@ async fn read(link: &Link, afresh: bool) -> Result<Reading> {
     // Reading the bucket's clock takes a write. A folder's replies have no date, and its clock is
     // the machine's.
     let time = || (around.bucket.last_date()).unwrap_or_else(|| host.wall_clock());
-    let (state, _, copies, _) = recover(around, &*ledger, known, time()).await?;
+    let (state, _, mut copies, _) = recover(around, &*ledger, known, time()).await?;
     if state.version() == Version(0) {
         return Err(CatalogError::unavailable("no node has led this store yet"));
     }
 
-    let (stored, copied) = (state.version(), copies.last().map(|it| it.version));
-    let copied = copied.filter(|it| it.0 + 1 >= stored.0).unwrap_or(stored);
+    let stored = state.version();
+    // Those begin at the ledger's last version, whose copy the bucket may have refused.
+    if copies.is_empty() {
+        copies = CopyName::list_from(&*around.bucket, Version(stored.0 - 1)).await?;
+    }
+    let copied = copies.last().map_or(stored, |it| it.version);
     let heard = Heard {
         heartbeat: Heartbeat {
             version: stored.min(copied),

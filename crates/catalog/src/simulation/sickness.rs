@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use stratum_dedup::{IdentityBuilder, Ids, LegacyDigest, Selection};
-use stratum_model::{Log, Origin, Signal, Tenant};
+use stratum_model::{Log, Origin, Signal, Tenant, Version};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -18,7 +18,7 @@ use super::{
     scenarios::{INGEST, LEADER, QUERY, STANDBY, check, seconds},
     universe::{Place, Universe},
 };
-use crate::CommitOutcome;
+use crate::{CommitOutcome, leader::CopyName};
 
 pub async fn story(universe: Arc<Universe>) {
     let (cluster, quiet) = faults::begin(universe.clone(), seconds(2));
@@ -531,6 +531,34 @@ fn nodes_answer_and_start_though_the_leader_dies_while_the_bucket_is_full() {
         universe.stored.lock().is_full = None;
         cluster.expect_service(INGEST, seconds(12)).await;
         cluster.expect_service(INGEST + 1, seconds(5)).await;
+    });
+}
+
+/// The bucket fills between a version's two writes: it takes the ledger's, and refuses the copy. The
+/// leader stays on at the version before, which is all that a node cut off from it may answer from.
+#[test]
+fn a_node_without_a_leader_gives_no_snapshot_that_the_leader_calls_unknown() {
+    check(10, |cluster| async move {
+        let (universe, leader) = (&cluster.universe, cluster.member(LEADER).worker);
+        let last = CopyName::list(&*leader.bucket)
+            .await
+            .unwrap()
+            .pop()
+            .unwrap();
+        // The next may be on its way already.
+        let version = Version(last.version.0 + 2);
+        universe.stored.lock().unreachable = Some(CopyName { version, ..last }.path().leak());
+        let write = || leader.catalog.set_retention(cluster.settings.retention);
+        while timeout(Duration::from_millis(500), write()).await.is_ok() {}
+        universe.stored.lock().is_full = Some(false);
+        universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(QUERY));
+        sleep(seconds(15)).await;
+
+        let cut_off = cluster.member(QUERY).worker.catalog;
+        let given = cut_off.snapshot(None).await.unwrap();
+        let again = leader.catalog.snapshot(Some(given.version())).await;
+        assert_eq!(again.map(|it| it.version()), Ok(Version(version.0 - 1)));
+        assert!(given.is_stale());
     });
 }
 
