@@ -263,6 +263,21 @@ impl FileIds {
         })
     }
 
+    /// Forgets each request that has a row for which `is_left_out` holds, by its place among the file's
+    /// rows. Such a request does not count as stored.
+    pub fn forget_requests(&mut self, is_left_out: impl Fn(usize) -> bool) {
+        let (count, mut end) = (self.requests.len(), 0);
+        self.requests.retain(|request| {
+            let rows = (0..request.rows as usize).filter(|&row| request.is_kept(row));
+            let start = end;
+            end += rows.count();
+            !(start..end).any(&is_left_out)
+        });
+        if self.requests.len() < count {
+            self.revised = Ids::default();
+        }
+    }
+
     /// Whether no row has an id.
     pub fn is_empty(&self) -> bool {
         self.requests.iter().all(|request| request.ids.0.is_empty())
@@ -526,6 +541,20 @@ mod tests {
             let selection = Selection::of(&requests, &Ids::default());
             let ids = FileIds::of(&requests, &selection, None).to_ids();
             assert_eq!(ids, *selection.ids);
+        }
+    }
+
+    #[test]
+    fn a_request_is_forgotten_if_a_row_of_it_is_left_out() {
+        let requests = ["a@1 | b@2", "c@3 d@4", "e@5"].map(identity);
+        let stored = Selection::of(&[&identity("a@1")], &Ids::default()).ids;
+        let selection = Selection::of(&requests.each_ref(), &stored);
+        for (row, forgotten) in [(0, 0), (1, 1), (2, 1), (3, 2)] {
+            let mut file = FileIds::of(&requests.each_ref(), &selection, None);
+            file.forget_requests(|it| it == row);
+            let ids = file.to_ids();
+            let is_gone = |it: &Identity| !ids[IdKind::Request].contains(it.request.unwrap());
+            assert!(requests.iter().positions(is_gone).eq([forgotten]));
         }
     }
 

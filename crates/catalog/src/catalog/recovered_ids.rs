@@ -69,7 +69,13 @@ impl RecoveredIds {
         }
         // Two tries of a request may have had different records refused, and now both are kept.
         let mut files = ids_of(lineages, &flushed.in_question);
-        while let Some(file) = files.try_next().await? {
+        let mut uploads = flushed.in_question.iter();
+        while let Some((mut file, upload)) = files.try_next().await?.zip(uploads.next()) {
+            match flushed.set_aside.get(&upload.entry.object) {
+                Some(Some(repeats)) => file.forget_requests(|row| repeats.get(row) == Some(&true)),
+                Some(None) => continue,
+                None => {}
+            }
             let mut wanted = file.to_ids();
             wanted[IdKind::Record] = IdSet::default();
             // A damaged segment must not stop a recovery.
@@ -153,6 +159,7 @@ mod tests {
         let flushed = Flushed {
             committed: flushes[..1900].iter().collect(),
             in_question: flushes[1900..].iter().collect(),
+            ..Flushed::default()
         };
         let flushes = flushes.iter().collect_vec();
         let ids = RecoveredIds::new(&around, Manifest::default(), Version(0), Nanos::MIN);

@@ -186,6 +186,9 @@ pub(crate) async fn recover_in(
         let folded = segments.fold(bucket.id_segments(), version, around.host.random());
         folded.await.map_err(CatalogError::unavailable)?;
         leadership.until_valid().await?;
+        // Retries are acknowledged on the strength of these files from now on.
+        let (markers, live) = (&remains.survey.markers, &rebuilt.recovery.live);
+        markers.remove_of(bucket, live).await?;
         Checkpoint::save(bucket, &state, ids.clone(), settings).await?;
         let mut recovery = rebuilt.recovery;
         recovery.set_aside = bucket.replace_ledger(version, &*leadership).await?;
@@ -267,6 +270,7 @@ impl Remains {
                 committed: last_commit.committed(),
                 knows_all_commits: last_commit.names_all_files(),
                 markers: Markers::list(bucket).await?,
+                last_live: Markers::read_live(bucket).await?,
                 ..Survey::default()
             },
             segments,
@@ -387,6 +391,9 @@ impl<'a> Rebuilt<'a> {
                     recovery.repeats += u64::from(is_found && !*is_repeat);
                     *is_repeat |= is_found;
                 }
+            }
+            if let Some(left_out) = plan.flushed.set_aside.get_mut(&entry.object) {
+                *left_out = Some(repeats.clone());
             }
             if repeats.contains(&true) {
                 if !repeats.contains(&false) {

@@ -142,7 +142,7 @@ impl Collector {
         let markers: Markers = unlisted.iter().cloned().collect();
         let old_markers = Markers::list(bucket).await?;
         // A full store refuses them, and deleting what is unknown may make room.
-        let marked = markers.write(bucket, &old_markers).await;
+        let marked = markers.write(bucket, &old_markers, &state).await;
         if !removed.is_empty() {
             marked?;
             self.ids.archive_through(floor).await?;

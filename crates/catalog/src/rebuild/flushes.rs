@@ -12,7 +12,10 @@
 //! time, and the ids of the others are read again and matched against the batch (a block nested loop
 //! join).
 
-use std::{cmp::Reverse, collections::HashSet};
+use std::{
+    cmp::Reverse,
+    collections::{HashMap, HashSet},
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use stratum_dedup::{FileIds, HeldRows};
@@ -30,6 +33,10 @@ const READS_AT_ONCE_MAX: usize = 16;
 pub struct Flushed<'a> {
     pub committed: Vec<&'a Upload>,
     pub in_question: Vec<&'a Upload>,
+    /// Those in question that give way to equal rows, which may be other records. So a request of
+    /// theirs counts as stored only if all its rows are kept. Each has its final `repeats`, or `None`
+    /// if no row of it is kept.
+    pub set_aside: HashMap<ObjectName, Option<Vec<bool>>>,
 }
 
 /// The ids of each of the `files`, in order.
@@ -156,14 +163,14 @@ fn sort<'a>(plan: &mut Plan<'a>, standing: &Standing, survey: &'a Survey) -> Vec
 
     // The first to have a row keeps it. A log without a time is stamped anew at each try, and must
     // not expire by the earlier stamp.
-    let aside = unlisted::set_aside(survey);
+    let aside = unlisted::set_aside(standing, survey);
     in_question.sort_by_key(|it| {
         let (file, newest_row) = (&it.entry.object, it.entry.times.hull().max);
         let age = Reverse((newest_row, file.began, file.unique));
         (
             !is_readable(file),
-            it.is_legacy(),
             aside.contains(file),
+            it.is_legacy(),
             !merged.contains(file),
             age,
         )

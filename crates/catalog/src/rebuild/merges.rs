@@ -67,7 +67,7 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
         return;
     }
 
-    let aside = unlisted::set_aside(survey);
+    let aside = unlisted::set_aside(standing, survey);
     let (mut spare, merged): (Vec<_>, Vec<_>) =
         (merged.iter().copied()).partition(|it| aside.contains(&it.entry.object));
     spare.retain(|it| it.lineage.inputs.iter().any(is_lost));

@@ -45,7 +45,7 @@ pub use self::{
     doubt::Doubt,
     flushes::{Flushed, ids_of},
     survey::{Lineages, Survey, Upload},
-    unlisted::Markers,
+    unlisted::{LIVE_PATH, Markers},
 };
 #[cfg(test)]
 pub(crate) use self::{checkpoint::FOLDERS, survey::InSurvey};

@@ -74,6 +74,8 @@ pub struct Survey {
     /// Whether those are all that were live at the last commit, but for the checkpoint's.
     pub knows_all_commits: bool,
     pub markers: Markers,
+    /// The data files that were live when the markers were last written, if that is known.
+    pub last_live: Option<Vec<ObjectName>>,
 }
 
 impl Survey {

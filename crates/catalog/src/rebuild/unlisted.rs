@@ -9,6 +9,9 @@
 //!
 //! A rebuild does not drop a marked file, which may have the last copy of some rows. It *sets it
 //! aside*: it plans without relying on it, and then keeps the rows of it that no other file has.
+//!
+//! An equal row shows that only while no live file is lost, or it may be another record. So the names
+//! of the live files lie beside the markers, and no file is set aside unless all of those are sound.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -17,27 +20,64 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use stratum_model::{Entry, Kind, ObjectName};
+use stratum_model::{Entry, Kind, ObjectName, checksum};
 
-use super::{Plan, Recovered, Survey, merges::CUT_ROWS_MAX};
+use super::{Plan, Recovered, Survey, merges::CUT_ROWS_MAX, survey::Standing};
 use crate::{
     error::Result,
+    state::{Position, State},
     world::{Bucket, Condition},
 };
 
 const FOLDER: &str = "data/unlisted";
+/// The data files that were live at the last sweep, one to a line, and then a checksum.
+pub const LIVE_PATH: &str = "data/unlisted/live";
 /// For an operator. Only a marker's name is ever read.
 const TEXT: &[u8] = b"The catalog does not list the data file of this name.\n";
 const REQUESTS_AT_ONCE_MAX: usize = 16;
 
 /// The data files that have a marker, whether or not they are still there.
 #[derive(Default)]
-pub struct Markers(HashSet<ObjectName>);
+pub struct Markers {
+    files: HashSet<ObjectName>,
+    /// Whether a listing showed [`LIVE_PATH`].
+    has_live_list: bool,
+}
 
 impl Markers {
     pub async fn list(bucket: &dyn Bucket) -> Result<Self> {
         let paths = bucket.list(FOLDER).await?;
-        Ok(paths.iter().filter_map(|it| Self::file_of(it)).collect())
+        Ok(Self {
+            has_live_list: paths.iter().any(|it| it == LIVE_PATH),
+            ..paths.iter().filter_map(|it| Self::file_of(it)).collect()
+        })
+    }
+
+    /// What is at [`LIVE_PATH`], unless that is gone or damaged.
+    pub async fn read_live(bucket: &dyn Bucket) -> Result<Option<Vec<ObjectName>>> {
+        let found = bucket.read(LIVE_PATH).await?;
+        Ok(found.and_then(|(bytes, _)| Self::decode_live(&bytes)))
+    }
+
+    pub fn decode_live(bytes: &[u8]) -> Option<Vec<ObjectName>> {
+        let (names, sum) = bytes.split_last_chunk()?;
+        let names = (checksum(names).to_le_bytes() == *sum).then_some(names)?;
+        let lines = str::from_utf8(names).ok()?.lines();
+        lines.map(ObjectName::parse).collect()
+    }
+
+    async fn write_live(bucket: &dyn Bucket, state: &State) -> Result<()> {
+        let mut bytes = Vec::new();
+        for record in state.records_from(Position::FIRST) {
+            let object = &record.entry.object;
+            if record.removed.is_none() && object.kind == Kind::Data {
+                bytes.extend(format!("{object}\n").into_bytes());
+            }
+            tokio::task::consume_budget().await;
+        }
+        bytes.extend(checksum(&bytes).to_le_bytes());
+        let written = bucket.write(LIVE_PATH, bytes.into(), Condition::Always);
+        written.await.map(drop)
     }
 
     /// If `path` is that of a marker.
@@ -55,8 +95,11 @@ impl Markers {
         format!("{FOLDER}{name}")
     }
 
-    /// Writes those that are not `there`.
-    pub async fn write(&self, bucket: &dyn Bucket, there: &Self) -> Result<()> {
+    /// Writes those that are not `there`, after the live files of the `state` that lacks them.
+    pub async fn write(&self, bucket: &dyn Bucket, there: &Self, state: &State) -> Result<()> {
+        if !self.files.is_empty() {
+            Self::write_live(bucket, state).await?;
+        }
         let write = |path: String| async move {
             let written = bucket.write(&path, Bytes::from_static(TEXT), Condition::Always);
             written.await.map(drop)
@@ -67,13 +110,26 @@ impl Markers {
 
     /// Removes those that are not `wanted`.
     pub async fn remove(&self, bucket: &dyn Bucket, wanted: &Self) -> Result<()> {
+        if self.has_live_list && wanted.files.is_empty() {
+            bucket.remove(LIVE_PATH).await?;
+        }
         let remove = |path: String| async move { bucket.remove(&path).await };
         let removals = stream::iter(self.paths_without(wanted)).map(remove);
         removals.buffered(REQUESTS_AT_ONCE_MAX).try_collect().await
     }
 
+    /// Removes those of these files, which a catalog is about to list.
+    pub async fn remove_of(&self, bucket: &dyn Bucket, listed: &[Arc<Entry>]) -> Result<()> {
+        let listed = listed.iter().map(|it| &it.object);
+        let stale: Self = listed
+            .filter(|it| self.files.contains(it))
+            .cloned()
+            .collect();
+        stale.remove(bucket, &Self::default()).await
+    }
+
     fn paths_without(&self, others: &Self) -> Vec<String> {
-        let mut paths = Vec::from_iter(self.0.difference(&others.0).map(Self::path));
+        let mut paths = Vec::from_iter(self.files.difference(&others.files).map(Self::path));
         paths.sort();
         paths
     }
@@ -83,18 +139,26 @@ impl FromIterator<ObjectName> for Markers {
     /// Of the data files among them.
     fn from_iter<T: IntoIterator<Item = ObjectName>>(objects: T) -> Self {
         let files = objects.into_iter().filter(|it| it.kind == Kind::Data);
-        Self(files.collect())
+        Self {
+            files: files.collect(),
+            has_live_list: false,
+        }
     }
 }
 
 /// The marked files that a plan can do without.
-pub(super) fn set_aside(survey: &Survey) -> HashSet<&ObjectName> {
+pub(super) fn set_aside<'a>(standing: &Standing, survey: &'a Survey) -> HashSet<&'a ObjectName> {
+    let mut live = survey.last_live.iter().flatten().chain(&survey.committed);
+    if survey.last_live.is_none() || !live.all(|it| survey.is_sound(it)) {
+        return HashSet::new();
+    }
     let (mut aside, mut needed) = (HashMap::new(), Vec::new());
     for upload in &survey.uploads {
         let (file, inputs) = (&upload.entry.object, &upload.lineage.inputs);
         // A recovery may have listed it since. And a damaged input has to give way to its merge.
-        let is_spare = survey.markers.0.contains(file)
+        let is_spare = survey.markers.files.contains(file)
             && !survey.committed.contains(file)
+            && !standing.live.contains(file)
             && survey.is_sound(file)
             && !inputs.iter().any(|it| survey.damaged.contains(it));
         match is_spare {
@@ -139,8 +203,15 @@ pub(super) fn compare(
             file.overlaps = overlaps(&file.entry, &mut without_ids.iter());
         }
     }
+    let flushed = survey.uploads.iter().filter(|it| it.is_flushed());
+    let flushed: HashSet<_> = flushed.map(|it| &it.entry.object).collect();
+    let yielding = aside.intersection(&flushed).map(|it| ((*it).clone(), None));
+    plan.flushed.set_aside = yielding.collect();
     for entry in merged {
-        let overlaps = overlaps(entry, &mut plan.files.iter().map(|it| &it.entry));
+        // A merge is named after its inputs were, so the rows of a later flush are other records.
+        let is_later = |it: &ObjectName| flushed.contains(it) && it.began > entry.object.began;
+        let others = plan.files.iter().map(|it| &it.entry);
+        let overlaps = overlaps(entry, &mut others.filter(|it| !is_later(&it.object)));
         plan.files.push(Recovered {
             overlaps,
             ..Recovered::whole(entry, true)

@@ -16,8 +16,8 @@ use super::{
     universe::Universe,
 };
 use crate::rebuild::{
-    Checkpoint, Doubt, FOLDERS, InSurvey, Markers, Plan, Recovered, Survey, Upload, files_to_open,
-    files_to_search, ids_of, rebuild,
+    Checkpoint, Doubt, FOLDERS, InSurvey, LIVE_PATH, Markers, Plan, Recovered, Survey, Upload,
+    files_to_open, files_to_search, ids_of, rebuild,
 };
 
 /// One step in so many is also checked with more lost than the catalog.
@@ -33,6 +33,7 @@ pub struct Evidence {
     history: Vec<Checkpoint>,
     pub ids: IdEvidence,
     marked: BTreeSet<ObjectName>,
+    last_live: Option<Vec<ObjectName>>,
 }
 
 /// What it must arrive at.
@@ -45,6 +46,9 @@ pub struct Expected<'a> {
 
 /// It was written, or with `None` removed.
 pub fn saw_control_object(universe: &Universe, path: &str, bytes: Option<&Bytes>) {
+    if path == LIVE_PATH {
+        universe.oracle.lock().evidence.last_live = bytes.and_then(|it| Markers::decode_live(it));
+    }
     if let Some(file) = Markers::file_of(path) {
         let marked = &mut universe.oracle.lock().evidence.marked;
         match bytes {
@@ -183,6 +187,7 @@ impl Evidence {
         let mut survey = Survey {
             present: expected.objects.keys().filter(is_there).cloned().collect(),
             markers: self.marked.iter().cloned().collect(),
+            last_live: self.last_live.clone(),
             ..Survey::default()
         };
         let is_intact = harm == Harm::None

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     error::{CatalogError, Result},
     leader::{CopyName, Mark, UNKNOWN_PATH},
-    rebuild::{Checkpoint, Markers},
+    rebuild::{Checkpoint, LIVE_PATH, Markers},
     world::{Bucket, Condition, Ledger, Permit, Tag},
 };
 
@@ -150,6 +150,7 @@ impl Bucket for StoreBucket {
                     .any(|folder| SegmentName::parse(path, folder).is_some())
                 || Checkpoint::version_at(path).is_some()
                 || Markers::file_of(path).is_some()
+                || path == LIVE_PATH
                 || CopyName::parse(path).is_some()
                 || Mark::parse(path).is_some()
                 || generation::is_of_ledger(path)

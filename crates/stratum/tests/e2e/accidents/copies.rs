@@ -152,6 +152,7 @@ async fn nothing_unknown_is_deleted_while_a_listed_file_is_missing() {
     let kept = [
         "data/00/default/1-0000000000000000.parquet",
         "data/unlisted/00/default/1-0000000000000000",
+        "data/unlisted/live",
     ];
     assert!(copy_of(&bed, "data/").await.keys().eq(kept));
 

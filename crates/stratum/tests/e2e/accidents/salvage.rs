@@ -23,6 +23,7 @@ use crate::records::{
 };
 
 const UNMERGING: &str = "ingest,query,catalog";
+const LIVE_LIST: &str = "data/unlisted/live";
 const COMMITS_LOST: &str = "commits/ is gone, damaged or old";
 
 /// The exit code of a command, and what it said.
@@ -556,8 +557,13 @@ async fn an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has
 /// A store in which `export` was uploaded and never committed, and its retry has been stored, merged
 /// and deleted. No node is running.
 async fn with_an_upload_that_outlived_its_retry(export: &Export) -> Bed {
+    with_a_marked_upload(export, export).await
+}
+
+/// The same, where what was `uploaded` need not be the `export` that was stored.
+async fn with_a_marked_upload(uploaded: &Export, export: &Export) -> Bed {
     let mut elsewhere = Bed::start([node(UNMERGING)]).await;
-    elsewhere.store(export).await;
+    elsewhere.store(uploaded).await;
     stop(&mut elsewhere).await;
     let (path, upload) = copy_of(&elsewhere, "data/").await.pop_first().unwrap();
     let mut name = ObjectName::parse(&path).unwrap();
@@ -606,6 +612,44 @@ async fn an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints() {
         check(spans, [0, 20]),
         equal_by_right
     );
+}
+
+/// The upload's line equals that of a request with another key, and its retry comes after the recovery.
+#[tokio::test]
+async fn a_request_that_gave_way_to_equal_rows_does_not_count_as_stored() {
+    let time = now() / SECOND * SECOND;
+    let request = |body, key| logs_of("shop", [log(time, body)]).with_key(key);
+    let check = async |body, kept: u64, markers| {
+        let uploaded = request(body, "second");
+        let bed = with_a_marked_upload(&uploaded, &request("equal", "first")).await;
+        let mut bed = holding(&copy_of(&bed, "data/").await).await;
+        assert_eq!(run(&bed, "recover", &["--keep-all"]).await.0, 3);
+        let marked = copy_of(&bed, "data/unlisted/").await;
+        let marked = without(&marked, &[LIVE_LIST]).len();
+        assert_eq!(marked, markers, "a file that is kept loses its marker");
+        bed.cluster.start_stopped().await.unwrap();
+        assert_eq!(bed.count("logs").await, kept);
+        bed.store(&uploaded).await;
+        assert_eq!(bed.count("logs").await, 2, "after the retry of {body}");
+    };
+    tokio::join!(check("equal", 1, 1), check("other", 2, 0));
+}
+
+/// The merged file of the upload's retry is lost, and an equal request with another key is in another.
+#[tokio::test]
+async fn an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one() {
+    let line = logs_of("shop", [log(now() / SECOND * SECOND, "equal")]);
+    let requests = ["first", "second"].map(|key| line.clone().with_key(key));
+    let beds = requests
+        .each_ref()
+        .map(with_an_upload_that_outlived_its_retry);
+    let beds = futures::future::join_all(beds).await;
+    let is_upload = |path: &String| path.contains("/1-");
+    let mut store = copy_of(&beds[0], "data/").await;
+    store.retain(|path, _| is_upload(path) || path == LIVE_LIST);
+    let others = copy_of(&beds[1], "data/").await.into_iter();
+    store.extend(others.filter(|(path, _)| !is_upload(path) && path != LIVE_LIST));
+    assert_eq!(kept_of_the_data_files(&holding(&store).await).await, [2, 0]);
 }
 
 /// Each try is stamped with the time of its arrival.
