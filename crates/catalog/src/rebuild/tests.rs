@@ -62,13 +62,14 @@ fn plan_of<'a>(checkpoint: Option<&Checkpoint>, survey: &'a Survey) -> Plan<'a> 
 }
 
 /// A merged file is followed by its inputs, a damaged one begins with `!`, and a marked one with `?`.
-/// One that was live at the last sweep begins with `-` if it is lost.
+/// One that was live at the last sweep begins with `-` if it is lost. `commits/` is there if any is marked.
 fn plan_for<T>(checkpoint: Option<&Checkpoint>, bucket: &[&str], read: impl Fn(Plan) -> T) -> T {
     let (mut survey, mut uploads) = (Survey::default(), Vec::new());
     let marked = bucket
         .iter()
         .filter_map(|it| it.strip_prefix('?')?.split(' ').next());
     survey.markers = marked.map(|it| entry(it).object.clone()).collect();
+    survey.knows_all_commits = bucket.iter().any(|it| it.starts_with('?'));
     let lost = bucket.iter().filter_map(|it| it.strip_prefix('-'));
     survey.last_live = Some(lost.map(|it| entry(it).object.clone()).collect());
     for line in bucket.iter().filter(|it| !it.starts_with('-')) {
@@ -353,18 +354,6 @@ fn a_marked_file_gives_way_to_no_equal_row_if_a_live_file_is_lost() {
     let (lost, other) = ("-3:abY", "6:ac 4:a 5:c");
     assert_eq!(rows_kept(&["?3:abX 1:a 2:b", lost, other]), "aabc");
     assert_eq!(rows_kept(&["?3:abX", lost, other]), "aabc");
-}
-
-/// The retry of `3:a` came after the last sweep. Its flush is lost with `commits/`, so nothing names it.
-/// `4:a` was another record.
-#[test]
-#[should_panic(expected = "the last copy of a record is left out")]
-fn known_issue_a_marked_upload_whose_late_retry_is_lost_unseen_gives_way_to_an_equal_record() {
-    let rows = rows_kept(&["?3:a", "6:ac 4:a 5:c"]);
-    assert!(
-        rows == "aac",
-        "the last copy of a record is left out: {rows}"
-    );
 }
 
 /// It came after the last sweep, from a node that had been frozen since before the other try.

@@ -11,7 +11,8 @@
 //! aside*: it plans without relying on it, and then keeps the rows of it that no other file has.
 //!
 //! An equal row shows that only while no live file is lost, or it may be another record. So the names
-//! of the live files lie beside the markers, and no file is set aside unless all of those are sound.
+//! of the live files lie beside the markers, and `commits/` has those of newer ones. No file is set
+//! aside unless both lists are there, and all that they name is sound.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -59,7 +60,7 @@ impl Markers {
         Ok(found.and_then(|(bytes, _)| Self::decode_live(&bytes)))
     }
 
-    pub fn decode_live(bytes: &[u8]) -> Option<Vec<ObjectName>> {
+    fn decode_live(bytes: &[u8]) -> Option<Vec<ObjectName>> {
         let (names, sum) = bytes.split_last_chunk()?;
         let names = (checksum(names).to_le_bytes() == *sum).then_some(names)?;
         let lines = str::from_utf8(names).ok()?.lines();
@@ -118,13 +119,15 @@ impl Markers {
         removals.buffered(REQUESTS_AT_ONCE_MAX).try_collect().await
     }
 
-    /// Removes those of these files, which a catalog is about to list.
+    /// Removes those of these files, which a catalog is about to list, and the names of the live files
+    /// of the one before it.
     pub async fn remove_of(&self, bucket: &dyn Bucket, listed: &[Arc<Entry>]) -> Result<()> {
         let listed = listed.iter().map(|it| &it.object);
-        let stale: Self = listed
+        let mut stale: Self = listed
             .filter(|it| self.files.contains(it))
             .cloned()
             .collect();
+        stale.has_live_list = self.has_live_list;
         stale.remove(bucket, &Self::default()).await
     }
 
@@ -149,7 +152,8 @@ impl FromIterator<ObjectName> for Markers {
 /// The marked files that a plan can do without.
 pub(super) fn set_aside<'a>(standing: &Standing, survey: &'a Survey) -> HashSet<&'a ObjectName> {
     let mut live = survey.last_live.iter().flatten().chain(&survey.committed);
-    if survey.last_live.is_none() || !live.all(|it| survey.is_sound(it)) {
+    let are_all_named = survey.last_live.is_some() && survey.knows_all_commits;
+    if !are_all_named || !live.all(|it| survey.is_sound(it)) {
         return HashSet::new();
     }
     let (mut aside, mut needed) = (HashMap::new(), Vec::new());

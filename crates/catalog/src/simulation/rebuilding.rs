@@ -3,7 +3,7 @@
 //! checked. So they are as if the checkpoints were lost too, and every few steps as if the checkpoint
 //! were an old one, or a file that has been merged were lost or damaged.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -16,8 +16,8 @@ use super::{
     universe::Universe,
 };
 use crate::rebuild::{
-    Checkpoint, Doubt, FOLDERS, InSurvey, LIVE_PATH, Markers, Plan, Recovered, Survey, Upload,
-    files_to_open, files_to_search, ids_of, rebuild,
+    Checkpoint, Doubt, FOLDERS, InSurvey, Plan, Recovered, Survey, Upload, files_to_open,
+    files_to_search, ids_of, rebuild,
 };
 
 /// One step in so many is also checked with more lost than the catalog.
@@ -32,8 +32,6 @@ pub struct Evidence {
     /// Every one that was ever saved.
     history: Vec<Checkpoint>,
     pub ids: IdEvidence,
-    marked: BTreeSet<ObjectName>,
-    last_live: Option<Vec<ObjectName>>,
 }
 
 /// What it must arrive at.
@@ -46,16 +44,6 @@ pub struct Expected<'a> {
 
 /// It was written, or with `None` removed.
 pub fn saw_control_object(universe: &Universe, path: &str, bytes: Option<&Bytes>) {
-    if path == LIVE_PATH {
-        universe.oracle.lock().evidence.last_live = bytes.and_then(|it| Markers::decode_live(it));
-    }
-    if let Some(file) = Markers::file_of(path) {
-        let marked = &mut universe.oracle.lock().evidence.marked;
-        match bytes {
-            Some(_) => marked.insert(file),
-            None => marked.remove(&file),
-        };
-    }
     if FOLDERS.iter().any(|it| path.starts_with(it)) && universe.checks_rebuilds() {
         let mut oracle = universe.oracle.lock();
         let evidence = &mut oracle.evidence;
@@ -186,8 +174,6 @@ impl Evidence {
         let is_there = |it: &&ObjectName| self.uploads.contains_key(it) && harm != Harm::Lost(it);
         let mut survey = Survey {
             present: expected.objects.keys().filter(is_there).cloned().collect(),
-            markers: self.marked.iter().cloned().collect(),
-            last_live: self.last_live.clone(),
             ..Survey::default()
         };
         let is_intact = harm == Harm::None

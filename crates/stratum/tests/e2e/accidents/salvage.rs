@@ -581,9 +581,15 @@ async fn with_a_marked_upload(uploaded: &Export, export: &Export) -> Bed {
     bed
 }
 
-/// How many logs and spans are recovered from `data/` alone.
+async fn data_and_commits(bed: &Bed) -> Objects {
+    let mut store = copy_of(bed, "data/").await;
+    store.extend(copy_of(bed, "commits/").await);
+    store
+}
+
+/// How many logs and spans are recovered from `data/` and `commits/` alone.
 async fn kept_of_the_data_files(bed: &Bed) -> [u64; 2] {
-    let mut bed = holding(&copy_of(bed, "data/").await).await;
+    let mut bed = holding(&data_and_commits(bed).await).await;
     let (code, said) = run(&bed, "recover", &["--keep-all"]).await;
     assert_eq!(code, 3, "{said}");
     bed.cluster.start_stopped().await.unwrap();
@@ -622,10 +628,9 @@ async fn a_request_that_gave_way_to_equal_rows_does_not_count_as_stored() {
     let check = async |body, kept: u64, markers| {
         let uploaded = request(body, "second");
         let bed = with_a_marked_upload(&uploaded, &request("equal", "first")).await;
-        let mut bed = holding(&copy_of(&bed, "data/").await).await;
+        let mut bed = holding(&data_and_commits(&bed).await).await;
         assert_eq!(run(&bed, "recover", &["--keep-all"]).await.0, 3);
-        let marked = copy_of(&bed, "data/unlisted/").await;
-        let marked = without(&marked, &[LIVE_LIST]).len();
+        let marked = copy_of(&bed, "data/unlisted/").await.len();
         assert_eq!(marked, markers, "a file that is kept loses its marker");
         bed.cluster.start_stopped().await.unwrap();
         assert_eq!(bed.count("logs").await, kept);
@@ -647,9 +652,20 @@ async fn an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one(
     let is_upload = |path: &String| path.contains("/1-");
     let mut store = copy_of(&beds[0], "data/").await;
     store.retain(|path, _| is_upload(path) || path == LIVE_LIST);
-    let others = copy_of(&beds[1], "data/").await.into_iter();
+    let others = data_and_commits(&beds[1]).await.into_iter();
     store.extend(others.filter(|(path, _)| !is_upload(path) && path != LIVE_LIST));
     assert_eq!(kept_of_the_data_files(&holding(&store).await).await, [2, 0]);
+}
+
+/// Nothing then shows that no flush is lost, of which the upload would have the last copy.
+#[tokio::test]
+#[should_panic(expected = "the upload is kept beside its retry")]
+async fn known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_and_commits()
+{
+    let bed = with_an_upload_that_outlived_its_retry(&numbered(now(), 0..100)).await;
+    let bed = holding(&copy_of(&bed, "data/").await).await;
+    let [logs, _] = kept_of_the_data_files(&bed).await;
+    assert!(logs != 200, "the upload is kept beside its retry");
 }
 
 /// Each try is stamped with the time of its arrival.
