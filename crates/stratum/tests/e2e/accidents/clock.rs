@@ -144,3 +144,19 @@ async fn now_stays_right_after_a_wrong_clock_outlasted_the_grace() {
     };
     tokio::join!(check(30), check(-30));
 }
+
+#[tokio::test]
+#[should_panic(expected = "a log beyond the retention was taken")]
+async fn known_issue_a_log_that_is_too_old_is_stored_while_the_clock_is_behind() {
+    let bed = Bed::start([node_with_grace("all", "1h")]).await;
+    store_batch(&bed, 0).await;
+    bed.bucket.shift_clock(-40 * DAY_SECONDS).await.unwrap();
+    until_logged(&bed, "the bucket's clock disagrees").await;
+    let old = logs_of("shop", [log(now() - 40 * DAY, "old")]);
+    // The ingester may take a moment to hear of the jump.
+    for _ in 0..50 {
+        let ack = bed.cluster.fleet("ingest").send(&old).await.unwrap();
+        assert!(ack.rejected == 1, "a log beyond the retention was taken");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
