@@ -12,10 +12,14 @@ use datafusion::{
     logical_expr::{self, LogicalPlan, LogicalPlanBuilder},
     sql::{
         planner::IdentNormalizer,
-        sqlparser::ast::{
-            Distinct, Expr, GroupByExpr, Ident, OrderByKind, Query, Select, SelectItem, SetExpr,
-            SetQuantifier, Statement, Value, Visit, VisitMut, Visitor, VisitorMut,
-            visit_expressions,
+        sqlparser::{
+            ast::{
+                Distinct, Expr, GroupByExpr, Ident, OrderByKind, Query, Select, SelectItem,
+                SetExpr, SetQuantifier, Statement, TableFactor, Value, Visit, VisitMut, Visitor,
+                VisitorMut, visit_expressions,
+            },
+            dialect::GenericDialect,
+            parser::Parser,
         },
     },
 };
@@ -93,6 +97,26 @@ impl VisitorMut for Outputs<'_> {
         ControlFlow::Continue(())
     }
 
+    /// An `ORDER BY` after parentheses needs the outputs' own names, which they get back in a `FROM`.
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        let mut first = &mut *query.body;
+        while let SetExpr::SetOperation { left, .. } = first {
+            first = left;
+        }
+        if query.order_by.is_some()
+            && hides_output(first)
+            && let SetExpr::Query(inner) = first
+        {
+            let parser = Parser::new(&GenericDialect).try_with_sql("SELECT * FROM (SELECT 1)");
+            let mut select = (parser.and_then(|mut it| it.parse_select())).expect("it is valid");
+            if let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation {
+                std::mem::swap(subquery, inner);
+            }
+            *first = SetExpr::Select(Box::new(select));
+        }
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         name_subqueries(select);
         name_by_tables(select);
@@ -145,6 +169,18 @@ impl Outputs<'_> {
                 expr: expr.clone(),
             };
         }
+    }
+}
+
+fn hides_output(body: &SetExpr) -> bool {
+    match body {
+        SetExpr::Select(select) => {
+            let mut names = select.projection.iter().filter_map(name_of);
+            names.any(|it| it.ends_with(HIDDEN))
+        }
+        SetExpr::Query(inner) => hides_output(&inner.body),
+        SetExpr::SetOperation { left, .. } => hides_output(left),
+        _ => false,
     }
 }
 

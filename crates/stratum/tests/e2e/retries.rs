@@ -68,7 +68,8 @@ fn blocks(start: u64, ranges: impl IntoIterator<Item = Range<u64>>) -> Export {
 #[tokio::test]
 async fn regrouped_and_cut_retries_are_stored_once_on_any_node() {
     let bed = Bed::start([node("all"), node("all"), node("all")]).await;
-    let start = now();
+    // The piece of three has certain times only if none of them is a multiple of 100 ns.
+    let start = now() / 100 * 100 + 1;
     bed.store(&blocks(start, [0..10, 10..20, 20..30])).await;
     let retries = [
         [20..30, 30..40, 0..10],

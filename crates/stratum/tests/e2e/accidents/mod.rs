@@ -48,7 +48,11 @@ async fn copy_of(bed: &Bed, folder: &str) -> Objects {
         .await
         .unwrap()
     {
-        let bytes = bed.bucket.read(&object.path).await.unwrap();
+        let bytes = match bed.bucket.read(&object.path).await {
+            // A running node has deleted it since the listing.
+            Err(error) if error.to_string().contains("answered 404") => continue,
+            read => read.unwrap(),
+        };
         objects.insert(
             object.path[Store::S3_PREFIX.len()..].to_owned(),
             bytes.into(),
