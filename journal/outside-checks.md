@@ -151,7 +151,7 @@ Seed 55015 doubled 36 batches in the course of four recoveries, with no census b
 | 13 | [A killed Collector read 100 lines again](bugs/N-a-line-that-the-collector-reads-again.md) | **still there** for lines without a date: 100 and 240 were doubled. Not seen with dated ones |
 | 14 | With `catalog/` and `commits/` lost, `--keep-all` [keeps an upload of e3ae1b8 beside its retry](bugs/N-recover-doubles-across-the-upgrade.md), and exits with 3 | gone |
 | 15 | As a flood of connections without a key begins, a new connection [waits 3 s for a place](bugs/N-a-query-waits-for-a-flood.md), which its query's timeout does not count. The answers were right | **still there** |
-| 16 | With both copies of the checkpoints lost, `--keep-all` [keeps an upload that was never committed](bugs/N-an-upload-outlives-its-retry.md) beside the merged file that has its records, and exits with 3. It doubled 88 batches in seed 54015 | **still there**, even with `commits/` intact. A partial fix came later |
+| 16 | With both copies of the checkpoints lost, `--keep-all` [keeps an upload that was never committed](bugs/N-an-upload-outlives-its-retry.md) beside the merged file that has its records, and exits with 3. It doubled 88 batches in seed 54015 | **still there.** A later fix covers it only where `commits/` is intact |
 | 17 | [A log that a program sends to the Collector twice is doubled](bugs/N-a-retry-to-the-collector-is-doubled.md) | **still there** for a single log; gone for a batch of 100 |
 | 18 | [A retry that was cut across the upgrade from e3ae1b8 was doubled](bugs/N-retry-cut-across-the-upgrade.md) | gone |
 | 19 | [`recover` exited with 0 though a file was lost with `commits/`](bugs/N-a-flush-lost-with-the-commits.md) | gone |

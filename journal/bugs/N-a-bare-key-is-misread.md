@@ -57,7 +57,8 @@ A fourth engineer put about 11,000 generated statements to the mends, to 5c287dd
 Of the 6,488 that PostgreSQL answers, none is answered wrongly or newly refused, 120 were wrong at 5c287dd, and 93 were refused and are now right.
 Of the others, 67 are newly refused. Those that were read have an alias with the name of a text input inside arithmetic or the like, as in `SELECT n AS body FROM t ORDER BY body + 1`.
 
-About 100 more by hand showed the refusal under Cost, and one fault that the mends made wider: an `ORDER BY` after a query in parentheses, below.
+About 100 more by hand showed the refusal under Cost, and one fault that the mends made wider: an `ORDER BY` after a query in parentheses took that query's input for its output of the same name.
+That is fixed: such a query is put in a `FROM` before planning, where its outputs get their names back (`sql::scripts::sort_names`).
 
 ## Still open
 These come from how the planner keeps both columns of a key, and were the same at 5c287dd. No fix has been tried.
@@ -70,7 +71,3 @@ These come from how the planner keeps both columns of a key, and were the same a
 | If the join is in parentheses, `SELECT b.k ... ORDER BY k + 0` sorts by the output and not by the key | Put its table's name before it |
 
 For `*`, spelling out the columns before planning should do. That needs each table's exact columns, in order.
-
-Apart from `USING`: in `(SELECT k AS x FROM t ORDER BY x + 0 LIMIT 2) EXCEPT ALL SELECT 7 ORDER BY x`, the last `ORDER BY` sorts by the input `t.x` and not by the output. So it does after `INTERSECT ALL`, or straight after the parentheses. After `UNION ALL` it is refused.
-An output that has the name of an input goes by another while its query is planned, and gets its own back only in a `FROM` or at the end. At 5c287dd that happened only if the input was a column of `logs` or `spans`, or was named elsewhere in the query.
-Write `SELECT * FROM` before the parentheses. Doing so before planning should cure it.
