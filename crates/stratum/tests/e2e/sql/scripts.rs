@@ -213,6 +213,12 @@ async fn known_issue_an_output_hides_the_key_of_a_join_in_parentheses() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_an_output_hides_an_input_that_the_text_does_not_name() {
+    run("sort_unseen_input").await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "Divide by zero")]
 async fn known_issue_case_does_not_guard_a_correlated_subquery() {
     run("guarded_subquery").await;
