@@ -16,7 +16,7 @@ The replay shows this: node 0 read a ledger at 53 and listed no copies. Node 1 w
 No acknowledged record was missing from any answer. No release has the bug.
 
 ## Fix
-When that list is empty, the node lists the copies again from the version before. Without this the test fails with `UnknownVersion`.
+When that list is empty, the node lists the copies again from the version before. Without this the test fails with `UnknownVersion`. With it, seed 454 passes on the build where it failed, and seeds 0 to 999 pass on this one.
 
 ## Cost
 One more listing for each reading by a node without a leader, and only if the ledger's last version has no copy. No request changes while a leader answers.
