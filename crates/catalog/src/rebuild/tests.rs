@@ -307,6 +307,20 @@ fn a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing() {
     assert_eq!(rows_kept(&bucket), "abd");
 }
 
+/// Two merges took the file that has `b`, each with another file, and all three are lost. Neither has
+/// a marker. In the second bucket each also lacks its output for `d`.
+#[test]
+#[should_panic(expected = r#"the shared input's row is kept twice: ["abbc", "abbc"]"#)]
+fn known_issue_two_merges_that_shared_only_some_inputs_double_their_rows() {
+    let complete = ["4:ab 1:a 2:b", "5:bc 2:b 3:c"];
+    let incomplete = ["4:ab 1:a 2:bd", "5:bc 2:bd 3:c"];
+    let rows = [rows_kept(&complete), rows_kept(&incomplete)];
+    assert!(
+        rows == ["abc", "abc"],
+        "the shared input's row is kept twice: {rows:?}"
+    );
+}
+
 /// The marked files were never committed. The tries that were have been merged again and deleted, and
 /// the checkpoints are lost.
 #[test]
