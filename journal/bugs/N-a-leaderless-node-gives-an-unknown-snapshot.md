@@ -22,4 +22,5 @@ When that list is empty, the node lists the copies again from the version before
 One more listing for each reading by a node without a leader, and only if the ledger's last version has no copy. No request changes while a leader answers.
 
 ## Review
-None yet.
+A second engineer read the fix, and ran its test, but not without the fix. Version 0 is refused before the subtraction. The second listing sees the copies that the old filter let through, so a store without copies is read as before.
+A copy that arrives between the two listings can only make the answer stale, or rightly fresh. No fault was found.

@@ -1,7 +1,7 @@
 # N: A name inside a sort key is taken for an output, though an input has that name
 
 - **State:** partly fixed
-- **Test:** `sql::scripts::sort_names`; open: `sql::scripts::known_issue_an_output_hides_an_input_that_the_text_does_not_name`
+- **Test:** `sql::scripts::sort_names`; open: `sql::scripts::known_issue_an_output_hides_an_input_that_the_text_does_not_name`, `sql::scripts::known_issue_an_output_hides_an_input_from_a_sort_key_after_parentheses`
 
 ## How it showed
 In the reviews of [bare keys](N-a-bare-key-is-misread.md). In `SELECT k AS x FROM t ORDER BY x + 0`, the second `x` means the column of `t`, but the rows were sorted by the output.

@@ -41,7 +41,7 @@ With both copies of the checkpoint lost, such an upload is still kept beside its
 - if it has over 16,777,216 rows.
 
 ## Review
-A second engineer found four ways to lose a record, and fixed them. Each has a test that was seen to fail without its fix. These fixes have had no review of their own.
+A second engineer found four ways to lose a record, and fixed them. Each has a test that was seen to fail without its fix.
 - If the live file with an upload's records was lost, an equal record under another key cancelled their last copy. Without `commits/` such a loss cannot be seen, so the markers are then ignored.
 - An upload that gave way to an equal record under another key still gave its ids to the new catalog. Its retry was then acknowledged, and not stored.
 - A marked merge gave way to flushes that began after it, and so had other records.
@@ -49,3 +49,11 @@ A second engineer found four ways to lose a record, and fixed them. Each has a t
 
 The rest was checked by reading only. A leader marks only what began below the commit floor of a durable state that does not list it, so neither a commit in flight nor a deposed leader's old state marks a live file.
 The exception is a leader that wakes after a recovery has listed an upload, and the next sweep removes that marker. Markers are bounded by the 100,000 unknown objects. `stratum verify` does not list the bucket.
+
+A third engineer read those four fixes, and ran real nodes on a folder with a marked upload, its merged retry, and equal lines under two other keys. Then the catalog and the checkpoints were removed.
+`recover --keep-all` kept each record once. With `commits/`, the list of live files, or either live file removed too, it kept the upload whole, and so every record that any file had. A retry after each recovery added nothing.
+
+62a37f9 served, merged, deleted, verified and recovered that store, and left the markers alone. A recovery by this build straight after that kept the upload whole. The markers and the list went once the upload was gone.
+
+By reading: the list is one object that is overwritten, so it does not pile up. A sweep that cannot write it deletes no replaced file, but such a sweep needs to write a checkpoint too, which is larger.
+Its write is not fenced, so a deposed leader that wakes can put back an older list until the next sweep. That would hide a lost file only if all files of the older list were still there, and the checkpoints were lost in that time. It was not tried.

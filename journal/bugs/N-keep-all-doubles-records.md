@@ -24,7 +24,7 @@ A merge must never split equal rows between two outputs.
 ## Still open
 The second kind is [a bug of its own](N-an-upload-outlives-its-retry.md).
 
-Of the first kind, an input of over 16,777,216 rows is kept whole, for the memory that comparing it would take. Nor are rows compared across two merges that are both incomplete, or that shared only some inputs. Neither has been tried.
+Of the first kind, an input of over 16,777,216 rows is kept whole, for the memory that comparing it would take. Nor are rows compared across two merges that are both incomplete, or that shared only some inputs. No fix has been tried for either. The open test has two merges that shared one input, first complete and then both incomplete.
 
 ## Review
 A second engineer saw the first two tests fail with the comparison taken out, and checked that no merge parts equal rows. In this build, 62a37f9 and e3ae1b8, compaction cuts only by time, service and retention class, and never by size.
@@ -32,4 +32,5 @@ Real nodes of all three took 1.6 to 2.5 million rows, in which each line came th
 `no_merge_parts_equal_rows` now holds this, with expiry and retention classes, and fails if merges are cut by size.
 
 One bug was found and fixed. A cut held every decoded row of its file, and only their number was limited, so a merged file of long lines could take tens of gigabytes. It now decodes one row group at a time.
-Its test cuts 300 MB of text within 150 MiB, and fails without that. This change has had no review of its own.
+Its test cuts 300 MB of text within 150 MiB, and fails without that.
+A third engineer read this change, and found no fault: the rows' places among the repeats run on across row groups, also past one that is left out whole. Its tests were not run again for that.

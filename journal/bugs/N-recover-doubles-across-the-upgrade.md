@@ -35,4 +35,5 @@ So two such files with equal rows may be two tries of one request, or two reques
 A second engineer reran the first case with real nodes of both releases: 100 rows before the recovery, and 100 after.
 
 Another saw the first and the last test fail without the old ids in flushed files (200 rows for 100), and found a way to lose a record. e3ae1b8 gave one id to equal spans, or equal pairs of logs, in one block, and stored them all.
-A newer file that held one of them cancelled them all. Each row now cancels one. The last test has these cases, and fails without that. This change has had no review of its own.
+A newer file that held one of them cancelled them all. Each row now cancels one. The last test has these cases, and fails without that.
+A third engineer read this change, and found no fault. Equal records of one request get different places under their id, in the same way when rows are added and when they are looked up, so it cancels no more rows than the other file has.

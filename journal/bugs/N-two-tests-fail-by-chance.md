@@ -16,3 +16,11 @@ Both tests were wrong, and not the server. The first starts its times just after
 
 ## Cost
 None.
+
+## Review
+A second engineer checked both changes by reading, and did not make the old tests fail.
+
+The tests' `now()` is odd, so the piece `10..13` has a multiple of 100 ns just when it ends in 89: one time in fifty. [The guarantees](../../docs/guarantees.md) then call for the partial success.
+The new start ends in 01, so none of the 60 times is such a multiple, and `now()` keeps them over a microsecond from a whole millisecond. Every retry must still get a plain 200, and the counts are the same.
+
+`copy_of` skips only a 404 for an object that it has just listed, and gives what a listing a moment later would have. Any other error still fails. A test that compares two copies still sees an object that is gone.

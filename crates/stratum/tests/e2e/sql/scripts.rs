@@ -219,6 +219,18 @@ async fn known_issue_an_output_hides_an_input_that_the_text_does_not_name() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_an_output_hides_an_input_from_a_sort_key_after_parentheses() {
+    run("sort_after_parentheses").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "No field named")]
+async fn known_issue_a_sorted_union_of_a_union_in_parentheses_may_not_be_planned() {
+    run("sort_nested_union").await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "Divide by zero")]
 async fn known_issue_case_does_not_guard_a_correlated_subquery() {
     run("guarded_subquery").await;
