@@ -62,7 +62,7 @@ That is fixed: such a query is put in a `FROM` before planning, where its output
 
 Another engineer put 1,209 statements with an `ORDER BY` after parentheses to that fix, to 62a37f9 and to PostgreSQL, which answers 867. Of those, 851 agree, of which 62a37f9 had 137 wrong and refused 139.
 Eleven are in the wrong order, and ten of them were at 62a37f9 too. The six that were read have an expression as a key after a lone `SELECT` in parentheses, which is [still open](N-a-sort-key-takes-an-output-for-an-input.md).
-Five are refused. Three of those 62a37f9 answered: they have a `UNION` within a `UNION`, and are [open too](N-rare-statements-fail-unnamed.md). An alias for the subquery that the fix makes should cure them, as it does when written by hand.
+Five are refused. Three of those 62a37f9 answered: they have a `UNION` within a `UNION`, and the fix had broken them. As that engineer proposed, the subquery that it makes now has an alias, and `sort_names` has the case.
 
 ## Still open
 These come from how the planner keeps both columns of a key, and were the same at 5c287dd. No fix has been tried.

@@ -1,7 +1,7 @@
 # N: A few valid statements fail in DataFusion's words
 
 - **State:** partly fixed
-- **Test:** `sql::scripts::outer_items`, `sql::scripts::rollup_keys`, `sql::scripts::joins`, `sql::scripts::keys`; open: `sql::scripts::known_issue_a_key_of_rollup_cannot_start_with_a_parenthesis`, `sql::scripts::known_issue_a_subquery_does_not_find_a_bare_key_of_using`, `sql::scripts::known_issue_case_does_not_guard_a_correlated_subquery`, `sql::scripts::known_issue_an_aggregate_ordered_by_an_attribute_may_not_be_planned`, `sql::scripts::known_issue_a_sorted_union_of_a_union_in_parentheses_may_not_be_planned`
+- **Test:** `sql::scripts::outer_items`, `sql::scripts::rollup_keys`, `sql::scripts::joins`, `sql::scripts::keys`; open: `sql::scripts::known_issue_a_key_of_rollup_cannot_start_with_a_parenthesis`, `sql::scripts::known_issue_a_subquery_does_not_find_a_bare_key_of_using`, `sql::scripts::known_issue_case_does_not_guard_a_correlated_subquery`, `sql::scripts::known_issue_an_aggregate_ordered_by_an_attribute_may_not_be_planned`
 
 ## How it showed
 Of 50,200 random queries, 7 got a 400 that does not name the construct. Statements written by hand found more.
@@ -23,14 +23,13 @@ A join whose keys are replaced becomes one with `ON`. A [bare key](N-a-bare-key-
 None.
 
 ## Still open
-Each is a 400. Only the last has come up among the usual random queries. No fix has been tried for what remains.
+Each is a 400. Only the last has come up in a random query. No fix has been tried for what remains.
 
 | | instead |
 |---|---|
 | A key of `ROLLUP` or `CUBE` that starts with a parenthesis and goes on after it, as `(a + 1) * 2` does, is a syntax error. The parser takes it for a list of keys | Put the whole key in parentheses |
 | A subquery does not find the bare key of a `RIGHT`, `FULL` or `NATURAL` join, of one in parentheses, or of a `LEFT` join that is not the first. A bare key is a duplicate beside `a.k` in the outputs of an inner join, and is not matched within an expression that both `SELECT DISTINCT` and `ORDER BY` have | Put its table's name before it |
 | A correlated subquery is worked out for the rows that `CASE` keeps from it too, so it may divide by zero | Divide by `nullif(k, 0)` |
-| A sorted `UNION` starts with another in parentheses, whose queries have a `LIMIT` and each sort by an expression of a different input that an output is named after. It fails with `No field named "x (output)"`. 62a37f9 answered it: this came with the [sorting after parentheses](N-a-bare-key-is-misread.md) | Give the outputs names that no input has, or write `SELECT * FROM (...) AS q` |
 | Seeds 12045430 (at e3ae1b8 too), 15030212 and 15030252: a grouped `string_agg` near an outer join, ordered by a `CASE` that tests an attribute or an interval. DataFusion's last check finds that the sort's key is not the aggregate's, though they print alike | Work the key out in a subquery |
 
 For the last, a projection of the keys below the aggregate, among the `cautious_rules`, should do.

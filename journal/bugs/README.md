@@ -116,6 +116,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-slow-bucket-moves-the-lead.md) | A bucket that takes a second for everyone makes the leader resign | fixed | `simulation::sickness::reads_that_take_about_as_long_as_their_timeout_move_no_lead` |
 | [N](N-a-slowed-leader-keeps-lapsing.md) | A leader whose bucket suddenly slows down keeps lapsing | fixed | `simulation::sickness::a_leader_whose_bucket_slows_down_at_once_does_not_keep_lapsing` |
 | [N](N-a-sort-by-time-of-day-is-left-out.md) | A sort by the time of day is left out | fixed | `sql::scripts::functions` |
+| [N](N-a-sort-key-takes-an-output-for-an-input.md) | A name inside a sort key is taken for an output, though an input has that name | partly fixed | `sql::scripts::known_issue_an_output_hides_an_input_that_the_text_does_not_name` |
 | [N](N-a-stalled-catalog-blames-the-quota.md) | Writes are refused for the bucket's quota when only the catalog has stalled | fixed | `simulation::sickness::a_catalog_that_fails_by_itself_is_not_blamed_on_the_quota` |
 | [N](N-a-stalled-export-is-refused-late.md) | An export whose body stalls is refused after 70 s, not 60 | fixed | `tests::an_export_that_stalls_or_trickles_is_refused_after_a_minute` |
 | [N](N-a-subquery-is-drawn-twice.md) | `NOT IN`, `coalesce` and others work a varying value out twice | fixed | `sql::scripts::samples` |
@@ -140,7 +141,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-floats-and-lists-as-keys.md) | Equal floats are different keys, and lists sort wrongly | fixed | `sql::scripts::keys` |
 | [N](N-functions-at-the-edges.md) | Functions and casts differ from PostgreSQL on edge values | fixed | `sql::scripts::functions` |
 | [N](N-ids-are-lost-with-the-checkpoints.md) | After a recovery without checkpoints, retries of merged records are doubled | fixed | `without_faults_ids_are_archived_before_their_files_are_deleted` |
-| [N](N-keep-all-doubles-records.md) | `recover --keep-all` keeps some records twice | partly fixed | `accidents::salvage::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has` |
+| [N](N-keep-all-doubles-records.md) | `recover --keep-all` keeps some records twice | partly fixed | `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows` |
 | [N](N-large-queries-are-refused.md) | Large queries are refused where they could wait, and get 200 or 400 by chance | fixed | `tests::reruns` |
 | [N](N-random-uids-without-a-time.md) | Logs with random uids and no stated time slow writes down as they accumulate | partly fixed | `known_issue_random_uids_cost_more_reads_once_their_filters_outgrow_the_cache` |
 | [N](N-rare-statements-fail-unnamed.md) | A few valid statements fail in DataFusion's words | partly fixed | `sql::scripts::known_issue_a_key_of_rollup_cannot_start_with_a_parenthesis` |

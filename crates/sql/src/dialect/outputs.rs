@@ -107,7 +107,7 @@ impl VisitorMut for Outputs<'_> {
             && hides_output(first)
             && let SetExpr::Query(inner) = first
         {
-            let parser = Parser::new(&GenericDialect).try_with_sql("SELECT * FROM (SELECT 1)");
+            let parser = Parser::new(&GenericDialect).try_with_sql("SELECT * FROM (SELECT 1) AS q");
             let mut select = (parser.and_then(|mut it| it.parse_select())).expect("it is valid");
             if let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation {
                 std::mem::swap(subquery, inner);

@@ -225,12 +225,6 @@ async fn known_issue_an_output_hides_an_input_from_a_sort_key_after_parentheses(
 }
 
 #[tokio::test]
-#[should_panic(expected = "No field named")]
-async fn known_issue_a_sorted_union_of_a_union_in_parentheses_may_not_be_planned() {
-    run("sort_nested_union").await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "Divide by zero")]
 async fn known_issue_case_does_not_guard_a_correlated_subquery() {
     run("guarded_subquery").await;
