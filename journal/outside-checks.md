@@ -80,6 +80,7 @@ The first seven use the recorder, at 4,000 records a second but for `usual`. The
 | frozen, stamps | Queries, and logs without a time, that wait in the sockets of a frozen node |
 | upgraded, orphans | Recoveries beside an upload that was never committed, of an older build or of this one |
 | too old | A log beyond the retention, while the bucket's clock is behind |
+| raised, flight | A retention raised while an ingester is paused; a Flight SQL statement that waits in two of its calls |
 | deadlines, takeovers, moved | Timeouts under a flood of connections; how long acks stop when the leader fails; a running node pointed at a copy, and refused writes |
 
 ## Runs on 62a37f9
@@ -106,37 +107,42 @@ No seed was run twice. Other work kept the load average at 230 to 530 for most o
 Two controls on e3ae1b8, 52200 (recover) and 52201 (leader), lost and doubled records and gave wrong answers. Both were also vacuous in part. With lines planted (seed 52190), 14 of the scripts' 15 comparisons failed as they must. The planting was then widened for the other.
 
 ## Runs after the fixes
-The load average was 150 to 280 for be38df1, and 40 to 170 for the others. A run's seed is its column's plus its row's. "Held" means that nothing broke but, in the recorder's runs, the two known doublings. Sizes are records acknowledged.
+The load average was 150 to 280 for be38df1, 40 to 170 for the next two, and 7 to 80 for ab81014, the last build checked. A run's seed is its column's plus its row's. "Held" means that nothing broke but, in the recorder's runs, the two known doublings. Sizes are records acknowledged.
 
-| set | seed | be38df1, 53000 | 5c287dd, 54000 | 1ef0c25, 55000 |
-| --- | --: | --- | --- | --- |
-| recover | 0 | cut off | 1.4M: held, but vacuous: no summary merged | 1.1M: held |
-| leader | 1 | 0.9M: held, but vacuous: the pause in acks was not judged | 0.9M: held | 0.9M: held |
-| hostile | 2 | 0.8M: **15** | 0.8M: held | 0.8M: held |
-| upgrade | 3 | cut off | 0.5M: held, but vacuous: no summary merged | 0.6M: held |
-| rolling | 4 | cut off | 0.5M: held | 0.6M: held |
-| collector, gRPC | 5 | **13**, **17** | **17** | **13**, **17** |
-| collector, HTTP | 6 | **17** | **17** | **13**, **17** |
-| files, runbook, folder, doors, frozen | 7 to 11 | held | held | held |
-| upgraded | 12 | **14** | **14** | held |
-| names | 13 | held | held | held |
-| usual | 14 | not run | 10.8M: held | 14.1M: held |
-| mixed | 15 | not run | 1.5M: **16** | 1.2M: **16**, **23** |
-| dated | 16 | **17** (seed 53050) | **17** | **17** |
-| deadlines | 17 | not run | **15** (seed 54217) | **15** |
-| takeovers, moved | 18, 19 | not run | held | held |
-| stamps | 20 | not run | **22** | held |
-| orphans | 21 | not run | Failed in its set-up. Mended, seed 54121: **16** | **16** |
-| too old | 22 | not run | not run | **23** |
+| set | seed | be38df1, 53000 | 5c287dd, 54000 | 1ef0c25, 55000 | ab81014, 56000 |
+| --- | --: | --- | --- | --- | --- |
+| recover | 0 | cut off | 1.4M: held, but vacuous: no summary merged | 1.1M: held | 1.2M: **26** |
+| leader | 1 | 0.9M: held, but vacuous: the pause in acks was not judged | 0.9M: held | 0.9M: held | 0.9M: held |
+| hostile | 2 | 0.8M: **15** | 0.8M: held | 0.8M: held | 0.8M: held |
+| upgrade | 3 | cut off | 0.5M: held, but vacuous: no summary merged | 0.6M: held | 0.4M: **26**; vacuous: no summary merged |
+| rolling | 4 | cut off | 0.5M: held | 0.6M: held | 0.5M: held |
+| collector, gRPC | 5 | **13**, **17** | **17** | **13**, **17** | **17** |
+| collector, HTTP | 6 | **17** | **17** | **13**, **17** | **17** |
+| files, runbook, folder, doors, frozen | 7 to 11 | held | held | held | held |
+| upgraded | 12 | **14** | **14** | held | held |
+| names | 13 | held | held | held | held |
+| usual | 14 | not run | 10.8M: held | 14.1M: held | 20.9M: **24**, **25** |
+| mixed | 15 | not run | 1.5M: **16** | 1.2M: **16**, **23** | 1.0M: ended early by **26**; two batches doubled. Seed 56415: had not ended when this was written |
+| dated | 16 | **17** (seed 53050) | **17** | **17** | **17** |
+| deadlines | 17 | not run | **15** (seed 54217) | **15** | **15** |
+| takeovers, moved | 18, 19 | not run | held | held | held |
+| stamps | 20 | not run | **22** | held | held |
+| orphans | 21 | not run | Failed in its set-up. Mended, seed 54121: **16** | **16** | **16**, only with `commits/` lost too |
+| too old | 22 | not run | not run | **23** | **23** |
+| raised, flight | 23, 24 | not run | not run | not run | Both scripts failed by a mistake of their own. Mended, seeds 56223 and 56224: **24**, **25** |
 
 The runs that were cut off ended in a restart of the machine, before they were judged, and show nothing. The small cases of findings 3 and 6 to 11 were also run by themselves on be38df1, and held.
 `deadlines` first had a timeout of 2 s (seeds 54017 and 54117), with which its delay of 3 s passed within the judge's 2 s of slack. It now has one of 0.9 s.
 Seed 55015 doubled 36 batches in the course of four recoveries, with no census between them. One was that of finding 16, but it is not proved that this one did it.
 
+On ab81014 no acknowledged record was found lost. Seed 56015 was judged as far as it got, without the last census. Two batches that concurrent requests had shared were there once, and after five recoveries twice.
+That is probably finding 16: the recovery without checkpoints had `commits/`, but began as the one before it ended, which removes the list of live files that the markers need. It is not proved.
+As controls on 62a37f9, `raised` and `flight` showed 24 and 25 too (seeds 56323 and 56324; 56123 and 56124 failed by the scripts' mistake).
+
 ## Findings since 62a37f9
 17 to 22 were known before a run met them. Each file says what is still open.
 
-| | what happened | on 1ef0c25 |
+| | what happened | on ab81014 |
 | --: | --- | --- |
 | 3 | [A stalled export was refused after 70 s, not 60](bugs/N-a-stalled-export-is-refused-late.md) | gone |
 | 4 | [The API's description needed no key](bugs/N-the-description-needs-no-key.md) | gone |
@@ -148,10 +154,10 @@ Seed 55015 doubled 36 batches in the course of four recoveries, with no census b
 | 10 | [After `--keep-all` without checkpoints, retries were doubled](bugs/N-ids-are-lost-with-the-checkpoints.md) | gone |
 | 11 | A suspended leader whose wall clock was set back [gave an old snapshot as fresh](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) | gone |
 | 12 | [A leader that woke from a long freeze](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) called a file missing that its successor had rightly deleted | not seen |
-| 13 | [A killed Collector read 100 lines again](bugs/N-a-line-that-the-collector-reads-again.md) | **still there** for lines without a date: 100 and 240 were doubled. Not seen with dated ones |
+| 13 | [A killed Collector read 100 lines again](bugs/N-a-line-that-the-collector-reads-again.md) | not seen, but **still open** for lines without a date: on 1ef0c25, 100 and 240 were doubled |
 | 14 | With `catalog/` and `commits/` lost, `--keep-all` [keeps an upload of e3ae1b8 beside its retry](bugs/N-recover-doubles-across-the-upgrade.md), and exits with 3 | gone |
 | 15 | As a flood of connections without a key begins, a new connection [waits 3 s for a place](bugs/N-a-query-waits-for-a-flood.md), which its query's timeout does not count. The answers were right | **still there** |
-| 16 | With both copies of the checkpoints lost, `--keep-all` [keeps an upload that was never committed](bugs/N-an-upload-outlives-its-retry.md) beside the merged file that has its records, and exits with 3. It doubled 88 batches in seed 54015 | **still there.** A later fix covers it only where `commits/` is intact |
+| 16 | With both copies of the checkpoints lost, `--keep-all` [keeps an upload that was never committed](bugs/N-an-upload-outlives-its-retry.md) beside the merged file that has its records, and exits with 3. It doubled 88 batches in seed 54015 | **still there** if `commits/` is lost too. Gone from the small case with it intact, but see seed 56015 |
 | 17 | [A log that a program sends to the Collector twice is doubled](bugs/N-a-retry-to-the-collector-is-doubled.md) | **still there** for a single log; gone for a batch of 100 |
 | 18 | [A retry that was cut across the upgrade from e3ae1b8 was doubled](bugs/N-retry-cut-across-the-upgrade.md) | gone |
 | 19 | [`recover` exited with 0 though a file was lost with `commits/`](bugs/N-a-flush-lost-with-the-commits.md) | gone |
@@ -159,8 +165,11 @@ Seed 55015 doubled 36 batches in the course of four recoveries, with no census b
 | 21 | [A frozen leader gave an old snapshot as fresh](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) | gone |
 | 22 | [A frozen node stamped a log 42 s early](bugs/N-a-frozen-node-stamps-logs-early.md) | gone |
 | 23 | While the bucket's clock was 40 days behind, a log of 40 days ago was stored and shown, though the retention was 30. It was hidden once the clock was right, and no other record was harmed | **still there** |
+| 24 | An ingester was paused while the retention was raised from 2 days to 30. As it woke, 28 s later, it counted 17 logs of 5 days ago as too old, in a 200. Clients do not send those again; here another try had stored them | **found on it** |
+| 25 | Seven Flight SQL statements ended after 14 to 17 s, with a limit of 12, under a crowd and a throttled bucket. In the small case, with a limit of 5 s, preparing waited 4 s for the leader and reading then had 5 s of its own. No answer was wrong | **found on it** |
+| 26 | The fix of 16 keeps its markers under `data/`, where these checks take every object for a data file. A recovery's removal of markers was judged a deletion of data, and the fault that spoils data files stopped the recorder. No data file was deleted | **new in it**; the checks' assumption, and no broken promise |
 
-The slow traces and the late Flight SQL query on 62a37f9 came at load averages of 240 and more. They have not come again, and are not explained.
+The slow traces on 62a37f9 came at load averages of 240 and more. They have not come again, and are not explained. Its late Flight SQL query was probably finding 25.
 
 ## Changes to the judge
 In seed 31004 a block of six logs was sent twice. Its times were too coarse to prove a retry, so the second reply rightly counted all six as rejected for equalling stored records. The judge allowed five: never the log
@@ -172,16 +181,23 @@ would accept a rejection where a plain 200 is due.
 
 **Doubles after `recover --keep-all`** were at first put down to a documented gap. That excuse was narrowed to retries that came before the recovery, and then, at a reviewer's request, to recoveries that exit with 3.
 A planted double showed that it still covered any later one, so it was removed. Seed 54000 was judged both ways, with the same result. The judge found all 42 planted violations before (seed 52101) and after (54001).
+A second engineer read that removal, and found that it only makes the judge stricter.
+
+**The markers under `data/unlisted/`** are left out, from seed 56415 on, where the recorder picks data files to spoil and where it checks that a recovery deletes none. A Parquet file there would still count. This change has had no review.
+The earlier runs stand as they were judged. That check names the first five deleted objects, and data files sort before markers, so they hid none. The unchanged recorder of `usual` can stop in the same way, but did not in seed 56014.
 
 In seed 52115 the recorder itself waited for all nodes to be ready while another fault had paused one. It now waits before the next fault may strike. The set `usual` has none of these changes.
 
 ## The bugs' own cases
 Each of 99 scripts from an outside review shows one bug on e3ae1b8. On a398b6d 97 held, and two did not start for want of a program. On 85d7cb6 all 99 held, unchanged, in one run.
 
+On ab81014 the eight that list `data/` were run here. Seven held, one of them only when started from the checkout, as it asks. `recover-without-checkpoints-doubles-records` **no longer gets through its set-up**, which waits for exactly two objects
+under `data/` (finding 26). It held on 5c287dd, and a copy that counts only Parquet files held on ab81014.
+
 The project's own checker was run on 85d7cb6 for overload alone, and [failed on all five seeds](bugs/N-acks-fall-under-overload.md).
 
 ## What the runs do not show
-- **The commits after 1ef0c25.** They change recovery, the collector's sweep, the check of the time, the look for the last commit, the tail and SQL. Two seeds were [rerun with the fix of finding 16](bugs/N-an-upload-outlives-its-retry.md) by its author.
+- **The commits after ab81014.** Up to 21305df they change one line of the SQL dialect, and otherwise tests and documents.
 - Scale or age: they last minutes, with lifetimes cut to seconds and at most 16 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
 - A rare race. Most sets ran once on each build, and one run can miss a bug: seed 52500 missed finding 10, and the set `recover` missed finding 16.
 - Times on a quiet machine, or throughput under overload. A time limit is judged with 1 or 2 s of slack, and the recorder judges most only when a fault strikes alone.
