@@ -115,7 +115,7 @@ Each bug's file has the rest.
 | A page can be shorter than its `limit`. A cursor from e3ae1b8 may be refused. A query that could never fit is a 400 | M02, M08, W04 |
 | SQL has PostgreSQL's zones, casts, names of columns and regular expressions. A few rare forms are refused by name | W03, W07, W09 |
 | `stratum recover` refuses where it is in doubt, unless given `--keep-all` | L03, L07 |
-| Uploads that were never committed get a marker under `data/unlisted/`, and replaced files are deleted only after a listing of the bucket. While there are markers, each sweep also writes the names of the live files | [N](bugs/N-an-upload-outlives-its-retry.md) |
+| Uploads that were never committed get a marker under `unlisted/`, and replaced files are deleted only after a listing of the bucket. While there are markers, each sweep also writes the names of the live files | [N](bugs/N-an-upload-outlives-its-retry.md) |
 | `stratum ingest` gives each line a uid, and does not recognise files that e3ae1b8 loaded | E03 |
 | A leader whose lease has lapsed does nothing until it has read it again. Of two nodes that cannot reach each other, one takes no writes | L08, U10 |
 | **Since 62a37f9** | |

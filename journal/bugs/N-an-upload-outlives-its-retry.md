@@ -15,17 +15,19 @@ An upload that was never committed waits out the grace, a day. The flush that ha
 Only a checkpoint then said that the upload was not live. Comparing rows is not enough: a live file may have rows that equal older ones by right, as those of equal requests with different keys do.
 
 ## Fix
-The collector now lists the bucket before it deletes, and not after. Each data file that the catalog does not list, and that can no longer be committed, gets a marker under `data/unlisted/`. If that fails, no replaced file is deleted.
+The collector now lists the bucket before it deletes, and not after. Each data file that the catalog does not list, and that can no longer be committed, gets a marker under `unlisted/`. If that fails, no replaced file is deleted.
 The upload began before its twin was replaced, so the commit floor that frees the twin has passed it too: it is marked first.
 
 A recovery that has to keep merged files plans without the marked ones. Then it keeps those rows of each that no kept file has an equal row for (`rebuild/unlisted.rs`). This covers merges that were never committed too.
 It never drops a marked file unseen, which may be the last copy of some rows. A file without a marker is never cut in this way, so no live file is.
 
-An equal row proves a repeat only while no live file is lost. So while there are markers, each sweep first writes the names of the live data files to `data/unlisted/live`. `commits/` names the newer ones. Unless both are there, and all that they name is sound, the markers are ignored.
+An equal row proves a repeat only while no live file is lost. So while there are markers, each sweep first writes the names of the live data files to `unlisted/live`. `commits/` names the newer ones. Unless both are there, and all that they name is sound, the markers are ignored.
 A request that has lost a row in this way does not count as stored by its upload, so its retry is judged by `ids/` alone. A recovery removes the markers of the files that it lists, and the old list of live files.
 
 The first test finds 40 spans for 20, or 200 logs for 100, without the fix. Seed 54015 was run again, and doubled nothing, with a first version that heeded the markers whatever else was lost.
 That version could lose records (see the review). The seed loses `commits/` too, so the fix as it stands does not cover it, and it has not been run again.
+
+The markers were at first under `data/`, where they misled whatever takes each object there for a data file.
 
 ## Cost
 The store has a new folder, which earlier builds ignore. Each sweep has one more listing, and each such upload a PUT and a DELETE. Replaced files are deleted only after the sweep's listing, and not while listings fail.
@@ -36,8 +38,9 @@ While there are markers, each sweep has one more PUT, of about 50 bytes for each
 With both copies of the checkpoint lost, such an upload is still kept beside its retry:
 - if `commits/` is lost too, as in seed 54015. The retry may then have come after the last sweep, in a flush that is lost and that nothing names. The upload would have its last copy, and an equal row elsewhere be another record;
 - if the retry's rows differ from it: logs that state no time and were stamped on arrival, or records that a Collector changed between tries. The ids that would match them are gone with the flush, or are under `ids/`, where nothing ties them to a file that is still there;
-- if it has no marker: no leader of this build has swept since it arrived, or `data/unlisted/` is lost too. Then the data files are the same as if it were live;
+- if it has no marker: no leader of this build has swept since it arrived, or `unlisted/` is lost too. Then the data files are the same as if it were live;
 - if a file that was live at the last sweep is lost or damaged too, since an equal row may then be another record;
+- if no leader has swept since an earlier recovery, which removes `unlisted/live`. That is the likely cause of two doubled batches in seed 56015;
 - if it has over 16,777,216 rows.
 
 ## Review

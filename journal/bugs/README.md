@@ -138,6 +138,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-equal-openings-of-a-file.md) | `stratum ingest` stores once the lines with which two generations of a file begin alike | partly fixed | `cli::files::known_issue_a_file_that_is_overwritten_with_equal_bytes_is_taken_for_a_copy` |
 | [N](N-equal-outer-rows-share-a-subquery.md) | Equal outer rows share one result of a correlated subquery | fixed | `sql::scripts::correlated` |
 | [N](N-equal-scalar-subqueries.md) | Scalar subqueries that differ only in their filters give one value | fixed | `sql::scripts::subqueries` |
+| [N](N-flight-has-a-deadline-for-each-call.md) | A statement over Flight SQL can outlast the limit on a query's time | open | see its file |
 | [N](N-floats-and-lists-as-keys.md) | Equal floats are different keys, and lists sort wrongly | fixed | `sql::scripts::keys` |
 | [N](N-functions-at-the-edges.md) | Functions and casts differ from PostgreSQL on edge values | fixed | `sql::scripts::functions` |
 | [N](N-ids-are-lost-with-the-checkpoints.md) | After a recovery without checkpoints, retries of merged records are doubled | fixed | `without_faults_ids_are_archived_before_their_files_are_deleted` |
@@ -152,6 +153,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-recover-keeps-a-refused-upload.md) | A recovery doubles a log without an identity whose first try was uploaded and refused | open | `rebuild::tests::known_issue_a_refused_try_without_an_identity_is_kept_beside_its_retry` |
 | [N](N-recovered-log-expires-early.md) | A recovered log without a time may expire early | fixed | `rebuild::tests::of_two_tries_the_one_that_was_committed_is_kept` |
 | [N](N-refused-commits-on-a-very-slow-bucket.md) | On a very slow bucket, repeated batches hold up a new file for over 12 s | open | `simulation::sickness::known_issue_refused_commits_hold_up_a_new_file_on_a_very_slow_bucket` |
+| [N](N-rejected-by-an-old-retention.md) | An ingester that was paused rejects records by a retention that has since been raised | open | `retention::known_issue_an_ingester_that_was_paused_rejects_by_the_old_retention` |
 | [N](N-retention-exits-with-1.md) | `stratum retention` exits with 1 whatever went wrong | fixed | `cli::a_key_is_taken_from_its_flag_or_the_environment` |
 | [N](N-retry-cut-across-the-upgrade.md) | A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled | fixed | `a_retry_that_is_regrouped_across_the_upgrade_from_e3ae1b8_is_stored_once` |
 | [N](N-right-answers-became-refusals.md) | SQL that e3ae1b8 answered rightly was refused | partly fixed | `sql::scripts::known_issue_a_draw_within_two_correlated_subqueries_is_refused` |

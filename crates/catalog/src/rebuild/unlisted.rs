@@ -30,9 +30,9 @@ use crate::{
     world::{Bucket, Condition},
 };
 
-const FOLDER: &str = "data/unlisted";
+const FOLDER: &str = "unlisted";
 /// The data files that were live at the last sweep, one to a line, and then a checksum.
-pub const LIVE_PATH: &str = "data/unlisted/live";
+pub const LIVE_PATH: &str = "unlisted/live";
 /// For an operator. Only a marker's name is ever read.
 const TEXT: &[u8] = b"The catalog does not list the data file of this name.\n";
 const REQUESTS_AT_ONCE_MAX: usize = 16;

@@ -24,7 +24,7 @@ use crate::{
     world::{Bucket, Condition, Ledger, Permit, Tag},
 };
 
-const CONTROL_FOLDERS: [&str; 8] = [
+const CONTROL_FOLDERS: [&str; 9] = [
     "catalog",
     "checkpoints",
     "cluster",
@@ -32,6 +32,7 @@ const CONTROL_FOLDERS: [&str; 8] = [
     "ids",
     "id-copies",
     "spare",
+    "unlisted",
     "watermark",
 ];
 /// The control objects of a folder that are written again and again.

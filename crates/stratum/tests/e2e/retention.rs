@@ -162,3 +162,25 @@ async fn rejected(bed: &Bed, time: u64) -> u64 {
         .unwrap()
         .rejected
 }
+
+#[tokio::test]
+#[should_panic(expected = "rejected by the old retention")]
+async fn known_issue_an_ingester_that_was_paused_rejects_by_the_old_retention() {
+    let nodes = [node("catalog,query"), node("ingest")];
+    let bed = Bed::start(nodes.map(|it| it.flag("retention", "2d"))).await;
+    let (leader, ingester) = (&bed.cluster.nodes[0], &bed.cluster.nodes[1]);
+    bed.store(&logs_of("shop", [log(now(), "new")])).await;
+    ingester.pause();
+    // Until the leader has answered the calls that are under way.
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    let output = leader.command("retention").arg("30d").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    leader.pause();
+    ingester.resume();
+
+    let within_the_retention = logs_of("shop", [log(now() - 5 * DAY, "old")]);
+    let reply = bed.client(1).send(&within_the_retention).await;
+    leader.resume();
+    let is_rejected = reply.is_ok_and(|ack| ack.rejected > 0);
+    assert!(!is_rejected, "it was rejected by the old retention");
+}

@@ -496,8 +496,6 @@ impl Strike<'_> {
                 &["index", "rollup", "summary"]
             })
             .await?;
-        // Not the markers under `data/unlisted/`.
-        objects.retain(|object| object.location.extension().is_some());
         // The bucket does not say which are live, but one that has outlasted the collection delay
         // most likely is.
         let settled = chrono::Utc::now() - self.rig.args.collection_delay() * 2;

@@ -124,8 +124,8 @@ async fn an_unknown_object_waits_out_the_grace_from_when_it_is_found_whoever_lea
     bed.put(UNKNOWN, b"rows".into()).await;
     let put = Instant::now();
     until_logged(&bed, &format!("the catalog does not know object={UNKNOWN}")).await;
-    let marker = "data/unlisted/00/default/1-0000000000000000";
-    assert!(data_files(&bed).await.iter().any(|it| it.ends_with(marker)));
+    let marker = "unlisted/00/default/1-0000000000000000";
+    assert!(super::copy_of(&bed, "unlisted/").await.contains_key(marker));
     bed.cluster.kill_all();
     bed.cluster.start_stopped().await.unwrap();
 
@@ -137,7 +137,7 @@ async fn an_unknown_object_waits_out_the_grace_from_when_it_is_found_whoever_lea
         &format!("deleting an unknown object object={UNKNOWN}"),
     )
     .await;
-    let is_marked = async || data_files(&bed).await.iter().any(|it| it.ends_with(marker));
+    let is_marked = async || super::copy_of(&bed, "unlisted/").await.contains_key(marker);
     eventually("its marker is deleted", is_marked, |it| !it).await;
     assert_eq!(bed.rows(CENSUS).await, census_of(10));
 }

@@ -23,7 +23,7 @@ use crate::records::{
 };
 
 const UNMERGING: &str = "ingest,query,catalog";
-const LIVE_LIST: &str = "data/unlisted/live";
+const LIVE_LIST: &str = "unlisted/live";
 const COMMITS_LOST: &str = "commits/ is gone, damaged or old";
 
 /// The exit code of a command, and what it said.
@@ -581,13 +581,19 @@ async fn with_a_marked_upload(uploaded: &Export, export: &Export) -> Bed {
     bed
 }
 
-async fn data_and_commits(bed: &Bed) -> Objects {
+async fn data_and_markers(bed: &Bed) -> Objects {
     let mut store = copy_of(bed, "data/").await;
+    store.extend(copy_of(bed, "unlisted/").await);
+    store
+}
+
+async fn data_and_commits(bed: &Bed) -> Objects {
+    let mut store = data_and_markers(bed).await;
     store.extend(copy_of(bed, "commits/").await);
     store
 }
 
-/// How many logs and spans are recovered from `data/` and `commits/` alone.
+/// How many logs and spans are recovered from `data/`, its markers and `commits/` alone.
 async fn kept_of_the_data_files(bed: &Bed) -> [u64; 2] {
     let mut bed = holding(&data_and_commits(bed).await).await;
     let (code, said) = run(&bed, "recover", &["--keep-all"]).await;
@@ -630,7 +636,7 @@ async fn a_request_that_gave_way_to_equal_rows_does_not_count_as_stored() {
         let bed = with_a_marked_upload(&uploaded, &request("equal", "first")).await;
         let mut bed = holding(&data_and_commits(&bed).await).await;
         assert_eq!(run(&bed, "recover", &["--keep-all"]).await.0, 3);
-        let marked = copy_of(&bed, "data/unlisted/").await.len();
+        let marked = copy_of(&bed, "unlisted/").await.len();
         assert_eq!(marked, markers, "a file that is kept loses its marker");
         bed.cluster.start_stopped().await.unwrap();
         assert_eq!(bed.count("logs").await, kept);
@@ -650,7 +656,7 @@ async fn an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one(
         .map(with_an_upload_that_outlived_its_retry);
     let beds = futures::future::join_all(beds).await;
     let is_upload = |path: &String| path.contains("/1-");
-    let mut store = copy_of(&beds[0], "data/").await;
+    let mut store = data_and_markers(&beds[0]).await;
     store.retain(|path, _| is_upload(path) || path == LIVE_LIST);
     let others = data_and_commits(&beds[1]).await.into_iter();
     store.extend(others.filter(|(path, _)| !is_upload(path) && path != LIVE_LIST));
@@ -663,7 +669,7 @@ async fn an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one(
 async fn known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_and_commits()
 {
     let bed = with_an_upload_that_outlived_its_retry(&numbered(now(), 0..100)).await;
-    let bed = holding(&copy_of(&bed, "data/").await).await;
+    let bed = holding(&data_and_markers(&bed).await).await;
     let [logs, _] = kept_of_the_data_files(&bed).await;
     assert!(logs != 200, "the upload is kept beside its retry");
 }
