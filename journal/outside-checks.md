@@ -122,7 +122,7 @@ The load average was 150 to 280 for be38df1, 40 to 170 for the next two, and 7 t
 | upgraded | 12 | **14** | **14** | held | held |
 | names | 13 | held | held | held | held |
 | usual | 14 | not run | 10.8M: held | 14.1M: held | 20.9M: **24**, **25** |
-| mixed | 15 | not run | 1.5M: **16** | 1.2M: **16**, **23** | 1.0M: ended early by **26**; two batches doubled. Seed 56415: had not ended when this was written |
+| mixed | 15 | not run | 1.5M: **16** | 1.2M: **16**, **23** | 1.0M: ended early by **26**; two batches doubled. Seed 56415, 0.8M: **27** |
 | dated | 16 | **17** (seed 53050) | **17** | **17** | **17** |
 | deadlines | 17 | not run | **15** (seed 54217) | **15** | **15** |
 | takeovers, moved | 18, 19 | not run | held | held | held |
@@ -165,9 +165,10 @@ As controls on 62a37f9, `raised` and `flight` showed 24 and 25 too (seeds 56323 
 | 21 | [A frozen leader gave an old snapshot as fresh](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) | gone |
 | 22 | [A frozen node stamped a log 42 s early](bugs/N-a-frozen-node-stamps-logs-early.md) | gone |
 | 23 | While the bucket's clock was 40 days behind, a log of 40 days ago was stored and shown, though the retention was 30. It was hidden once the clock was right, and no other record was harmed | **still there** |
-| 24 | An ingester was paused while the retention was raised from 2 days to 30. As it woke, 28 s later, it counted 17 logs of 5 days ago as too old, in a 200. Clients do not send those again; here another try had stored them | **found on it** |
-| 25 | Seven Flight SQL statements ended after 14 to 17 s, with a limit of 12, under a crowd and a throttled bucket. In the small case, with a limit of 5 s, preparing waited 4 s for the leader and reading then had 5 s of its own. No answer was wrong | **found on it** |
-| 26 | The fix of 16 keeps its markers under `data/`, where these checks take every object for a data file. A recovery's removal of markers was judged a deletion of data, and the fault that spoils data files stopped the recorder. No data file was deleted | **new in it**; the checks' assumption, and no broken promise |
+| 24 | [An ingester was paused while the retention was raised](bugs/N-rejected-by-an-old-retention.md) from 2 days to 30. As it woke, 28 s later, it counted 17 logs of 5 days ago as too old, in a 200. Clients do not send those again; here another try had stored them | **found on it** |
+| 25 | [Seven Flight SQL statements ended after 14 to 17 s](bugs/N-flight-has-a-deadline-for-each-call.md), with a limit of 12, under a crowd and a throttled bucket. In the small case, with a limit of 5 s, preparing waited 4 s for the leader and reading then had 5 s of its own. No answer was wrong | **found on it** |
+| 26 | The fix of 16 keeps its markers under `data/`, where these checks take every object for a data file. A recovery's removal of markers was judged a deletion of data, and the fault that spoils data files stopped the recorder. No data file was deleted | **new in it**; the checks' assumption, and no broken promise. 8b51689 moves the markers |
+| 27 | A backup of `catalog/` was put back after a recovery that had lost `cluster/`, `commits/` and the checkpoints too. `recover` and the nodes refused it as [another store's](../docs/runbook.md#accidents), presumably since that recovery gave the store a new identity. The advice, to copy each store again, does not fit. Once `catalog/` was deleted, `recover` worked, and every record was there once | **found on it**; seen once, and not reproduced |
 
 The slow traces on 62a37f9 came at load averages of 240 and more. They have not come again, and are not explained. Its late Flight SQL query was probably finding 25.
 
@@ -197,7 +198,7 @@ under `data/` (finding 26). It held on 5c287dd, and a copy that counts only Parq
 The project's own checker was run on 85d7cb6 for overload alone, and [failed on all five seeds](bugs/N-acks-fall-under-overload.md).
 
 ## What the runs do not show
-- **The commits after ab81014.** Up to 21305df they change one line of the SQL dialect, and otherwise tests and documents.
+- **The commits after ab81014.** Up to 8b51689 they change one line of the SQL dialect, and move the markers out of `data/`. No run here has checked either.
 - Scale or age: they last minutes, with lifetimes cut to seconds and at most 16 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
 - A rare race. Most sets ran once on each build, and one run can miss a bug: seed 52500 missed finding 10, and the set `recover` missed finding 16.
 - Times on a quiet machine, or throughput under overload. A time limit is judged with 1 or 2 s of slack, and the recorder judges most only when a fault strikes alone.
