@@ -124,6 +124,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-test-of-shuffles-misses-its-worker.md) | A test of shuffles now and then signals a worker that has already done its part | fixed | `sql::shuffles::an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses` |
 | [N](N-acks-fall-under-overload.md) | Under fivefold overload, acks fall to 54 to 76% of their peak | fixed | `index::tests::commits_are_not_refused_while_segments_are_merged` |
 | [N](N-advice-to-add-a-limit.md) | A search with a `limit` is told to add a LIMIT | fixed | `tests::bounds::the_advice_for_groups_that_are_too_large_works` |
+| [N](N-an-old-backup-is-taken-for-another-store.md) | After a recovery that lost nearly everything, a backup of `catalog/` is refused with advice that does not help | open | see its file |
 | [N](N-an-order-is-taken-for-an-argument.md) | An aggregate takes the keys of its `ORDER BY` for arguments | fixed | `sql::scripts::functions` |
 | [N](N-an-unanswered-probe-waits-a-period.md) | A leader acknowledges for 13 s after conditional PUTs have stopped | fixed | `simulation::suspension::a_probe_of_the_conditions_that_had_no_answer_is_soon_sent_again` |
 | [N](N-an-upload-outlives-its-retry.md) | Without checkpoints, a recovery doubles an upload that has outlived its retry | partly fixed | `known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_and_commits` |
