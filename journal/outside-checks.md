@@ -107,7 +107,7 @@ No seed was run twice. Other work kept the load average at 230 to 530 for most o
 Two controls on e3ae1b8, 52200 (recover) and 52201 (leader), lost and doubled records and gave wrong answers. Both were also vacuous in part. With lines planted (seed 52190), 14 of the scripts' 15 comparisons failed as they must. The planting was then widened for the other.
 
 ## Runs after the fixes
-The load average was 150 to 280 for be38df1, 40 to 170 for the next two, and 7 to 80 for ab81014, the last build checked. A run's seed is its column's plus its row's. "Held" means that nothing broke but, in the recorder's runs, the two known doublings. Sizes are records acknowledged.
+The load average was 150 to 280 for be38df1, 40 to 170 for the next two, and 7 to 80 for ab81014, the last build on which every set ran. A run's seed is its column's plus its row's. "Held" means that nothing broke but, in the recorder's runs, the two known doublings. Sizes are records acknowledged.
 
 | set | seed | be38df1, 53000 | 5c287dd, 54000 | 1ef0c25, 55000 | ab81014, 56000 |
 | --- | --: | --- | --- | --- | --- |
@@ -139,6 +139,14 @@ On ab81014 no acknowledged record was found lost. Seed 56015 was judged as far a
 That is probably finding 16: the recovery without checkpoints had `commits/`, but began as the one before it ended, which removes the list of live files that the markers need. It is not proved.
 As controls on 62a37f9, `raised` and `flight` showed 24 and 25 too (seeds 56323 and 56324; 56123 and 56124 failed by the scripts' mistake).
 
+**The last build checked is 8b51689,** which moves the markers from `data/unlisted/` to `unlisted/`. Three sets ran on it, once each:
+
+| set | seed | outcome |
+| --- | --: | --- |
+| usual | 57014 | Had not ended when this was written |
+| upgrade | 57003 | 0.6M: held, with the check that a recovery deletes nothing under `data/` |
+| orphans | 57021 | **16**, only with `commits/` lost too, as on ab81014 |
+
 ## Findings since 62a37f9
 17 to 22 were known before a run met them. Each file says what is still open.
 
@@ -167,7 +175,7 @@ As controls on 62a37f9, `raised` and `flight` showed 24 and 25 too (seeds 56323 
 | 23 | While the bucket's clock was 40 days behind, a log of 40 days ago was stored and shown, though the retention was 30. It was hidden once the clock was right, and no other record was harmed | **still there** |
 | 24 | [An ingester was paused while the retention was raised](bugs/N-rejected-by-an-old-retention.md) from 2 days to 30. As it woke, 28 s later, it counted 17 logs of 5 days ago as too old, in a 200. Clients do not send those again; here another try had stored them | **found on it** |
 | 25 | [Seven Flight SQL statements ended after 14 to 17 s](bugs/N-flight-has-a-deadline-for-each-call.md), with a limit of 12, under a crowd and a throttled bucket. In the small case, with a limit of 5 s, preparing waited 4 s for the leader and reading then had 5 s of its own. No answer was wrong | **found on it** |
-| 26 | The fix of 16 keeps its markers under `data/`, where these checks take every object for a data file. A recovery's removal of markers was judged a deletion of data, and the fault that spoils data files stopped the recorder. No data file was deleted | **new in it**; the checks' assumption, and no broken promise. 8b51689 moves the markers |
+| 26 | The fix of 16 keeps its markers under `data/`, where these checks take every object for a data file. A recovery's removal of markers was judged a deletion of data, and the fault that spoils data files stopped the recorder. No data file was deleted | **new in it**; the checks' assumption, and no broken promise. **Gone on 8b51689,** which moves the markers: `upgrade` holds again. `recover` and `mixed` were not run on it |
 | 27 | A backup of `catalog/` was put back after a recovery that had lost `cluster/`, `commits/` and the checkpoints too. `recover` and the nodes refused it as [another store's](../docs/runbook.md#accidents), presumably since that recovery gave the store a new identity. The advice, to copy each store again, does not fit. Once `catalog/` was deleted, `recover` worked, and every record was there once | **found on it**; seen once, and not reproduced |
 
 The slow traces on 62a37f9 came at load averages of 240 and more. They have not come again, and are not explained. Its late Flight SQL query was probably finding 25.
@@ -184,7 +192,7 @@ would accept a rejection where a plain 200 is due.
 A planted double showed that it still covered any later one, so it was removed. Seed 54000 was judged both ways, with the same result. The judge found all 42 planted violations before (seed 52101) and after (54001).
 A second engineer read that removal, and found that it only makes the judge stricter.
 
-**The markers under `data/unlisted/`** are left out, from seed 56415 on, where the recorder picks data files to spoil and where it checks that a recovery deletes none. A Parquet file there would still count. This change has had no review.
+**The markers under `data/unlisted/`** were left out, in seed 56415 alone, where the recorder picks data files to spoil and where it checks that a recovery deletes none. That change had no review, and was undone before the runs on 8b51689.
 The earlier runs stand as they were judged. That check names the first five deleted objects, and data files sort before markers, so they hid none. The unchanged recorder of `usual` can stop in the same way, but did not in seed 56014.
 
 In seed 52115 the recorder itself waited for all nodes to be ready while another fault had paused one. It now waits before the next fault may strike. The set `usual` has none of these changes.
@@ -192,13 +200,13 @@ In seed 52115 the recorder itself waited for all nodes to be ready while another
 ## The bugs' own cases
 Each of 99 scripts from an outside review shows one bug on e3ae1b8. On a398b6d 97 held, and two did not start for want of a program. On 85d7cb6 all 99 held, unchanged, in one run.
 
-On ab81014 the eight that list `data/` were run here. Seven held, one of them only when started from the checkout, as it asks. `recover-without-checkpoints-doubles-records` **no longer gets through its set-up**, which waits for exactly two objects
-under `data/` (finding 26). It held on 5c287dd, and a copy that counts only Parquet files held on ab81014.
+On ab81014 the eight that list `data/` were run here. Seven held, one of them only when started from the checkout, as it asks. `recover-without-checkpoints-doubles-records` **did not get through its set-up**, which waits for exactly two objects
+under `data/` (finding 26). It held on 5c287dd, and a copy that counts only Parquet files held on ab81014. On 8b51689 it holds again, unchanged.
 
 The project's own checker was run on 85d7cb6 for overload alone, and [failed on all five seeds](bugs/N-acks-fall-under-overload.md).
 
 ## What the runs do not show
-- **The commits after ab81014.** Up to 8b51689 they change one line of the SQL dialect, and move the markers out of `data/`. No run here has checked either.
+- **Most sets on 8b51689,** and any commit after it. It differs from ab81014 in the markers' place and in one line of the SQL dialect, at which no run here was aimed.
 - Scale or age: they last minutes, with lifetimes cut to seconds and at most 16 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
 - A rare race. Most sets ran once on each build, and one run can miss a bug: seed 52500 missed finding 10, and the set `recover` missed finding 16.
 - Times on a quiet machine, or throughput under overload. A time limit is judged with 1 or 2 s of slack, and the recorder judges most only when a fault strikes alone.
