@@ -143,7 +143,7 @@ As controls on 62a37f9, `raised` and `flight` showed 24 and 25 too (seeds 56323 
 
 | set | seed | outcome |
 | --- | --: | --- |
-| usual | 57014 | Had not ended when this was written |
+| usual | 57014 | 26.3M: **28**. Nothing was lost, and nothing else broke but the two known doublings |
 | upgrade | 57003 | 0.6M: held, with the check that a recovery deletes nothing under `data/` |
 | orphans | 57021 | **16**, only with `commits/` lost too, as on ab81014 |
 
@@ -176,7 +176,8 @@ As controls on 62a37f9, `raised` and `flight` showed 24 and 25 too (seeds 56323 
 | 24 | [An ingester was paused while the retention was raised](bugs/N-rejected-by-an-old-retention.md) from 2 days to 30. As it woke, 28 s later, it counted 17 logs of 5 days ago as too old, in a 200. Clients do not send those again; here another try had stored them | **found on it** |
 | 25 | [Seven Flight SQL statements ended after 14 to 17 s](bugs/N-flight-has-a-deadline-for-each-call.md), with a limit of 12, under a crowd and a throttled bucket. In the small case, with a limit of 5 s, preparing waited 4 s for the leader and reading then had 5 s of its own. No answer was wrong | **found on it** |
 | 26 | The fix of 16 keeps its markers under `data/`, where these checks take every object for a data file. A recovery's removal of markers was judged a deletion of data, and the fault that spoils data files stopped the recorder. No data file was deleted | **new in it**; the checks' assumption, and no broken promise. **Gone on 8b51689,** which moves the markers: `upgrade` holds again. `recover` and `mixed` were not run on it |
-| 27 | A backup of `catalog/` was put back after a recovery that had lost `cluster/`, `commits/` and the checkpoints too. `recover` and the nodes refused it as [another store's](../docs/runbook.md#accidents), presumably since that recovery gave the store a new identity. The advice, to copy each store again, does not fit. Once `catalog/` was deleted, `recover` worked, and every record was there once | **found on it**; seen once, and not reproduced |
+| 27 | [A backup of `catalog/`](bugs/N-an-old-backup-is-taken-for-another-store.md) was put back after a recovery that had lost `cluster/`, `commits/` and the checkpoints too. `recover` and the nodes refused it as [another store's](../docs/runbook.md#accidents), presumably since that recovery gave the store a new identity. The advice, to copy each store again, does not fit. Once `catalog/` was deleted, `recover` worked, and every record was there once | **found on it**; seen once, and not reproduced |
+| 28 | An old backup of `catalog/` was put back under running nodes. About 6 s later [SlateDB's compactor panicked](bugs/N-the-catalogs-compactor-panics-after-a-restore.md) on one of them: `the stored epoch is lower than the local epoch`. The node caught that, logged that it would start the compactor again, and ran on. No answer was wrong, but no node should panic | not seen; **found on 8b51689**, once, and not reproduced |
 
 The slow traces on 62a37f9 came at load averages of 240 and more. They have not come again, and are not explained. Its late Flight SQL query was probably finding 25.
 
@@ -205,9 +206,11 @@ under `data/` (finding 26). It held on 5c287dd, and a copy that counts only Parq
 
 The project's own checker was run on 85d7cb6 for overload alone, and [failed on all five seeds](bugs/N-acks-fall-under-overload.md).
 
+All 99 were run on 21305df: 98 held, and that one did not get through its set-up. On 8b51689, with the markers moved, the 28 of group L were run, and all held.
+
 ## What the runs do not show
 - **Most sets on 8b51689,** and any commit after it. It differs from ab81014 in the markers' place and in one line of the SQL dialect, at which no run here was aimed.
-- Scale or age: they last minutes, with lifetimes cut to seconds and at most 16 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
+- Scale or age: they last minutes, with lifetimes cut to seconds and at most 27 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
 - A rare race. Most sets ran once on each build, and one run can miss a bug: seed 52500 missed finding 10, and the set `recover` missed finding 16.
 - Times on a quiet machine, or throughput under overload. A time limit is judged with 1 or 2 s of slack, and the recorder judges most only when a fault strikes alone.
 - On e3ae1b8 the added faults did not bring out four known bugs: the store wedged by a stalled compactor, the unreadable merged page, memory under large lines, and query threads held by hostile patterns. A pass here says little about those.
