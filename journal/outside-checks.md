@@ -203,10 +203,9 @@ Each of 99 scripts from an outside review shows one bug on e3ae1b8. On a398b6d 9
 
 On ab81014 the eight that list `data/` were run here. Seven held, one of them only when started from the checkout, as it asks. `recover-without-checkpoints-doubles-records` **did not get through its set-up**, which waits for exactly two objects
 under `data/` (finding 26). It held on 5c287dd, and a copy that counts only Parquet files held on ab81014. On 8b51689 it holds again, unchanged.
-
-The project's own checker was run on 85d7cb6 for overload alone, and [failed on all five seeds](bugs/N-acks-fall-under-overload.md).
-
 All 99 were run on 21305df: 98 held, and that one did not get through its set-up. On 8b51689, with the markers moved, the 28 of group L were run, and all held.
+
+The project's own checker was run on 85d7cb6 for overload alone, and [failed on all five seeds](bugs/N-acks-fall-under-overload.md). That file has the later runs, which pass, and [lab-runs.md](lab-runs.md) the other scenarios.
 
 ## What the runs do not show
 - **Most sets on 8b51689,** and any commit after it. It differs from ab81014 in the markers' place and in one line of the SQL dialect, at which no run here was aimed.
