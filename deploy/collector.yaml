@@ -14,8 +14,11 @@ receivers:
     protocols:
       grpc:
         endpoint: 127.0.0.1:14317
+        include_metadata: true
       http:
         endpoint: 127.0.0.1:14318
+        # For the header Idempotency-Key.
+        include_metadata: true
   file_log:
     include: [/var/log/apps/*.log]
     start_at: beginning
@@ -37,31 +40,50 @@ receivers:
 
 processors:
   # Ahead of the queue, so that a log has the same uid in every try. A uid is the name of the log's
-  # file or batch, and its place there.
+  # batch, and its place there.
   transform/uid:
     error_mode: silent
     log_statements:
-      # A file's last lines are read again after a kill. A line that begins with its date and time is
-      # known by its place, since a later file of that name has later times. Any other could recur,
-      # and so could the dates at which a machine without a clock starts: old years, and `Jan  1`.
-      - conditions: ['log.attributes["uid.path"] != nil']
-        statements:
-          - set(log.cache["is_dated"], IsMatch(log.body, "^(<\\d+>\\d? ?|\\[|(time|ts)=\"?|\\{([^{]*,)? ?\"(@?timestamp|time|ts|@t)\":\\s?\")?(20[2-9]\\d[-/]\\d\\d[-/]\\d\\d[T ]|(Feb|Ma[ry]|Apr|Ju[nl]|Aug|Sep|Oct|Nov|Dec) [ \\d]\\d |Jan ([ 0][2-9]|[1-3]\\d) )\\d\\d:\\d\\d:\\d\\d"))
-          # Neighbours' uids begin alike, and so are looked up together.
-          - set(log.attributes["log.record.uid"], Concat([XXH128(Concat(["${env:HOSTNAME:-}", log.attributes["uid.path"], log.attributes["uid.offset"] / 1000000], " ")), log.attributes["uid.offset"]], "-")) where log.cache["is_dated"] == true and "${env:HOSTNAME:-}" != ""
-          - delete_matching_keys(log.attributes, "^uid\\.(path|offset)$$")
-      # Hashes the batch.
       - shared_cache: true
         statements:
-          - set(log.cache, {"hash":"", "place":0, "fine":{}, "nanoseconds":{}}) where log.cache["hash"] == nil
+          - set(log.cache, {"hash":"", "place":0, "digits":0, "stated":{}, "fine":{}, "nanoseconds":{}}) where log.cache["hash"] == nil
+      # After a kill, a file's last batches are read again. Nothing here says which file had that path,
+      # so only their text can tell them from the next file's. It does once its lines have begun with
+      # different times whose fractions have 18 digits in all: six in milliseconds, or three finer ones.
+      # The batch is named by its lines up to there, since it may be longer the second time.
+      - shared_cache: true
+        conditions: ['log.attributes["uid.path"] != nil and log.cache["digits"] < 18 and "${env:HOSTNAME:-}" != ""']
+        statements:
+          - set(log.cache["hash"], XXH128(Concat([log.cache["hash"], log.attributes["uid.offset"], log.body], " ")))
+          - set(log.cache["line"], ExtractPatterns(log.body, "^(?:<\\d+>\\d? ?|\\[|(?:time|ts)=\"?|\\{(?:[^{]*,)? ?\"(?:@?timestamp|time|ts|@t)\":\\s?\")?(?:20[2-9]\\d[-/]\\d\\d[-/]\\d\\d[T ]|[A-Z][a-z]{2} [ \\d]\\d )(?P<time>\\d\\d:\\d\\d:\\d\\d[.,](?P<fraction>\\d{2,5}[1-9]))"))
+          - set(log.cache["digits"], log.cache["digits"] + Len(log.cache["line"]["fraction"])) where log.cache["line"]["time"] != nil and log.cache["stated"][log.cache["line"]["time"]] == nil
+          - set(log.cache["stated"][log.cache["line"]["time"]], true) where log.cache["line"]["time"] != nil
+      - shared_cache: true
+        conditions: ['log.attributes["uid.path"] != nil and log.cache["digits"] >= 18']
+        statements:
+          # Neighbours' uids begin alike, and so are looked up together.
+          - set(log.attributes["log.record.uid"], Concat([XXH3(Concat(["${env:HOSTNAME:-}", log.attributes["uid.path"], log.attributes["uid.offset"] / 1000000], " ")), log.cache["hash"], log.attributes["uid.offset"]], "-"))
+      # Hashes a program's batch.
+      - shared_cache: true
+        conditions: ['log.attributes["uid.path"] == nil']
+        statements:
           - set(log.cache["before"], log.cache["hash"])
           - set(log.cache["hash"], XXH128(Concat([log.cache["hash"], log.time_unix_nano, log.observed_time_unix_nano, log.severity_number, log.severity_text, log.event_name, log.trace_id.string, log.span_id.string, scope.name, log.body.string, resource.attributes, scope.attributes, log.attributes], " ")))
-          # That fails for an attribute that is NaN or infinite, and then the hash cannot name the batch.
+          # That fails for an attribute that is NaN or infinite, which has no JSON.
+          - set(log.cache["all"], {"resource":resource.attributes, "scope":scope.attributes, "log":log.attributes, "body":log.body, "rest":[log.time_unix_nano, log.observed_time_unix_nano, log.severity_number, log.severity_text, log.event_name, log.trace_id.string, log.span_id.string, scope.name]}) where log.cache["hash"] == log.cache["before"]
+          - flatten(log.cache["all"], resolveConflicts = true) where log.cache["hash"] == log.cache["before"]
+          - set(log.cache["hash"], XXH128(Concat([log.cache["hash"], ToKeyValueString(log.cache["all"], sort_output = true)], " "))) where log.cache["hash"] == log.cache["before"]
+          - delete_key(log.cache, "all")
+          # If even that has failed, the hash cannot name the batch.
           - set(log.cache["name"], UUID()) where log.cache["hash"] == log.cache["before"]
-      # If its times are so fine that no other batch can equal it by chance, that hash is its name. A
-      # program that sends it again then gets the same uids.
+      # A program that sends a batch again under its key gets the same uids.
       - shared_cache: true
-        conditions: ['log.cache["name"] == nil']
+        conditions: ['log.cache["name"] == nil and log.attributes["uid.path"] == nil']
+        statements:
+          - set(log.cache["name"], XXH128(Concat([log.cache["hash"], otelcol.client.metadata["idempotency-key"][0]], " "))) where otelcol.client.metadata["idempotency-key"] != nil and otelcol.client.metadata["idempotency-key"][0] != ""
+      # So does one whose times are so fine that no other batch can equal it by chance.
+      - shared_cache: true
+        conditions: ['log.cache["name"] == nil and log.attributes["uid.path"] == nil']
         statements:
           - set(log.cache["time"], log.observed_time_unix_nano)
           - set(log.cache["time"], log.time_unix_nano) where log.observed_time_unix_nano == 0
@@ -78,6 +100,9 @@ processors:
           # Stratum would store this time anyway. Stated, it makes the uid much quicker to look up.
           - set(log.time_unix_nano, log.observed_time_unix_nano) where log.time_unix_nano == 0
           - set(log.attributes["log.record.uid"], Concat([log.cache["name"], log.cache["place"]], "-"))
+      - conditions: ['log.attributes["uid.path"] != nil']
+        statements:
+          - delete_matching_keys(log.attributes, "^uid\\.(path|offset)$$")
 
 exporters:
   otlp_grpc: &stratum

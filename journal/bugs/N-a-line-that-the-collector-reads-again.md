@@ -1,7 +1,7 @@
 # N: A line that the recommended Collector reads again after a kill is stored twice
 
 - **State:** partly fixed
-- **Test:** `go::collector::a_dated_line_that_is_read_again_is_stored_once_for_each_host`; open: `go::collector::known_issue_a_line_without_a_date_that_is_read_again_is_doubled`, `known_issue_a_file_that_is_made_anew_within_a_second_loses_its_equal_line`
+- **Test:** `go::collector::lines_with_fine_times_that_are_read_again_are_stored_once_for_each_host`, `a_file_that_is_made_anew_within_a_second_keeps_its_equal_lines`, `the_lines_of_each_start_of_a_machine_without_a_clock_are_kept`; open: `go::collector::known_issue_lines_without_fine_times_that_are_read_again_are_doubled`
 
 ## How it showed
 A check from outside killed the Collector of `deploy/collector.yaml` six times while it tailed a file. In one run of four, 100 of 13,680 lines were stored twice. None was lost.
@@ -10,20 +10,24 @@ A check from outside killed the Collector of `deploy/collector.yaml` six times w
 The Collector saves its position in a file after it has queued the lines. Killed in between, it reads them again, and they got new uids.
 
 ## Fix
-A line that begins with a date and time gets a uid of the machine's name, the file's path and its offset there. The server also compares its text, which has the time, so a later file of that name has other records. Years before 2020 and `Jan  1` do not count as dates, since a machine without a clock starts there each time.
+The Collector reads a file in batches of up to 100 lines from its saved position, so after a kill the batches begin where they did before. A batch is named by a hash of its lines, as far as they have begun with different times whose fractions have 18 digits in all:
+six in milliseconds, or three finer ones. Each of its lines, dated or not, gets a uid of that name, the machine, the path and the offset. Another file would need the same lines at the same offsets, with all those times, which neither a quick restart nor a clock that repeats itself brings about.
+Any other batch gets random uids.
 
-No setting can do the same for other lines. `file_log` shows a line's path, offset and text, but nothing of which file had that path. A line that is read again and the equal line of the next file look alike,
-and to give them one uid would lose the banner of every file, or every `OK` of a file that has nothing else. The lines of the first case had no time, so that case still fails.
+The first fix gave every dated line a uid of its machine, path and offset. That lost a line if a file was replaced within a second, or under a clock that repeats itself, by one with the same line in the same place.
+
+No setting can do better without such a loss. In one history the Collector reads `07:00:00 up` at offset 0, is killed before it saves its position, and reads the line again. In another it reads that line, the file is replaced by one that begins alike and differs later, and it reads the new line.
+By the source of `pkg/stanza` 0.165, a line comes with its text, offset, number and time of reading, and with its file's names, owner and mode, which are equal in both histories or differ in both. The inode and the fingerprint are not passed on, and no operator or statement keeps state across a restart.
+Only `header` stores attributes of our own with a file's position, but it needs a pattern that matches the first line and no other, and drops that line.
 
 ## Cost
-With [the fix for retries](N-a-retry-to-the-collector-is-doubled.md), the Collector takes 36 to 39 µs of CPU for a dated line and 32 to 34 for another, where 62a37f9's file took 17 to 19 (200,000 lines, three runs each, alternately, on a busy machine).
-The Collector needs `HOSTNAME`, and without it gives random uids as before. Two Collectors with one `HOSTNAME` would store once a line that both have in the same place, with the same time.
+Lines with times in whole seconds, which the first fix stored once, are doubled again. The Collector takes 26 µs of CPU for a dated line and 24 for another, where the first fix took 37 and 25 (200,000 lines, one run each, on a busy machine).
+It needs `HOSTNAME`, and without it gives random uids.
 
 ## Still open
-If the Collector is killed while it tails a file, it may read the last lines again. Those that do not begin with a date and time are then stored twice. Have the program state the time first, or stop the Collector with SIGTERM.
+If the Collector is killed while it tails a file, it may read the last lines again. They are then stored twice unless six of their batch begin with a date and different times in milliseconds, or three with finer ones. Have the program state such times first, or stop the Collector with SIGTERM.
 
-If a file is replaced by one that has a line with the same time and text at the same offset, that line is stored once. That takes two files within a second, or a clock that repeats itself. Leave `HOSTNAME` unset on such a machine.
+Whatever its settings, `file_log` itself takes a new file that begins with the first 1,000 bytes of a recent one, or with all of a shorter one, for that file, and skips those lines: a file that was written twice with `job ok` gave one row. docs/collector.md says what to do.
 
 ## Review
-A second engineer tailed 25,000 equal dated lines, slow appends, CRLF, invalid UTF-8 and split lines, and none was lost. But a file that was made anew with `Jan  1 00:00:05` or `1970-01-01` lost its first line,
-as it would at each boot (`the_lines_of_each_start_of_a_machine_without_a_clock_are_kept`). That is mended. The loss for other times that repeat came with the fix, and stays: it is far rarer than a kill.
+A second engineer reviewed the first fix and found the loss. The present one was run with 40 kills, 0.3 to 1.2 s apart, while four files grew to 32,808 lines each. None was lost. None was doubled with times in milliseconds or microseconds; 22,300 were with whole seconds, and 27,600 without times.

@@ -276,11 +276,11 @@ async fn the_collector_keeps_equal_events_that_chance_could_explain() {
     assert_eq!(rows_through_a_collector(&batches, 84).await, 84);
 }
 
-/// The Collector cannot hash attributes among which there is a NaN.
+/// The Collector cannot make JSON of attributes among which there is a NaN.
 #[tokio::test]
-async fn batches_that_differ_only_beside_a_nan_are_both_kept() {
+async fn batches_that_differ_only_beside_a_nan_are_each_stored_once() {
     let second = now() / SECOND * SECOND;
-    let batches = ["north", "south"].map(|sensor| {
+    let batches = ["north", "south", "north"].map(|sensor| {
         let mut attributes = attributes(&[("reading", ""), ("sensor", sensor)]);
         attributes[0].value = Some(AnyValue {
             value: Some(DoubleValue(f64::NAN)),
@@ -291,7 +291,14 @@ async fn batches_that_differ_only_beside_a_nan_are_both_kept() {
         });
         logs_of("shop", logs)
     });
-    assert_eq!(rows_through_a_collector(&batches, 6).await, 6);
+    assert_eq!(rows_through_a_collector(&batches, 9).await, 6);
+}
+
+#[tokio::test]
+async fn a_batch_that_is_sent_to_the_collector_twice_under_one_key_is_stored_once() {
+    let beat = heartbeats(now() / SECOND * SECOND, [0]);
+    let batches = ["first", "first", "second"].map(|key| beat.clone().with_key(key));
+    assert_eq!(rows_through_a_collector(&batches, 3).await, 2);
 }
 
 /// The Collector acknowledges both tries in full, so it must keep both or risk losing an event.
@@ -322,20 +329,22 @@ async fn rows_after_readings(hosts: &[&str], lines: &[&str]) -> u64 {
 }
 
 #[tokio::test]
-async fn a_dated_line_that_is_read_again_is_stored_once_for_each_host() {
+async fn lines_with_fine_times_that_are_read_again_are_stored_once_for_each_host() {
     let lines = [
-        "2027-01-02T07:00:00Z up",
-        "2027-01-02T07:00:00Z up",
+        "a banner",
+        "2027-01-02T07:00:00.001Z up",
+        "2027-01-02T07:00:00.001Z up",
         "[2027-01-02 07:00:00,123] up",
-        "2027/01/02 07:00:00 up",
-        "Jan  2 07:00:00 web-1 app: up",
-        r#"time="2027-01-02T07:00:00Z" msg=up"#,
-        r#"{"level":"info","time":"2027-01-02T07:00:00Z","msg":"up"}"#,
+        "2027/01/02 07:00:00.124 up",
+        "Jan  2 07:00:00.125 web-1 app: up",
+        r#"time="2027-01-02T07:00:00.126Z" msg=up"#,
+        r#"{"level":"info","time":"2027-01-02T07:00:00.127Z","msg":"up"}"#,
+        "  at a frame",
     ];
     let hosts = ["web-1", "web-1", "web-2"];
-    assert_eq!(rows_after_readings(&hosts, &lines).await, 14);
+    assert_eq!(rows_after_readings(&hosts, &lines).await, 18);
     // Nothing says that these two are one machine.
-    assert_eq!(rows_after_readings(&["", ""], &lines).await, 14);
+    assert_eq!(rows_after_readings(&["", ""], &lines).await, 18);
 }
 
 #[tokio::test]
@@ -348,28 +357,27 @@ async fn the_lines_of_each_start_of_a_machine_without_a_clock_are_kept() {
     assert_eq!(rows_after_readings(&["pi", "pi"], &lines).await, 6);
 }
 
-/// The Collector tells the two files apart, but shows a statement nothing that does.
 #[tokio::test]
-#[should_panic(expected = "each start is stored")]
-async fn known_issue_a_file_that_is_made_anew_within_a_second_loses_its_equal_line() {
+async fn a_file_that_is_made_anew_within_a_second_keeps_its_equal_lines() {
     let bed = Bed::single().await;
     let mut collector = Collector::new("otlp_http", json!({}));
     let url = format!("http://{}", bed.cluster.nodes[0].http());
     collector.start(&url, &[("HOSTNAME", "web-1")]);
     for start in 1..=2 {
-        collector.append("app", &format!("2027-01-02T07:00:00Z up\npid {start}\n"));
+        let up = "2027-01-02T07:00:00";
+        collector.append("app", &format!("{up}Z up\npid {start}\n{up}.001Z up\n"));
         let sent = async || collector.sent().await;
-        eventually("all is sent", sent, |it| *it >= Some(2 * start)).await;
+        eventually("all is sent", sent, |it| *it >= Some(3 * start)).await;
         collector.remove("app");
     }
-    assert_eq!(bed.count("logs").await, 4, "each start is stored");
+    assert_eq!(bed.count("logs").await, 6);
 }
 
 /// The next file of its name could have the same line in the same place.
 #[tokio::test]
 #[should_panic(expected = "the line is stored once")]
-async fn known_issue_a_line_without_a_date_that_is_read_again_is_doubled() {
-    let lines = ["built at 2026-12-01 07:00:00"];
+async fn known_issue_lines_without_fine_times_that_are_read_again_are_doubled() {
+    let lines = ["2027-01-02T07:00:00Z up"];
     let rows = rows_after_readings(&["web-1", "web-1"], &lines).await;
     assert_eq!(rows, 1, "the line is stored once");
 }
