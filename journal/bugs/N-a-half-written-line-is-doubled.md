@@ -1,7 +1,7 @@
 # N: `stratum ingest` stores half a line, and later the whole of it
 
 - **State:** partly fixed
-- **Test:** `cli::files::a_line_that_is_still_being_written_is_stored_once_it_is_whole`; open: `cli::files::known_issue_half_a_line_whose_writer_cannot_be_seen_is_stored_too`
+- **Test:** `cli::files::a_line_that_is_still_being_written_is_stored_once_it_is_whole`, `a_last_line_that_ends_where_a_buffer_does_waits_until_the_file_is_finished`, `another_users_file_may_have_a_writer_unless_root_looks`; open: `cli::files::known_issue_half_a_line_whose_writer_cannot_be_seen_is_stored_too`
 
 ## How it showed
 A program that buffers its output leaves its file ending within a line for most of the time. Since [E03](E03-ingest-doubles-files.md)'s fix, each run stored that fragment, and the next run the whole line.
@@ -10,14 +10,21 @@ A program that buffers its output leaves its file ending within a line for most 
 The end of the file was taken for the end of a line.
 
 ## Fix
-A last line without a line break is left for the next run if a program has the file open for writing, or if the file has grown since it was read. The command says so.
-Otherwise it is stored, since many finished files lack the last line break, and nothing tells those from a file that will be opened again.
+A last line without a line break is left for a later run, and the command says so, on any sign that the file is not finished:
+- A program has it open for writing, as far as `/proc` shows.
+- It grows while it is read, or before it has stood still for 2 s.
+- It was written within the hour, is neither rotated nor compressed, and may have a writer that cannot be seen: its length is a multiple of 4,096, as a full buffer leaves it, or it belongs to another user and the command is not run by root.
+
+Otherwise it is stored, since many finished files lack the last line break.
+
+No fix exists for the rest. A closed file holds `on`. In one history it is finished, and this is the only run. In another, `e` and a line break are appended after the run has ended. The run sees the same in both, and must store `on` in the first.
+Rows cannot be changed, so the second then has `on` beside `one`, or beside `e`. The whole line is stored, so that a search finds it.
 
 ## Cost
-A look through `/proc` for a file that ends within a line. It shows only the user's own programs, unless that is root, and other systems than Linux have none.
+A look through `/proc`, and a wait of up to 2 s, for a file that ends within a line. The last line of a finished file is left to a run an hour later if the file is another user's, and otherwise in one case of 4,096.
 
 ## Still open
-If a file ends within a line, and its writer has closed it or is another user's program, `stratum ingest` stores that half, and a later run the whole line. Run it as the writer's user or as root, or load only rotated files.
+If a program closes its file within a line, or writes it from another machine or container, and goes on over 2 s later, `stratum ingest` may store that half, and a later run the whole line. Load only rotated files.
 
 ## Review
-A second engineer read the change and ran its tests, and tried nothing else. What is open is a choice, not a proof: a note could remember the half, but the line would then be stored in two pieces.
+A second engineer read the first sign and ran its test. The wait of 2 s has no test, since only a timing could show it.

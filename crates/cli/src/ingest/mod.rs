@@ -14,8 +14,10 @@ mod batches;
 mod generations;
 mod json_line;
 mod notes;
+mod opening;
 mod request;
 mod rotation;
+mod sighting;
 mod source;
 mod text_line;
 mod uid;
@@ -36,8 +38,7 @@ use prost::Message;
 use tokio::{sync::mpsc, task::JoinSet};
 
 use self::{
-    generations::{Folders, SharedOpening},
-    notes::Note,
+    generations::{Folders, Neighbours, SharedOpening},
     request::Encoder,
     text_line::Calendar,
     uid::Uids,
@@ -139,12 +140,11 @@ fn noted_marks(
     path: &Path,
     args: &Args,
     owner: &str,
-    beside: Option<SharedOpening>,
+    neighbours: &Neighbours,
     calendar: Calendar,
 ) -> Option<Vec<SharedOpening>> {
-    let note = Note::of(path, beside, calendar)?;
     let folder = args.state_dir.clone().or_else(notes::default_folder)?;
-    let filed = note.file(&folder.join("openings").join(owner));
+    let notes = folder.join("openings").join(owner);
     let warn = |error| {
         eprintln!(
             "Cannot keep notes in {}: {error}. If {} begins as another file of its name does, \
@@ -153,7 +153,17 @@ fn noted_marks(
             path.display()
         )
     };
-    filed.map_err(warn).ok()
+    let verdict = notes::consult(&notes, path, neighbours, calendar);
+    let verdict = verdict.map_err(warn).ok()?;
+    if verdict.presumed_lines > 0 {
+        eprintln!(
+            "{} is taken for a copy of a file that was loaded before: both begin with the same {}, \
+             without a time. If those are new events, send them through a pipe",
+            path.display(),
+            counted(verdict.presumed_lines, "line")
+        );
+    }
+    Some(verdict.marks)
 }
 
 fn encoder_for(path: &Path, args: &Args, folders: &mut Folders) -> Encoder {
@@ -175,9 +185,9 @@ fn encoder_for(path: &Path, args: &Args, folders: &mut Folders) -> Encoder {
     };
     let uids = is_named_file(path).then(|| {
         let mut uids = Uids::new(&name, &service, args.host.as_deref());
-        let beside = folders.shared_opening(path, calendar);
-        let noted = noted_marks(path, args, &uids.owner(), beside.clone(), calendar);
-        uids.mark(noted.unwrap_or_else(|| Vec::from_iter(beside)));
+        let neighbours = folders.neighbours(path, calendar).unwrap_or_default();
+        let noted = noted_marks(path, args, &uids.owner(), &neighbours, calendar);
+        uids.mark(noted.unwrap_or_else(|| Vec::from_iter(neighbours.shared)));
         uids
     });
     Encoder::new(service, args.host.clone(), calendar, uids)

@@ -1,48 +1,83 @@
 //! Remembers how files began, to tell apart those of one name that begin alike.
 //!
-//! `generations` compares a file with those beside it. For those that are gone or in other folders,
-//! a note on this machine has the hashes of their first lines. A file that parts from every note
-//! of its name is new, as is one that states no time and has another date in its name. The lines
-//! that it shares with them get a mark.
+//! `generations` compares a file with those beside it. For those that are overwritten, gone or in
+//! other folders, this machine keeps a note of each generation: its `opening`, where it was last
+//! sighted, and the marks of its lines. Loading a file takes two steps:
 //!
-//! A file's note keeps its marks, also the one that `generations` gave it. Later runs use those, as
-//! the files beside it may since have been deleted, written to or copied without their times.
+//! 1. Find its note. A file that parts from a note is not that one. If one is the start of the
+//!    other, a time in their shared lines decides, and otherwise `sighting` does. Where that is in
+//!    doubt, a short opening counts as new, since a double does less harm than a loss. A long one
+//!    counts as a copy, and the user is told.
+//! 2. Choose marks for the lines that the note lacks. A line keeps its mark for good, whatever
+//!    becomes of the files beside it.
 //!
-//! Invariant: notes give a line its first mark only if another file has stored it unmarked. So a
-//! file that goes unmarked once they are lost is known as that one, and is not doubled.
+//! Invariant: a line has the mark that it would have without notes, unless another generation has
+//! that uid. So once the notes are lost, it is known as that one's line, and is not doubled.
 
 use std::{
+    collections::BTreeSet,
     env,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
 };
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    generations::{self, SharedOpening},
-    request, source,
+    generations::{self, COPY_LINES_MIN, Neighbours, SharedOpening},
+    opening::{self, Opening, Reading},
+    sighting::{self, Likeness, Sighting},
     text_line::Calendar,
 };
 
-const LINES_MAX: usize = 256;
 /// The notes of a name are spread over so many files, by their first lines.
 const FILES: u32 = 256;
-/// In each file. The oldest are forgotten.
+/// In each file. Those that were used longest ago are forgotten.
 const NOTES_MAX: usize = 1_000;
+/// Of each note: one for each folder and each backup in which the generation was found.
+const SIGHTINGS_MAX: usize = 16;
 
-/// How a generation begins.
-#[derive(Serialize, Deserialize)]
-pub struct Note {
-    /// Of its first whole lines.
-    hashes: Vec<u32>,
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Note {
+    #[serde(flatten)]
+    opening: Opening,
     /// Its name, if nothing but the date in that can tell it from another generation.
     dated_name: Option<String>,
-    /// What it shared with the earlier generations beside it, when it was first loaded.
+    /// The marks as 646a48f and older wrote them: for the lines that it shared with the earlier
+    /// generations beside it, and with other notes.
     beside: Option<SharedOpening>,
-    /// What else it shared with other notes.
     shared: Option<SharedOpening>,
+    marks: Vec<SharedOpening>,
+    sightings: Vec<Sighting>,
+}
+
+/// What the notes say of a file.
+#[derive(Default)]
+pub struct Verdict {
+    pub marks: Vec<SharedOpening>,
+    /// So many first lines are taken for a copy of stored ones, though they might be new.
+    pub presumed_lines: u64,
+}
+
+/// The file that is being loaded.
+struct Loaded<'a> {
+    reading: Reading,
+    sighting: Sighting,
+    dated_name: Option<String>,
+    neighbours: &'a Neighbours,
+    live_written: Option<u64>,
+}
+
+/// A note that may be that of the file.
+struct Match {
+    likeness: Likeness,
+    /// How many they share.
+    lines: u64,
+    /// When the file of the note had last been written.
+    written: u64,
 }
 
 pub fn default_folder() -> Option<PathBuf> {
@@ -51,107 +86,223 @@ pub fn default_folder() -> Option<PathBuf> {
     Some(state?.join("stratum"))
 }
 
+/// Finds or makes the note of `path` among those in `folder`.
+pub fn consult(
+    folder: &Path,
+    path: &Path,
+    neighbours: &Neighbours,
+    calendar: Calendar,
+) -> io::Result<Verdict> {
+    fs::create_dir_all(folder)?;
+    // Runs side by side must give a file the same marks, and must see it grow in order.
+    let lock = File::create(folder.join("lock"))?;
+    lock.lock()?;
+    // Whoever loads a file says if it cannot be read.
+    let Ok(Some(first_hash)) = opening::first_hash(path) else {
+        return Ok(Verdict::default());
+    };
+    let notes_path = folder.join((first_hash % FILES).to_string());
+    let mut notes: Vec<Note> = read(&notes_path);
+    let place = blake3::hash(sighting::folder_of(path)?.as_os_str().as_encoded_bytes());
+    let live_path = folder.join(format!("live-{}", &place.to_hex()[..16]));
+
+    let reading = Reading::of(path, calendar, notes.iter().map(|it| &it.opening))?;
+    let file = Loaded {
+        sighting: Sighting::of(path, reading.opening.bytes)?,
+        dated_name: generations::dated_name(path).filter(|_| reading.untimed_lines.is_none()),
+        reading,
+        neighbours,
+        live_written: read(&live_path),
+    };
+    let verdict = file.add_to(&mut notes);
+    write(&notes_path, &notes)?;
+    if file.sighting.is_live() {
+        write(&live_path, &file.sighting.written)?;
+    }
+    Ok(verdict)
+}
+
+fn read<T: Default + for<'a> Deserialize<'a>>(path: &Path) -> T {
+    serde_json::from_slice(&fs::read(path).unwrap_or_default()).unwrap_or_default()
+}
+
+fn write(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    fs::write(&draft, serde_json::to_vec(value)?)?;
+    fs::rename(draft, path)
+}
+
 impl Note {
-    /// `None` if it has no whole line yet.
-    pub fn of(path: &Path, beside: Option<SharedOpening>, calendar: Calendar) -> Option<Self> {
-        let mut dated_name = generations::dated_name(path);
-        let pieces = source::pieces_of(path).ok()?.map_while(Result::ok);
-        let mut hashes = Vec::new();
-        for piece in pieces.take(LINES_MAX).take_while(|it| it.ends_with(b"\n")) {
-            let line = request::without_break(&piece);
-            let [a, b, c, d, ..] = *blake3::hash(line).as_bytes();
-            hashes.push(u32::from_le_bytes([a, b, c, d]));
-            dated_name.take_if(|_| request::states_time(line, calendar));
-        }
-        (!hashes.is_empty()).then_some(Self {
-            hashes,
-            dated_name,
-            beside,
-            shared: None,
-        })
+    fn marks(&self) -> impl Iterator<Item = &SharedOpening> {
+        self.beside.iter().chain(&self.shared).chain(&self.marks)
     }
 
-    /// Files this among the notes in `folder`, and gives its marks.
-    pub fn file(self, folder: &Path) -> io::Result<Vec<SharedOpening>> {
-        fs::create_dir_all(folder)?;
-        let path = folder.join((self.hashes[0] % FILES).to_string());
-        // Runs side by side must give a file the same mark.
-        let lock = File::create(folder.join("lock"))?;
-        lock.lock()?;
-        let stored = fs::read(&path).unwrap_or_default();
-        let mut notes = serde_json::from_slice(&stored).unwrap_or_default();
-        let marks = self.add_to(&mut notes);
-        let (text, draft) = (serde_json::to_vec(&notes)?, path.with_extension("new"));
-        if text != stored {
-            fs::write(&draft, text)?;
-            fs::rename(draft, path)?;
-        }
-        Ok(marks)
+    fn mark_of(&self, line: u64) -> Option<&str> {
+        let opening = self.marks().find(|it| it.lines.contains(&line))?;
+        Some(&opening.mark)
     }
+}
 
-    fn add_to(mut self, notes: &mut Vec<Self>) -> Vec<SharedOpening> {
-        let own = (notes.iter_mut())
-            .filter(|it| self.may_be(it))
-            .max_by_key(|it| (self.lines_shared_with(it), it.dated_name == self.dated_name));
-        if let Some(own) = own {
-            // Only a line that no earlier generation has shows that the note is not another's.
-            if self.lines_shared_with(own) > self.lines_beside().max(own.lines_beside()) {
-                self.beside = own.beside.clone();
-            }
-            self.shared = own.shared.clone();
-            let marks = self.marks();
-            if own.hashes.len() < self.hashes.len() {
-                own.hashes = self.hashes;
-            }
-            return marks;
+impl Loaded<'_> {
+    fn add_to(&self, notes: &mut Vec<Note>) -> Verdict {
+        let matches = notes.iter().map(|note| self.match_with(note)).enumerate();
+        let best = (matches.filter_map(|(index, it)| Some((index, it?))))
+            // Among guesses, the more text they share the better.
+            .max_by_key(|(_, it)| {
+                (
+                    it.likeness.max(Likeness::Presumed),
+                    it.lines,
+                    it.likeness,
+                    it.written,
+                )
+            });
+        let mut note = match &best {
+            Some((index, _)) => notes.remove(*index),
+            None => Note {
+                dated_name: self.dated_name.clone(),
+                ..Note::default()
+            },
+        };
+        let guess = best
+            .map(|it| it.1)
+            .filter(|it| it.likeness <= Likeness::Presumed);
+        if self.reading.extends(&note.opening) {
+            self.mark_new_lines(&mut note, notes);
+            note.opening = self.reading.opening.clone();
         }
-        let own_mark = self.own_mark(notes);
-        let taken = (notes.iter())
-            .map(|it| (it.lines_beside(), self.lines_shared_with(it)))
-            .filter(|(start, end)| start < end)
-            .reduce(|all, it| (all.0.min(it.0), all.1.max(it.1)));
-        self.shared = taken.map(|(start, end)| SharedOpening {
-            lines: start.max(self.lines_beside()) as u64..end as u64,
-            mark: own_mark.clone(),
-        });
-        // Files in two folders may each follow a generation of one name.
-        let mut others = notes.iter().filter_map(|it| it.beside.as_ref());
-        if let Some(beside) = &mut self.beside
-            && others.any(|it| it.mark == beside.mark)
-        {
-            beside.mark = own_mark;
+        // A part of the text must not take the note from the file that has all of it.
+        let is_part =
+            |it: &Match| it.likeness == Likeness::Doubtful && it.lines < note.opening.lines();
+        if !guess.as_ref().is_some_and(is_part) {
+            self.record_sighting(&mut note, notes);
         }
-        let marks = self.marks();
-        notes.push(self);
+        let mut marks = note.marks().cloned().collect_vec();
+        // The file may grow while it is being loaded.
+        marks.extend(self.neighbours.shared.clone().map(|it| SharedOpening {
+            lines: note.opening.lines()..it.lines.end,
+            ..it
+        }));
+        notes.push(note);
         notes.drain(..notes.len().saturating_sub(NOTES_MAX));
-        marks
+        Verdict {
+            marks,
+            presumed_lines: guess.map_or(0, |it| it.lines),
+        }
     }
 
-    /// Of its lines as far as the first that none of `notes` has.
-    fn own_mark(&self, notes: &[Self]) -> String {
-        let shared = notes.iter().map(|it| self.lines_shared_with(it)).max();
-        let lines = self.hashes.iter().take(shared.unwrap_or(0) + 1);
-        let hash = blake3::hash(&Vec::from_iter(lines.flat_map(|it| it.to_le_bytes())));
-        format!("{:?} {}", self.dated_name, &hash.to_hex()[..16])
+    fn lines_shared_with(&self, note: &Note) -> u64 {
+        self.reading.opening.lines_shared_with(&note.opening)
     }
 
-    fn marks(&self) -> Vec<SharedOpening> {
-        self.beside.iter().chain(&self.shared).cloned().collect()
+    /// `None` if `note` is another generation's.
+    fn match_with(&self, note: &Note) -> Option<Match> {
+        let names = self.dated_name.as_ref().zip(note.dated_name.as_ref());
+        if !self.reading.may_be(&note.opening) || names.is_some_and(|(this, other)| this != other) {
+            return None;
+        }
+        let lines = self.lines_shared_with(note);
+        if self.reading.untimed_lines.is_some_and(|it| it < lines) {
+            return Some(Match {
+                likeness: Likeness::SameEvents,
+                lines,
+                written: 0,
+            });
+        }
+        let likenesses = note.sightings.iter().map(|seen| {
+            let likeness =
+                (self.sighting).likeness(seen, lines, self.neighbours, self.live_written);
+            (likeness, seen.written)
+        });
+        let (likeness, written) = likenesses
+            .max()
+            .unwrap_or_else(|| (self.likeness_to_old(note, lines), 0));
+        let is_long = self.reading.opening.different_lines(lines) >= COPY_LINES_MIN;
+        (likeness > Likeness::Doubtful || (likeness == Likeness::Doubtful && is_long)).then_some(
+            Match {
+                likeness,
+                lines,
+                written,
+            },
+        )
     }
 
-    fn lines_beside(&self) -> usize {
-        self.beside.as_ref().map_or(0, |it| it.lines.end as usize)
+    /// 646a48f and older kept no sightings, and might share a note between generations. It goes to
+    /// the first that has all its lines, and that they would have given its marks.
+    fn likeness_to_old(&self, note: &Note, lines: u64) -> Likeness {
+        let besides = [&self.neighbours.shared, &note.beside].map(Option::as_ref);
+        let [this, other] = besides.map(|it| it.map(|it| &it.mark));
+        let has_marks = this == other || besides.iter().flatten().all(|it| it.lines.end < lines);
+        match (has_marks, lines == note.opening.lines()) {
+            (true, true) => Likeness::Grown,
+            (true, false) => Likeness::Doubtful,
+            (false, _) => Likeness::Other,
+        }
     }
 
-    /// Whether one could be the other, grown or copied.
-    fn may_be(&self, other: &Self) -> bool {
-        let names = self.dated_name.as_ref().zip(other.dated_name.as_ref());
-        self.lines_shared_with(other) == self.hashes.len().min(other.hashes.len())
-            && names.is_none_or(|(this, other)| this == other)
+    fn mark_new_lines(&self, note: &mut Note, others: &[Note]) {
+        let lines = self.lines_shared_with(note)..self.reading.opening.lines();
+        let shared = others.iter().map(|it| (it, self.lines_shared_with(it)));
+        let shared = shared.filter(|it| it.1 > lines.start).collect_vec();
+        let beside = self.neighbours.shared.as_ref();
+        // Between two of these, every line fares alike.
+        let bounds = (shared.iter().flat_map(|(other, _)| other.marks()))
+            .chain(beside)
+            .flat_map(|it| [it.lines.start, it.lines.end])
+            .chain(shared.iter().map(|it| it.1))
+            .filter(|it| lines.contains(it))
+            .chain([lines.start, lines.end]);
+        // A forgotten note may have had any uid.
+        let has_forgotten = others.len() + 1 >= NOTES_MAX;
+        let own_mark = self.own_mark(others, has_forgotten);
+        for (start, end) in BTreeSet::from_iter(bounds).into_iter().tuple_windows() {
+            let usual = beside.filter(|it| start < it.lines.end).map(|it| &*it.mark);
+            let is_taken = (shared.iter())
+                .any(|(it, lines)| start < *lines && (has_forgotten || it.mark_of(start) == usual));
+            let Some(mark) = is_taken.then_some(&*own_mark).or(usual) else {
+                continue;
+            };
+            match note.marks.last_mut() {
+                Some(last) if last.mark == mark && last.lines.end == start => last.lines.end = end,
+                _ => note.marks.push(SharedOpening {
+                    lines: start..end,
+                    mark: mark.to_owned(),
+                }),
+            }
+        }
     }
 
-    fn lines_shared_with(&self, other: &Self) -> usize {
-        let pairs = self.hashes.iter().zip(&other.hashes);
-        pairs.take_while(|(this, other)| this == other).count()
+    /// One that none of `others` has. It is made of the lines as far as the first that they lack,
+    /// if there is one, so that another machine finds the same.
+    fn own_mark(&self, others: &[Note], has_forgotten: bool) -> String {
+        let shared = others.iter().map(|it| self.lines_shared_with(it)).max();
+        let (shared, hashes) = (shared.unwrap_or(0) as usize, &self.reading.opening.hashes);
+        let bytes = hashes
+            .iter()
+            .take(shared + 1)
+            .flat_map(|it| it.to_le_bytes());
+        let hash = blake3::hash(&bytes.collect_vec());
+        let mut mark = format!("{:?} {}", self.dated_name, &hash.to_hex()[..16]);
+        if has_forgotten || (shared >= hashes.len() && self.dated_name.is_none()) {
+            mark += &format!(" {}", self.sighting.written);
+        }
+        while (others.iter().flat_map(Note::marks)).any(|it| it.mark == mark) {
+            mark.push('+');
+        }
+        mark
+    }
+
+    fn record_sighting(&self, note: &mut Note, others: &mut [Note]) {
+        let now = &self.sighting;
+        for seen in others.iter_mut().flat_map(|it| &mut it.sightings) {
+            if seen.has_inode_of(now) {
+                seen.inode = None;
+            }
+        }
+        let is_copy = |it: &Sighting| self.neighbours.copies.contains(&it.name);
+        note.sightings.retain(|it| {
+            it.folder != now.folder || (it.name != now.name && (is_copy(it) || is_copy(now)))
+        });
+        note.sightings.push(now.clone());
+        (note.sightings).drain(..note.sightings.len().saturating_sub(SIGHTINGS_MAX));
     }
 }

@@ -48,6 +48,12 @@ pub fn is_final(generation_name: &str) -> bool {
     !old.is_match(generation_name) && !counter.is_match(generation_name)
 }
 
+/// The generation's name, if it has a date and is final.
+pub fn dated_name(path: &Path) -> Option<String> {
+    let name = generation_name(path);
+    (is_final(&name) && name != original_name(path)).then_some(name)
+}
+
 fn without(suffixes: &[Regex], path: &Path) -> String {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     suffixes.iter().fold(name.into(), |name, suffix| {

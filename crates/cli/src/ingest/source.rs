@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader, Read, Seek},
+    io::{self, BufRead, BufReader, Read},
     mem,
     path::Path,
     sync::mpsc::{self, Receiver},
@@ -43,15 +43,14 @@ pub fn lines(path: &Path, progress: ProgressBar) -> io::Result<Lines> {
         (Box::new(file.try_clone()?), Some(file))
     };
     let (sender, lines) = mpsc::sync_channel(LINES_AHEAD_MAX);
-    let name = path.display().to_string();
+    let path = path.to_owned();
     std::thread::spawn(move || {
         let read = || {
             let mut pieces = Pieces::of(progress.wrap_read(raw))?;
             while let Some(piece) = pieces.next().transpose()? {
-                if pieces.has_ended && file.as_ref().is_some_and(is_being_written) {
-                    let notice =
-                        "is still being written, so its last line is left for the next run";
-                    progress.suspend(|| eprintln!("{name} {notice}"));
+                let unfinished = file.as_ref().filter(|_| pieces.has_ended);
+                if let Some(reason) = unfinished.and_then(|it| writers::reason_to_wait(&path, it)) {
+                    progress.suspend(|| eprintln!("{} {reason}", path.display()));
                 } else if sender.send(Ok(piece)).is_err() {
                     break;
                 }
@@ -61,14 +60,6 @@ pub fn lines(path: &Path, progress: ProgressBar) -> io::Result<Lines> {
         read().or_else(|error| sender.send(Err(error)))
     });
     Ok(lines)
-}
-
-/// Of a file that was read to its end. Half a line would be stored now, and again once it is whole.
-fn is_being_written(mut file: &File) -> bool {
-    let has_writer = (file.metadata()).is_ok_and(|it| it.is_file() && writers::has_writer(&it));
-    // Asked second, for a writer that has finished the line and gone.
-    let lengths = file.metadata().ok().zip(file.stream_position().ok());
-    has_writer || lengths.is_some_and(|(now, read)| now.is_file() && now.len() > read)
 }
 
 pub fn pieces_of(path: &Path) -> io::Result<Pieces> {

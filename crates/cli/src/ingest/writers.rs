@@ -1,15 +1,60 @@
-//! Whether a program may still be writing to a file.
+//! Whether the last line of a file, which has no line break, may yet grow.
+//!
+//! Half a line would be stored now, and again once it is whole. But many finished files lack the
+//! last line break too, so it is held back only on some sign that the file is not finished.
 
 use std::{
-    fs::{self, Metadata},
+    fs::{self, File, Metadata},
+    io::Seek,
     os::unix::fs::MetadataExt,
     path::Path,
+    thread,
+    time::Duration,
 };
 
+use super::{generations, rotation};
+
 const OWNER_MAY_WRITE: u32 = 0o200;
+/// A file is watched until it has stood still for so long.
+const SETTLING: Duration = Duration::from_secs(2);
+/// A program that cannot be seen is presumed to write on for so long after its last write.
+const RECENT: Duration = Duration::from_secs(3600);
+/// Buffers are multiples of this, so one finished file in so many has such a length.
+const BUFFER_BYTES: u64 = 4096;
+
+/// Of a `file` that was read to its end: why its last line must wait, and for what.
+pub fn reason_to_wait(path: &Path, mut file: &File) -> Option<&'static str> {
+    const WRITTEN: &str = "is still being written, so its last line is left for the next run";
+    const UNSURE: &str = "may still be written to by a program that cannot be seen, so its last \
+        line is left until it is whole, the file is rotated, or an hour has passed since its last write";
+    let metadata = file.metadata().ok().filter(Metadata::is_file)?;
+    if has_writer(&metadata) {
+        return Some(WRITTEN);
+    }
+    // Nothing is appended to a file once it is compressed, and seldom once it is rotated.
+    let name = path.file_name()?.to_string_lossy();
+    let is_live = name == rotation::generation_name(path)
+        && (name == rotation::original_name(path) || generations::dated_name(path).is_some());
+    let age = metadata.modified().ok()?.elapsed().unwrap_or_default();
+    if is_live && age < SETTLING {
+        thread::sleep(SETTLING - age);
+    }
+    // Asked second, for a writer that has finished the line and gone.
+    if file.metadata().ok()?.len() > file.stream_position().ok()? {
+        return Some(WRITTEN);
+    }
+    let user = fs::metadata("/proc/self").ok().map(|it| it.uid());
+    let is_suspect = has_unseen_writer(metadata.len(), metadata.uid(), user);
+    (is_live && age < RECENT && is_suspect).then_some(UNSURE)
+}
+
+/// Whether that is likely: the file ends where a buffer would, or its owner's programs are hidden.
+fn has_unseen_writer(bytes: u64, owner: u32, user: Option<u32>) -> bool {
+    bytes.is_multiple_of(BUFFER_BYTES) || user.is_some_and(|user| user != 0 && user != owner)
+}
 
 /// As far as `/proc` shows: on Linux, of this user's programs, or of all for root.
-pub fn has_writer(file: &Metadata) -> bool {
+fn has_writer(file: &Metadata) -> bool {
     let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
     let processes = entries(Path::new("/proc"));
     let mut descriptors = processes.flat_map(|process| entries(&process.path().join("fd")));
@@ -19,4 +64,16 @@ pub fn has_writer(file: &Metadata) -> bool {
             && fs::metadata(link.path())
                 .is_ok_and(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_users_file_may_have_a_writer_unless_root_looks() {
+        assert!(has_unseen_writer(10, 33, Some(1000)));
+        assert!(!has_unseen_writer(10, 33, Some(33)));
+        assert!(!has_unseen_writer(10, 33, Some(0)));
+    }
 }

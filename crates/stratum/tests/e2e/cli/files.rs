@@ -268,15 +268,80 @@ async fn two_folders_that_are_rotated_on_one_day_keep_their_banners() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the second day's line is left out")]
-async fn known_issue_a_file_that_is_overwritten_with_equal_bytes_is_taken_for_a_copy() {
+async fn a_short_file_that_is_overwritten_with_equal_lines_is_new_each_time() {
     let shell = Shell::new().await;
-    for day in 1..=2 {
-        shell.write_on(day, "backup.log", "backup failed\n");
+    let mut rows = 0;
+    let texts = ["ok\n", "ok\n", "failed\n", "ok\nok\n", "ok\n", "ok", "ok"];
+    for (day, text) in (1..).zip(texts) {
+        shell.write_on(day, "backup.log", text);
+        rows += text.lines().count() as u64;
+        for _ in 0..2 {
+            assert_eq!(shell.load(&["backup.log"]).await, rows, "day {day}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn equal_short_files_are_each_stored_but_not_their_copies_with_times() {
+    let shell = Shell::new().await;
+    for folder in ["shop", "bank", "archive"] {
+        std::fs::create_dir(shell.folder.path().join(folder)).unwrap();
+    }
+    shell.write_on(1, "shop/job.log", "ok\n");
+    shell.write_on(2, "bank/job.log", "ok\n");
+    shell.write_on(1, "archive/job.log.gz", gzipped("ok\n"));
+    let files = ["shop/job.log", "bank/job.log", "archive/job.log.gz"];
+    assert_eq!(shell.load(&files).await, 2);
+    shell.remove(files[0]);
+    shell.append(files[0], "ok\nok\n");
+    assert_eq!(shell.load(&files).await, 4);
+}
+
+/// As logrotate's `copytruncate` does.
+#[tokio::test]
+async fn a_short_file_that_is_copied_and_truncated_keeps_the_lines_of_both() {
+    let shell = Shell::new().await;
+    shell.append("job.log", "ok\n");
+    shell.load(&["job.log"]).await;
+    shell.append("job.log.1", "ok\n");
+    shell.load(&["job.log.1"]).await;
+    std::fs::write(shell.folder.path().join("job.log"), "ok\nok\n").unwrap();
+    assert_eq!(shell.load(&["job.log", "job.log.1"]).await, 3);
+}
+
+#[tokio::test]
+async fn files_that_part_only_after_many_lines_each_keep_them_all() {
+    let shell = Shell::new().await;
+    for day in 1..=3 {
+        shell.write_on(day, "job.log", lines_of(0..300) + &format!("day {day}\n"));
+        for _ in 0..2 {
+            assert_eq!(shell.load(&["job.log"]).await, 301 * day);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_long_file_that_is_written_again_is_taken_for_a_copy_and_the_user_is_told() {
+    let shell = Shell::new().await;
+    for (day, is_told) in [(1, false), (2, true), (2, false)] {
+        shell.write_on(day, "job.log", lines_of(0..16));
+        let run = shell.run(&["ingest", "job.log"]).await;
+        assert_eq!(run.err.contains("the same 16 lines"), is_told, "{run:?}");
+    }
+    assert_eq!(shell.bed.count("logs").await, 16);
+}
+
+/// The file system shows the same if the second line is appended.
+#[tokio::test]
+#[should_panic(expected = "the second day's lines are stored")]
+async fn known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to_have_grown() {
+    let shell = Shell::new().await;
+    for (day, text) in [(1, "ok\n"), (2, "ok\nok\n")] {
+        shell.write_on(day, "backup.log", text);
         shell.load(&["backup.log"]).await;
     }
     let count = shell.bed.count("logs").await;
-    assert_eq!(count, 2, "the second day's line is left out");
+    assert_eq!(count, 3, "the second day's lines are stored");
 }
 
 /// Without the notes, nothing says which of the two was loaded first.
@@ -302,6 +367,19 @@ async fn known_issue_half_a_line_whose_writer_cannot_be_seen_is_stored_too() {
         shell.load(&["app.log"]).await;
     }
     assert_eq!(shell.bed.count("logs").await, 1, "the line is stored once");
+}
+
+#[tokio::test]
+async fn a_last_line_that_ends_where_a_buffer_does_waits_until_the_file_is_finished() {
+    let shell = Shell::new().await;
+    shell.append("app.log", "x".repeat(4093) + "\ntw");
+    let run = shell.run(&["ingest", "app.log"]).await;
+    assert!(run.err.contains("its last line is left"), "{run:?}");
+    shell.append("app.log", "o\n");
+    assert_eq!(shell.load(&["app.log"]).await, 2);
+    shell.write_on(1, "old.log", "x".repeat(4096));
+    shell.append("new.log.1", "x".repeat(4096));
+    assert_eq!(shell.load(&["old.log", "new.log.1"]).await, 4);
 }
 
 #[cfg(target_os = "linux")]
