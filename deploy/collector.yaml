@@ -25,6 +25,8 @@ receivers:
     # Longer lines are split. A request has 100, and must stay under 64 MiB even if every byte is
     # invalid and is replaced with three.
     max_log_size: 200KiB
+    # Files that agree in so many first bytes are taken for one. A banner can fill the default of 1,000.
+    fingerprint_size: 8KiB
     storage: file_storage
     resource:
       service.name: files

@@ -27,7 +27,5 @@ It needs `HOSTNAME`, and without it gives random uids.
 ## Still open
 If the Collector is killed while it tails a file, it may read the last lines again. They are then stored twice unless six of their batch begin with a date and different times in milliseconds, or three with finer ones. Have the program state such times first, or stop the Collector with SIGTERM.
 
-Whatever its settings, `file_log` itself takes a new file that begins with the first 1,000 bytes of a recent one, or with all of a shorter one, for that file, and skips those lines: a file that was written twice with `job ok` gave one row. docs/collector.md says what to do.
-
 ## Review
 A second engineer reviewed the first fix and found the loss. The present one was run with 40 kills, 0.3 to 1.2 s apart, while four files grew to 32,808 lines each. None was lost. None was doubled with times in milliseconds or microseconds; 22,300 were with whole seconds, and 27,600 without times.

@@ -382,6 +382,40 @@ async fn known_issue_lines_without_fine_times_that_are_read_again_are_doubled() 
     assert_eq!(rows, 1, "the line is stored once");
 }
 
+/// How many lines a Collector stores of two files, which both begin with `opening`.
+async fn rows_of_two_files_that_begin_with(opening: &str) -> u64 {
+    let bed = Bed::single().await;
+    let mut collector = Collector::new("otlp_http", json!({}));
+    for name in ["shop", "bank"] {
+        collector.append(name, &format!("{opening}\n{name}\n"));
+    }
+    collector.start(&format!("http://{}", bed.cluster.nodes[0].http()), &[]);
+    // The second marker is read by a later poll than the files.
+    for marker in ["first", "second"] {
+        collector.append(marker, &format!("{marker}\n"));
+        let stored = async || bed.count(&format!("logs WHERE body = '{marker}'")).await;
+        eventually("the marker is stored", stored, |count| *count > 0).await;
+    }
+    let queued = async || collector.queued().await;
+    eventually("the queue is empty", queued, |it| *it == Some(0)).await;
+    bed.count("logs").await - 2
+}
+
+#[tokio::test]
+async fn files_with_one_long_banner_are_both_read() {
+    assert_eq!(
+        rows_of_two_files_that_begin_with(&"=".repeat(8000)).await,
+        4
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "both files are read")]
+async fn known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read() {
+    let rows = rows_of_two_files_that_begin_with(&"=".repeat(9000)).await;
+    assert_eq!(rows, 4, "both files are read");
+}
+
 /// As logrotate's `copytruncate` can leave at the start of a file.
 #[tokio::test]
 async fn a_long_hole_in_a_file_costs_none_of_its_lines() {

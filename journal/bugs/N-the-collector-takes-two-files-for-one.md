@@ -1,0 +1,22 @@
+# N: The recommended Collector takes files that begin alike for one
+
+- **State:** partly fixed
+- **Test:** `go::collector::files_with_one_long_banner_are_both_read`; open: `go::collector::known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read`
+
+## How it showed
+Two files began with the same long banner, and no line of one of them was stored. A file that was written twice with `job ok` gave one row. docs/collector.md named neither loss.
+
+## Cause
+The Collector's `file_log` knows a file by its first 1,000 bytes alone. Those lines never reach Stratum.
+
+## Fix
+`deploy/collector.yaml` raises `fingerprint_size` to 8 KiB. By the source of `pkg/stanza` 0.165, no setting makes it tell files apart by anything but their first bytes.
+
+## Cost
+The Collector reads and saves that much of each file at every poll. With 100 idle files it took 5.6% of a core, where it took 2.7% (one run each). Positions that were saved with the shorter fingerprint still hold.
+
+## Still open
+Of files that agree in their first 8 KiB, the Collector reads one. It takes a new file that begins with all of a recent, shorter one for that file, and skips as much as it had read there. Have each file's first line state a time, or raise `fingerprint_size`.
+
+## Review
+None yet.
