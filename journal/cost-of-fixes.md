@@ -137,3 +137,4 @@ Each bug's file has the rest.
 | The notes of `stratum ingest` gain fields, and it reads older ones. A file of under 16 different lines without times is stored again if it is touched, or copied without its time. A file without times is read twice, and counts as new if it is edited | [equal openings](bugs/N-equal-openings-of-a-file.md) |
 | `stratum ingest` waits up to 2 s for a file that ends within a line, and may leave that line to a run an hour later | [half lines](bugs/N-a-half-written-line-is-doubled.md) |
 | With `deploy/collector.yaml`, the Collector takes 5.6% of a core to watch 100 idle files, where it took 2.7% | [fingerprints](bugs/N-the-collector-takes-two-files-for-one.md) |
+| `stratum ingest` stores a line again, with the right time, if an older build misread its zone | [zones](bugs/N-ingest-ignores-a-stated-zone.md) |

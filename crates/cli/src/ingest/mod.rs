@@ -22,6 +22,7 @@ mod source;
 mod text_line;
 mod uid;
 mod writers;
+mod zone;
 
 use std::{
     collections::BTreeSet,

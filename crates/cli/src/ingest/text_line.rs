@@ -6,6 +6,8 @@ use chrono::{DateTime, Datelike, FixedOffset, Month, NaiveDate, TimeDelta, Utc};
 use regex::{Captures, Regex};
 use stratum_model::{Level, Nanos};
 
+use super::zone;
+
 /// A time or a level further in is probably what the line is about.
 const HEAD_BYTES: usize = 128;
 
@@ -17,15 +19,27 @@ const AHEAD_MAX: TimeDelta = TimeDelta::days(30);
 /// ISO 8601 and its relatives, a web server's, syslog's and glog's.
 static TIMES: LazyLock<[Regex; 4]> = LazyLock::new(|| {
     let clock = r"(?<hour>\d\d):(?<minute>\d\d):(?<second>\d\d)(?:[.,](?<fraction>\d{1,9}))?";
-    let zone = r"(?<zone>Z| ?[+-]\d\d:?\d\d)?";
-    let dates = [
-        r"(?<year>\d{4})[-/](?<month>\d\d)[-/](?<day>\d\d)[T ]",
-        r"\[(?<day>\d\d)/(?<month>[A-Z][a-z]{2})/(?<year>\d{4}):",
-        r"^(?:<\d+>)?(?<month>[A-Z][a-z]{2}) +(?<day>\d\d?) ",
-        r"^[IWEF](?<month>\d\d)(?<day>\d\d) ",
+    let offset = r"(?<zone>Z| ?[+-]\d\d:?\d\d)?";
+    // Not in the other formats, where the next word may be the name of a host.
+    let any_zone = format!(r"(?: ?(?<half>[AP]M|[ap]m)\b)?(?<zone>{})?", zone::PATTERN);
+    let formats = [
+        (
+            r"(?<year>\d{4})[-/](?<month>\d\d)[-/](?<day>\d\d)[T ]",
+            &*any_zone,
+        ),
+        (
+            r"\[(?<day>\d\d)/(?<month>[A-Z][a-z]{2})/(?<year>\d{4}):",
+            offset,
+        ),
+        (
+            r"^(?:<\d+>)?(?<month>[A-Z][a-z]{2}) +(?<day>\d\d?) ",
+            offset,
+        ),
+        (r"^[IWEF](?<month>\d\d)(?<day>\d\d) ", offset),
     ];
-    dates
-        .map(|date| Regex::new(&format!("(?-u){date}{clock}{zone}")).expect("the pattern is valid"))
+    formats.map(|(date, zone)| {
+        Regex::new(&format!("(?-u){date}{clock}{zone}")).expect("the pattern is valid")
+    })
 });
 
 /// All that may come before a line's own time. A time that follows anything else, such as a word or
@@ -98,14 +112,15 @@ impl Calendar {
         let nanos = format!("{:0<9}", text("fraction").unwrap_or_default())
             .parse()
             .ok()?;
-        let zone = match text("zone") {
-            Some("Z") => FixedOffset::east_opt(0)?,
-            Some(offset) => offset.trim().parse().ok()?,
-            None => self.zone,
+        let zone = text("zone").map_or(Some(self.zone), |it| zone::read(it, self.zone))?;
+        let hour = match (number("hour")?, text("half")) {
+            (12, Some("AM" | "am")) => 0,
+            (hour @ 1..12, Some("PM" | "pm")) => hour + 12,
+            (hour, _) => hour,
         };
         let in_year = |year| {
             let day = NaiveDate::from_ymd_opt(year, month, number("day")?)?;
-            day.and_hms_nano_opt(number("hour")?, number("minute")?, number("second")?, nanos)?
+            day.and_hms_nano_opt(hour, number("minute")?, number("second")?, nanos)?
                 .and_local_timezone(zone)
                 .single()
         };
@@ -226,6 +241,35 @@ mod tests {
             "",
             "",
         );
+    }
+
+    #[test]
+    fn a_stated_zone_and_half_of_the_day_are_obeyed() {
+        for (stated, utc) in [
+            ("11:00:00+02 up", "09:00"),
+            ("11:00:00.000 -03 [77] up", "14:00"),
+            ("11:00:00 UTC up", "11:00"),
+            ("11:00:00 GMT+2 up", "09:00"),
+            ("11:00:00 GMT+0530 up", "05:30"),
+            ("11:00:00 UTC-3:30 up", "14:30"),
+            ("03:00:00 PST up", "11:00"),
+            ("11:00:00 PM up", "22:00"),
+            ("12:00:00 PM CEST up", "10:00"),
+            ("12:00:00am -05:00 up", "05:00"),
+            // These are in the default zone.
+            ("11:00:00 -12 degrees", "10:00"),
+            ("11:00:00 GET /", "10:00"),
+            ("11:00:00 ESTABLISHED", "10:00"),
+            ("11:00:00 AMQP is up", "10:00"),
+            ("11:00:00 IST up", "10:00"),
+        ] {
+            check(
+                &format!("2027-01-01 {stated}"),
+                &format!("2027-01-01 {utc}:00"),
+                "",
+            );
+        }
+        check("Jan  1 11:00:00 pm cron", "2027-01-01 10:00:00", "");
     }
 
     #[test]
