@@ -4,7 +4,7 @@
 //! conditions, a leader that wakes from a pause would go on with a flush, a compaction or an
 //! opening, and overwrite its successor's objects. Its other objects have names of their own.
 //!
-//! Deletes wait likewise.
+//! Deletes wait likewise. And reads pass the [`EpochGuard`].
 //!
 //! SlateDB also logs the errors that it is given, so they lose any quotation of the request here.
 
@@ -14,15 +14,18 @@ use std::{
 };
 
 use async_trait::async_trait;
-use futures::{StreamExt, TryStreamExt, stream::BoxStream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
-    path::Path,
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    Result, path::Path,
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{prefetch::Prefetch, replay::Replay};
+use super::{epoch_guard::EpochGuard, prefetch::Prefetch, replay::Replay};
 use crate::world::Permit;
 
 pub struct GatedStore {
@@ -34,6 +37,7 @@ pub struct GatedStore {
     pub clock_is_set: CancellationToken,
     pub replay: Arc<Replay>,
     pub is_folder: bool,
+    pub epochs: EpochGuard,
 }
 
 #[async_trait]
@@ -53,10 +57,10 @@ impl ObjectStore for GatedStore {
         if self.is_folder && matches!(options.mode, PutMode::Update(_)) {
             options.mode = PutMode::Overwrite;
         }
-        self.objects
-            .put_opts(path, payload, options)
-            .await
-            .map_err(redact)
+        let put = self.objects.put_opts(path, payload.clone(), options);
+        let put = put.await.map_err(redact)?;
+        self.epochs.note_write(path, payload).await;
+        Ok(put)
     }
 
     async fn put_multipart_opts(
@@ -71,6 +75,21 @@ impl ObjectStore for GatedStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        if EpochGuard::watches(path) && !options.head && options.range.is_none() {
+            let found = self.objects.get_opts(path, options).await.map_err(redact)?;
+            let (meta, range) = (found.meta.clone(), found.range.clone());
+            let (attributes, extensions) = (found.attributes.clone(), found.extensions.clone());
+            let bytes = found.bytes().await.map_err(redact)?;
+            let checked = self.epochs.check_read(path, bytes.clone().into());
+            checked.await.map_err(refusal)?;
+            return Ok(GetResult {
+                payload: GetResultPayload::Stream(stream::iter([Ok(bytes)]).boxed()),
+                meta,
+                range,
+                attributes,
+                extensions,
+            });
+        }
         let is_replay = !options.head && path.parts().any(|part| part.as_ref() == "wal");
         let prefetched = match self.prefetch.upgrade() {
             Some(prefetch) => prefetch.get(path, &options).await,
@@ -102,7 +121,17 @@ impl ObjectStore for GatedStore {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.objects.list(prefix).map_err(redact).boxed()
+        let listing = self.objects.list(prefix).map_err(redact);
+        let written = prefix.and_then(|it| Some((it.clone(), self.epochs.last_written(it)?)));
+        let Some((folder, last_written)) = written else {
+            return listing.boxed();
+        };
+        let checked = async move {
+            let listed: Vec<_> = listing.try_collect().await?;
+            EpochGuard::check_listing(&folder, &listed, last_written).map_err(refusal)?;
+            Ok::<_, Error>(stream::iter(listed).map(Ok))
+        };
+        stream::once(checked).try_flatten().boxed()
     }
 
     fn list_with_offset(

@@ -6,6 +6,7 @@
 
 mod bucket;
 mod damage;
+mod epoch_guard;
 mod gated_store;
 mod generation;
 mod host;

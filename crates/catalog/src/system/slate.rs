@@ -90,6 +90,7 @@ impl Slate {
             clock_is_set: clock_is_set.clone(),
             replay: replay.clone(),
             is_folder: store.folder().is_some(),
+            epochs: Default::default(),
         });
         if store.folder().is_none() {
             tokio::spawn(tokio::time::timeout(PREFETCH_LIFETIME, async move {

@@ -1,6 +1,9 @@
 //! The ledger opens again, and its compactor runs again, whatever was done to them.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
+use object_store::ObjectStoreExt;
 use stratum_model::DAY;
 use stratum_store::faulty::{Fault, FaultyStore};
 use tokio::time::{sleep, timeout};
@@ -133,4 +136,40 @@ async fn a_log_that_takes_minutes_to_read_is_read_to_its_end() {
     let (began, catalog) = (Instant::now(), StoreBucket::new(store));
     catalog.open_ledger(NOW, Arc::new(true)).await.unwrap();
     assert!(began.elapsed() >= Duration::from_mins(1));
+}
+
+/// The next leader opens the old copy, and soon writes the manifest that the first is looking out for.
+#[tokio::test(start_paused = true)]
+async fn an_old_copy_that_is_put_back_under_an_open_ledger_causes_no_panic() {
+    // SlateDB catches it. All its tasks run on this thread.
+    thread_local!(static PANICS: Cell<u32> = const { Cell::new(0) });
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        PANICS.set(PANICS.get() + 1);
+        report(panic);
+    }));
+
+    let store = Store::in_memory();
+    let raw = store.raw();
+    let list = async || raw.list(None).try_collect::<Vec<_>>().await.unwrap();
+    close(without_compactor(&store, NOW).await).await;
+    let mut backup = Vec::new();
+    for object in list().await {
+        let bytes = raw.get(&object.location).await.unwrap().bytes().await;
+        backup.push((object.location, bytes.unwrap()));
+    }
+    let slate = open(&store, NOW).await;
+    sleep(Duration::from_secs(30)).await;
+
+    for object in list().await {
+        raw.delete(&object.location).await.unwrap();
+    }
+    for (path, bytes) in backup {
+        raw.put(&path, bytes.into()).await.unwrap();
+    }
+    flush_tables(&without_compactor(&store, NOW).await, 10).await;
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(PANICS.get(), 0);
+    let batch = [(rows::HEAD_KEY, Some("row".into()))].into();
+    assert!(slate.write(batch).await.is_err());
 }
