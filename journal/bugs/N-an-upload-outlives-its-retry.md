@@ -1,7 +1,7 @@
 # N: Without checkpoints, a recovery doubles an upload that has outlived its retry
 
 - **State:** partly fixed
-- **Test:** `accidents::salvage::an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints`, `rebuild::tests::an_upload_whose_committed_twin_is_deleted_gives_way_if_it_is_marked`, `a_marked_file_keeps_the_rows_that_no_other_has`, `an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one`, `a_request_that_gave_way_to_equal_rows_does_not_count_as_stored`, `known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_and_commits`, `known_issue_an_upload_whose_retry_has_other_rows_is_doubled_without_checkpoints`, `known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_marker`
+- **Test:** `accidents::salvage::an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints`, `rebuild::tests::an_upload_whose_committed_twin_is_deleted_gives_way_if_it_is_marked`, `a_marked_file_keeps_the_rows_that_no_other_has`, `an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one`, `a_request_that_gave_way_to_equal_rows_does_not_count_as_stored`, `last_commit::tests`, `known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_commits_and_ids`, `known_issue_an_upload_whose_retry_has_other_rows_is_doubled_without_checkpoints`, `known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_marker`
 
 ## How it showed
 In the check from outside, seed 54015. 88 batches of spans and of logs with an identity, written in 7 s of a slow bucket and concurrent retries, were each stored once. 70 s later the catalog, `commits/` and both copies of the checkpoint were lost.
@@ -21,11 +21,18 @@ The upload began before its twin was replaced, so the commit floor that frees th
 A recovery that has to keep merged files plans without the marked ones. Then it keeps those rows of each that no kept file has an equal row for (`rebuild/unlisted.rs`). This covers merges that were never committed too.
 It never drops a marked file unseen, which may be the last copy of some rows. A file without a marker is never cut in this way, so no live file is.
 
-An equal row proves a repeat only while no live file is lost. So while there are markers, each sweep first writes the names of the live data files to `unlisted/live`. `commits/` names the newer ones. Unless both are there, and all that they name is sound, the markers are ignored.
+An equal row proves a repeat only while no live file is lost. So while there are markers, each sweep first writes the names of the live data files to `unlisted/live`. `commits/` names the newer ones. Unless that list is there, and all that either names is sound, the markers are ignored.
 A request that has lost a row in this way does not count as stored by its upload, so its retry is judged by `ids/` alone. A recovery removes the markers of the files that it lists, and the old list of live files.
 
 The first test finds 40 spans for 20, or 200 logs for 100, without the fix. Seed 54015 was run again, and doubled nothing, with a first version that heeded the markers whatever else was lost.
-That version could lose records (see the review). The seed loses `commits/` too, so the fix as it stands does not cover it, and it has not been run again.
+That version could lose records (see the review). The seed loses `commits/` too, and has not been run again.
+
+**Without `commits/`,** a flush that came after the list may be lost unnoticed. So the list now has its version, and a marked file gives way only with the records that had been stored by then, which are in the list's files.
+For a merge those are all. For a flush they are the rows under an id in a segment of `ids/` that was written by that version (`catalog/stored_before.rs`). Such a row must still have an equal one in a file that is kept, so this drops no row that would be kept with `commits/` there.
+
+**After a recovery,** the files that it left out had no markers, and there was no list, until the first sweep. That is the likely cause of two doubled batches in seed 56015. A recovery now writes both, just after its checkpoint.
+They are what that sweep would write, from the same durable state, so they put no more at risk.
+The first test has both cases, and with 646a48f finds 2 logs for 1, and 200 for 100. The simulation of recoveries lost no event on 600 new seeds (70000 to 70599), though it never harms `unlisted/`, and its equal rows are always one record.
 
 The markers were at first under `data/`, where they misled whatever takes each object there for a data file.
 
@@ -33,15 +40,20 @@ The markers were at first under `data/`, where they misled whatever takes each o
 The store has a new folder, which earlier builds ignore. Each sweep has one more listing, and each such upload a PUT and a DELETE. Replaced files are deleted only after the sweep's listing, and not while listings fail.
 A recovery in doubt reads again the files that share times with a marked one, and keeps up to 128 MiB of hashes of their rows.
 While there are markers, each sweep has one more PUT, of about 50 bytes for each live data file.
+A recovery makes a PUT for each data file that it leaves out. Commit 646a48f cannot read a list that has a version, and then ignores the markers.
 
 ## Still open
-With both copies of the checkpoint lost, such an upload is still kept beside its retry:
-- if `commits/` is lost too, as in seed 54015. The retry may then have come after the last sweep, in a flush that is lost and that nothing names. The upload would have its last copy, and an equal row elsewhere be another record;
-- if the retry's rows differ from it: logs that state no time and were stamped on arrival, or records that a Collector changed between tries. The ids that would match them are gone with the flush, or are under `ids/`, where nothing ties them to a file that is still there;
-- if it has no marker: no leader of this build has swept since it arrived, or `unlisted/` is lost too. Then the data files are the same as if it were live;
-- if a file that was live at the last sweep is lost or damaged too, since an equal row may then be another record;
-- if no leader has swept since an earlier recovery, which removes `unlisted/live`. That is the likely cause of two doubled batches in seed 56015;
-- if it has over 16,777,216 rows.
+With both copies of the checkpoint lost, such an upload U is still kept beside its retry in the cases below. In each, one history has U as a first try of the record that the merged file M holds.
+The other leaves the same objects, but M's row is another record, and U has the last copy of an acknowledged one. So to drop U there would lose it.
+
+| case | the other history |
+|---|---|
+| U has no marker: no leader has swept since it arrived, or `unlisted/` is lost too. After an earlier recovery, that goes for all the files that it left out, for a day | U was committed, and is live. (If `commits/` is there, its number of records differs, but does not say which file is the spare one. If `cluster/unknown.json` is there it names U, but nothing shows that no live file is lost, as in the next case) |
+| The list of live files is lost, or a file that it names is | U's retry was in the lost file |
+| `commits/` is lost too, and no segment from before the last sweep has an id of the row: it has none, `ids/` is lost, or its segment has been merged since | U's retry came after the last sweep, in a flush that is lost and that nothing names |
+| The retry's rows differ from U's: logs that were stamped on arrival, or records that a Collector changed between tries | The id under `ids/` is that of a retry whose file an earlier recovery had to do without, or of U itself, whose entry a damaged catalog had lost. An id says that a record was stored, and not where |
+
+The first case is met in practice, by whoever loses four folders: in seed 58025 of the check from outside, `catalog/`, `checkpoints/`, `spare/` and `unlisted/` were lost after earlier recoveries, and 7,640 logs became 16,040.
 
 ## Review
 A second engineer found four ways to lose a record, and fixed them. Each has a test that was seen to fail without its fix.
@@ -60,3 +72,8 @@ A third engineer read those four fixes, and ran real nodes on a folder with a ma
 
 By reading: the list is one object that is overwritten, so it does not pile up. A sweep that cannot write it deletes no replaced file, but such a sweep needs to write a checkpoint too, which is larger.
 Its write is not fenced, so a deposed leader that wakes can put back an older list until the next sweep. That would hide a lost file only if all files of the older list were still there, and the checkpoints were lost in that time. It was not tried.
+
+A fourth engineer reviewed the move of the markers to `unlisted/` (8b51689), by reading. Writing, listing, parsing and the removal of half-written files all go by the new folder, and no landed build wrote the old one. One comment still named it.
+The move has one effect: the folder can now be lost, or put back from a backup, apart from the data files. Its loss costs only doubles. But an old list of live files was trusted beside a current `commits/`, though neither names the files between that list and the last checkpoint,
+as with the deposed leader above. Nor did a file count that only one of two leaders' copies of the last commit names. Now a list counts as complete only if it is no older than the checkpoint that the copies rely on, and the files of every copy must be sound.
+`last_commit::tests` holds both. Neither they nor the fixes for a lost `commits/` and an earlier recovery have been reviewed.

@@ -1,7 +1,7 @@
 # N: `recover --keep-all` keeps some records twice
 
 - **State:** partly fixed
-- **Test:** `accidents::salvage::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has`, `rebuild::tests::a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing`, `an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it`, `no_merge_parts_equal_rows`, `a_file_is_cut_in_far_less_memory_than_its_rows_take`; open: `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows`
+- **Test:** `accidents::salvage::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has`, `rebuild::tests::a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing`, `an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it`, `no_merge_parts_equal_rows`, `a_file_is_cut_in_far_less_memory_than_its_rows_take`, `two_merges_that_shared_an_input_that_is_still_there_double_nothing`, `a_merge_is_passed_over_if_complete_ones_have_all_its_lost_inputs`, `rebuild::random_tests`; open: `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows`
 
 ## How it showed
 By reading [L03](L03-recover-drops-merged-files.md) and [L07](L07-recover-without-checkpoints-doubles.md), which accept two kinds of double. In both, more than the catalog is lost, and the command exits with 3.
@@ -17,14 +17,31 @@ For the first kind, the recovery now compares rows (`format/src/data/repeats.rs`
 Equal rows may be different records, but that loses none here. A row's time, service and severity decide which output it goes to, so an output that has one of several equal rows has them all, of every input.
 The simulation's check of rebuilds with a lost input applies these cuts too, and fails if one loses an event.
 
+Two merges may also share only some inputs, since one of them was never committed (`rebuild/merges.rs`).
+
+- **The shared input is sound.** The first merge accounts for it, and its rows are taken out of the outputs of the second. That loses none: an output that has a row equal to one of the input's has the input's own too, and only as many go as the input has.
+- **It is lost.** A merge is passed over if each input that it lacks is an input of a complete merge that is kept. That loses none either: the complete merge has every row of those inputs, and the other inputs are kept as for any merge that is passed over.
+
+`rebuild::random_tests` makes random merges of files in which different records have equal rows, loses or damages any of them, and counts that no record of a sound file is lost. None was in 300,000 such buckets. With three files in ten lost, 58,899 of them still have a double, and 71,663 without these two rules.
+
+A file of any size is now compared. One of over 8,388,608 rows takes several passes, each for a share of the rows' hashes. The shares are tested on a small file. No file of that size was tried.
+
 ## Cost
-Such a recovery downloads the outputs again for each input whose times they share, and holds up to 100 bytes for each row of one input in memory. If that input was indexed, its tenant's indexes and rollups are built again.
+Such a recovery downloads the outputs again for each input whose times they share, and holds up to 100 bytes for each of 8,388,608 rows in memory. For a larger input it does that once for each so many rows. If that input was indexed, its tenant's indexes and rollups are built again.
 A merge must never split equal rows between two outputs.
 
 ## Still open
 The second kind is [a bug of its own](N-an-upload-outlives-its-retry.md).
 
-Of the first kind, an input of over 16,777,216 rows is kept whole, for the memory that comparing it would take. Nor are rows compared across two merges that are both incomplete, or that shared only some inputs. No fix has been tried for either. The open test has two merges that shared one input, first complete and then both incomplete.
+Of the first kind, two merges that shared an input that is lost are both kept if each lacks another input too, or if neither is complete. Unless one has [a marker](N-an-upload-outlives-its-retry.md), the shared rows are then there twice.
+The open test has both cases. The bucket cannot tell which rows those are. Let one merge have the rows `abc` and the other `bcd`, and let all inputs be gone.
+
+1. The inputs were `ab`, `c` and `bd`. There are two records `b`, and one `c`.
+2. They were `ac`, `b` and `cd`. There are two records `c`, and one `b`.
+
+The files are the same, even in the sizes of their inputs, and to drop either row loses a record in one of the two. Only a file that said of each row which input it came from could tell.
+
+That argument does not cover every plan that still has a double. If the shared input is lost and one merge's other inputs are sound, their rows would tell which of its rows are shared. And the outputs of a merge that was merged again are not cut. Neither was tried.
 
 ## Review
 A second engineer saw the first two tests fail with the comparison taken out, and checked that no merge parts equal rows. In this build, 62a37f9 and e3ae1b8, compaction cuts only by time, service and retention class, and never by size.

@@ -31,6 +31,14 @@ It exits with 3. The old upload must still be in the bucket, and above the check
 Neither file's ids can be made from the other's rows. The old ones hash the bytes as they were sent. Both kinds are keyed by the idempotency key, which is stored nowhere.
 So two such files with equal rows may be two tries of one request, or two requests with different keys that were both acknowledged, and nothing in the bucket tells which. Comparing rows would lose the second request.
 
+These two histories leave buckets that differ only in hashes, which cannot be checked without the keys:
+
+1. e3ae1b8 uploads a request with the key `k` and is stopped before its commit. The client sends it again in two halves, which are stored. Each row is one record.
+2. e3ae1b8 commits that request and acknowledges it. After the upgrade, two requests with other keys have the same rows. Each row is two records, and the old file has the only copy of one of them.
+
+Only the catalog and `commits/` differed, and both are lost. So no recovery can be right in both. Nor could a later build write more for the first kind of retry, which 62a37f9 has stored already.
+For the second, ingesters could work out the old ids of every record for ever. That would cost every write of every store, for an upload that can exist only until a day after an upgrade, and was not done.
+
 ## Review
 A second engineer reran the first case with real nodes of both releases: 100 rows before the recovery, and 100 after.
 

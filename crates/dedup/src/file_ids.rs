@@ -278,6 +278,41 @@ impl FileIds {
         }
     }
 
+    /// For each of the file's rows, whether its request has no id at all.
+    pub fn rows_without_ids(&self) -> impl Iterator<Item = bool> {
+        self.requests.iter().flat_map(|request| {
+            let rows = (0..request.rows as usize).filter(|&row| request.is_kept(row));
+            rows.map(|_| request.ids.0.is_empty())
+        })
+    }
+
+    /// For each of the file's rows, whether it is under one of the `stored` ids: its own, or that of a
+    /// request or a block whose receipt takes in all that this try had of it.
+    pub fn rows_under(&self, stored: &Ids) -> Vec<bool> {
+        let mut all = Vec::new();
+        for request in &self.requests {
+            let mut rows = vec![false; request.rows as usize];
+            for part in request.ids.0.iter().filter(|it| it.shape != Shape::Pair) {
+                let Some((_, receipt)) = stored[part.kind].get(part.id) else {
+                    continue;
+                };
+                let own = match part.kind {
+                    IdKind::Request => Some(request.receipt),
+                    IdKind::Block | IdKind::Record => part.item(&request.details.0).1,
+                };
+                if receipt
+                    .zip(own)
+                    .is_none_or(|(stored, own)| stored.takes_in(&own))
+                {
+                    rows[part.range()].fill(true);
+                }
+            }
+            let rows = rows.into_iter().enumerate();
+            all.extend(rows.filter(|it| request.is_kept(it.0)).map(|it| it.1));
+        }
+        all
+    }
+
     /// Whether no row has an id.
     pub fn is_empty(&self) -> bool {
         self.requests.iter().all(|request| request.ids.0.is_empty())
@@ -556,6 +591,23 @@ mod tests {
             let is_gone = |it: &Identity| !ids[IdKind::Request].contains(it.request.unwrap());
             assert!(requests.iter().positions(is_gone).eq([forgotten]));
         }
+    }
+
+    #[test]
+    fn a_row_is_under_a_stored_id_only_if_the_stored_try_had_it() {
+        let check = |request, stored, expected: &str| {
+            let requests = [&identity(request)];
+            let file = FileIds::of(&requests, &Selection::of(&requests, &Ids::default()), None);
+            let stored = Selection::of(&[&identity(stored)], &Ids::default()).ids;
+            let mark = |is_stored| if is_stored { '-' } else { '+' };
+            let marks = String::from_iter(file.rows_under(&stored).into_iter().map(mark));
+            assert_eq!(marks, expected, "{request}");
+        };
+        check("a@1 | x@1000", "a@1 | x@1000", "--");
+        check("a@1 | x@1000 | b@2", "a@1 | x@1000", "-++");
+        check("span@1 span@2", "span@2", "+-");
+        check("a@1 b@2", "a@1 b@2!", "++");
+        check("x@1000", "x@1000", "+");
     }
 
     #[test]

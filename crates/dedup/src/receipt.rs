@@ -71,6 +71,11 @@ impl Receipt {
         row.is_stamped || (self.oldest_row..=self.newest_row).contains(&row.time)
     }
 
+    /// Whether it covers every row that `other` does.
+    pub(crate) fn takes_in(&self, other: &Self) -> bool {
+        self.oldest_row <= other.oldest_row && other.newest_row <= self.newest_row
+    }
+
     /// The receipt once `rows` are stored too, by a try that refused no record within `accepted`.
     pub(crate) fn with(self, rows: &[Row], accepted: &RangeInclusive<Nanos>) -> Self {
         if rows.iter().all(|row| self.covers(row)) {

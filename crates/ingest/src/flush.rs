@@ -12,6 +12,10 @@
 //! rows without an identity they would be doubled, so it is withdrawn: before step 1, or before any
 //! attempt at step 3, in which case the others begin again.
 //!
+//! No id tells a recovery that the retry of a request without one repeats the first try's upload. So a
+//! file with such a request is marked as abandoned, if none of those was acknowledged and no committed
+//! file names it.
+//!
 //! A commit that names a stored id is refused whole, and the batch begins again. Each such round
 //! leaves fewer new ids, so a storm of retries cannot starve a batch.
 //!
@@ -71,6 +75,8 @@ struct Flush {
     groups: Vec<Vec<Member>>,
     /// The files whose commits were refused, or never sent.
     refused: Vec<ObjectName>,
+    /// The files that have requests without an id, none of which has been acknowledged.
+    unacknowledged: Vec<ObjectName>,
 }
 
 impl Flush {
@@ -105,6 +111,7 @@ impl Flusher {
             started: Instant::now(),
             groups: vec![batch],
             refused: Vec::new(),
+            unacknowledged: Vec::new(),
         };
         while let Some(mut members) = flush.groups.pop() {
             withdraw_abandoned(&mut members);
@@ -130,6 +137,9 @@ impl Flusher {
             }
         }
         metrics::histogram!("stratum_ingest_flush_seconds").record(flush.started.elapsed());
+        for file in flush.unacknowledged {
+            self.catalog.abandon(file).await;
+        }
     }
 
     /// Leaves in `members` those that are to be stored now, and says what is new in them, unless
@@ -208,8 +218,12 @@ impl Flusher {
                 return flush.groups.push(members);
             }
         }
+        let has_file = file.is_some();
+        if has_file && members.iter().any(Member::has_no_id) {
+            flush.unacknowledged.push(object.clone());
+        }
         let outcome = match file {
-            Some(file) => match self.upload(object, file).await {
+            Some(file) => match self.upload(object.clone(), file).await {
                 Ok(entry) => self.commit(entry, flush, &members, selection.ids).await,
                 Err(error) => Err(error),
             },
@@ -217,6 +231,9 @@ impl Flusher {
         };
         match outcome {
             Ok(CommitOutcome::Committed(committed)) => {
+                // Its requests may have been in any refused file. Those of a failed one have their answer.
+                let is_settled = |it: &ObjectName| *it == object || flush.refused.contains(it);
+                (flush.unacknowledged).retain(|it| !(has_file && is_settled(it)));
                 count_duplicates(left_out);
                 for (member, equal_rows) in members.into_iter().zip(selection.equal_rows) {
                     let ack = Ack::after(committed, &member.request, equal_rows);
@@ -385,6 +402,10 @@ fn refuse(members: Vec<Member>, error: WriteError) {
 impl Member {
     fn could_be_doubled(&self) -> bool {
         self.request.identity.doubtful_rows > 0
+    }
+
+    fn has_no_id(&self) -> bool {
+        self.request.identity.request.is_none()
     }
 
     fn is_withdrawn(&self) -> bool {

@@ -297,6 +297,23 @@ async fn rows_without_an_identity_are_not_committed_once_their_client_has_gone()
     }
 }
 
+/// A file that has an acknowledged request may one day have its last copy.
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_marked_as_abandoned_only_if_no_request_without_an_id_was_acknowledged() {
+    for (is_another_waiting, markers) in [(false, 1), (true, 0)] {
+        let cluster = Cluster::new().await;
+        let ((gone, gone_answer), (waiting, _answer)) = (cluster.member(), cluster.member());
+        let mut members = vec![gone];
+        members.extend(is_another_waiting.then_some(waiting));
+        (cluster.bucket).inject([Fault::Delay(Duration::from_secs(2))]);
+        let (flusher, tenant) = (cluster.flusher(), Tenant::default());
+        let hang_up = tokio::time::timeout(Duration::from_secs(1), gone_answer.wait());
+        drop(tokio::join!(flusher.flush(&tenant, members), hang_up));
+        let bucket = Store::from_object_store(cluster.catalog_bucket.clone()).raw();
+        assert_eq!(bucket.list(Some(&"unlisted".into())).count().await, markers);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_write_without_an_identity_that_is_dropped_stores_nothing() {
     let cluster = Cluster::new().await;

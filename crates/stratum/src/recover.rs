@@ -22,6 +22,8 @@ const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 const ATTEMPTS: usize = 3;
 /// Of the files with which others are compared, so that each is read once. They take 128 MiB.
 const HASHED_ROWS_MAX: u64 = 1 << 23;
+/// A file with more rows is compared in several passes, each of which takes up to 100 bytes a row.
+const SHARE_ROWS: u64 = 1 << 23;
 const COMPARED_AT_ONCE_MAX: usize = 8;
 /// The store can be served, but may lack records or hold some twice.
 const EXIT_IN_DOUBT: u8 = 3;
@@ -86,6 +88,12 @@ fn report(recovery: &Recovery) {
         println!(
             "{} records had been uploaded twice, and are kept once.",
             recovery.repeats
+        );
+    }
+    if recovery.refused > 0 {
+        println!(
+            "{} records had been uploaded and then refused, and are left out.",
+            recovery.refused
         );
     }
     let retention = humantime::format_duration(recovery.retention);
@@ -161,6 +169,32 @@ impl Files {
         whole.map_err(unavailable)
     }
 
+    async fn find(&self, rows: &mut EqualRows, others: &[Arc<Entry>]) -> Result<()> {
+        let mut unread = Vec::new();
+        for other in others {
+            match self.hashed.lock().files.get(&other.object) {
+                Some(hashes) => rows.find_among(hashes),
+                None => unread.push(other.clone()),
+            }
+        }
+        let read = |it: Arc<Entry>| async move { self.get(&it).await.map(|whole| (it, whole)) };
+        let mut reads = stream::iter(unread)
+            .map(read)
+            .buffered(COMPARED_AT_ONCE_MAX);
+        while let Some((other, whole)) = reads.try_next().await? {
+            let hashed = &mut *self.hashed.lock();
+            if hashed.rows + other.rows > HASHED_ROWS_MAX {
+                rows.find_in(&other, &whole).map_err(unusable)?;
+                continue;
+            }
+            let hashes = RowHashes::of(&other, &whole).map_err(unusable)?;
+            rows.find_among(&hashes);
+            hashed.rows += other.rows;
+            hashed.files.insert(other.object.clone(), hashes);
+        }
+        Ok(())
+    }
+
     /// Of a file whose length is not known.
     async fn download(&self, file: &ObjectName) -> Result<Bytes> {
         let found = self.store.raw().head(&file.to_string().into()).await;
@@ -209,30 +243,14 @@ impl DataFiles for Files {
     }
 
     async fn repeats(&self, file: &Entry, others: &[Arc<Entry>]) -> Result<Vec<bool>> {
-        let mut rows = EqualRows::of(file, &self.get(file).await?).map_err(unusable)?;
-        let mut unread = Vec::new();
-        for other in others {
-            match self.hashed.lock().files.get(&other.object) {
-                Some(hashes) => rows.find_among(hashes),
-                None => unread.push(other.clone()),
-            }
+        let (whole, shares) = (self.get(file).await?, file.rows.div_ceil(SHARE_ROWS));
+        let mut repeats = vec![false; file.rows as usize];
+        for share in 0..shares {
+            let mut rows = EqualRows::of_share(file, &whole, share, shares).map_err(unusable)?;
+            self.find(&mut rows, others).await?;
+            std::iter::zip(&mut repeats, rows.repeats()).for_each(|(all, it)| *all |= it);
         }
-        let read = |it: Arc<Entry>| async move { self.get(&it).await.map(|whole| (it, whole)) };
-        let mut reads = stream::iter(unread)
-            .map(read)
-            .buffered(COMPARED_AT_ONCE_MAX);
-        while let Some((other, whole)) = reads.try_next().await? {
-            let hashed = &mut *self.hashed.lock();
-            if hashed.rows + other.rows > HASHED_ROWS_MAX {
-                rows.find_in(&other, &whole).map_err(unusable)?;
-                continue;
-            }
-            let hashes = RowHashes::of(&other, &whole).map_err(unusable)?;
-            rows.find_among(&hashes);
-            hashed.rows += other.rows;
-            hashed.files.insert(other.object.clone(), hashes);
-        }
-        Ok(rows.repeats())
+        Ok(repeats)
     }
 
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry> {

@@ -11,7 +11,7 @@ use stratum_model::{ObjectName, Version};
 use crate::{
     error::Result,
     leader::{CommitCopy, CopyName},
-    rebuild::{Checkpoint, Doubt, Survey, missing_among},
+    rebuild::{Checkpoint, Doubt, LiveList, Survey, missing_among},
     world::Bucket,
 };
 
@@ -75,6 +75,23 @@ impl LastCommit {
         self.is_current && copies.all(|(copy, files)| copy.names_all_files && files.is_some())
     }
 
+    /// Adds to the `list` the files that were committed since, as far as they are known. `newest` is the
+    /// last version, and `saved` is that of the checkpoint.
+    pub fn extend(&self, list: &mut LiveList, newest: Version, saved: Option<Version>) {
+        if self.is_current && list.version == Some(newest) {
+            list.is_current = true;
+        } else if self.names_all_files() {
+            list.files
+                .extend(self.files.iter().flatten().flatten().cloned());
+            // The copies leave out what a checkpoint has, and so would a list that is older than that.
+            let relied_on = self.copies.iter().map(|it| it.checkpoint);
+            let relied_on = relied_on.fold(saved, Ord::max);
+            list.is_current = list.version.is_none() || list.version >= relied_on;
+        } else {
+            list.files.extend(self.committed());
+        }
+    }
+
     /// Of a plan that has `found` so many rows, and has no doubt of its own.
     pub fn losses(
         &self,
@@ -108,6 +125,41 @@ impl LastCommit {
         if let Some((copy, _)) = whole.next() {
             new.files = self.committed().into_iter().sorted().collect();
             (new.checkpoint, new.names_all_files) = (copy.checkpoint, self.names_all_files());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::Head;
+
+    /// Two leaders have each copied version 9, with a file of their own, after the checkpoint of version 5.
+    #[test]
+    fn a_list_of_live_files_is_current_only_if_it_is_as_new_as_the_checkpoint() {
+        let copy = CommitCopy {
+            checkpoint: Some(Version(5)),
+            names_all_files: true,
+            ..CommitCopy::of(&Head::default(), Default::default(), 0)
+        };
+        let file = |unique| ObjectName {
+            tenant: Default::default(),
+            kind: stratum_model::Kind::Data,
+            began: Version(8),
+            unique,
+        };
+        let last = LastCommit {
+            copies: vec![copy; 2],
+            is_current: true,
+            files: [1, 2].map(|it| Some([file(it)].into())).into(),
+        };
+        for (version, is_current, files) in [(4, false, 2), (5, true, 2), (9, true, 0)] {
+            let mut list = LiveList {
+                version: Some(Version(version)),
+                ..LiveList::default()
+            };
+            last.extend(&mut list, Version(9), None);
+            assert_eq!((list.is_current, list.files.len()), (is_current, files));
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The public handle: starting and stopping, reading, writing and claiming.
 
+mod abandoning;
 mod claiming;
 mod clock;
 mod handle;
@@ -9,6 +10,7 @@ mod last_commit;
 mod recovered_ids;
 mod recovering;
 mod status;
+mod stored_before;
 #[cfg(test)]
 mod tests;
 mod writing;

@@ -8,7 +8,7 @@
 //! 4. Write a commit's copy, of a version far beyond any in the bucket. From here on nodes refuse
 //!    the old catalog as out of date.
 //! 5. Gather the ids (`recovered_ids`), and save the outcome as a checkpoint. A second attempt starts
-//!    from that.
+//!    from that. Mark the files that are left out, as a sweep would.
 //! 6. Move the old catalog aside, and write the new one under a path of its own, its head last.
 //!    Nodes refuse a catalog without a head too.
 //!
@@ -26,14 +26,14 @@ use stratum_net::Peers;
 use stratum_store::Store;
 use tokio::time::sleep;
 
-use super::{last_commit::LastCommit, recovered_ids::RecoveredIds};
+use super::{last_commit::LastCommit, recovered_ids::RecoveredIds, stored_before::StoredBefore};
 use crate::{
     config::Config,
     election::{self, Claim, Elector, Found},
     error::{CatalogError, Result},
     leader::{self, CommitCopy, CopyName, Leadership, Mark, Surroundings, UNKNOWN_PATH, rows},
     rebuild::{
-        Checkpoint, Doubt, Flushed, Lineages, Markers, Survey, Upload, files_to_open,
+        Checkpoint, Doubt, Flushed, Lineages, LiveList, Markers, Survey, Upload, files_to_open,
         files_to_search, rebuild,
     },
     settings::Settings,
@@ -102,6 +102,8 @@ pub struct Recovery {
     pub live: Vec<Arc<Entry>>,
     /// Rows that were uploaded twice, and are kept once.
     pub repeats: u64,
+    /// Rows without an identity that are left out, because their clients were refused.
+    pub refused: u64,
     /// If there are none, the store has every acknowledged record once.
     pub doubts: Vec<Doubt>,
     /// Live files that may repeat rows of others.
@@ -190,6 +192,10 @@ pub(crate) async fn recover_in(
         let (markers, live) = (&remains.survey.markers, &rebuilt.recovery.live);
         markers.remove_of(bucket, live).await?;
         Checkpoint::save(bucket, &state, ids.clone(), settings).await?;
+        let listed: HashSet<_> = live.iter().map(|it| &it.object).collect();
+        let left_out = (remains.survey.present.iter()).filter(|it| !listed.contains(it));
+        let left_out: Markers = left_out.cloned().collect();
+        left_out.write(bucket, markers, &state).await?;
         let mut recovery = rebuilt.recovery;
         recovery.set_aside = bucket.replace_ledger(version, &*leadership).await?;
         // Its times are in the lost catalog's uptime.
@@ -262,6 +268,10 @@ impl Remains {
             .chain(Checkpoint::newest_version(bucket).await?)
             .fold(version_min, Ord::max);
         let last_commit = LastCommit::read(bucket, &copies, newest, checkpoint.as_ref()).await?;
+        let mut last_live = LiveList::read(bucket).await?;
+        if let Some(list) = &mut last_live {
+            last_commit.extend(list, newest, checkpoint.as_ref().map(|it| it.version));
+        }
         let present = objects.into_iter().filter(|it| it.kind == Kind::Data);
         Ok(Self {
             checkpoint,
@@ -270,7 +280,7 @@ impl Remains {
                 committed: last_commit.committed(),
                 knows_all_commits: last_commit.names_all_files(),
                 markers: Markers::list(bucket).await?,
-                last_live: Markers::read_live(bucket).await?,
+                last_live,
                 ..Survey::default()
             },
             segments,
@@ -367,13 +377,17 @@ impl<'a> Rebuilt<'a> {
         let mut recovery = Recovery {
             version: Version(remains.newest.0.saturating_add(Version::RECOVERY_GAP)),
             checkpoint: checkpoint.map(|it| it.version),
-            repeats: plan.repeats,
+            repeats: plan.repeats - plan.refused,
+            refused: plan.refused,
             doubts: plan.doubts,
             damaged: remains.damaged.clone(),
             ..Recovery::default()
         };
         let copies = remains.last_commit.copies.iter();
         let named_before: HashSet<_> = copies.flat_map(|it| &it.unreadable).collect();
+        let partial_list = survey.last_live.as_ref().filter(|it| !it.is_current);
+        let stored_before = (partial_list.and_then(|it| it.version))
+            .map(|version| StoredBefore::new(around, &remains.segments, version));
         for file in plan.files {
             let mut entry = file.entry;
             if entry.object.kind == Kind::Data && !survey.is_sound(&entry.object) {
@@ -385,7 +399,16 @@ impl<'a> Rebuilt<'a> {
             }
             let mut repeats = file.repeats;
             if !file.overlaps.is_empty() {
-                let found = files.repeats(&entry, &file.overlaps).await?;
+                let mut found = files.repeats(&entry, &file.overlaps).await?;
+                if let Some(stored) = &stored_before
+                    && plan.flushed.set_aside.contains_key(&entry.object)
+                {
+                    let mut uploads = survey.uploads.iter();
+                    let upload = uploads.find(|it| it.entry.object == entry.object);
+                    let upload = upload.expect("it was set aside by its lineage");
+                    let mut stored = stored.rows_of(upload, files).await?.into_iter();
+                    (found.iter_mut()).for_each(|it| *it &= stored.next() == Some(true));
+                }
                 repeats.resize(found.len(), false);
                 for (is_repeat, is_found) in repeats.iter_mut().zip(found) {
                     recovery.repeats += u64::from(is_found && !*is_repeat);

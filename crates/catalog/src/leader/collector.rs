@@ -186,6 +186,7 @@ impl Collector {
             .await?;
         let (bucket, grace) = (&*self.around.bucket, self.around.settings.grace);
         old_markers.remove(bucket, &markers).await?;
+        (old_markers.remove_abandoned(bucket, &markers, floor)).await?;
         bucket.remove_unfinished(grace).await
     }
 

@@ -96,7 +96,14 @@ pub(super) async fn compare<'a>(
         for (upload, ids) in batch.iter().zip(&own) {
             let may_repeat_old = floor.is_some_and(|it| ids.asked_after < Some(it));
             let is_doubtful = may_repeat_old && !ids.is_empty();
-            keep(plan, survey, upload, held.add(ids), is_doubtful);
+            let (file, mut repeats) = (&upload.entry.object, held.add(ids));
+            if survey.markers.abandoned.contains(file) && survey.is_sound(file) {
+                for (is_repeat, has_no_id) in repeats.iter_mut().zip(ids.rows_without_ids()) {
+                    plan.refused += u64::from(has_no_id);
+                    *is_repeat |= has_no_id;
+                }
+            }
+            keep(plan, survey, upload, repeats, is_doubtful);
         }
         plan.ranked.extend(batch);
     }

@@ -9,6 +9,11 @@
 //! time, service and severity decide its output. So an output that has one of several equal rows has
 //! them all, of every input. The same goes for the outputs of two tries of a merge.
 //!
+//! Two merges may share an input, since only one of them was committed. If that input is sound, its rows
+//! are taken out of the outputs of the second, which is exact for the same reason. If it is lost, a merge
+//! is passed over if complete ones have each input that it lacks. Otherwise nothing tells the shared rows
+//! from equal rows of the other inputs, and both are kept.
+//!
 //! Even so there is a doubt. The merge may never have been committed, and the files of the one that
 //! was may have been merged again and deleted, which leaves only a marker to show that the two share
 //! rows (`unlisted`).
@@ -22,9 +27,6 @@ use itertools::Itertools;
 use stratum_model::{Entry, Kind, ObjectName};
 
 use super::{Doubt, Plan, Recovered, Survey, Upload, survey::Standing, unlisted};
-
-/// To compare a file takes up to 100 bytes of memory for each of its rows. A larger one is kept whole.
-pub(super) const CUT_ROWS_MAX: u64 = 1 << 24;
 
 /// All tries to merge one set of inputs.
 struct Merge<'a> {
@@ -75,22 +77,34 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
     // Newest first. To replace an input that was itself merged, that merge must be done too.
     let (mut replaced, mut added) = (HashSet::new(), Vec::new());
     let mut overlaps = HashMap::<&ObjectName, Vec<&Arc<Entry>>>::new();
-    for merge in merges(&merged, survey).iter().rev() {
-        let is_consumed = |it: &ObjectName| replaced.contains(it) || overlaps.contains_key(it);
-        let is_consumed = merge.outputs.iter().any(|it| is_consumed(&it.object));
+    let opened = survey
+        .uploads
+        .iter()
+        .map(|it| (&it.entry.object, &it.entry));
+    let sound: HashMap<_, _> = opened.filter(|it| survey.is_sound(it.0)).collect();
+    for merge in needed(merges(&merged, survey), is_lost).iter().rev() {
+        let is_taken = |it: &ObjectName| replaced.contains(it) || overlaps.contains_key(it);
+        let is_consumed = merge.outputs.iter().any(|it| is_taken(&it.object));
+        // An output that is merged again will not be cut.
+        let is_shared = |it: &ObjectName| !is_consumed && is_taken(it) && sound.contains_key(it);
+        let (shared, inputs): (Vec<&ObjectName>, Vec<_>) =
+            merge.inputs.iter().copied().partition(|it| is_shared(it));
         if merge.inputs.iter().any(|it| is_lost(it)) || is_consumed && merge.is_complete {
             added.extend(merge.outputs.iter().map(|it| Recovered::whole(it, true)));
             let has_rows = |it: &ObjectName| survey.is_sound(it) || replaced.contains(it);
             let has_rows = merge.outputs.iter().any(|it| has_rows(&it.object));
             // One that the checkpoint lists may yet be found elsewhere.
             let is_useless = |it| has_rows && !survey.is_sound(it) && !standing.live.contains(it);
-            let inputs = merge.inputs.iter().copied();
-            replaced.extend(inputs.filter(|it| merge.is_complete || is_useless(it)));
+            let gone = inputs.iter().copied();
+            replaced.extend(gone.filter(|it| merge.is_complete || is_useless(it)));
+            for (output, input) in merge.outputs.iter().cartesian_product(shared) {
+                (overlaps.entry(&output.object).or_default()).push(sound[input]);
+            }
             if !merge.is_complete {
                 let mut sound = merge.outputs.clone();
                 sound.retain(|it| survey.is_sound(&it.object));
                 let outputs = sound.iter().enumerate().map(|(at, it)| (&it.object, at));
-                let inputs = merge.inputs.iter().map(|it| (*it, sound.len()));
+                let inputs = inputs.iter().map(|it| (*it, sound.len()));
                 for (file, count) in inputs.chain(outputs).filter(|it| it.1 > 0) {
                     overlaps.entry(file).or_default().extend(&sound[..count]);
                 }
@@ -103,7 +117,7 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
     let mut changed = removed.into_iter().map(|it| it.entry).collect_vec();
     for file in plan.files.iter_mut().filter(|it| it.repeats.is_empty()) {
         let entry = &file.entry;
-        if survey.is_sound(&entry.object) && entry.rows <= CUT_ROWS_MAX {
+        if survey.is_sound(&entry.object) {
             let others = overlaps.remove(&entry.object).into_iter().flatten();
             let meets =
                 |it: &&Arc<Entry>| !it.times.hull().intersection(entry.times.hull()).is_empty();
@@ -116,6 +130,40 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
     }
     let spare = spare.iter().map(|it| &it.entry).collect_vec();
     unlisted::compare(plan, &aside, &spare, survey);
+}
+
+/// Leaves out each merge whose lost inputs are all inputs of complete ones that stay. Its other inputs
+/// stand in for the rest of it.
+fn needed<'a>(merges: Vec<Merge<'a>>, is_lost: impl Fn(&ObjectName) -> bool) -> Vec<Merge<'a>> {
+    let consumed: HashSet<_> = merges.iter().flat_map(|it| it.inputs.clone()).collect();
+    let complete = merges.iter().filter(|it| it.is_complete);
+    let mut holders = complete.flat_map(|it| it.inputs.clone()).counts();
+    let mut spare = HashSet::new();
+    // The incomplete ones first, while all the others are still there.
+    for (at, merge) in merges
+        .iter()
+        .enumerate()
+        .sorted_by_key(|it| it.1.is_complete)
+    {
+        let own = usize::from(merge.is_complete);
+        let lost = merge.inputs.iter().filter(|it| is_lost(it)).collect_vec();
+        if !lost.is_empty()
+            && lost
+                .iter()
+                .all(|it| holders.get(*it).is_some_and(|count| *count > own))
+            && !merge.outputs.iter().any(|it| consumed.contains(&it.object))
+        {
+            for input in lost {
+                holders.entry(input).and_modify(|count| *count -= own);
+            }
+            spare.insert(at);
+        }
+    }
+    let merges = merges.into_iter().enumerate();
+    merges
+        .filter(|it| !spare.contains(&it.0))
+        .map(|it| it.1)
+        .collect()
 }
 
 /// Each after those that made its inputs. One whose inputs are all among those of a complete one is

@@ -14,7 +14,8 @@
 //!    less the rows that a file kept before holds too (`flushes`).
 //!
 //! So every acknowledged record is kept once. A record that was uploaded and never acknowledged may
-//! be kept too, as its sender was told that it might.
+//! be kept too, as its sender was told that it might, unless it has no id and its ingester has said that
+//! it was refused (`unlisted`).
 //!
 //! That rests on one premise: all that the checkpoint lists, and all that was committed after it,
 //! can still be read. The collector sees to that for the newest checkpoint. But this one may be
@@ -29,7 +30,10 @@
 mod checkpoint;
 mod doubt;
 mod flushes;
+mod live_list;
 mod merges;
+#[cfg(test)]
+mod random_tests;
 mod survey;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -44,8 +48,9 @@ pub use self::{
     checkpoint::Checkpoint,
     doubt::Doubt,
     flushes::{Flushed, ids_of},
+    live_list::{LIVE_PATH, LiveList},
     survey::{Lineages, Survey, Upload},
-    unlisted::{LIVE_PATH, Markers},
+    unlisted::Markers,
 };
 #[cfg(test)]
 pub(crate) use self::{checkpoint::FOLDERS, survey::InSurvey};
@@ -84,6 +89,8 @@ pub struct Plan<'a> {
     pub doubts: Vec<Doubt>,
     /// Rows of flushed files that are left out, because other files have them.
     pub repeats: u64,
+    /// How many of those are left out because their ingester refused them, whether or not others have them.
+    pub refused: u64,
     /// Whether the checkpoint's list of files was of no use.
     pub ignores_checkpoint: bool,
     pub flushed: Flushed<'a>,

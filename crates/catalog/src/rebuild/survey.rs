@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stratum_dedup::FileIds;
 use stratum_model::{Entry, Lineage, ObjectName, Version};
 
-use super::{Checkpoint, Markers};
+use super::{Checkpoint, LiveList, Markers};
 use crate::error::{CatalogError, Result};
 
 /// A data file in the bucket, as it describes itself.
@@ -75,7 +75,7 @@ pub struct Survey {
     pub knows_all_commits: bool,
     pub markers: Markers,
     /// The data files that were live when the markers were last written, if that is known.
-    pub last_live: Option<Vec<ObjectName>>,
+    pub last_live: Option<LiveList>,
 }
 
 impl Survey {

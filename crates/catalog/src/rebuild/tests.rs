@@ -13,7 +13,7 @@ use super::*;
 
 /// A file is written `7:ab`: it began at version 7, and has the rows `a` and `b`. A capital letter
 /// at the end tells it from another try, and is no row.
-fn entry(file: &str) -> Arc<Entry> {
+pub(super) fn entry(file: &str) -> Arc<Entry> {
     let (began, rows) = file.split_once(':').unwrap();
     let unique = rows.bytes().fold(0, |all, it| all << 8 | u64::from(it));
     let rows = rows.trim_end_matches(char::is_uppercase).as_bytes();
@@ -57,7 +57,7 @@ fn checkpoint(live: &[&str]) -> Checkpoint {
     }
 }
 
-fn plan_of<'a>(checkpoint: Option<&Checkpoint>, survey: &'a Survey) -> Plan<'a> {
+pub(super) fn plan_of<'a>(checkpoint: Option<&Checkpoint>, survey: &'a Survey) -> Plan<'a> {
     futures::executor::block_on(rebuild(checkpoint, survey, &InSurvey, Nanos::MIN)).unwrap()
 }
 
@@ -71,7 +71,11 @@ fn plan_for<T>(checkpoint: Option<&Checkpoint>, bucket: &[&str], read: impl Fn(P
     survey.markers = marked.map(|it| entry(it).object.clone()).collect();
     survey.knows_all_commits = bucket.iter().any(|it| it.starts_with('?'));
     let lost = bucket.iter().filter_map(|it| it.strip_prefix('-'));
-    survey.last_live = Some(lost.map(|it| entry(it).object.clone()).collect());
+    survey.last_live = Some(LiveList {
+        version: None,
+        files: lost.map(|it| entry(it).object.clone()).collect(),
+        is_current: survey.knows_all_commits,
+    });
     for line in bucket.iter().filter(|it| !it.starts_with('-')) {
         let mut files = line.trim_start_matches(['!', '?']).split(' ').map(entry);
         let (entry, inputs) = (files.next().unwrap(), files.collect_vec());
@@ -180,7 +184,11 @@ fn try_of_a_request(file: &str, now: Nanos) -> Upload {
 }
 
 pub fn flush_with_key(file: &str, key: &[u8], now: Nanos) -> Upload {
-    let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(key));
+    flush_of_a_log(file, Some(key), now)
+}
+
+fn flush_of_a_log(file: &str, key: Option<&[u8]>, now: Nanos) -> Upload {
+    let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, key);
     let (origin, legacy) = (Origin::default(), LegacyDigest::default());
     builder.add_log(&origin, &Log::default(), legacy, now, Ok(()));
     let identity = builder.finish().unwrap();
@@ -270,18 +278,30 @@ fn a_legacy_try_that_was_never_committed_is_left_out_or_doubted() {
     assert_eq!(outcome(&survey, None), (2, 2, vec![]));
 }
 
-/// No leader took the first try, and its client was refused. Neither file has an id for the row.
-#[test]
-#[should_panic(expected = "a try that was never committed is kept")]
-fn known_issue_a_refused_try_without_an_identity_is_kept_beside_its_retry() {
-    let mut survey = survey_of(["1:a", "2:a"].map(|file| Upload {
-        entry: entry(file),
-        lineage: Lineage::default(),
-    }));
+/// How many files are kept of a first try that the last commit does not know, and its retry.
+fn tries_kept(key: Option<&[u8]>, is_abandoned: bool) -> usize {
+    let first = flush_of_a_log("1:a", key, 10);
+    let abandoned = is_abandoned.then(|| first.entry.object.clone());
+    let mut survey = survey_of([first, flush_of_a_log("2:a", None, 20)]);
+    survey.markers.abandoned.extend(abandoned);
     survey.committed.insert(entry("2:a").object.clone());
     survey.knows_all_commits = true;
-    let kept = plan_of(None, &survey).files;
-    assert!(kept.len() < 2, "a try that was never committed is kept");
+    plan_of(None, &survey).files.len()
+}
+
+/// One with an id may have been committed after all, and its retry acknowledged as stored.
+#[test]
+fn an_abandoned_upload_loses_only_its_requests_without_an_id() {
+    assert_eq!(tries_kept(None, true), 1);
+    assert_eq!(tries_kept(Some(b"key"), true), 2);
+}
+
+/// Its ingester was killed between the upload and the commit.
+#[test]
+#[should_panic(expected = "a try that was never committed is kept")]
+fn known_issue_a_killed_ingesters_upload_without_an_identity_is_kept_beside_its_retry() {
+    let kept = tries_kept(None, false);
+    assert!(kept < 2, "a try that was never committed is kept");
 }
 
 /// The rows that `--keep-all` would keep, sorted.
@@ -305,6 +325,30 @@ fn a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing() {
     // The input that remains was itself merged.
     let bucket = ["1:b", "2:d", "3:bd 1:b 2:d", "5:ab 3:bd 4:a"];
     assert_eq!(rows_kept(&bucket), "abd");
+}
+
+#[test]
+fn two_merges_that_shared_an_input_that_is_still_there_double_nothing() {
+    assert_eq!(rows_kept(&["2:b", "4:ab 1:a 2:b", "5:bc 2:b 3:c"]), "abc");
+    // Either or both lack their output for `d`.
+    let (first, second) = ("4:ab 1:a 2:bd", "5:bc 2:bd 3:c");
+    assert_eq!(rows_kept(&["2:bd", first, second]), "abcd");
+    assert_eq!(rows_kept(&["2:bd", "4:abd 1:a 2:bd", second]), "abcd");
+    assert_eq!(rows_kept(&["2:bd", first, "5:bcd 2:bd 3:c"]), "abcd");
+}
+
+#[test]
+fn a_merge_is_passed_over_if_complete_ones_have_all_its_lost_inputs() {
+    let (first, second) = ("4:ab 1:a 2:b", "5:bc 2:b 3:c");
+    assert_eq!(rows_kept(&["1:a", "3:c", first, second]), "abc");
+    assert_eq!(rows_kept(&["1:a", first, second]), "abc");
+    assert_eq!(rows_kept(&["3:c", first, second]), "abc");
+    assert_eq!(rows_kept(&[first, second, "7:ad 1:a 6:d"]), "abcd");
+    // An incomplete one does not stand in for another.
+    assert_eq!(
+        rows_kept(&["1:a", "4:abd 1:a 2:bd", "5:bc 2:bd 3:c"]),
+        "abbcd"
+    );
 }
 
 /// Two merges took the file that has `b`, each with another file, and all three are lost. Neither has

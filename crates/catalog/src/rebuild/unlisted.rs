@@ -4,15 +4,21 @@
 //! Such a file waits out the grace, and so outlives that other try, which is merged and deleted. From
 //! then on the data files alone cannot tell it from a live file whose rows equal older ones by right,
 //! as those of equal requests with different keys do. So before it deletes anything, the collector
-//! gives each a *marker*. That lies under `data/`, to share the fate of the file and not that of the
-//! checkpoints.
+//! gives each a *marker*, in a folder apart from the checkpoints. So does a recovery, for the files that
+//! it leaves out.
 //!
 //! A rebuild does not drop a marked file, which may have the last copy of some rows. It *sets it
 //! aside*: it plans without relying on it, and then keeps the rows of it that no other file has.
 //!
-//! An equal row shows that only while no live file is lost, or it may be another record. So the names
-//! of the live files lie beside the markers, and `commits/` has those of newer ones. No file is set
-//! aside unless both lists are there, and all that they name is sound.
+//! An equal row shows that only while no live file is lost, or it may be another record. So a
+//! [`LiveList`] lies beside the markers, and no file is set aside unless all that it names is sound.
+//! `commits/` names the newer files. Without those names, only a record that was stored before the list
+//! was written is known to be in a sound file: any of a merge, and those of a flush whose ids had been
+//! archived by then.
+//!
+//! An ingester writes a marker of another kind, for a file that it has *abandoned*: it has refused
+//! each of the file's requests that has no id. Nobody else can acknowledge such a request, so a rebuild
+//! may leave their rows out, whatever became of the file and whatever else is lost.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -21,26 +27,28 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use stratum_model::{Entry, Kind, ObjectName, checksum};
+use itertools::Itertools;
+use stratum_model::{Entry, Kind, ObjectName, Version};
 
-use super::{Plan, Recovered, Survey, merges::CUT_ROWS_MAX, survey::Standing};
+use super::{LIVE_PATH, LiveList, Plan, Recovered, Survey, survey::Standing};
 use crate::{
     error::Result,
-    state::{Position, State},
+    state::State,
     world::{Bucket, Condition},
 };
 
 const FOLDER: &str = "unlisted";
-/// The data files that were live at the last sweep, one to a line, and then a checksum.
-pub const LIVE_PATH: &str = "unlisted/live";
+const ABANDONED_SUFFIX: &str = ".abandoned";
 /// For an operator. Only a marker's name is ever read.
 const TEXT: &[u8] = b"The catalog does not list the data file of this name.\n";
+const ABANDONED_TEXT: &[u8] = b"The ingester of the data file of this name gave it up.\n";
 const REQUESTS_AT_ONCE_MAX: usize = 16;
 
 /// The data files that have a marker, whether or not they are still there.
 #[derive(Default)]
 pub struct Markers {
     files: HashSet<ObjectName>,
+    pub(super) abandoned: HashSet<ObjectName>,
     /// Whether a listing showed [`LIVE_PATH`].
     has_live_list: bool,
 }
@@ -48,41 +56,19 @@ pub struct Markers {
 impl Markers {
     pub async fn list(bucket: &dyn Bucket) -> Result<Self> {
         let paths = bucket.list(FOLDER).await?;
+        let abandoned = |path: &String| Self::file_of(path.strip_suffix(ABANDONED_SUFFIX)?);
         Ok(Self {
+            abandoned: paths.iter().filter_map(abandoned).collect(),
             has_live_list: paths.iter().any(|it| it == LIVE_PATH),
             ..paths.iter().filter_map(|it| Self::file_of(it)).collect()
         })
     }
 
-    /// What is at [`LIVE_PATH`], unless that is gone or damaged.
-    pub async fn read_live(bucket: &dyn Bucket) -> Result<Option<Vec<ObjectName>>> {
-        let found = bucket.read(LIVE_PATH).await?;
-        Ok(found.and_then(|(bytes, _)| Self::decode_live(&bytes)))
+    pub fn is_marker(path: &str) -> bool {
+        Self::file_of(path.strip_suffix(ABANDONED_SUFFIX).unwrap_or(path)).is_some()
     }
 
-    fn decode_live(bytes: &[u8]) -> Option<Vec<ObjectName>> {
-        let (names, sum) = bytes.split_last_chunk()?;
-        let names = (checksum(names).to_le_bytes() == *sum).then_some(names)?;
-        let lines = str::from_utf8(names).ok()?.lines();
-        lines.map(ObjectName::parse).collect()
-    }
-
-    async fn write_live(bucket: &dyn Bucket, state: &State) -> Result<()> {
-        let mut bytes = Vec::new();
-        for record in state.records_from(Position::FIRST) {
-            let object = &record.entry.object;
-            if record.removed.is_none() && object.kind == Kind::Data {
-                bytes.extend(format!("{object}\n").into_bytes());
-            }
-            tokio::task::consume_budget().await;
-        }
-        bytes.extend(checksum(&bytes).to_le_bytes());
-        let written = bucket.write(LIVE_PATH, bytes.into(), Condition::Always);
-        written.await.map(drop)
-    }
-
-    /// If `path` is that of a marker.
-    pub fn file_of(path: &str) -> Option<ObjectName> {
+    fn file_of(path: &str) -> Option<ObjectName> {
         let (folder, extension) = (Kind::Data.folder(), Kind::Data.extension());
         let name = path.strip_prefix(FOLDER)?;
         ObjectName::parse(&format!("{folder}{name}.{extension}"))
@@ -96,10 +82,35 @@ impl Markers {
         format!("{FOLDER}{name}")
     }
 
+    pub fn abandoned_path(file: &ObjectName) -> String {
+        Self::path(file) + ABANDONED_SUFFIX
+    }
+
+    pub async fn write_abandoned(bucket: &dyn Bucket, file: &ObjectName) -> Result<()> {
+        let (path, text) = (
+            Self::abandoned_path(file),
+            Bytes::from_static(ABANDONED_TEXT),
+        );
+        bucket.write(&path, text, Condition::Always).await.map(drop)
+    }
+
+    /// Removes the ingesters' markers of the files that are below the commit `floor`, and are not
+    /// `unlisted`: they were committed after all, or are gone.
+    pub async fn remove_abandoned(
+        &self,
+        bucket: &dyn Bucket,
+        unlisted: &Self,
+        floor: Version,
+    ) -> Result<()> {
+        let files = self.abandoned.difference(&unlisted.files);
+        let files = files.filter(|it| it.began < floor);
+        remove_all(bucket, files.map(Self::abandoned_path).sorted().collect()).await
+    }
+
     /// Writes those that are not `there`, after the live files of the `state` that lacks them.
     pub async fn write(&self, bucket: &dyn Bucket, there: &Self, state: &State) -> Result<()> {
         if !self.files.is_empty() {
-            Self::write_live(bucket, state).await?;
+            LiveList::write(bucket, state).await?;
         }
         let write = |path: String| async move {
             let written = bucket.write(&path, Bytes::from_static(TEXT), Condition::Always);
@@ -114,9 +125,7 @@ impl Markers {
         if self.has_live_list && wanted.files.is_empty() {
             bucket.remove(LIVE_PATH).await?;
         }
-        let remove = |path: String| async move { bucket.remove(&path).await };
-        let removals = stream::iter(self.paths_without(wanted)).map(remove);
-        removals.buffered(REQUESTS_AT_ONCE_MAX).try_collect().await
+        remove_all(bucket, self.paths_without(wanted)).await
     }
 
     /// Removes those of these files, which a catalog is about to list, and the names of the live files
@@ -138,30 +147,36 @@ impl Markers {
     }
 }
 
+async fn remove_all(bucket: &dyn Bucket, paths: Vec<String>) -> Result<()> {
+    let remove = |path: String| async move { bucket.remove(&path).await };
+    let removals = stream::iter(paths).map(remove);
+    removals.buffered(REQUESTS_AT_ONCE_MAX).try_collect().await
+}
+
 impl FromIterator<ObjectName> for Markers {
     /// Of the data files among them.
     fn from_iter<T: IntoIterator<Item = ObjectName>>(objects: T) -> Self {
         let files = objects.into_iter().filter(|it| it.kind == Kind::Data);
         Self {
             files: files.collect(),
-            has_live_list: false,
+            ..Self::default()
         }
     }
 }
 
 /// The marked files that a plan can do without.
 pub(super) fn set_aside<'a>(standing: &Standing, survey: &'a Survey) -> HashSet<&'a ObjectName> {
-    let mut live = survey.last_live.iter().flatten().chain(&survey.committed);
-    let are_all_named = survey.last_live.is_some() && survey.knows_all_commits;
-    if !are_all_named || !live.all(|it| survey.is_sound(it)) {
+    let is_sound = |list: &&LiveList| list.files.iter().all(|it| survey.is_sound(it));
+    let Some(live) = survey.last_live.as_ref().filter(is_sound) else {
         return HashSet::new();
-    }
+    };
     let (mut aside, mut needed) = (HashMap::new(), Vec::new());
     for upload in &survey.uploads {
         let (file, inputs) = (&upload.entry.object, &upload.lineage.inputs);
         // A recovery may have listed it since. And a damaged input has to give way to its merge.
         let is_spare = survey.markers.files.contains(file)
-            && !survey.committed.contains(file)
+            && (live.is_current || Some(file.began) <= live.version)
+            && !live.files.contains(file)
             && !standing.live.contains(file)
             && survey.is_sound(file)
             && !inputs.iter().any(|it| survey.damaged.contains(it));
@@ -189,8 +204,7 @@ pub(super) fn compare(
 ) {
     let overlaps = |file: &Entry, others: &mut dyn Iterator<Item = &Arc<Entry>>| {
         let may_share_rows = |other: &&Arc<Entry>| {
-            file.rows <= CUT_ROWS_MAX
-                && (&other.object.tenant, other.signal) == (&file.object.tenant, file.signal)
+            (&other.object.tenant, other.signal) == (&file.object.tenant, file.signal)
                 && other.times.overlaps(file.times.hull())
                 && file.times.overlaps(other.times.hull())
                 && survey.is_sound(&other.object)

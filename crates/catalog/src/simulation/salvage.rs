@@ -41,7 +41,7 @@ const GRACE: Duration = Duration::from_secs(2);
 /// The node at which `stratum recover` is run.
 pub const OPERATOR: usize = 20;
 /// Each must happen in some run.
-pub const EVENTS: [&str; 8] = [
+pub const EVENTS: [&str; 9] = [
     "killed recovery",
     "overlooked leader",
     "recovery after a put back",
@@ -49,6 +49,7 @@ pub const EVENTS: [&str; 8] = [
     "recovery that is sure",
     "recovery that is sure despite harm",
     "recovery that keeps all",
+    "recovery that leaves out a refused request",
     "recovery that writes segments",
 ];
 
@@ -263,6 +264,9 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     }
 
     let recovery = outcome.unwrap();
+    if recovery.refused > 0 {
+        universe.note("recovery that leaves out a refused request");
+    }
     let Recovery { retention, .. } = recovery;
     if !(last_copies.iter()).any(|it| given.control.contains_key(&it.path())) {
         let oracle = universe.oracle.lock();

@@ -38,6 +38,18 @@ impl Worker {
     /// Flushes a few requests until they are acknowledged, or meet a hold. Returns whether that
     /// added a file.
     pub async fn ingest(&self) -> Result<bool> {
+        let mut uploaded = Vec::new();
+        let outcome = self.flush(&mut uploaded).await;
+        if outcome != Ok(true) && self.clients.lock().always_asks {
+            for file in uploaded {
+                self.catalog.abandon(file).await;
+            }
+        }
+        outcome
+    }
+
+    /// Notes each name that it may have `uploaded`.
+    async fn flush(&self, uploaded: &mut Vec<ObjectName>) -> Result<bool> {
         let (universe, holder) = (&self.universe, self.catalog.new_holder());
         let clock = self.catalog.current_clock().await?;
         let (mut requests, mut was_refused) = (self.next_batch(clock), false);
@@ -73,6 +85,7 @@ impl Worker {
             if requests.is_empty() {
                 return Ok(false);
             }
+            uploaded.extend(name.clone());
             let (outcome, had_rows) = self
                 .commit(&requests, &known.stored, name, asked_after, &mut refused)
                 .await?;

@@ -150,7 +150,7 @@ impl Bucket for StoreBucket {
                     .iter()
                     .any(|folder| SegmentName::parse(path, folder).is_some())
                 || Checkpoint::version_at(path).is_some()
-                || Markers::file_of(path).is_some()
+                || Markers::is_marker(path)
                 || path == LIVE_PATH
                 || CopyName::parse(path).is_some()
                 || Mark::parse(path).is_some()

@@ -56,6 +56,14 @@ impl Manifest {
         Ok((manifest, damaged))
     }
 
+    /// Of one that was rebuilt: only the segments whose ids were all stored by `version`.
+    #[must_use]
+    pub fn written_by(&self, version: Version) -> Self {
+        let mut older = self.clone();
+        older.segments.retain(|it| it.name.began <= version);
+        older
+    }
+
     /// Writes lists to `store`, so that a leader need not load the entries of all the segments.
     /// `version` is the first of the new ledger, and `random` keeps the lists' names apart.
     pub async fn fold(

@@ -21,22 +21,41 @@ use crate::{
 };
 
 /// Which rows of one file equal some row of others, in every column that came from its sender. A row
-/// of those stands for one of this file. It holds about 60 bytes for each row of that file, and nothing of the others.
+/// of those stands for one of this file. It holds about 70 bytes for each row that it follows, and nothing of the others.
 pub struct EqualRows {
-    /// Of each row, in the order of `repeats`.
-    hashes: Vec<u128>,
+    rows: usize,
+    /// Of each row that it follows, with its place among the `repeats`, and in that order.
+    hashes: Vec<(usize, u128)>,
     times_found: HashMap<u128, u64>,
 }
 
 impl EqualRows {
     /// With none found yet.
     pub fn of(entry: &Entry, whole: &Bytes) -> Result<Self, FormatError> {
-        let (mut positions, mut rows) = (positions(entry, whole)?, Vec::new());
-        for_each_hash(entry, whole, |hash| rows.push((positions.next(), hash)))?;
-        rows.sort_unstable();
+        Self::of_share(entry, whole, 0, 1)
+    }
+
+    /// Follows only one of so many `shares` of the rows, to bound its memory. Equal rows are in the same.
+    pub fn of_share(
+        entry: &Entry,
+        whole: &Bytes,
+        share: u64,
+        shares: u64,
+    ) -> Result<Self, FormatError> {
+        let (mut positions, mut hashes) = (positions(entry, whole)?, Vec::new());
+        for_each_hash(entry, whole, |hash| {
+            let position = positions.next().filter(|_| hash as u64 % shares == share);
+            hashes.extend(position.map(|it| (it, hash)));
+        })?;
+        hashes.sort_unstable();
+        let mut times_found = HashMap::new();
+        for (_, hash) in &hashes {
+            times_found.insert(*hash, 0);
+        }
         Ok(Self {
-            hashes: rows.iter().map(|it| it.1).collect(),
-            times_found: rows.iter().map(|it| (it.1, 0)).collect(),
+            rows: entry.rows as usize,
+            hashes,
+            times_found,
         })
     }
 
@@ -56,11 +75,14 @@ impl EqualRows {
 
     /// Those that were found.
     pub fn repeats(mut self) -> Vec<bool> {
-        let take = |hash: &u128| {
-            let left = self.times_found.entry(*hash).or_default();
-            std::mem::replace(left, left.saturating_sub(1)) > 0
-        };
-        self.hashes.iter().map(take).collect()
+        let mut repeats = vec![false; self.rows];
+        for (position, hash) in self.hashes {
+            let left = self.times_found.entry(hash).or_default();
+            if let Some(is_repeat) = repeats.get_mut(position) {
+                *is_repeat = std::mem::replace(left, left.saturating_sub(1)) > 0;
+            }
+        }
+        repeats
     }
 }
 

@@ -470,7 +470,16 @@ fn an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it() {
         let (entry, bytes) = &outputs[1];
         let mut rows = EqualRows::of(&input.0, &input.1).unwrap();
         rows.find_in(entry, bytes).unwrap();
-        let rest = without_repeats(&input.0, &input.1, &rows.repeats()).unwrap();
+        let (repeats, mut in_shares) = (rows.repeats(), vec![0; 3000]);
+        for share in 0..3 {
+            let mut rows = EqualRows::of_share(&input.0, &input.1, share, 3).unwrap();
+            rows.find_in(entry, bytes).unwrap();
+            let found = rows.repeats();
+            assert!(found.contains(&true) && found != repeats);
+            std::iter::zip(&mut in_shares, found).for_each(|(all, it)| *all += u8::from(it));
+        }
+        assert!(repeats.iter().map(|it| u8::from(*it)).eq(in_shares));
+        let rest = without_repeats(&input.0, &input.1, &repeats).unwrap();
         let window = TimeRange::window(entry.times.hull().min, HOUR);
         sent.retain(|(_, span)| !window.covers(TimeRange::at(span.start)));
         assert!(sent.len() < 2900);

@@ -13,7 +13,8 @@ use stratum_lab::{
 use stratum_model::{ObjectName, Version};
 
 use super::{
-    Objects, copy_of, data_files, node_with_grace, put_all, stop, store_batch, until_logged,
+    Objects, copy_of, data_files, lose_all, node_with_grace, put_all, stop, store_batch,
+    until_logged,
 };
 use crate::bed::{BINARY, Bed, eventually, node};
 use crate::operation::samples::{exports_of, store_of_e3ae1b8};
@@ -313,6 +314,60 @@ async fn an_ingester_that_outlives_a_recovery_does_not_store_its_batch_again() {
     bed.cluster.nodes[1].resume();
     reply.await.unwrap().ok();
     assert_eq!(bed.rows(CENSUS).await, census_of(2));
+}
+
+/// Its client hangs up during the upload, and sends it again. Its logs state no time.
+#[tokio::test]
+async fn a_request_without_an_identity_that_was_uploaded_and_given_up_is_kept_once() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    let slow_uploads = Faults {
+        hangs: 1.0,
+        hang_ms: 3000,
+        path_contains: "/data/".into(),
+        ..Faults::default()
+    };
+    bed.bucket.set_faults(&slow_uploads).await.unwrap();
+    let export = logs_of("shop", ["0", "1"].map(|body| log(0, body)));
+    let (client, first) = (bed.client(0).clone(), export.clone());
+    let reply = tokio::spawn(async move { client.send(&first).await });
+    let files = async || data_files(&bed).await;
+    eventually("it is uploaded", files, |it| !it.is_empty()).await;
+    reply.abort();
+    stop(&mut bed).await;
+    bed.bucket.set_faults(&Faults::default()).await.unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    bed.store(&export).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(2));
+    stop(&mut bed).await;
+    lose_all(&bed, "catalog/").await;
+    recover(&bed).await;
+    assert_eq!(census(bed).await, census_of(2));
+}
+
+/// The first recovery finds no manifest, and draws a new identity.
+#[tokio::test]
+async fn a_catalog_from_before_the_identity_was_lost_is_refused_with_its_cure() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    store_batch(&bed, 0).await;
+    stop(&mut bed).await;
+    let store = copy_of(&bed, "").await;
+    let backup = copy_of(&bed, "catalog/").await;
+    let check = async |is_replaced| {
+        let mut bed = holding(&without(&store, &["catalog/", "cluster/"])).await;
+        recover(&bed).await;
+        if is_replaced {
+            lose_all(&bed, "catalog/").await;
+        }
+        put_all(&bed, &backup).await;
+        let cure = "move catalog/ away, and run `stratum recover`";
+        check_refusal(&mut bed, &[cure]).await;
+        let (code, said) = run(&bed, "recover", &[]).await;
+        assert!(code == 1 && said.contains(cure), "{code} {said}");
+        lose_all(&bed, "catalog/").await;
+        recover(&bed).await;
+        assert_eq!(census(bed).await, census_of(10));
+    };
+    tokio::join!(check(true), check(false));
 }
 
 #[tokio::test]
@@ -622,7 +677,9 @@ async fn an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints() {
     tokio::join!(
         check(numbered(now(), 0..100), [100, 0]),
         check(spans, [0, 20]),
-        equal_by_right
+        equal_by_right,
+        check_after_an_earlier_recovery(),
+        check_without_commits(),
     );
 }
 
@@ -636,7 +693,8 @@ async fn a_request_that_gave_way_to_equal_rows_does_not_count_as_stored() {
         let bed = with_a_marked_upload(&uploaded, &request("equal", "first")).await;
         let mut bed = holding(&data_and_commits(&bed).await).await;
         assert_eq!(run(&bed, "recover", &["--keep-all"]).await.0, 3);
-        let marked = copy_of(&bed, "unlisted/").await.len();
+        let marked = copy_of(&bed, "unlisted/").await.into_keys();
+        let marked = marked.filter(|path| path.contains("/1-")).count();
         assert_eq!(marked, markers, "a file that is kept loses its marker");
         bed.cluster.start_stopped().await.unwrap();
         assert_eq!(bed.count("logs").await, kept);
@@ -663,11 +721,48 @@ async fn an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one(
     assert_eq!(kept_of_the_data_files(&holding(&store).await).await, [2, 0]);
 }
 
-/// Nothing then shows that no flush is lost, of which the upload would have the last copy.
+/// No node has run between the two recoveries, so no sweep has listed the live files.
+async fn check_after_an_earlier_recovery() {
+    let bed = with_an_upload_that_outlived_its_retry(&numbered(now(), 0..100)).await;
+    let store = copy_of(&bed, "").await;
+    let check = async |lost: &[&str]| {
+        let bed = holding(&without(&store, lost)).await;
+        run(&bed, "recover", &["--keep-all"]).await;
+        let [logs, _] = kept_of_the_data_files(&bed).await;
+        assert_eq!(logs, 100, "the first had lost {lost:?}");
+    };
+    tokio::join!(check(&["catalog/"]), check(&["unlisted/", "commits/"]));
+}
+
+/// A flush that came after the list of live files may be lost unnoticed. But `ids/` shows that the
+/// upload's request was stored before that list, unless it had another key.
+async fn check_without_commits() {
+    let line = logs_of("shop", [log(now() / SECOND * SECOND, "equal")]);
+    let check = async |key, expected| {
+        let (uploaded, stored) = (line.clone().with_key(key), line.clone().with_key("first"));
+        let mut bed = with_a_marked_upload(&uploaded, &stored).await;
+        bed.cluster.nodes[0].start().unwrap();
+        bed.store(&spans_of("shop", [span(1, 1, "pay", now())]))
+            .await;
+        let list = async || copy_of(&bed, "unlisted/").await.remove(LIVE_LIST);
+        let before = list().await;
+        eventually("it sweeps", list, |it| *it != before).await;
+        bed.cluster.nodes[0].terminate().await.unwrap();
+        let lost = ["catalog/", "checkpoints/", "spare/", "commits/"];
+        let mut bed = holding(&without(&copy_of(&bed, "").await, &lost)).await;
+        assert_eq!(run(&bed, "recover", &["--keep-all"]).await.0, 3);
+        bed.cluster.start_stopped().await.unwrap();
+        assert_eq!(bed.count("logs").await, expected, "{key}");
+    };
+    tokio::join!(check("first", 1), check("second", 2));
+}
+
+/// `ids/` is lost too. Nothing then shows that no flush is lost, of which the upload would have the last
+/// copy.
 #[tokio::test]
 #[should_panic(expected = "the upload is kept beside its retry")]
-async fn known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_and_commits()
-{
+async fn known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_commits_and_ids()
+ {
     let bed = with_an_upload_that_outlived_its_retry(&numbered(now(), 0..100)).await;
     let bed = holding(&data_and_markers(&bed).await).await;
     let [logs, _] = kept_of_the_data_files(&bed).await;

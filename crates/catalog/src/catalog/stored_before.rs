@@ -1,0 +1,35 @@
+//! Which rows of an upload were stored, by another try, no later than some version.
+//!
+//! A segment under `ids/` is named by the version at which it was written, and has only ids that were
+//! durable by then.
+
+use futures::TryStreamExt;
+use stratum_dedup::{IdIndex, Manifest};
+use stratum_model::{Nanos, Version};
+
+use crate::{
+    error::Result,
+    leader::Surroundings,
+    rebuild::{Lineages, Upload, ids_of},
+};
+
+const MEMORY_BYTES_MAX: usize = 32 << 20;
+
+pub struct StoredBefore(IdIndex);
+
+impl StoredBefore {
+    /// `segments` are all that are in the bucket.
+    pub fn new(around: &Surroundings, segments: &Manifest, version: Version) -> Self {
+        let index = IdIndex::new(around.bucket.id_segments(), MEMORY_BYTES_MAX);
+        index.restore(segments.written_by(version));
+        Self(index)
+    }
+
+    /// In the order in which they were sent. A segment that cannot be read proves nothing.
+    pub async fn rows_of(&self, upload: &Upload, lineages: &dyn Lineages) -> Result<Vec<bool>> {
+        let ids = ids_of(lineages, &[upload]).try_next().await?;
+        let ids = ids.unwrap_or_default();
+        let stored = self.0.find(&ids.to_ids(), Nanos::MIN).await;
+        Ok(ids.rows_under(&stored.unwrap_or_default()))
+    }
+}
