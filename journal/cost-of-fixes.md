@@ -112,6 +112,7 @@ Each bug's file has the rest.
 | `partial_success` counts repeats that chance could explain, and names a field that was skipped. An export with such a field and no record is a 400 | E01, L06 |
 | An export gets a 413 if it needs over 1.1M ids, over 10 s to decode, or far more memory to encode than its rows take | E10, M04, M01 |
 | A write gets a 503 after 8 s without a leader, or 17 s without a commit. `Retry-After` is 2 s | P05, P08 |
+| A query that would spill over half of the free disk gets a 429. On 62a37f9 and 646a48f that was a 400 | U06, [spills](bugs/N-no-room-to-spill-is-final.md) |
 | A page can be shorter than its `limit`. A cursor from e3ae1b8 may be refused. A query that could never fit is a 400 | M02, M08, W04 |
 | SQL has PostgreSQL's zones, casts, names of columns and regular expressions. A few rare forms are refused by name | W03, W07, W09 |
 | `stratum recover` refuses where it is in doubt, unless given `--keep-all` | L03, L07 |

@@ -30,7 +30,7 @@ A body or a reply gets a 429 while its sender's share is full of unfinished or u
 A second engineer looked for one huge allocation between checkpoints, with 32 requests over a resource of 200 KB that 8,000 rows share, and over lines of 880 KB: pages, sorts, tails, groups of 30 copies, traces and SQL.
 No node of 1 GiB passed 864 MiB.
 
-One search filled the disk instead, with some 17 GB of spills: only SQL's workers looked at the free space. Now the searches of a node may spill half of what would be free without them, and then get a 400
+One search filled the disk instead, with some 17 GB of spills: only SQL's workers looked at the free space. Now the searches of a node may spill half of what would be free without them, and then [get a 429](N-no-room-to-spill-is-final.md)
 (`memory_pool::tests::spills_cannot_fill_the_disk`, which checks the limit that is set; no disk was filled again).
 
 The tests of dictionaries, bodies and replies failed with their fixes taken out.

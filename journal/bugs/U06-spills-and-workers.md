@@ -10,7 +10,7 @@ Read in the code: a statement could spill 100 GiB, whatever the disk had. A chil
 The limit was DataFusion's default. A worker was given no environment, but had all the rights of its user.
 
 ## Fix
-A statement may spill half of what is free as it starts, and beyond that gets a 400. Statements that start together can still fill the disk between them, and then get a 503.
+A statement may spill half of what is free as it starts, and beyond that [gets a 429](N-no-room-to-spill-is-final.md). Statements that start together can still fill the disk between them, and then get a 503.
 Before it reads a statement, a worker confines itself with Landlock to its own folder. Where the kernel has no Landlock it runs as before.
 
 ## Cost

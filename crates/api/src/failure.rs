@@ -109,7 +109,7 @@ impl From<QueryError> for Failure {
         let status = match error {
             QueryError::Invalid(_) | QueryError::TooLarge(_) => StatusCode::BAD_REQUEST,
             QueryError::SnapshotGone(_) => StatusCode::GONE,
-            QueryError::Overloaded(_) => StatusCode::TOO_MANY_REQUESTS,
+            QueryError::Overloaded(_) | QueryError::NoRoomToSpill => StatusCode::TOO_MANY_REQUESTS,
             QueryError::Unavailable(_) | QueryError::Damaged(_) => StatusCode::SERVICE_UNAVAILABLE,
             QueryError::Deadline => StatusCode::GATEWAY_TIMEOUT,
             QueryError::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,

@@ -152,7 +152,7 @@ impl RemoteTasks {
         };
         let refusal = |error| match error {
             QueryError::Overloaded(_) => Refusal::Busy,
-            QueryError::TooLarge(_) => Refusal::Bulky,
+            QueryError::TooLarge(_) | QueryError::NoRoomToSpill => Refusal::Bulky,
             error => Refusal::Failed(error.to_string()),
         };
         let outcome = timeout_at(deadline, account.run(read))

@@ -1,14 +1,17 @@
 //! Why a query failed, sorted by what the caller should do.
 
 use arrow::error::ArrowError;
-use datafusion::{common::SchemaError, error::DataFusionError};
+use datafusion::{
+    common::{SchemaError, human_readable_size},
+    error::DataFusionError,
+};
 use stratum_catalog::CatalogError;
 use stratum_format::FormatError;
 use stratum_memory::Stopped;
 use stratum_plan::RegexError;
 use stratum_store::StoreError;
 
-use crate::memory_pool::TOO_LARGE_ALONE;
+use crate::memory_pool::{SPILL_BYTES_MAX, TOO_LARGE_ALONE};
 
 pub type Result<T, E = QueryError> = std::result::Result<T, E>;
 
@@ -22,6 +25,11 @@ pub enum QueryError {
     SnapshotGone(String),
     #[error("{0}")]
     Overloaded(String),
+    /// What is free depends on the node and the moment, so this says nothing final of the query.
+    #[error(
+        "the query needs to spill over half of what is free in this node's --cache-dir: try again, narrow it, or give that folder more room"
+    )]
+    NoRoomToSpill,
     #[error("{0}")]
     Unavailable(String),
     /// A data file is lost or unreadable. The text names it.
@@ -37,7 +45,7 @@ impl QueryError {
     pub fn is_retryable(&self) -> bool {
         matches!(
             self,
-            Self::Overloaded(_) | Self::Unavailable(_) | Self::Deadline
+            Self::Overloaded(_) | Self::NoRoomToSpill | Self::Unavailable(_) | Self::Deadline
         )
     }
 
@@ -182,18 +190,25 @@ impl From<DataFusionError> for QueryError {
                 ))
             }
             DataFusionError::ExecutionJoin(_) => Self::Internal(root.to_string()),
-            _ if is_of_the_disk(root) && root.to_string().contains("max_temp_directory_size") => {
-                Self::TooLarge("the query spills over half of the free space in --cache-dir, or over 100 GiB: narrow it, or give that folder more room".to_owned())
-            }
-            _ if is_of_the_disk(root) => {
-                Self::Unavailable(format!("could not spill to --cache-dir: {root}"))
-            }
+            _ if is_of_the_disk(root) => of_a_spill(&root.to_string()),
             _ if is_of_a_huge_array(root) => Self::TooLarge(format!(
                 "the query makes too large a value: simplify it ({})",
                 root.strip_backtrace()
             )),
             _ => Self::Invalid(root.strip_backtrace()),
         }
+    }
+}
+
+/// DataFusion says which limit a spill passed only in its text.
+fn of_a_spill(failure: &str) -> QueryError {
+    if !failure.contains("max_temp_directory_size") {
+        QueryError::Unavailable(format!("could not spill to --cache-dir: {failure}"))
+    } else if failure.contains(&human_readable_size(SPILL_BYTES_MAX as usize)) {
+        let gibibytes = SPILL_BYTES_MAX >> 30;
+        QueryError::TooLarge(format!("the query spills over {gibibytes} GiB: narrow it"))
+    } else {
+        QueryError::NoRoomToSpill
     }
 }
 
@@ -220,6 +235,8 @@ fn is_of_the_disk(error: &DataFusionError) -> bool {
 mod tests {
     use std::io::{Error, ErrorKind};
 
+    use datafusion::execution::disk_manager::DiskManagerBuilder;
+
     use super::*;
 
     #[test]
@@ -229,5 +246,21 @@ mod tests {
         for error in [QueryError::from(full()), while_writing.into()] {
             assert!(matches!(error, QueryError::Unavailable(_)), "{error}");
         }
+    }
+
+    #[test]
+    fn only_the_fixed_limit_on_spills_is_not_worth_a_retry() {
+        let disk = DiskManagerBuilder::default().with_max_temp_directory_size(1);
+        let disk = std::sync::Arc::new(disk.build().unwrap());
+        let file = disk.create_tmp_file("a test").unwrap();
+        let refusal = file.open_writer().unwrap().write_all(b"ab").unwrap_err();
+        let at_the_most = refusal.to_string().replace(
+            &human_readable_size(1),
+            &human_readable_size(SPILL_BYTES_MAX as usize),
+        );
+        let error = QueryError::from(ArrowError::from(refusal));
+        assert!(error.is_retryable(), "{error}");
+        let error = QueryError::from(ArrowError::from(Error::other(at_the_most)));
+        assert!(matches!(error, QueryError::TooLarge(_)), "{error}");
     }
 }

@@ -70,7 +70,7 @@ pub use self::{
     finish::{Batches, condense, finish},
     footer_cache::FooterCache,
     interrupt::{Interrupt, InterruptOnDrop},
-    memory_pool::QueryMemory,
+    memory_pool::{QueryMemory, SPILL_BYTES_MAX},
     morsel::{Morsel, Step},
     page::{Pick, equal_rows_at_end, pick_rows, row_digest},
     projection::compacted,

@@ -39,7 +39,8 @@ const SMALL_PARTS: usize = 8;
 const SMALL_PARTS_IF_SPILLING: usize = 32;
 /// Merging spilled runs takes room for a dozen batches, and a group's key may be a whole stack trace.
 const BATCH_ROWS: usize = 1024;
-const SPILL_BYTES_MAX: u64 = 100 << 30;
+/// Of one statement on a node, and of all its searches, however large the disk.
+pub const SPILL_BYTES_MAX: u64 = 100 << 30;
 
 /// One node's pool.
 pub struct QueryMemory {

@@ -160,8 +160,15 @@ pub(crate) enum Failure {
     Unavailable(String),
     Internal(String),
     TooLarge(String),
+    NoRoomToSpill,
 }
-oneof!(Failure { 1 Invalid(text), 2 Unavailable(text), 3 Internal(text), 4 TooLarge(text) });
+oneof!(Failure {
+    1 Invalid(text),
+    2 Unavailable(text),
+    3 Internal(text),
+    4 TooLarge(text),
+    5 NoRoomToSpill,
+});
 
 impl From<QueryError> for Report {
     fn from(error: QueryError) -> Self {
@@ -174,6 +181,7 @@ impl From<QueryError> for Report {
             QueryError::Unavailable(text) => Failure::Unavailable(text),
             QueryError::Internal(text) => Failure::Internal(text),
             QueryError::TooLarge(text) => Failure::TooLarge(text),
+            QueryError::NoRoomToSpill => Failure::NoRoomToSpill,
             // It may quote a value of any length.
             other => Failure::Invalid(other.to_string().chars().take(4096).collect()),
         })
@@ -192,6 +200,7 @@ impl From<Failure> for QueryError {
             Failure::Unavailable(text) => Self::Unavailable(text),
             Failure::Internal(text) => Self::Internal(text),
             Failure::TooLarge(text) => Self::TooLarge(text),
+            Failure::NoRoomToSpill => Self::NoRoomToSpill,
         }
     }
 }

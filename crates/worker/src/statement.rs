@@ -302,7 +302,10 @@ pub(crate) fn offers_frugal_plan(request: &[u8]) -> bool {
 }
 
 pub(crate) fn is_for_memory(error: &QueryError) -> bool {
-    matches!(error, QueryError::Overloaded(_) | QueryError::TooLarge(_))
+    matches!(
+        error,
+        QueryError::Overloaded(_) | QueryError::TooLarge(_) | QueryError::NoRoomToSpill
+    )
 }
 
 /// A worker's request, if it is within what the node will run.

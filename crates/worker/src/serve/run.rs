@@ -21,7 +21,7 @@ use futures::{
 use nix::sys::statvfs::statvfs;
 use parking_lot::Mutex;
 use stratum_plan::{ScanRequest, TimeCuts};
-use stratum_scan::{Counters, QueryError, Result};
+use stratum_scan::{Counters, QueryError, Result, SPILL_BYTES_MAX};
 use stratum_sql::{Host, Planner};
 use stratum_telemetry::span;
 use tokio::sync::mpsc;
@@ -32,8 +32,6 @@ use crate::{
     pieces::pieces,
     protocol::{Ipc, Report, Settings, Text},
 };
-
-const SPILL_BYTES_MAX: u64 = 100 << 30;
 
 pub(super) fn run(
     node: &Arc<Node>,
@@ -234,5 +232,19 @@ mod tests {
         let whole = statvfs(dir.path()).unwrap();
         let half = whole.blocks() as f64 * whole.fragment_size() as f64 / 2.0;
         assert!(allowed.max_temp_directory_size() as f64 <= half);
+    }
+
+    #[test]
+    fn a_statement_that_finds_no_room_to_spill_may_be_tried_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let full = disk(dir.path().to_str()).with_max_temp_directory_size(0);
+        let file = Arc::new(full.build().unwrap()).create_tmp_file("a test");
+        let written = file.unwrap().open_writer().unwrap().write_all(b"a");
+        let in_worker = QueryError::from(arrow::error::ArrowError::from(written.unwrap_err()));
+        let Report::Failed(failure) = Report::from(in_worker) else {
+            panic!("it was taken for a lack of memory");
+        };
+        let in_node = QueryError::from(failure);
+        assert!(in_node.is_retryable(), "{in_node}");
     }
 }

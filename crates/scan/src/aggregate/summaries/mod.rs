@@ -233,12 +233,12 @@ impl SummaryScan {
     async fn count_in_memory(self: &Arc<Self>, tile: Tile) -> Result<(RecordBatch, Pending)> {
         let shared = self.counting.read().await;
         match self.count(tile).await {
-            Err(QueryError::TooLarge(_)) => drop(shared),
+            Err(QueryError::TooLarge(_) | QueryError::NoRoomToSpill) => drop(shared),
             outcome => return outcome,
         }
         let _alone = self.counting.write().await;
         match self.count(tile).await {
-            Err(QueryError::TooLarge(_)) => {
+            Err(QueryError::TooLarge(_) | QueryError::NoRoomToSpill) => {
                 let all = Pending::everywhere(tile.periods_in(tile.times));
                 Ok((self.aggregation.concat(&[])?, all))
             }
