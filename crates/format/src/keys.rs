@@ -151,13 +151,25 @@ fn as_number(text: &[u8], word: &Range<usize>) -> Option<u128> {
     Some(bytes << (8 * 16usize.checked_sub(word.len())?))
 }
 
-fn for_each_id_text<'a>(text: &'a [u8], mut visit: impl FnMut(&'a [u8])) {
+fn for_each_id_text<'a>(text: &'a [u8], visit: impl FnMut(&'a [u8])) {
+    for_each_id_among(text, may_end_id, visit);
+}
+
+/// `candidates` only saves work, and must not change which ids are found: what it lets through
+/// depends on where the windows fall, and they fall elsewhere in a needle than in a text.
+#[inline(always)]
+fn for_each_id_among<'a>(
+    text: &'a [u8],
+    candidates: impl Fn(&Window) -> u64,
+    mut visit: impl FnMut(&'a [u8]),
+) {
     let judge = |token: Token| {
         let (Range { start, end }, length) = (token.range.clone(), token.range.len());
         if length >= ID_WITHOUT_DIGIT_BYTES_MIN || token.has_digit && length >= ID_BYTES_MIN {
             return visit(&text[start..end]);
         }
-        if length >= SUFFIX_BYTES_MIN
+        if token.has_digit
+            && length >= SUFFIX_BYTES_MIN
             && let Some(prefix) = prefix_start(&text[..start])
         {
             visit(&text[prefix..end]);
@@ -173,7 +185,7 @@ fn for_each_id_text<'a>(text: &'a [u8], mut visit: impl FnMut(&'a [u8])) {
     };
     // No id is shorter than `a_123`.
     if text.len() >= SUFFIX_BYTES_MIN + 2 {
-        for_each_token(text, may_end_id, judge);
+        for_each_token(text, candidates, judge);
     }
 }
 
@@ -266,6 +278,14 @@ mod tests {
     }
 
     #[test]
+    fn two_joined_words_are_no_id_in_a_long_needle() {
+        for length in 0..200 {
+            let needle = format!("a{} Silk-Accelerated", ".".repeat(length));
+            assert_eq!(Key::of_needle(&needle), None, "{length}");
+        }
+    }
+
+    #[test]
     fn a_template_has_the_words_of_its_body() {
         let (mut template, mut keys) = (Vec::new(), Vec::new());
         crate::template::mask(b"cut \x1b[\x1b[0mmango", &mut template);
@@ -275,6 +295,16 @@ mod tests {
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(20_000))]
+        #[test]
+        fn ids_do_not_depend_on_where_the_windows_fall(
+            text in "([aB]{1,15}|[12]{1,4}|[1a]{5,7}|[._ @+-]{1,2}|[_-]|([12]{1,3}\\.){2}|é|[a1]{60,70}){1,40}",
+        ) {
+            let (mut found, mut expected) = (Vec::new(), Vec::new());
+            for_each_id_text(text.as_bytes(), |id| found.push(id));
+            for_each_id_among(text.as_bytes(), |it| it.at_least(1), |id| expected.push(id));
+            prop_assert_eq!(found, expected);
+        }
+
         #[test]
         fn a_text_has_the_keys_of_every_needle_in_it(
             text in "([aB]{1,15}|[12]{1,4}|[1a]{5,7}|[._ @-]{1,2}|[12]\\.[12]\\.|é|É|—|支|\x1b\\[1m|\\\\n){1,10}",
