@@ -1,12 +1,13 @@
 //! Casts that give other values in Arrow than in PostgreSQL, whether they were written or implied.
 
 use std::{
+    borrow::Cow,
     fmt::{Display, LowerExp},
     sync::Arc,
 };
 
 use arrow::{
-    array::{AsArray, Float64Array, StringViewArray},
+    array::{ArrayRef, AsArray, Float64Array, StringViewArray},
     datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalUnit, TimeUnit},
 };
 use datafusion::{
@@ -25,7 +26,7 @@ use super::times::{
     converted,
     intervals::JUSTIFY_HOURS,
     is_interval,
-    text::{self, TO_INTERVAL, TO_TEXT},
+    text::{self, DAY_TEXT, TIME_TEXT, TO_INTERVAL, TO_TEXT},
 };
 use super::{cast_names::NAMED_CAST, function::Function, simplifier::rewrite_keeping_names};
 use crate::pushdown::text_of;
@@ -75,6 +76,15 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         (_, Timestamp(..)) if let Some(time) = text_of(value).and_then(text::with_seconds) => {
             lit(time)
         }
+        (_, Timestamp(..)) if from.is_string() && value.any_column_refs() => {
+            TIME_TEXT.call([old()])
+        }
+        (_, DataType::Date32)
+            if from.is_string() && !text_of(value).is_some_and(text::is_only_a_day) =>
+        {
+            DAY_TEXT.call([old()])
+        }
+        (_, Decimal128(..) | Decimal256(..)) if from.is_string() => WITHOUT_EXPONENT.call([old()]),
         (Timestamp(TimeUnit::Nanosecond, _), Timestamp(unit, _)) => {
             let half = match unit {
                 TimeUnit::Second => 500_000_000,
@@ -112,6 +122,45 @@ pub(super) const FLOAT_TO_DIGITS: Function = Function {
         Ok(Arc::new(texts))
     },
 };
+
+/// `1e-7`, as a small float in an attribute is written, becomes `0.0000001`.
+pub(super) const WITHOUT_EXPONENT: Function = Function {
+    name: "without_exponent",
+    returns: |_| Ok(DataType::Utf8View),
+    kernel: |arguments| edit_texts(&arguments[0], without_exponent),
+};
+
+fn without_exponent(text: &str) -> Option<String> {
+    // Arrow reads no more than 76 digits.
+    const ZEROS_MAX: i64 = 50;
+    let (digits, power) = text.trim().split_once(['e', 'E'])?;
+    digits.parse::<f64>().ok().filter(|it| it.is_finite())?;
+    let (sign, digits) = digits.split_at(usize::from(digits.starts_with(['-', '+'])));
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let point = whole.len() as i64 + i64::from(power.parse::<i32>().ok()?);
+    let digits = [whole, fraction].concat();
+    Some(match point {
+        _ if point < -ZEROS_MAX => "0".to_owned(),
+        ..=0 => format!("{sign}0.{}{digits}", "0".repeat(-point as usize)),
+        1..=ZEROS_MAX => {
+            let padded = format!("{digits:0<length$}", length = point as usize + 1);
+            let (whole, fraction) = padded.split_at(point as usize);
+            format!("{sign}{whole}.{fraction}")
+        }
+        _ => return None,
+    })
+}
+
+/// A text for which `edit` gives nothing stays as it is.
+pub(super) fn edit_texts(
+    texts: &ArrayRef,
+    edit: impl Fn(&str) -> Option<String>,
+) -> Result<ArrayRef> {
+    let texts = converted(texts, &DataType::Utf8View)?;
+    let edited = |text| edit(text).map_or(Cow::Borrowed(text), Cow::Owned);
+    let all = texts.as_string_view().iter().map(|it| it.map(edited));
+    Ok(Arc::new(all.collect::<StringViewArray>()))
+}
 
 pub(super) const ROUND_TO_EVEN: Function = Function {
     name: "round_to_even",

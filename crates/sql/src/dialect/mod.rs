@@ -27,6 +27,7 @@
 //! | `nested_loops` | miscounts when a join without an equality spills | it spills only where that is right |
 //! | `grammar` | reads `^` as XOR, and binds some operators too tightly | PostgreSQL's operators |
 //! | `numbers` | has inexact literals, and cuts quotients off | they are exact, and rounded |
+//! | `floats` | lets a float's last bit show in `round`, `trunc`, `log` and `to_timestamp` | they go by its digits |
 //! | `calls`, `regexes`, `aggregates`, `percentiles`, `statistics` | has functions of PostgreSQL's names with other results | they are corrected or replaced |
 //! | `array_agg` | measures all that it holds after each batch | it keeps a total |
 //! | `rows` | lets NULL equal NULL in `(a, b) = (c, d)` | they are compared field by field |
@@ -58,6 +59,7 @@ mod distinct_on;
 mod distinct_values;
 mod domain;
 mod equivalences;
+mod floats;
 mod frugal;
 mod function;
 mod grammar;
@@ -175,8 +177,13 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         casts::FLOAT_TO_TEXT,
         casts::ROUND_TO_EVEN,
         casts::UNORDERED,
+        casts::WITHOUT_EXPONENT,
         domain::FLOAT_FROM_BYTES,
         domain::FLOAT_TO_BYTES,
+        floats::FROM_SECONDS,
+        floats::LOGARITHM,
+        floats::ROUND,
+        floats::TRUNCATE,
         keys::FLOAT_KEY,
         keys::NESTED_KEY,
         regexes::MATCH,
@@ -189,6 +196,8 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         times::intervals::IF_UNAMBIGUOUS,
         times::intervals::LENGTH,
         times::intervals::SORTABLE,
+        times::text::DAY_TEXT,
+        times::text::TIME_TEXT,
         times::text::TO_INTERVAL,
         times::text::TO_TEXT,
     ];

@@ -202,6 +202,10 @@ fn restate_top(expr: &mut Expr) {
                         *expr = truncated_in_zone(take(unit), take(time), take(zone));
                     }
                 }
+                ("date", [time]) => {
+                    *expr = cast(take(time), DataType::Date);
+                    restate_cast(expr);
+                }
                 ("generate_series" | "range", [start, end, _]) => match_bounds([start, end]),
                 ("make_time", [hour, minute, _]) => {
                     whole_fields(hour);

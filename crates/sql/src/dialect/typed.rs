@@ -13,7 +13,7 @@ use datafusion::{
     optimizer::AnalyzerRule,
 };
 
-use super::{aggregates, calls, casts, guards, keys, numbers, overflow, regexes};
+use super::{aggregates, calls, casts, floats, guards, keys, numbers, overflow, regexes};
 
 /// Looks at the top of an expression, whose operands have been corrected.
 type Correction = fn(Expr, &DFSchema) -> Result<Transformed<Expr>>;
@@ -33,6 +33,7 @@ const AFTER_COERCION: &[Correction] = &[
     casts::correct,
     keys::compare,
     calls::correct,
+    floats::correct,
     regexes::correct,
     calls::null_flags,
     aggregates::correct,

@@ -53,7 +53,7 @@ pub(in crate::dialect) const TIME_PLUS: Function = Function {
 /// Returns the whole operation, or else gives its operands the types that they need.
 pub(in crate::dialect) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<Expr> {
     use BinaryOperator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
-    use DataType::{Date32, Date64, Duration, Time64, Timestamp};
+    use DataType::{Date32, Date64, Time64, Timestamp};
     let RawBinaryExpr { op, left, right } = operation;
     // A date plus an interval is a timestamp, to which days can still be added as to a date.
     if matches!(op, Plus | Minus)
@@ -90,7 +90,10 @@ pub(in crate::dialect) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema)
         (Plus | Minus, Date32 | Date64, it) if is_interval(it) => convert(left, WALL_CLOCK),
         (Plus, it, Date32 | Date64) if is_interval(it) => convert(right, WALL_CLOCK),
         (Plus, Timestamp(..), text) if text.is_string() => convert(right, INTERVAL),
-        (Eq | NotEq | Lt | LtEq | Gt | GtEq, Duration(_), text) if text.is_string() => {
+        (Minus, Timestamp(..), text) if text.is_string() => convert(right, left_type.clone()),
+        (Plus | Minus | Eq | NotEq | Lt | LtEq | Gt | GtEq, it, text)
+            if is_interval(it) && text.is_string() =>
+        {
             convert(right, INTERVAL);
         }
         _ => {}
@@ -132,7 +135,7 @@ fn times(interval: IntervalMonthDayNano, factor: i64) -> Option<IntervalMonthDay
 }
 
 /// A fraction of a month goes to the days, and one of a day to the nanoseconds.
-fn with_fractions(
+pub(super) fn with_fractions(
     interval: IntervalMonthDayNano,
     scaled: impl Fn(f64) -> f64,
 ) -> Option<IntervalMonthDayNano> {

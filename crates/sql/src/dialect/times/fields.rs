@@ -8,7 +8,10 @@ use std::sync::{Arc, LazyLock};
 use arrow::{
     array::{ArrayRef, AsArray, Float64Array, Time64NanosecondArray},
     compute::kernels::cast_utils::IntervalUnit,
-    datatypes::{DataType, Field, FieldRef, Float64Type, IntervalMonthDayNano, TimeUnit},
+    datatypes::{
+        DataType, Field, FieldRef, Float64Type, IntervalMonthDayNano, TimeUnit,
+        TimestampNanosecondType,
+    },
 };
 use datafusion::{
     common::{Result, ScalarValue, exec_err, internal_err, plan_err},
@@ -84,6 +87,18 @@ impl ScalarUDFImpl for DatePart {
                 converted(&of_intervals(&name, &values[0])?, &data_type)
             });
         }
+        if name == "epoch"
+            && matches!(
+                call.args[1].data_type(),
+                DataType::Timestamp(TimeUnit::Nanosecond, _)
+            )
+        {
+            return on_arrays(&call.args[1..], |times| {
+                let times = times[0].as_primitive::<TimestampNanosecondType>();
+                let epochs: Float64Array = times.unary(|it| in_seconds(it.into()));
+                Ok(Arc::new(epochs))
+            });
+        }
         let Some(unit) = unit_of_seconds(&name) else {
             return STOCK.invoke_with_args(call);
         };
@@ -97,12 +112,21 @@ impl ScalarUDFImpl for DatePart {
     }
 }
 
+/// The nearest float. Nanoseconds since 1970 fit none, so dividing them would round twice.
+fn in_seconds(nanos: i128) -> f64 {
+    let second = i128::from(SECOND);
+    match nanos.unsigned_abs() >> f64::MANTISSA_DIGITS {
+        0 => nanos as f64 / SECOND as f64,
+        _ => (nanos / second) as f64 + (nanos % second) as f64 / SECOND as f64,
+    }
+}
+
 fn of_intervals(field: &str, intervals: &ArrayRef) -> Result<ArrayRef> {
     let value: fn(IntervalMonthDayNano) -> f64 = match (field, field.parse()) {
         ("epoch", _) => |it| {
             // A whole year counts as 365.25 days, and not as 12 months of 30.
             let more = i128::from(it.months / 12) * i128::from(5 * DAY + 6 * HOUR);
-            (intervals::length(it) + more) as f64 / SECOND as f64
+            in_seconds(intervals::length(it) + more)
         },
         ("quarter" | "qtr", _) => |it| (it.months % 12 / 3 + 1).into(),
         (_, Ok(IntervalUnit::Year)) => |it| (it.months / 12).into(),

@@ -5,17 +5,16 @@ use std::sync::Arc;
 use arrow::{
     array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewArray},
     compute::kernels::cast_utils::{
-        IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config,
+        IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config, string_to_datetime,
     },
     datatypes::{DataType, IntervalMonthDayNano, Time64NanosecondType, TimeUnit},
 };
-use chrono::{DateTime, NaiveDate, NaiveDateTime, Timelike};
+use chrono::{DateTime, NaiveDate, NaiveDateTime, Timelike, Utc};
 use datafusion::common::{Result, exec_datafusion_err};
-use itertools::Itertools;
 use stratum_model::{HOUR, MINUTE, Nanos, SECOND};
 
-use super::{INTERVAL, converted, intervals, is_interval, nanoseconds};
-use crate::dialect::function::Function;
+use super::{INTERVAL, arithmetic::with_fractions, converted, intervals, is_interval, nanoseconds};
+use crate::dialect::{casts::edit_texts, function::Function};
 
 /// `2027-01-02 03:04:05.6+00`, or `1 day 02:03:04.5`.
 pub(in crate::dialect) const TO_TEXT: Function = Function {
@@ -64,6 +63,36 @@ pub(in crate::dialect) const TO_INTERVAL: Function = Function {
     },
 };
 
+/// The text of a timestamp, as Arrow reads it.
+pub(in crate::dialect) const TIME_TEXT: Function = Function {
+    name: "timestamp_text",
+    returns: |_| Ok(DataType::Utf8View),
+    kernel: |arguments| edit_texts(&arguments[0], time_text),
+};
+
+/// Only the day that such a text names. Arrow would take the day on which it falls in UTC.
+pub(in crate::dialect) const DAY_TEXT: Function = Function {
+    name: "date_text",
+    returns: |_| Ok(DataType::Utf8View),
+    kernel: |arguments| {
+        edit_texts(&arguments[0], |text| {
+            let text = time_text(text).unwrap_or_else(|| text.to_owned());
+            string_to_datetime(&Utc, &text).ok()?;
+            Some(text.get(..DAY_BYTES)?.to_owned())
+        })
+    },
+};
+
+const DAY_BYTES: usize = "2027-01-02".len();
+
+pub(in crate::dialect) fn is_only_a_day(text: &str) -> bool {
+    text.len() <= DAY_BYTES
+}
+
+fn time_text(text: &str) -> Option<String> {
+    with_seconds(text).or_else(|| (text.trim() != text).then(|| text.trim().to_owned()))
+}
+
 /// `.25`, or nothing.
 fn fraction(nanos: u64) -> String {
     let digits = format!(".{nanos:09}");
@@ -110,27 +139,80 @@ fn interval_text(interval: IntervalMonthDayNano) -> String {
     parts.join(" ")
 }
 
-/// A bare number counts seconds.
 fn parse_interval(text: &str) -> Result<IntervalMonthDayNano> {
-    let config = IntervalParseConfig::new(IntervalUnit::Second);
-    parse_interval_month_day_nano_config(&with_units(text), config)
-        .map_err(|_| exec_datafusion_err!("'{text}' is no interval: write one as '1 day 2 hours'"))
+    read_interval(text).ok_or_else(|| {
+        exec_datafusion_err!("'{text}' is no interval: write one as '1 day 2 hours'")
+    })
 }
 
-/// An interval as Arrow reads it: `1 day -02:30` becomes `1 day -02 hours -30 minutes`.
+/// An interval as Arrow reads it, if it is one.
 pub(in crate::dialect) fn with_units(text: &str) -> String {
-    let spelt = |word: &str| {
-        let (sign, digits) = word.strip_prefix('-').map_or(("", word), |it| ("-", it));
-        let parts = digits.trim_start_matches('+').splitn(3, ':');
-        match word.contains(':') {
-            true => parts
-                .zip(["hours", "minutes", "seconds"])
-                .map(|(count, unit)| format!("{sign}{count} {unit}"))
-                .join(" "),
-            false => word.to_owned(),
+    read_interval(text).map_or(text.to_owned(), |it| {
+        let (months, days, nanos) = (it.months, it.days, it.nanoseconds);
+        format!("{months} months {days} days {nanos} nanoseconds")
+    })
+}
+
+/// Amounts with their units, and a time of day, as in `1 day -02:30` and `1h30m ago`. A bare number
+/// counts seconds, or days if a time follows.
+fn read_interval(text: &str) -> Option<IntervalMonthDayNano> {
+    let text = text.to_ascii_lowercase();
+    let before_ago = text.trim_end().strip_suffix(" ago");
+    let (mut rest, mut sum) = (
+        before_ago.unwrap_or(&text).trim(),
+        IntervalMonthDayNano::ZERO,
+    );
+    loop {
+        let is_of_amount = |it: char| it.is_ascii_digit() || "+-.:".contains(it);
+        let (amount, after) =
+            rest.split_at(rest.find(|it| !is_of_amount(it)).unwrap_or(rest.len()));
+        let after = after.trim_start();
+        let length = after.find(|it: char| !it.is_ascii_alphabetic());
+        let (unit, after) = after.split_at(length.unwrap_or(after.len()));
+        // Nobody agrees on whether the sign of `-1h30m` is that of the minutes too.
+        if amount.starts_with('-') && !unit.is_empty() && after.starts_with(is_of_amount) {
+            return None;
         }
+        rest = after.trim_start_matches(|it: char| it.is_whitespace() || it == ',');
+        let amount = amount.strip_prefix('+').unwrap_or(amount);
+        let part = match unit {
+            "" if amount.contains(':') => read_clock(amount),
+            "" if rest.is_empty() => read_amount(amount, "seconds"),
+            "" if rest.split_whitespace().next()?.contains(':') => read_amount(amount, "days"),
+            "" => None,
+            _ => read_amount(amount, unit),
+        };
+        sum = sum.checked_add(part?)?;
+        if rest.is_empty() {
+            return before_ago.map_or(Some(sum), |_| sum.checked_neg());
+        }
+    }
+}
+
+/// `02:30` has hours and minutes, but `02:30.5` minutes and seconds.
+fn read_clock(clock: &str) -> Option<IntervalMonthDayNano> {
+    let (sign, digits) = clock.split_at(usize::from(clock.starts_with('-')));
+    let parts = digits.splitn(3, ':');
+    let lacks_hours = parts.clone().count() == 2 && digits.contains('.');
+    let units = &["hours", "minutes", "seconds"][usize::from(lacks_hours)..];
+    (parts.zip(units)).try_fold(IntervalMonthDayNano::ZERO, |sum, (count, unit)| {
+        sum.checked_add(read_amount(&format!("{sign}{count}"), unit)?)
+    })
+}
+
+/// Arrow would drop what a fraction of a month has beyond whole days, and not round that of a year.
+fn read_amount(amount: &str, unit: &str) -> Option<IntervalMonthDayNano> {
+    let by_arrow = |amount: &str| {
+        let config = IntervalParseConfig::new(IntervalUnit::Second);
+        parse_interval_month_day_nano_config(&format!("{amount} {unit}"), config).ok()
     };
-    text.split_whitespace().map(spelt).join(" ")
+    let (number, one) = (amount.parse::<f64>().ok()?, by_arrow("1")?);
+    match (one.months, one.days) {
+        _ if !amount.contains('.') => by_arrow(amount),
+        (0, 0 | 1) => by_arrow(amount),
+        (2.., _) => with_fractions(one, |part| (part * number).round_ties_even()),
+        _ => with_fractions(one, |part| part * number),
+    }
 }
 
 /// A timestamp as Arrow reads it, if it lacks its seconds: `2027-01-02 03:04`, perhaps with a zone.
