@@ -26,7 +26,7 @@ pub fn protobuf_bytes_max(json_bytes: usize) -> usize {
     json_bytes + json_bytes / 16
 }
 
-/// Also gives the name of the first field that was skipped.
+/// Also describes the first field, or name of an enum's value, that was skipped as unknown.
 pub fn to_protobuf(signal: Signal, json: &[u8]) -> Result<(Vec<u8>, Option<String>), WriteError> {
     let (mut out, mut skipped) = (Vec::with_capacity(json.len() / 2), None);
     let mut parser = serde_json::Deserializer::from_slice(json);
@@ -68,7 +68,8 @@ impl<'de> Visitor<'de> for MessageBody<'_> {
                 })?,
                 Err(name) => {
                     if map.next_value::<Option<IgnoredAny>>()?.is_some() {
-                        self.skipped.get_or_insert(name);
+                        self.skipped
+                            .get_or_insert_with(|| format!("field {name:?}"));
                     }
                 }
             }
@@ -243,8 +244,16 @@ impl<'de> Visitor<'de> for FieldValue<'_> {
             Type::Double if let Ok(number) = text.parse() => self.visit_f64(number),
             _ if let Ok(integer) = text.parse() => self.put_integer(integer),
             _ if let Ok(number) = text.parse() => self.visit_f64(number),
-            // A name that a later OTLP may add is as harmless as an unknown field.
-            Type::Enum(number_of) => self.put_integer(number_of(text).unwrap_or(0).into()),
+            Type::Enum(number_of) if let Some(number) = number_of(text) => {
+                self.put_integer(number.into())
+            }
+            // A later OTLP may add a name, so it fares as an unknown field does.
+            Type::Enum(_) => {
+                self.skipped.get_or_insert_with(|| {
+                    format!("enum value {:?}", &text[..text.floor_char_boundary(64)])
+                });
+                self.put_integer(0)
+            }
             _ => Err(E::invalid_value(
                 Unexpected::Str(&text[..text.floor_char_boundary(64)]),
                 &self,

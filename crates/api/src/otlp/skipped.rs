@@ -17,7 +17,7 @@ use super::wire::{Fields, Malformed};
 /// the highest that is known.
 const LEVELS: [(u32, u32); 3] = [(1, 1), (2, 3), (2, 3)];
 
-/// The warning for a request in protobuf, if it needs one. `in_json` is a field that was skipped
+/// The warning for a request in protobuf, if it needs one. `in_json` describes what was skipped
 /// when it was converted from JSON.
 pub fn warning(
     signal: Signal,
@@ -26,13 +26,13 @@ pub fn warning(
 ) -> Result<Option<String>, WriteError> {
     let mut found = Found::default();
     found.walk(request, &LEVELS)?;
-    let in_protobuf = found.unknown.map(|number| format!("number {number}"));
-    let Some(field) = in_json.map(|name| format!("{name:?}")).or(in_protobuf) else {
+    let in_protobuf = found.unknown.map(|number| format!("field number {number}"));
+    let Some(unknown) = in_json.or(in_protobuf) else {
         return Ok(None);
     };
     if found.has_record {
         return Ok(Some(format!(
-            "the unknown field {field} was skipped, and nothing in it is stored"
+            "the unknown {unknown} was skipped, and nothing in it is stored"
         )));
     }
     let (place, others) = match signal {
@@ -43,7 +43,7 @@ pub fn warning(
         Signal::Spans => ("resourceSpans.scopeSpans.spans", "logs go to /v1/logs"),
     };
     Err(WriteError::Malformed(format!(
-        "it has the unknown field {field}, and no record under {place}: send OTLP 1.0 or later; {others}"
+        "it has the unknown {unknown}, and no record under {place}: send OTLP 1.0 or later; {others}"
     )))
 }
 

@@ -120,6 +120,18 @@ fn only(log: Log) -> Result<Vec<String>, WriteError> {
 }
 
 #[test]
+fn an_unknown_name_of_an_enum_is_named_in_the_warning() {
+    let warning = |code: &str| {
+        let span = format!(r#"{{"status":{{"code":"{code}"}}}}"#);
+        let text = format!(r#"{{"resourceSpans":[{{"scopeSpans":[{{"spans":[{span}]}}]}}]}}"#);
+        let (bytes, skipped) = json::to_protobuf(Signal::Spans, text.as_bytes()).unwrap();
+        super::skipped::warning(Signal::Spans, &bytes, skipped).unwrap()
+    };
+    assert_eq!(warning("STATUS_CODE_ERROR"), None);
+    assert!(warning("ERROR").unwrap().contains(r#"enum value "ERROR""#));
+}
+
+#[test]
 fn json_in_every_allowed_spelling() {
     let check = |fields, log| assert_eq!(json_log(fields), only(log), "{fields}");
     let body = |body| Log {
