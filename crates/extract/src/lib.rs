@@ -253,6 +253,9 @@ mod tests {
         check("logfmt_field", &["empty"], line, Some(""));
         check("logfmt_field", &["last"], line, Some("é"));
         check("logfmt_field", &["at"], line, None);
+        let line = "GET /orders?status=open status=200 from /?page=2";
+        check("logfmt_field", &["status"], line, Some("200"));
+        check("logfmt_field", &["page"], line, Some("2"));
     }
 
     #[test]

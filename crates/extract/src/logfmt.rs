@@ -2,28 +2,38 @@
 
 use std::borrow::Cow;
 
-/// The first value of `key`. A comma after a value is taken for punctuation.
-pub(crate) fn field<'t>(mut text: &'t str, key: &str) -> Option<Cow<'t, str>> {
-    loop {
+/// The first value of `key`. A comma after a value is taken for punctuation. A parameter of a URL
+/// counts only if the line has no such pair of its own, as `GET /a?status=open status=200` has.
+pub(crate) fn field<'t>(text: &'t str, key: &str) -> Option<Cow<'t, str>> {
+    let mut in_url = None;
+    let own = pairs(text).find_map(|(before, value)| {
+        match before.strip_suffix(key)?.chars().next_back() {
+            Some(last) if last.is_alphanumeric() || "_.-".contains(last) => None,
+            Some('?' | '&') => {
+                in_url.get_or_insert(value);
+                None
+            }
+            _ => Some(value),
+        }
+    });
+    let value = own.or(in_url)?;
+    Some(match value.starts_with('"') {
+        true => serde_json::from_str(value).map_or(value.trim_matches('"').into(), Cow::Owned),
+        false => value.trim_end_matches(',').into(),
+    })
+}
+
+/// Each value as it is written, after the text between the last value and its `=`.
+fn pairs(mut text: &str) -> impl Iterator<Item = (&str, &str)> {
+    std::iter::from_fn(move || {
         let (before, after) = text.split_once('=')?;
-        let is_wanted = before.strip_suffix(key).is_some_and(|start| {
-            !start.ends_with(|last: char| last.is_alphanumeric() || "_.-".contains(last))
-        });
         let length = match after.strip_prefix('"') {
             Some(quoted) => 1 + quoted_length(quoted),
             None => after.find(char::is_whitespace).unwrap_or(after.len()),
         };
-        let value = &after[..length];
-        if is_wanted {
-            return Some(match value.starts_with('"') {
-                true => {
-                    serde_json::from_str(value).map_or(value.trim_matches('"').into(), Cow::Owned)
-                }
-                false => value.trim_end_matches(',').into(),
-            });
-        }
         text = &after[length..];
-    }
+        Some((before, &after[..length]))
+    })
 }
 
 /// Up to and with the closing quote, or all of it if there is none.

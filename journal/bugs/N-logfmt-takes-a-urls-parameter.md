@@ -1,0 +1,19 @@
+# N: `parse logfmt` takes a URL's parameter for the line's own pair
+
+- **State:** fixed
+- **Test:** `tests::logfmt` in `stratum-extract`
+
+## How it showed
+Read in the code: of `GET /orders?status=open status=200`, the field `status` was `open`.
+
+## Cause
+The first `status=` won, whatever punctuation came before it.
+
+## Fix
+A pair after `?` or `&` counts only if the line has no other of that key.
+
+## Cost
+None.
+
+## Review
+None yet.
