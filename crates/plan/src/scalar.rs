@@ -45,11 +45,11 @@ impl Scalar {
         Self::Column(Column::attribute(map, key))
     }
 
-    /// Zero, and then six round numbers in each power of ten, from a microsecond to two hours. They
+    /// Zero, and then six round numbers in each power of ten, from a microsecond to 220 years. They
     /// are the rows of a heat map, and each is an edge of the buckets that summaries count by.
     pub fn round_durations() -> impl DoubleEndedIterator<Item = Nanos> {
         let in_decade = |power| [10, 15, 20, 30, 50, 70].map(|it| it * 10_i64.pow(power));
-        [0].into_iter().chain((2..12).flat_map(in_decade))
+        [0].into_iter().chain((2..18).flat_map(in_decade))
     }
 
     /// What `extraction` takes out of it.

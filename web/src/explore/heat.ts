@@ -8,7 +8,7 @@ export type Band = [from: number, to: number];
 /** Where the server's `bucket(duration)` cuts, and one more to close the last row. */
 const EDGES = [
   0,
-  ...Array.from({ length: 61 }, (_, at) => [10, 15, 20, 30, 50, 70][at % 6]! * 10 ** (2 + Math.floor(at / 6))),
+  ...Array.from({ length: 97 }, (_, at) => [10, 15, 20, 30, 50, 70][at % 6]! * 10 ** (2 + Math.floor(at / 6))),
 ];
 
 export interface Heat {
