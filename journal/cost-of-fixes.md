@@ -140,3 +140,4 @@ Each bug's file has the rest.
 | `stratum ingest` waits up to 2 s for a file that ends within a line, and may leave that line to a run an hour later | [half lines](bugs/N-a-half-written-line-is-doubled.md) |
 | With `deploy/collector.yaml`, the Collector takes 5.6% of a core to watch 100 idle files, where it took 2.7% | [fingerprints](bugs/N-the-collector-takes-two-files-for-one.md) |
 | `stratum ingest` stores a line again, with the right time, if an older build misread its zone | [zones](bugs/N-ingest-ignores-a-stated-zone.md) |
+| A search that looks like a pasted line, or has spaces round a comparison, also reads the text. `to_timestamp` of a float keeps microseconds. An unknown name of an enum in OTLP/JSON is named in `partial_success` | [pasted lines](bugs/N-a-pasted-line-misses-itself.md), [floats](bugs/N-a-floats-last-bit-shows.md), [enums](bugs/N-an-unknown-enum-name-is-dropped.md) |

@@ -81,7 +81,11 @@ impl<'a> Compiler<'a> {
 /// Nobody who pastes `shard=3` knows whether it was ever made an attribute, so it finds both.
 fn field_or_text(names: &Names, name: &str, term: &Term) -> Result<Predicate> {
     let field = names.field(name);
-    let as_field = condition(names.signal, field, term)?;
+    let as_field = match condition(names.signal, field, term) {
+        // A span's duration that lacks its unit is surely a slip.
+        Err(_) if term.is_tentative && field != Field::Column(Fixed::Duration) => Predicate::FALSE,
+        outcome => outcome?,
+    };
     let pasted = term
         .pasted
         .clone()

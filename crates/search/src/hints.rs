@@ -8,7 +8,7 @@ use std::ops::Range;
 use crate::{
     field::{Field, Names},
     spell::{quote, spell_value},
-    syntax::{Comparison, Form, Query, Term},
+    syntax::{Comparison, Form, Query, Statement, Term},
 };
 
 /// Each costs a scan.
@@ -34,7 +34,13 @@ pub struct Vocabulary<'a> {
 }
 
 /// The likeliest first.
-pub(crate) fn guesses(text: &str, filter: &Query, names: &Names, known: Vocabulary) -> Vec<Guess> {
+pub(crate) fn guesses(
+    text: &str,
+    statement: &Statement,
+    names: &Names,
+    known: Vocabulary,
+) -> Vec<Guess> {
+    let filter = &statement.filter;
     let characters: Vec<char> = text.chars().collect();
     let typed = |at: Range<usize>| String::from_iter(&characters[at]);
     let edit = |reason: String, edits: &[(Range<usize>, &str)]| {
@@ -97,6 +103,25 @@ pub(crate) fn guesses(text: &str, filter: &Query, names: &Names, known: Vocabula
                 format!("`{whole}` was read as a field and its value. In quotes it is text.");
             found.push(edit(reason, &[(term.whole(), &quote(&whole))]));
         }
+    }
+    for term in &terms {
+        let name = term.value.strip_suffix(':');
+        let is_known = name.is_some_and(|name| known.fields.iter().any(|it| it == name));
+        if is_known && term.field.is_none() && characters.get(term.at.end) == Some(&' ') {
+            let reason = format!(
+                "`{}` was looked for as a word. A field's value follows its colon at once.",
+                term.value
+            );
+            found.push(edit(reason, &[(term.at.end..term.at.end + 1, "")]));
+        }
+    }
+    let is_word = |part: &Query| matches!(part, Query::Term(term) if term.field.is_none());
+    if matches!(filter, Query::All(parts) if parts.iter().any(is_word) && !parts.iter().all(is_word))
+    {
+        let reason = "Some of it was read as fields or negations. In quotes it is all text.";
+        let whole = typed(0..statement.filter_end);
+        let (at, quoted) = (0..whole.trim_end().chars().count(), quote(whole.trim()));
+        found.push(edit(reason.to_owned(), &[(at, &quoted)]));
     }
     let is_plain = |term: &&&Term| {
         term.field.is_none() && term.form == Form::Word && !term.value.contains('*')

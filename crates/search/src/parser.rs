@@ -11,6 +11,8 @@
 //! People paste from their logs, so what looks like a URL, a path or `std::io` is a word.
 
 mod ambiguous;
+mod lines;
+mod spaced;
 mod steps;
 
 use stratum_plan::RegexBudget;
@@ -73,6 +75,11 @@ fn is_port(text: &str) -> bool {
         .is_ok_and(|port| port >= 1000 || [22, 25, 53, 80, 443].contains(&port))
 }
 
+/// Whether what starts so, right after an operator, is surely no more of that operator.
+fn starts_value(character: char) -> bool {
+    character.is_alphanumeric() || character == '"'
+}
+
 fn ends_word(character: char) -> bool {
     character.is_whitespace() || "()\"".contains(character)
 }
@@ -82,6 +89,7 @@ fn ends_word(character: char) -> bool {
 struct Scope<'a> {
     field: Option<&'a str>,
     comparison: Comparison,
+    is_tentative: bool,
     depth: usize,
 }
 
@@ -89,6 +97,7 @@ impl Scope<'_> {
     const OUTERMOST: Self = Self {
         field: None,
         comparison: Comparison::Is,
+        is_tentative: false,
         depth: 0,
     };
 }
@@ -119,14 +128,15 @@ impl Parser<'_> {
         if let Some(number) = self.negative_number(scope)? {
             return Ok(number);
         }
-        let mut parts = vec![self.unary(scope)?];
+        let mut parts = vec![self.part(scope)?];
         while self.skip_spaces().is_some_and(|next| next != ')')
             && !self.sees_keyword("OR")
             && !self.sees_pipe()
         {
             self.take_keyword("AND");
-            parts.push(self.unary(scope)?);
+            parts.push(self.part(scope)?);
         }
+        let mut parts = self.with_pasted_line(parts, scope);
         Ok(if parts.len() == 1 {
             parts.remove(0)
         } else {
@@ -192,6 +202,9 @@ impl Parser<'_> {
             _ => return Ok(None),
         };
         let name_at = start..self.at;
+        if self.peek(0).is_some_and(char::is_whitespace) {
+            return self.spaced_comparison(&name, name_at, scope);
+        }
         if self.sees("://") || self.sees("::") {
             return Ok(None);
         }
@@ -208,6 +221,10 @@ impl Parser<'_> {
             .find(|comparison| self.take(comparison.symbol()));
         if !has_colon && !is_negated && comparison.is_none() {
             return Ok(None);
+        }
+        // As in `code==500`.
+        if self.text[name_at.end..self.at] == ['='] && self.peek(1).is_some_and(starts_value) {
+            self.take("=");
         }
         if self
             .peek(0)
@@ -304,6 +321,7 @@ impl Parser<'_> {
             at: start..self.at,
             name_at: None,
             pasted: None,
+            is_tentative: scope.is_tentative,
         }))
     }
 

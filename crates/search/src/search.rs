@@ -149,7 +149,7 @@ impl Search {
     pub fn guesses(&self, known: Vocabulary) -> Vec<Guess> {
         hints::guesses(
             &self.text,
-            &self.statement.filter,
+            &self.statement,
             &field::Names::new(self.signal),
             known,
         )

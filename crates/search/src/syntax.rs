@@ -91,9 +91,26 @@ pub(crate) struct Term {
     pub name_at: Option<Range<usize>>,
     /// The whole term, if it may well be text from a log: `shard=3`, or `db.example.com:5432`.
     pub pasted: Option<String>,
+    /// It is one reading of words that may be mere text, as `level = 3` is. If its field cannot
+    /// have its value, it matches nothing, and is no mistake.
+    pub is_tentative: bool,
 }
 
 impl Term {
+    /// Free text, as if it had been typed in quotes.
+    pub fn text(value: String, at: Range<usize>) -> Self {
+        Self {
+            field: None,
+            comparison: Comparison::Is,
+            form: Form::Quoted,
+            value,
+            at,
+            name_at: None,
+            pasted: None,
+            is_tentative: false,
+        }
+    }
+
     /// Where it is, with its field.
     pub fn whole(&self) -> Range<usize> {
         self.name_at.as_ref().unwrap_or(&self.at).start..self.at.end

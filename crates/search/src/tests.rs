@@ -112,6 +112,24 @@ fn a_pasted_pair_is_a_field_or_text() {
     );
 }
 
+/// Or it could not be counted from summaries.
+#[test]
+fn a_typed_search_is_not_taken_for_a_pasted_line() {
+    for (query, whole) in [
+        ("service:cart timeout -retry", "timeout -retry"),
+        ("timeout level:error card", "timeout level:error"),
+        ("service=cart level=error timeout", "level=error"),
+        ("card (a OR b) -host:web-1 code>=500", "a OR b"),
+        ("url:http://a.io/b NOT(host:a) timeout", "url:"),
+        ("service:cart ERROR: no route to host", "no route"),
+        ("from <bob@example.com> a => b", "from <"),
+    ] {
+        let search = Search::compile(Logs, query).unwrap();
+        assert!(!search.predicate().to_string().contains(whole), "{query}");
+    }
+    check_mistake(Spans, "duration > «500»", "needs a number and a unit");
+}
+
 #[test]
 fn steps_fold_into_one_scan() {
     let check = |query: &str, sql: &str| {
@@ -291,6 +309,8 @@ fn guesses_at_what_was_meant() {
     check("service:checkout", "service:checkout-api");
     check("retries:3", r#""retries:3""#);
     check("time", "*time*");
+    check("http.route: /pay", "http.route:/pay");
+    check("ls -la | limit 1", r#""ls -la" | limit 1"#);
 }
 
 #[test]

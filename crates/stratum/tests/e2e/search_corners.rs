@@ -43,6 +43,91 @@ async fn table(bed: &Bed, signal: &str, query: &str) -> Value {
 }
 
 #[tokio::test]
+async fn a_pasted_line_finds_itself() {
+    let lines = [
+        "Process exited with code -1",
+        "404 NOT FOUND",
+        "at com.acme.Cart.add(Cart.java:42)",
+        "main.go:123: connection refused",
+        r#"{"user":"bob","tries":3,"tags":{"a":["b"]}}"#,
+        "pam_unix(sudo:session): session opened for user root",
+        "ERROR:root:boom",
+        "accepted key SHA256:Kl8kPGZr",
+        r"C:\Users\bob is missing",
+        r#"level=warn msg="db down" host=db-1"#,
+        "trace_id=4bf92f3577b34da6a3ce929d0e0e4736",
+        "pid=7 tty=(none)",
+        "12:00:01 ran ls -la",
+        "assertion failed: left != right",
+        "level = 3 reached",
+    ];
+    let bed = bed_with(&lines.map(|it| (it, "", ""))).await;
+    for line in lines {
+        check_bodies(&bed, line, &[line]).await;
+        check_bodies(&bed, &format!("service:app {line} -host:a"), &[line]).await;
+        check_bodies(&bed, &format!("service:other {line}"), &[]).await;
+    }
+    check_bodies(&bed, "Cart.java:42", &[lines[2]]).await;
+    check_bodies(&bed, r#""user":"bob""#, &[lines[4]]).await;
+    check_bodies(&bed, "Process -1", &[]).await;
+}
+
+/// One word or another of it lies across its 64th byte, where the search for ids starts anew.
+#[tokio::test]
+async fn a_long_phrase_is_found_wherever_it_starts() {
+    let phrase =
+        "it is a user agent that goes on for a long while and so on and on, up to Silk-Accelerated";
+    let body = format!("said: {phrase}");
+    let bed = bed_with(&[(&body, "", "")]).await;
+    for (start, _) in body.match_indices(' ') {
+        check_bodies(&bed, &format!("\"{}\"", &body[start..]), &[&body]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_comparison_may_have_spaces() {
+    let (slow, fast, logged) = ("took 900 ms", "took 20 ms", "wanted code >= 500");
+    let bed = bed_with(&[
+        (slow, "code", "503"),
+        (fast, "code", "200"),
+        (logged, "", ""),
+        ("late", "wait_ms", "1500"),
+    ])
+    .await;
+    for (query, expected) in [
+        ("code >= 500", &[slow, logged][..]),
+        ("code <500", &[fast]),
+        ("code = 200", &[fast]),
+        ("code == 200", &[fast]),
+        ("code==200", &[fast]),
+        ("code != 200", &[slow]),
+        ("took NOT code > 200", &[fast]),
+        ("code = (200 OR 503) 900", &[slow]),
+        ("wait > 1s", &["late"]),
+        (r#"| parse "took * ms" as took | where took > 500"#, &[slow]),
+    ] {
+        check_bodies(&bed, query, expected).await;
+    }
+    let query = "| stats count(), max(code) by service | where count > 3 max(code) >= 503";
+    assert_eq!(table(&bed, "logs", query).await[0][1], 4);
+}
+
+#[tokio::test]
+async fn a_span_of_a_day_has_its_own_bucket() {
+    let (bed, start) = (Bed::single().await, now() - MINUTE);
+    let span = Span {
+        trace_id: vec![1; 16],
+        span_id: vec![1; 8],
+        start_time_unix_nano: start,
+        end_time_unix_nano: start + 86_400 * SECOND,
+        ..Span::default()
+    };
+    bed.store(&spans_of("job", [span])).await;
+    let rows = table(&bed, "spans", "| stats count() by bucket(duration)").await;
+    assert_eq!(rows, json!([[70_000 * SECOND, 1]]));
+}
+
+#[tokio::test]
 async fn what_is_pasted_keeps_its_punctuation() {
     let (in_json, coloured) = (
         r#"{"log":"ok error=\"\""}"#,
