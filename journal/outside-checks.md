@@ -82,6 +82,11 @@ The first seven use the recorder, at 4,000 records a second but for `usual`. The
 | too old | A log beyond the retention, while the bucket's clock is behind |
 | raised, flight | A retention raised while an ingester is paused; a Flight SQL statement that waits in two of its calls |
 | deadlines, takeovers, moved | Timeouts under a flood of connections; how long acks stop when the leader fails; a running node pointed at a copy, and refused writes |
+| recoveries | Four small clusters, each recovered seven times with random folders lost, under twins, lost replies and kills. Everything is counted before and after each recovery, and after retries |
+| remerged, older | A recovery without checkpoints after an earlier one; every folder but `data/` put back from an older copy |
+| sickness, lapsed | A slow leader, a bucket that is slow for all or throttles, unknown objects, ignored conditions, a clock that is wrong for ten graces, TLS and secrets in logs; a lease that lapses for 7 s |
+| values, steps | Odd values in every field, read back before and after merges and a recovery; 560 random searches with steps, against the same worked out in Python |
+| hogs | Endless statements and patterns, clients that hang up, and 36 small files a second |
 
 ## Runs on 62a37f9
 No seed was run twice. Other work kept the load average at 230 to 530 for most of them. Numbers in bold are [findings](#findings-since-62a37f9). The two known doublings are again left out.
@@ -139,13 +144,63 @@ On ab81014 no acknowledged record was found lost. Seed 56015 was judged as far a
 That is probably finding 16: the recovery without checkpoints had `commits/`, but began as the one before it ended, which removes the list of live files that the markers need. It is not proved.
 As controls on 62a37f9, `raised` and `flight` showed 24 and 25 too (seeds 56323 and 56324; 56123 and 56124 failed by the scripts' mistake).
 
-**The last build checked is 8b51689,** which moves the markers from `data/unlisted/` to `unlisted/`. Three sets ran on it, once each:
+8b51689 moves the markers from `data/unlisted/` to `unlisted/`. Three sets ran on it, once each:
 
 | set | seed | outcome |
 | --- | --: | --- |
 | usual | 57014 | 26.3M: **28**. Nothing was lost, and nothing else broke but the two known doublings |
 | upgrade | 57003 | 0.6M: held, with the check that a recovery deletes nothing under `data/` |
 | orphans | 57021 | **16**, only with `commits/` lost too, as on ab81014 |
+
+## Runs on 646a48f
+No seed was run twice. The load average was 300 to 670 for most of the runs on seeds 58000 to 58015 and 58025 to 58030, and 95 to 290 for the rest. The two known doublings are left out.
+**Only the accidents of findings 31 and 32 lost an acknowledged record.** No run of the recorder doubled any other, through 34 losses of the catalog in `recover` and `mixed`. Letters are [effects of a starved machine](#what-starvation-broke).
+
+| set | seed (records acknowledged): what broke |
+| --- | --- |
+| usual | 58014 (1.8M): **b**; vacuous: no flood was taken, and six time limits were not judged. 58114 (11.1M): held, but vacuous: four time limits were not judged |
+| recover | 58000 (0.7M): stopped at its cap of 20 minutes while it was being judged. The whole record was judged later: **b**; vacuous: no short retention in a checkpoint. 58100 (1.0M): held. 58200 (1.1M): **a** |
+| mixed | 58015 (0.7M): **c**, **25**; vacuous: no trace was timed. 58215 (1.3M): **a**. Both vacuous: no short retention in a checkpoint |
+| leader | 58001 (0.7M): **a**; vacuous: no shuffle, and three time limits were not judged. 58201 (0.9M): **33** |
+| hostile | 58002 (0.8M): **a**, **d**; vacuous: one tenant's last census failed. 58102 (1.1M): held |
+| upgrade, rolling | 58003 (0.5M): held. 58004 (0.4M): **a** |
+| collector | 58005: **13**, **17**. 58006: **17** |
+| dated | 58016: **17**, and **13** for 180 lines with times in whole seconds. It ran with `deploy/collector.yaml` as changed by 5903e6c, which [has that cost](bugs/N-a-line-that-the-collector-reads-again.md) |
+| files, runbook, folder, doors, frozen, upgraded, names | 58007 to 58013: held. `runbook` wrote too few files to show query nodes merging |
+| takeovers, moved, stamps, lapsed, steps | 58018, 58019, 58020, 58031, 58029: held |
+| deadlines, too old, raised, flight | 58017: **15**. 58022: **23**. 58023: **24**. 58024: **25** |
+| orphans | 58021: **16** with `commits/` lost too, and **30** |
+| recoveries | 58025: **29**, twice; the script then failed by a mistake of its own (below). 58125: 2 of 28 recoveries doubled three requests each, as in **16**: both had lost the checkpoints, with `commits/` or `unlisted/`, and exited with 3 |
+| remerged | 58030: failed in its set-up. 58130: held, but set no merge aside. 58230: **29** in one case; three failed in their set-up. 58330, with the set-up made certain: **29** |
+| older | 58032, 58132: **31** |
+| sickness | 58026: **32**, **e**; stopped, since the bucket had never throttled. 58126: **31**, **32**. In both a lost data file stayed lost, as the guarantees say |
+| values | 58027: failed by mistakes of its own (below). 58127: held |
+| hogs | 58128, 58228: held, but for hanging up: three of its four cases, and then one, hardly ran before the client left, and show nothing |
+
+On a build of 728466b from a few minutes before it was committed, `orphans` held (seed 58421), and `remerged` showed 29 only with `unlisted/` lost (58430).
+
+| | what happened on 646a48f |
+| --: | --- |
+| 29 | `--keep-all` without checkpoints [doubled every merge that an earlier recovery had set aside](bugs/N-a-merge-that-a-recovery-set-aside.md): 7,640 logs became 16,040 rows |
+| 30 | A plain recovery, and at once one without checkpoints but with `commits/`, [doubled an upload that was never committed](bugs/N-an-upload-outlives-its-retry.md). Without the first it did not. That is the order of events in seed 56015, whose record is gone, so 29 would explain that seed too |
+| 31 | With `commits/` put back beside an older catalog, [a node served the store without its last 20 commits](bugs/N-an-older-catalog-with-its-commits.md), and said nothing |
+| 32 | [A bucket's clock that was ahead for ten graces dropped every record](bugs/N-a-clock-that-is-wrong-for-two-graces.md), though the node's clock was right. The guarantees admit that |
+| 33 | A leader that had been frozen for 67 s, and woke half a second before its link to the bucket, [answered one search from its old snapshot](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md#still-open). It was marked stale, but the limit was 8 s, and the snapshot had expired. This was a known issue |
+
+### What starvation broke
+These are put down to the machine, by the evidence given. None was repeated on a quiet one.
+
+| | |
+| --- | --- |
+| a | A trace took 2.1 to 8.2 s, where 2 are promised. In 58001 and 58002 one query with a timeout of 2 s also ended after 5.2 and 4.0 s, the first beside a paused leader |
+| b | 339 and 29 queries got a 503 with no fault but load. In 58014 the leaders lost their leases again and again, and opening the catalog took up to 20 s. Some of those 503s came 5 s after an ack by the same node, where the guarantees speak of 15 s without a leader. `lapsed` was written for that, and did not show it |
+| c | 89 writes and a query had their connections reset. Those that were looked at went to a starting node that rightly exited, since the bucket ignored conditions. The recorder noted the exit over a second later, too late to excuse them |
+| d | 23 counts were a few rows above the judge's bounds. The judge learns of a known doubling only from a census, and many had timed out. A copy of it that allows one row for each try of a lone log found all 23 within bounds. The judge itself was not changed |
+| e | A sick leader handed over after 27 s, Flight SQL refused after 20 s, nodes were sick under a bucket that was slow for all, and a count timed out. All held in 58126 |
+
+The new scripts had mistakes of their own, mended for the later seeds. `recoveries` wanted requests that were acknowledged during a count to be in it, and so reported false losses. `values` compared two attributes in an order that depended on a key which it had dropped,
+and stopped at a refused query. `hogs` called a query that had hardly run a broken promise, and now says that nothing was shown. `sickness` now loads the throttled bucket with searches, not SQL. The cap on a run was 30 minutes for 58100, 58200 and 58215.
+A second engineer has not checked these changes.
 
 ## Findings since 62a37f9
 17 to 22 were known before a run met them. Each file says what is still open.
@@ -208,7 +263,8 @@ All 99 were run on 21305df: 98 held, and that one did not get through its set-up
 The project's own checker was run on 85d7cb6 for overload alone, and [failed on all five seeds](bugs/N-acks-fall-under-overload.md). That file has the later runs, which pass, and [lab-runs.md](lab-runs.md) the other scenarios.
 
 ## What the runs do not show
-- **Most sets on 8b51689,** and any commit after it. It differs from ab81014 in the markers' place and in one line of the SQL dialect, at which no run here was aimed.
+- **Any commit after 646a48f,** but for the two runs near 728466b.
+- The brief's scale, tail latency over 20,000 reads, the leader's memory over time, and answers from samples.
 - Scale or age: they last minutes, with lifetimes cut to seconds and at most 27 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
 - A rare race. Most sets ran once on each build, and one run can miss a bug: seed 52500 missed finding 10, and the set `recover` missed finding 16.
 - Times on a quiet machine, or throughput under overload. A time limit is judged with 1 or 2 s of slack, and the recorder judges most only when a fault strikes alone.
