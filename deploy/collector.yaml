@@ -27,6 +27,8 @@ receivers:
     max_log_size: 200KiB
     # Files that agree in so many first bytes are taken for one. A banner can fill the default of 1,000.
     fingerprint_size: 8KiB
+    # Or such a file that follows a longer one would be skipped until it is as long.
+    on_truncate: read_whole_file
     storage: file_storage
     resource:
       service.name: files

@@ -25,3 +25,4 @@ So are logs that an agent sends there again in other batches. Have the program, 
 ## Review
 A second engineer sent the real Collector 12 kinds of value as body, attribute and resource, with fine and coarse times, again and with one difference, and 800 batches from 24 threads.
 With a NaN or an infinity no attribute was hashed, so of two batches that differed only in their host, one was lost. Such attributes are now flattened and hashed as text. The proof holds.
+A third engineer read the statements for keys and NaNs, and found no loss: a name always includes the batch's hash, and a node compares bodies too. The changed test of NaNs is stricter.

@@ -1,7 +1,7 @@
 # N: The recommended Collector takes files that begin alike for one
 
 - **State:** partly fixed
-- **Test:** `go::collector::files_with_one_long_banner_are_both_read`; open: `go::collector::known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read`
+- **Test:** `go::collector::files_with_one_long_banner_are_both_read`, `a_shorter_file_that_follows_one_with_the_same_8_kib_is_read`; open: `go::collector::known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read`
 
 ## How it showed
 Two files began with the same long banner, and no line of one of them was stored. A file that was written twice with `job ok` gave one row. docs/collector.md named neither loss.
@@ -11,12 +11,15 @@ The Collector's `file_log` knows a file by its first 1,000 bytes alone. Those li
 
 ## Fix
 `deploy/collector.yaml` raises `fingerprint_size` to 8 KiB. By the source of `pkg/stanza` 0.165, no setting makes it tell files apart by anything but their first bytes.
+With `on_truncate: read_whole_file`, a file that is shorter than the position that was saved for its fingerprint is read from its start.
 
 ## Cost
-The Collector reads and saves that much of each file at every poll. With 100 idle files it took 5.6% of a core, where it took 2.7% (one run each). Positions that were saved with the shorter fingerprint still hold.
+The Collector reads and saves that much of each file at every poll. With 100 idle files it took 5.6% of a core, where it took 2.7% (one run each). Positions that were saved with the shorter fingerprint still hold, but to go back to it reads every longer file again.
+A copy that matches `include`, comes first by name and is found half made is taken for a truncated file, and its lines are read again.
 
 ## Still open
-Of files that agree in their first 8 KiB, the Collector reads one. It takes a new file that begins with all of a recent, shorter one for that file, and skips as much as it had read there. Have each file's first line state a time, or raise `fingerprint_size`.
+Of files that exist at once and agree in their first 8 KiB, the Collector reads one. It takes a new file that begins with all of a recent, shorter one for that file, and skips as much as it had read there. Have each file's first line state a time, or raise `fingerprint_size`.
 
 ## Review
-None yet.
+A second engineer found a setting left to try, `on_truncate`. Files with a banner of over 8 KiB were rotated by logrotate's `create` and `copytruncate`, each shorter than the last. Of 10,400 lines, 3,200 were stored without it, and all with it.
+Files of 3 to 2,000 lines that were read with 646a48f's settings, and then with these, lost and doubled nothing.

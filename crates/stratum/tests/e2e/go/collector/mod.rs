@@ -410,6 +410,19 @@ async fn files_with_one_long_banner_are_both_read() {
 }
 
 #[tokio::test]
+async fn a_shorter_file_that_follows_one_with_the_same_8_kib_is_read() {
+    let bed = Bed::single().await;
+    let mut collector = Collector::new("otlp_http", json!({}));
+    collector.start(&format!("http://{}", bed.cluster.nodes[0].http()), &[]);
+    for (start, line) in (1..).zip(["the first start", "the next"]) {
+        collector.append("app", &format!("{}\n{line}\n", "=".repeat(9000)));
+        let stored = async || bed.count("logs").await;
+        eventually("both lines are stored", stored, |it| *it == 2 * start).await;
+        collector.remove("app");
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "both files are read")]
 async fn known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read() {
     let rows = rows_of_two_files_that_begin_with(&"=".repeat(9000)).await;
