@@ -1,7 +1,7 @@
 # N: `stratum ingest` stores half a line, and later the whole of it
 
 - **State:** partly fixed
-- **Test:** `cli::files::a_line_that_is_still_being_written_is_stored_once_it_is_whole`, `a_last_line_that_ends_where_a_buffer_does_waits_until_the_file_is_finished`, `another_users_file_may_have_a_writer_unless_root_looks`; open: `cli::files::known_issue_half_a_line_whose_writer_cannot_be_seen_is_stored_too`
+- **Test:** `cli::files::a_line_that_is_still_being_written_is_stored_once_it_is_whole`, `a_last_line_that_ends_where_a_buffer_does_waits_until_the_file_is_finished`, `another_users_file_may_have_a_writer_unless_root_looks`, `half_a_line_of_a_fresh_file_is_held_back_if_it_grows_while_it_is_watched`; open: `cli::files::known_issue_half_a_line_whose_writer_cannot_be_seen_is_stored_too`
 
 ## How it showed
 A program that buffers its output leaves its file ending within a line for most of the time. Since [E03](E03-ingest-doubles-files.md)'s fix, each run stored that fragment, and the next run the whole line.
@@ -27,4 +27,5 @@ A look through `/proc`, and a wait of up to 2 s, for a file that ends within a l
 If a program closes its file within a line, or writes it from another machine or container, and goes on over 2 s later, `stratum ingest` may store that half, and a later run the whole line. Load only rotated files.
 
 ## Review
-A second engineer read the first sign and ran its test. The wait of 2 s has no test, since only a timing could show it.
+A second engineer read the first sign and ran its test. Another read the later signs, and found no line that is left out without a message. The proof holds.
+The test of the wait of 2 s passes in a function for the sleep, which appends to the file, so it depends on no timing.

@@ -1,7 +1,7 @@
 # N: `stratum ingest` stores once the lines with which two generations of a file begin alike
 
 - **State:** partly fixed
-- **Test:** `cli::files::equal_lines_of_files_with_different_dates_are_each_stored_once`, `the_banner_of_each_generation_is_stored_once_through_rotation_and_compression`, `copies_of_a_growing_file_and_lines_with_equal_times_are_no_new_generation`, `a_generation_that_begins_as_a_deleted_or_overwritten_one_keeps_those_lines`, `files_of_one_name_in_two_folders_keep_their_equal_first_lines_and_a_copy_does_not`, `a_short_file_that_is_overwritten_with_equal_lines_is_new_each_time`, `equal_short_files_are_each_stored_but_not_their_copies_with_times`, `a_short_file_that_is_copied_and_truncated_keeps_the_lines_of_both`, `files_that_part_only_after_many_lines_each_keep_them_all`, `a_long_file_that_is_written_again_is_taken_for_a_copy_and_the_user_is_told`; open: `cli::files::known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to_have_grown`, `known_issue_a_banner_is_stored_again_if_the_notes_are_lost_and_the_order_changes`
+- **Test:** `cli::files::equal_lines_of_files_with_different_dates_are_each_stored_once`, `the_banner_of_each_generation_is_stored_once_through_rotation_and_compression`, `copies_of_a_growing_file_and_lines_with_equal_times_are_no_new_generation`, `a_generation_that_begins_as_a_deleted_or_overwritten_one_keeps_those_lines`, `files_of_one_name_in_two_folders_keep_their_equal_first_lines_and_a_copy_does_not`, `a_short_file_that_is_overwritten_with_equal_lines_is_new_each_time`, `equal_short_files_are_each_stored_but_not_their_copies_with_times`, `a_short_file_that_is_copied_and_truncated_keeps_the_lines_of_both`, `files_that_part_only_after_many_lines_each_keep_them_all`, `a_long_file_that_is_written_again_is_taken_for_a_copy_and_the_user_is_told`, `a_banner_of_hundreds_of_lines_is_stored_once_for_each_generation`, `a_long_file_that_begins_monotonously_is_not_stored_again_when_it_is_touched`, `a_short_file_that_grows_and_is_rotated_into_a_subfolder_is_the_same_file`, `an_equal_file_with_the_same_time_in_another_folder_is_not_left_out_silently`; open: `cli::files::known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to_have_grown`, `known_issue_a_banner_is_stored_again_if_the_notes_are_lost_and_the_order_changes`
 
 ## How it showed
 `backup-20270101.log` and `backup-20270102.log` each hold `backup failed`, without a time. One line is stored. Before E03's fix each date made another service, so both were, and every file that was rotated with a date was doubled.
@@ -14,14 +14,14 @@ A line is known by its file's name before rotation and by the text up to its end
 A file whose first lines state no time is compared with its earlier generations in the same folder. The lines that it shares with one of them get a mark in their uids: the name of the generation just before it, if that has a date,
 or else the time of its last write. Neither changes as this file grows, is rotated or is compressed. A rotated file is a copy, and no generation, if the live file was born before it and has only grown since, from 16 different lines or more.
 
-For files that are overwritten, gone or elsewhere, the loading machine keeps a note of each generation: hashes of its first 256 lines, a digest of its text as far as the first stated time, the marks of its lines, and its folder, name, inode, birth and last write.
+For files that are overwritten, gone or elsewhere, the loading machine keeps a note of each generation: hashes of its first 256 lines, then eight for each doubling of its lines, a digest of its text as far as the first stated time, the marks of its lines, and its folder, name, inode, birth and last write.
 A file that parts from every note of its name is new, and its shared lines get a mark too. If it only repeats or continues a note, without a time, the file system decides:
 
 | the file | is taken for |
 |---|---|
-| has that inode and has grown, or has that length and time of last write | the same file |
+| has that inode and has grown, or has that length and time of last write | the same file. If it is a copy in another folder, the command says so |
 | follows a generation beside it that has the noted lines, or has another date in its name | a new one |
-| is what `copytruncate`, compression or a backup would have made of the noted file | the same file, and the command says so |
+| is what `copytruncate`, compression, a rotation into a subfolder or a backup would have made of the noted file | the same file, and the command says so |
 | was overwritten, touched, made anew, or lies in another folder | a new one if they share under 16 different lines. Otherwise a copy, and the command says so |
 
 The last row cannot be decided. In one history a job writes `backup failed` to `backup.log` on two nights. In another it does so once, and `scp` fetches that file on two nights. Each run sees the same in both, and one history wants two rows and the other one.
@@ -60,3 +60,11 @@ The use of inodes and times came later. Its author compared it with the truth in
 | those, and deleted and made anew | 51 | 1 | 5 | 0 |
 
 Each silent one is a file that was truncated, and had its lines and more by the next run. With long files, late writes doubled a banner in 3 of 100, compression without the time in 8, and notes of 646a48f in 5. No other line was doubled.
+
+A third engineer ran logrotate itself, in 11 settings, on six kinds of file, with reloads in place and from an `rsync -a` mirror: 132 histories, each with 646a48f, with this fix, and with an upgrade halfway. The use of inodes and times had made two things worse:
+- With a banner of 300 lines, all 44 histories went wrong, where 646a48f was right. A generation that was shorter than a note passed for its start, so up to 900 lines were left out, silently if the later lines stated times, and up to 640 were doubled. The hashes beyond the 256th line mend that.
+- With `olddir`, a short file was stored again once it was compressed or copied there. A rotated file in a subfolder now counts as beside the live one.
+
+All 132 are now exact. After the upgrade, 22 with that banner and no times doubled 38 lines once, and three of only `ok` and `failed` up to 3. None lost a line. The author's 900 histories end as before.
+Reading found two more, both mended: only the first 256 lines counted towards the 16 different ones, and equal files that two machines wrote in one second were taken for one without a message.
+The proofs hold, and the changed test is stricter. Their price is real: a short file without times that `cp` or `rsync` fetches without its time is stored again at every run, which 646a48f did not do.

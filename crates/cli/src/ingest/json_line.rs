@@ -191,6 +191,7 @@ mod tests {
         let calendar = Calendar {
             zone: "+00:00".parse().unwrap(),
             written: None,
+            misread_until: None,
         };
         let line = r#"{"level":50,"time":1798776000250,"msg":"no","service":{"name":"pay"},"traceId":"?","a":{"b":[1]}}"#;
         let expected = Fields {

@@ -8,7 +8,7 @@
 //! everything again, and the server knows each line by its uid (`uid`).
 //!
 //! Invariant: a line of a file makes the same record in every run, so `request` may use nothing but
-//! the text up to that line, the flags, and the file's name and time.
+//! the text up to that line, the flags, the file's name and time, and its note.
 
 mod batches;
 mod generations;
@@ -39,7 +39,8 @@ use prost::Message;
 use tokio::{sync::mpsc, task::JoinSet};
 
 use self::{
-    generations::{Folders, Neighbours, SharedOpening},
+    generations::{Folders, Neighbours},
+    notes::Verdict,
     request::Encoder,
     text_line::Calendar,
     uid::Uids,
@@ -137,13 +138,13 @@ fn is_named_file(path: &Path) -> bool {
     path != "-" && path.is_file()
 }
 
-fn noted_marks(
+fn consult_notes(
     path: &Path,
     args: &Args,
     owner: &str,
     neighbours: &Neighbours,
     calendar: Calendar,
-) -> Option<Vec<SharedOpening>> {
+) -> Option<Verdict> {
     let folder = args.state_dir.clone().or_else(notes::default_folder)?;
     let notes = folder.join("openings").join(owner);
     let warn = |error| {
@@ -164,7 +165,7 @@ fn noted_marks(
             counted(verdict.presumed_lines, "line")
         );
     }
-    Some(verdict.marks)
+    Some(verdict)
 }
 
 fn encoder_for(path: &Path, args: &Args, folders: &mut Folders) -> Encoder {
@@ -178,17 +179,19 @@ fn encoder_for(path: &Path, args: &Args, folders: &mut Folders) -> Encoder {
     });
     // A year that a line leaves out is guessed from this, which stands still once the file is whole.
     let modified = path.metadata().and_then(|it| it.modified()).ok();
-    let calendar = Calendar {
+    let mut calendar = Calendar {
         zone: args.zone,
         written: modified
             .filter(|_| is_named_file(path))
             .map(DateTime::<Utc>::from),
+        misread_until: None,
     };
     let uids = is_named_file(path).then(|| {
         let mut uids = Uids::new(&name, &service, args.host.as_deref());
         let neighbours = folders.neighbours(path, calendar).unwrap_or_default();
-        let noted = noted_marks(path, args, &uids.owner(), &neighbours, calendar);
-        uids.mark(noted.unwrap_or_else(|| Vec::from_iter(neighbours.shared)));
+        let verdict = consult_notes(path, args, &uids.owner(), &neighbours, calendar);
+        calendar.misread_until = verdict.as_ref().and_then(|it| it.misread_until);
+        uids.mark(verdict.map_or_else(|| Vec::from_iter(neighbours.shared), |it| it.marks));
         uids
     });
     Encoder::new(service, args.host.clone(), calendar, uids)

@@ -20,13 +20,15 @@ use std::{
     fs::{self, File},
     io,
     path::{Path, PathBuf},
+    time::{Duration, SystemTime},
 };
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use stratum_model::Nanos;
 
 use super::{
-    generations::{self, COPY_LINES_MIN, Neighbours, SharedOpening},
+    generations::{self, Neighbours, SharedOpening},
     opening::{self, Opening, Reading},
     sighting::{self, Likeness, Sighting},
     text_line::Calendar,
@@ -38,6 +40,8 @@ const FILES: u32 = 256;
 const NOTES_MAX: usize = 1_000;
 /// Of each note: one for each folder and each backup in which the generation was found.
 const SIGHTINGS_MAX: usize = 16;
+/// A run may still have been reading a file so long after it looked up its note.
+const READING_MAX: Duration = Duration::from_secs(600);
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -52,6 +56,8 @@ struct Note {
     shared: Option<SharedOpening>,
     marks: Vec<SharedOpening>,
     sightings: Vec<Sighting>,
+    /// If 646a48f made this note: the end of its last run. See [`Calendar::misread_until`].
+    misread_until: Option<Nanos>,
 }
 
 /// What the notes say of a file.
@@ -60,6 +66,7 @@ pub struct Verdict {
     pub marks: Vec<SharedOpening>,
     /// So many first lines are taken for a copy of stored ones, though they might be new.
     pub presumed_lines: u64,
+    pub misread_until: Option<Nanos>,
 }
 
 /// The file that is being loaded.
@@ -69,6 +76,8 @@ struct Loaded<'a> {
     dated_name: Option<String>,
     neighbours: &'a Neighbours,
     live_written: Option<u64>,
+    /// At the latest, the end of the last run of 646a48f for a file of this name.
+    old_runs_end: SystemTime,
 }
 
 /// A note that may be that of the file.
@@ -95,7 +104,8 @@ pub fn consult(
 ) -> io::Result<Verdict> {
     fs::create_dir_all(folder)?;
     // Runs side by side must give a file the same marks, and must see it grow in order.
-    let lock = File::create(folder.join("lock"))?;
+    // 646a48f truncated the lock in each run. This leaves its time alone, so that it dates the last.
+    let lock = (File::options().create(true).append(true)).open(folder.join("lock"))?;
     lock.lock()?;
     // Whoever loads a file says if it cannot be read.
     let Ok(Some(first_hash)) = opening::first_hash(path) else {
@@ -113,6 +123,7 @@ pub fn consult(
         reading,
         neighbours,
         live_written: read(&live_path),
+        old_runs_end: SystemTime::now().min(lock.metadata()?.modified()? + READING_MAX),
     };
     let verdict = file.add_to(&mut notes);
     write(&notes_path, &notes)?;
@@ -163,6 +174,9 @@ impl Loaded<'_> {
                 ..Note::default()
             },
         };
+        if best.is_some() && note.sightings.is_empty() {
+            (note.misread_until).get_or_insert(sighting::nanos(self.old_runs_end) as Nanos);
+        }
         let guess = best
             .map(|it| it.1)
             .filter(|it| it.likeness <= Likeness::Presumed);
@@ -182,16 +196,18 @@ impl Loaded<'_> {
             lines: note.opening.lines()..it.lines.end,
             ..it
         }));
+        let misread_until = note.misread_until;
         notes.push(note);
         notes.drain(..notes.len().saturating_sub(NOTES_MAX));
         Verdict {
             marks,
             presumed_lines: guess.map_or(0, |it| it.lines),
+            misread_until,
         }
     }
 
     fn lines_shared_with(&self, note: &Note) -> u64 {
-        self.reading.opening.lines_shared_with(&note.opening)
+        self.reading.lines_shared_with(&note.opening)
     }
 
     /// `None` if `note` is another generation's.
@@ -200,7 +216,7 @@ impl Loaded<'_> {
         if !self.reading.may_be(&note.opening) || names.is_some_and(|(this, other)| this != other) {
             return None;
         }
-        let lines = self.lines_shared_with(note);
+        let lines = self.reading.lines_known_shared_with(&note.opening);
         if self.reading.untimed_lines.is_some_and(|it| it < lines) {
             return Some(Match {
                 likeness: Likeness::SameEvents,
@@ -216,7 +232,7 @@ impl Loaded<'_> {
         let (likeness, written) = likenesses
             .max()
             .unwrap_or_else(|| (self.likeness_to_old(note, lines), 0));
-        let is_long = self.reading.opening.different_lines(lines) >= COPY_LINES_MIN;
+        let is_long = self.reading.is_long(lines);
         (likeness > Likeness::Doubtful || (likeness == Likeness::Doubtful && is_long)).then_some(
             Match {
                 likeness,

@@ -9,15 +9,19 @@ use std::{
 use blake3::Hasher;
 use serde::{Deserialize, Serialize};
 
-use super::{request, source, text_line::Calendar};
+use super::{generations::COPY_LINES_MIN, request, source, text_line::Calendar};
 
 /// So many lines are hashed one by one, and all of them together.
 const LINES_MAX: usize = 256;
+/// Beyond those, the text so far is hashed so many times for each doubling of its lines.
+const MILESTONES_PER_DOUBLING: u64 = 8;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Opening {
     pub hashes: Vec<u32>,
+    /// A number of lines, and a hash of them.
+    milestones: Vec<(u64, u32)>,
     lines: u64,
     /// With one for each line break.
     pub bytes: u64,
@@ -32,6 +36,8 @@ pub struct Reading {
     pub opening: Opening,
     /// How many lines come before the first that states a time.
     pub untimed_lines: Option<u64>,
+    /// How many first lines it takes to have [`COPY_LINES_MIN`] different ones.
+    long_from: Option<u64>,
     /// By the lengths that were asked for.
     digests: HashMap<u64, String>,
 }
@@ -39,6 +45,10 @@ pub struct Reading {
 fn hash_of(line: &[u8]) -> u32 {
     let [a, b, c, d, ..] = *blake3::hash(line).as_bytes();
     u32::from_le_bytes([a, b, c, d])
+}
+
+fn is_milestone(lines: u64) -> bool {
+    lines > LINES_MAX as u64 && lines.is_multiple_of((1 << lines.ilog2()) / MILESTONES_PER_DOUBLING)
 }
 
 /// `None` if the file is empty.
@@ -52,18 +62,17 @@ impl Opening {
         self.lines.max(self.hashes.len() as u64)
     }
 
-    /// At most. Beyond `hashes` it is not known where two files part.
-    pub fn lines_shared_with(&self, other: &Self) -> u64 {
+    /// At most. Beyond `hashes` it is known only between which milestones two files part.
+    fn lines_shared_with(&self, other: &Self) -> u64 {
         let pairs = self.hashes.iter().zip(&other.hashes);
         match pairs.take_while(|(this, other)| this == other).count() {
-            LINES_MAX => self.lines().min(other.lines()),
+            LINES_MAX => (self.milestones.iter().zip(&other.milestones))
+                .find(|(this, other)| this != other)
+                .map_or(self.lines().min(other.lines()), |(this, other)| {
+                    this.0.min(other.0) - 1
+                }),
             shared => shared as u64,
         }
-    }
-
-    /// Among its first `lines`.
-    pub fn different_lines(&self, lines: u64) -> usize {
-        HashSet::<_>::from_iter(self.hashes.iter().take(lines as usize)).len()
     }
 }
 
@@ -77,6 +86,7 @@ impl Reading {
         let mut lengths = BTreeSet::from_iter(others.map(|it| it.bytes));
         let (mut opening, mut hasher) = (Opening::default(), Hasher::new());
         let (mut untimed_lines, mut digests) = (None, HashMap::new());
+        let (mut different, mut long_from) = (HashSet::new(), None);
         let digest = |hasher: &Hasher| hasher.finalize().to_hex()[..32].to_owned();
         for piece in source::pieces_of(path)?.map_while(Result::ok) {
             let line = request::without_break(&piece);
@@ -89,6 +99,10 @@ impl Reading {
                 untimed_lines = Some(opening.lines);
             }
             opening.lines += 1;
+            if long_from.is_none() {
+                different.insert(hash_of(line));
+                long_from = (different.len() == COPY_LINES_MIN).then_some(opening.lines);
+            }
             opening.is_open = !piece.ends_with(b"\n");
             let text = [line, if opening.is_open { b"" } else { b"\n" }].concat();
             let end = opening.bytes + text.len() as u64;
@@ -99,11 +113,16 @@ impl Reading {
             }
             hasher.update(&text);
             opening.bytes = end;
+            if is_milestone(opening.lines) && !opening.is_open {
+                let hash = hash_of(hasher.finalize().as_bytes());
+                opening.milestones.push((opening.lines, hash));
+            }
         }
         opening.digest = digest(&hasher);
         Ok(Self {
             opening,
             untimed_lines,
+            long_from,
             digests,
         })
     }
@@ -113,11 +132,39 @@ impl Reading {
         let this = &self.opening;
         match self.digests.get(&other.bytes) {
             Some(digest) if !other.digest.is_empty() => *digest == other.digest,
+            // The same text would have ended the other's opening at the same byte.
+            None if self.is_complete() => false,
             _ => {
                 let whole_lines = this.lines() - u64::from(this.is_open);
                 this.lines_shared_with(other) >= whole_lines.min(other.lines()).max(1)
             }
         }
+    }
+
+    /// Whether no growth of the file would lengthen its opening.
+    fn is_complete(&self) -> bool {
+        let this = &self.opening;
+        self.untimed_lines.is_some() && this.hashes.len() == LINES_MAX && !this.is_open
+    }
+
+    /// At most. Beyond `hashes`, a line with a time is left out: only the same file has that.
+    pub fn lines_shared_with(&self, other: &Opening) -> u64 {
+        let untimed = self.untimed_lines.unwrap_or(u64::MAX);
+        (self.opening.lines_shared_with(other)).min(untimed.max(LINES_MAX as u64))
+    }
+
+    /// At least, with an `other` that this may be. Its digest says nothing of a shorter text.
+    pub fn lines_known_shared_with(&self, other: &Opening) -> u64 {
+        let lines = self.opening.lines_shared_with(other);
+        match self.opening.bytes >= other.bytes {
+            true => lines,
+            false => lines.min(LINES_MAX as u64),
+        }
+    }
+
+    /// Whether its first `lines` are too varied to recur by chance.
+    pub fn is_long(&self, lines: u64) -> bool {
+        self.long_from.is_some_and(|it| it <= lines)
     }
 
     /// Whether it has more than `other`, which it may be.

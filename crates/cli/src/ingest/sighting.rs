@@ -94,7 +94,11 @@ impl Sighting {
         // A file that is younger than its last write was given that time by whatever copied it.
         let keeps_times = self.born.is_none_or(|born| born > self.written);
         if self.bytes == seen.bytes && self.has_time_of(seen) && (same_inode || keeps_times) {
-            return Likeness::Unchanged;
+            // Two machines' jobs may write the same in the same second.
+            return match same_inode || same_folder {
+                true => Likeness::Unchanged,
+                false => Likeness::Presumed,
+            };
         }
         let is_replaced = same_folder
             && seen.is_live()
@@ -103,7 +107,11 @@ impl Sighting {
         if same_inode && has_grown && !self.is_live() {
             return Likeness::Grown;
         }
-        if !same_folder && !same_inode {
+        // As logrotate's `olddir` does.
+        let is_set_aside = !self.is_live()
+            && seen.is_live()
+            && Path::new(&self.folder).parent() == Some(Path::new(&seen.folder));
+        if !same_folder && !same_inode && !is_set_aside {
             return Likeness::Doubtful;
         }
         let is_current = |it: &Self| it.is_live() || neighbours.copies.contains(&it.name);

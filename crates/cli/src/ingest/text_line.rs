@@ -1,6 +1,6 @@
 //! The time and the level of a line of plain text, if its start has them.
 
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Once};
 
 use chrono::{DateTime, Datelike, FixedOffset, Month, NaiveDate, TimeDelta, Utc};
 use regex::{Captures, Regex};
@@ -77,6 +77,9 @@ pub struct Calendar {
     pub zone: FixedOffset,
     /// When the text was last written to. `None` is now, as for a pipe.
     pub written: Option<DateTime<Utc>>,
+    /// 646a48f may have stored the lines up to this time. It obeyed only `Z` and offsets with
+    /// minutes. They are read as it read them, since another time would make them other logs.
+    pub misread_until: Option<Nanos>,
 }
 
 /// The time of a line.
@@ -96,7 +99,7 @@ impl Calendar {
         });
         let first = found.min_by_key(|parts| parts.get_match().start());
         let (time, is_year_guessed) = first
-            .and_then(|parts| Some((self.assemble(&parts)?, parts.name("year").is_none())))
+            .and_then(|parts| Some((self.time_of(&parts)?, parts.name("year").is_none())))
             .or_else(|| Some((since_epoch(line.split(' ').next()?)?, false)))?;
         Some(Stamp {
             time,
@@ -104,7 +107,28 @@ impl Calendar {
         })
     }
 
-    fn assemble(self, parts: &Captures) -> Option<Nanos> {
+    fn time_of(self, parts: &Captures) -> Option<Nanos> {
+        let [zone, half] = ["zone", "half"].map(|name| parts.name(name).map(|it| it.as_str()));
+        let time = self.assemble(parts, zone, half)?;
+        if self.misread_until.is_none_or(|until| until < time) {
+            return Some(time);
+        }
+        let zone = zone.filter(|it| half.is_none() && zone::was_always_read(it));
+        let misread = self.assemble(parts, zone, None)?;
+        if misread != time {
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| {
+                eprintln!(
+                    "An older build loaded these files and ignored their zones or PM. Lines from \
+                     that time keep its times, so that they are not stored twice. To store them \
+                     with the right ones, as in a new store, give a new --state-dir"
+                )
+            });
+        }
+        Some(misread)
+    }
+
+    fn assemble(self, parts: &Captures, zone: Option<&str>, half: Option<&str>) -> Option<Nanos> {
         let text = |name| parts.name(name).map(|part| part.as_str());
         let number = |name| text(name)?.parse::<u32>().ok();
         let month = number("month")
@@ -112,8 +136,8 @@ impl Calendar {
         let nanos = format!("{:0<9}", text("fraction").unwrap_or_default())
             .parse()
             .ok()?;
-        let zone = text("zone").map_or(Some(self.zone), |it| zone::read(it, self.zone))?;
-        let hour = match (number("hour")?, text("half")) {
+        let zone = zone.map_or(Some(self.zone), |it| zone::read(it, self.zone))?;
+        let hour = match (number("hour")?, half) {
             (12, Some("AM" | "am")) => 0,
             (hour @ 1..12, Some("PM" | "pm")) => hour + 12,
             (hour, _) => hour,
@@ -177,6 +201,7 @@ mod tests {
         let calendar = Calendar {
             zone: "+01:00".parse().unwrap(),
             written: "2027-01-02T00:00:00Z".parse().ok(),
+            misread_until: None,
         };
         let found = calendar.find_time(line).map(|it| {
             DateTime::from_timestamp_nanos(it.time)
@@ -252,6 +277,7 @@ mod tests {
             ("11:00:00 GMT+2 up", "09:00"),
             ("11:00:00 GMT+0530 up", "05:30"),
             ("11:00:00 UTC-3:30 up", "14:30"),
+            ("11:00:00 UTC +02:00 up", "09:00"),
             ("03:00:00 PST up", "11:00"),
             ("11:00:00 PM up", "22:00"),
             ("12:00:00 PM CEST up", "10:00"),

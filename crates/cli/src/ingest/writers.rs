@@ -23,7 +23,11 @@ const RECENT: Duration = Duration::from_secs(3600);
 const BUFFER_BYTES: u64 = 4096;
 
 /// Of a `file` that was read to its end: why its last line must wait, and for what.
-pub fn reason_to_wait(path: &Path, mut file: &File) -> Option<&'static str> {
+pub fn reason_to_wait(path: &Path, file: &File) -> Option<&'static str> {
+    watch(path, file, thread::sleep)
+}
+
+fn watch(path: &Path, mut file: &File, sleep: impl FnOnce(Duration)) -> Option<&'static str> {
     const WRITTEN: &str = "is still being written, so its last line is left for the next run";
     const UNSURE: &str = "may still be written to by a program that cannot be seen, so its last \
         line is left until it is whole, the file is rotated, or an hour has passed since its last write";
@@ -37,7 +41,7 @@ pub fn reason_to_wait(path: &Path, mut file: &File) -> Option<&'static str> {
         && (name == rotation::original_name(path) || generations::dated_name(path).is_some());
     let age = metadata.modified().ok()?.elapsed().unwrap_or_default();
     if is_live && age < SETTLING {
-        thread::sleep(SETTLING - age);
+        sleep(SETTLING - age);
     }
     // Asked second, for a writer that has finished the line and gone.
     if file.metadata().ok()?.len() > file.stream_position().ok()? {
@@ -68,7 +72,40 @@ fn has_writer(file: &Metadata) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        io::{Read, Write},
+        time::SystemTime,
+    };
+
     use super::*;
+
+    /// Whether a file that ends within a line is watched, and whether that line is held back, if
+    /// `more` is appended while it is watched.
+    fn watched_and_held(name: &str, written: SystemTime, more: &str) -> (bool, bool) {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(name);
+        fs::write(&path, "on").unwrap();
+        let mut file = File::open(&path).unwrap();
+        file.set_modified(written).unwrap();
+        file.read_to_end(&mut Vec::new()).unwrap();
+        let mut is_watched = false;
+        let reason = watch(&path, &file, |_| {
+            is_watched = true;
+            let mut writer = File::options().append(true).open(&path).unwrap();
+            writer.write_all(more.as_bytes()).unwrap();
+        });
+        (is_watched, reason.is_some())
+    }
+
+    #[test]
+    fn half_a_line_of_a_fresh_file_is_held_back_if_it_grows_while_it_is_watched() {
+        // A time ahead counts as now, however slowly the test runs.
+        let (fresh, old) = (SystemTime::now() + RECENT, SystemTime::now() - SETTLING * 2);
+        assert_eq!(watched_and_held("app.log", fresh, "e\n"), (true, true));
+        assert_eq!(watched_and_held("app.log", fresh, ""), (true, false));
+        assert_eq!(watched_and_held("app.log", old, "e\n"), (false, false));
+        assert_eq!(watched_and_held("app.log.1", fresh, "e\n"), (false, false));
+    }
 
     #[test]
     fn another_users_file_may_have_a_writer_unless_root_looks() {

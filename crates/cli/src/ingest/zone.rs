@@ -8,7 +8,7 @@ use chrono::FixedOffset;
 /// Hours that stand apart could begin the message, unless PostgreSQL's `[pid]` or nothing follows.
 pub const PATTERN: &str = concat!(
     r"Z| ?[+-]\d\d:?\d\d|[+-](?:0\d|1[0-4])\b| [+-](?:0\d|1[0-4])(?: \[|$)",
-    r"| ?(?:UTC|GMT)[+-]\d\d?(?::?\d\d)?\b| ?[A-Z]{3,4}\b"
+    r"| ?(?:UTC|GMT)(?:[+-]\d\d?(?::?\d\d)?| [+-]\d\d:?\d\d)\b| ?[A-Z]{3,4}\b"
 );
 
 /// Minutes east of UTC. Where a name has several, `--zone` chooses, or else the first counts.
@@ -39,6 +39,12 @@ const NAMES: [(&[&str], &[i32]); 23] = [
 ];
 /// No meaning of these is much likelier than another.
 const AMBIGUOUS: [&str; 2] = ["CST", "IST"];
+
+/// Whether 646a48f obeyed this match of [`PATTERN`] too: `Z`, or a bare offset with minutes.
+pub fn was_always_read(text: &str) -> bool {
+    let digits = text.bytes().filter(u8::is_ascii_digit).count();
+    text == "Z" || (text.trim_start().starts_with(['+', '-']) && digits == 4)
+}
 
 /// Of a match of [`PATTERN`], which may be a word such as `INFO`. `None` is an impossible offset.
 pub fn read(text: &str, default: FixedOffset) -> Option<FixedOffset> {

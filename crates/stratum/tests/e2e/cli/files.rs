@@ -320,6 +320,111 @@ async fn files_that_part_only_after_many_lines_each_keep_them_all() {
     }
 }
 
+/// Each generation is shorter than the last, so that no digest can tell it from that one's start.
+#[tokio::test]
+async fn a_banner_of_hundreds_of_lines_is_stored_once_for_each_generation() {
+    let time = Utc::now().format("%FT%TZ ").to_string();
+    for stamp in ["", &time] {
+        let (shell, mut rows) = (Shell::new().await, 0);
+        let [live, rotated] = ["app.log", "app.log.1"].map(|it| shell.folder.path().join(it));
+        for (day, lines) in [(1, 300), (2, 100), (3, 5)] {
+            let line = format!("{stamp}day {}\n", "x".repeat(9 - day as usize));
+            let text = lines_of(0..300) + &line.repeat(lines);
+            shell.write_on(2 * day, "app.log", &text);
+            rows += 300 + lines as u64;
+            assert_eq!(shell.load(&["app.log"]).await, rows, "{stamp}day {day}");
+            shell.write_on(2 * day + 1, "app.log", text + &line);
+            rows += 1;
+            std::fs::rename(&live, &rotated).unwrap();
+            assert_eq!(shell.load(&["app.log.1"]).await, rows, "{stamp}day {day}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_long_file_that_begins_monotonously_is_not_stored_again_when_it_is_touched() {
+    let shell = Shell::new().await;
+    for day in 1..=2 {
+        shell.write_on(day, "job.log", "waiting\n".repeat(300) + &lines_of(0..100));
+        assert_eq!(shell.load(&["job.log"]).await, 400);
+    }
+}
+
+/// As logrotate's `olddir` and `compress` do.
+#[tokio::test]
+async fn a_short_file_that_grows_and_is_rotated_into_a_subfolder_is_the_same_file() {
+    let shell = Shell::new().await;
+    std::fs::create_dir(shell.folder.path().join("old")).unwrap();
+    shell.write_on(1, "job.log", "started\n");
+    shell.load(&["job.log"]).await;
+    shell.write_on(2, "old/job.log.1.gz", gzipped("started\ndone\n"));
+    shell.remove("job.log");
+    assert_eq!(shell.load(&["old/job.log.1.gz"]).await, 2);
+}
+
+#[tokio::test]
+async fn an_equal_file_with_the_same_time_in_another_folder_is_not_left_out_silently() {
+    let shell = Shell::new().await;
+    for (folder, is_told) in [("web-1", false), ("web-2", true)] {
+        let file = format!("{folder}/job.log");
+        std::fs::create_dir(shell.folder.path().join(folder)).unwrap();
+        shell.write_on(1, &file, "ok\n");
+        let run = shell.run(&["ingest", &file]).await;
+        assert_eq!(run.err.contains("taken for a copy"), is_told, "{run:?}");
+    }
+}
+
+/// With a file `app.log`, and notes in `state` as 646a48f left them on 2 January 2025.
+async fn after_a_run_of_646a48f() -> Shell {
+    let shell = Shell::with_long_retention().await;
+    shell.append("app.log", "2025-01-01 01:00:00 up\n");
+    shell.load(&["app.log", "--state-dir", "state"]).await;
+    let entries = |folder| {
+        std::fs::read_dir(folder)
+            .unwrap()
+            .map(|it| it.unwrap().path())
+    };
+    for path in entries(shell.folder.path().join("state/openings")).flat_map(entries) {
+        let notes = serde_json::from_slice(&std::fs::read(&path).unwrap());
+        if let Ok(serde_json::Value::Array(notes)) = notes {
+            std::fs::write(&path, json!([{"hashes": notes[0]["hashes"]}]).to_string()).unwrap();
+        }
+        let run: DateTime<Utc> = "2025-01-02T00:00:00Z".parse().unwrap();
+        File::open(path).unwrap().set_modified(run.into()).unwrap();
+    }
+    shell
+}
+
+#[tokio::test]
+async fn lines_that_646a48f_may_have_stored_keep_the_times_that_it_gave_them() {
+    let shell = after_a_run_of_646a48f().await;
+    for day in ["2025-01-01", "2025-01-03"] {
+        for time in ["04:00:00+02", "06:00:00+01:00", "07:00:00 PM"] {
+            shell.append("app.log", format!("{day} {time} up\n"));
+        }
+        let run = shell
+            .run(&["ingest", "app.log", "--state-dir", "state"])
+            .await;
+        assert!(run.err.contains("An older build"), "{run:?}");
+    }
+    let hours = "SELECT CAST(extract(hour FROM time) AS INT) FROM logs ORDER BY time";
+    assert_eq!(
+        shell.bed.rows(hours).await,
+        json!([[1], [4], [5], [7], [2], [5], [19]])
+    );
+}
+
+/// So it is after 62a37f9, which kept none.
+#[tokio::test]
+#[should_panic(expected = "each line is stored once")]
+async fn known_issue_a_line_whose_zone_was_misread_is_stored_again_without_the_notes() {
+    let shell = after_a_run_of_646a48f().await;
+    shell.append("app.log", "2025-01-01 04:00:00+02 up\n");
+    shell.load(&["app.log", "--state-dir", "state"]).await;
+    let count = shell.load(&["app.log", "--state-dir", "empty"]).await;
+    assert_eq!(count, 2, "each line is stored once");
+}
+
 #[tokio::test]
 async fn a_long_file_that_is_written_again_is_taken_for_a_copy_and_the_user_is_told() {
     let shell = Shell::new().await;
