@@ -30,6 +30,6 @@ If the Collector is killed while it tails a file, it may read the last lines aga
 ## Review
 A second engineer reviewed the first fix and found the loss. The present one was run with 40 kills, 0.3 to 1.2 s apart, while four files grew to 32,808 lines each. None was lost. None was doubled with times in milliseconds or microseconds; 22,300 were with whole seconds, and 27,600 without times.
 
-A third engineer lost and doubled no line with fine times through logrotate's `create` and `copytruncate`, with equal lines in one file and in two, and across a change from 646a48f's settings. With 13 kills under other faults, 48,600 lines in whole seconds were each stored once, so the window is short.
+A third engineer lost and doubled no line with fine times through logrotate's `create` and `copytruncate`, with equal lines in one file and in two, and across a change from 646a48f's settings. In two runs with 13 kills under other faults, no line in whole seconds was lost. None was doubled in one, and 100 were in the other.
 The proof is for offset 0, which left a fix to try: to name a batch in whole seconds by 18 of its lines, beyond the file's first megabyte. Two files of 20,001 lines that differed only in a pid, as under a clock that repeats itself, then lost 3,900 lines. The present settings lost none, and stay.
 The changed test of rereads is as strict for fine times, since it needs each of its six formats. For whole seconds it has become the known issue.

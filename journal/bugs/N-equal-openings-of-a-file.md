@@ -38,7 +38,7 @@ Such a file is read again, as far as it agrees, for each earlier generation.
 One of under 16 different lines is stored again if it is touched or copied without its time.
 
 ## Still open
-If a file is overwritten in place with the lines that it had and more, and those state no time, `stratum ingest` takes it to have grown, and silently stores only the further lines. So it does if another machine loaded the earlier file, or the notes are lost.
+If a file is overwritten in place with the lines that it had and more, and those state no time, `stratum ingest` takes it to have grown, and silently stores only the further lines. So it does if another machine or 646a48f loaded the earlier file, or the notes are lost.
 If it takes a file for a copy on a guess, it says so. Have the job delete or rotate the file first, have its lines state a time, or pipe it.
 
 First lines without a time may also be stored once more than they were written: if the notes are lost or another machine loads the files too, if 646a48f or older loaded files that began alike, if a rotated file is written to late or is compressed without its time,
@@ -65,6 +65,6 @@ A third engineer ran logrotate itself, in 11 settings, on six kinds of file, wit
 - With a banner of 300 lines, all 44 histories went wrong, where 646a48f was right. A generation that was shorter than a note passed for its start, so up to 900 lines were left out, silently if the later lines stated times, and up to 640 were doubled. The hashes beyond the 256th line mend that.
 - With `olddir`, a short file was stored again once it was compressed or copied there. A rotated file in a subfolder now counts as beside the live one.
 
-All 132 are now exact. After the upgrade, 22 with that banner and no times doubled 38 lines once, and three of only `ok` and `failed` up to 3. None lost a line. The author's 900 histories end as before.
+All 132 are now exact. After the upgrade, 22 with that banner and no times doubled 38 lines once, and three of only `ok` and `failed` up to 3. None lost a line. The author's 900 histories end as before. In one of those with an upgrade, a banner is left out that 646a48f alone stores: its note of a deleted file of just that line has no inode, and passes to the next generation.
 Reading found two more, both mended: only the first 256 lines counted towards the 16 different ones, and equal files that two machines wrote in one second were taken for one without a message.
 The proofs hold, and the changed test is stricter. Their price is real: a short file without times that `cp` or `rsync` fetches without its time is stored again at every run, which 646a48f did not do.
