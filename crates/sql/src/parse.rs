@@ -67,11 +67,10 @@ async fn as_planned(
     mut statement: Statement,
     is_strict: bool,
 ) -> Result<LogicalPlan> {
+    let tables = dialect::Tables::of(&statement, state).await?;
     let query = query_of(&mut statement)?;
-    dialect::name_outputs(query, state, is_strict);
-    dialect::hide_namesakes(query);
+    dialect::resolve_names(query, &tables, is_strict)?;
     dialect::restate(query);
-    dialect::mark_bare_keys(query, is_strict);
     Ok(state.statement_to_plan(statement).await?)
 }
 

@@ -10,8 +10,8 @@ use datafusion::{
     execution::SessionState,
     sql::sqlparser::ast::{
         Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr,
-        JoinConstraint, NamedWindowExpr, ObjectName, OrderBy, Query, Select, SelectItem, SetExpr,
-        Statement, TableFactor, TableWithJoins, Visit, Visitor, WindowType, visit_expressions,
+        JoinConstraint, NamedWindowExpr, PipeOperator, Query, Select, SelectItem, Statement,
+        TableFactor, Visit, Visitor, WindowType, visit_expressions,
     },
 };
 
@@ -51,102 +51,6 @@ fn refuse_extended_window(is_extended: bool) -> Flow {
     )
 }
 
-/// `USING (key)` should merge two columns into one. The planner keeps both. For `key` it picks the
-/// left one, for `*` that of the table first in the alphabet, and in `WHERE` that of an outer
-/// query.
-fn check_using(from: &[TableWithJoins], select: &Select, order: &Option<OrderBy>) -> Flow {
-    let has_star = select
-        .projection
-        .iter()
-        .any(|item| matches!(item, SelectItem::Wildcard(_)));
-    for table in from {
-        for relation in table
-            .joins
-            .iter()
-            .map(|join| &join.relation)
-            .chain([&table.relation])
-        {
-            if let TableFactor::NestedJoin {
-                table_with_joins, ..
-            } = relation
-            {
-                check_using(std::slice::from_ref(table_with_joins), select, order)?;
-            }
-        }
-        let mut padded_keys = padded_keys_in(&table.relation);
-        for join in &table.joins {
-            padded_keys.extend(padded_keys_in(&join.relation));
-            let Some((constraint, pads_left, pads_right)) = kind_of(&join.join_operator) else {
-                continue;
-            };
-            let merges = matches!(
-                constraint,
-                JoinConstraint::Using(_) | JoinConstraint::Natural
-            );
-            let named = keys_of(constraint);
-            let may_lack_key = match constraint {
-                JoinConstraint::Natural => !padded_keys.is_empty(),
-                _ => named.iter().any(|it| padded_keys.contains(it)),
-            };
-            refuse(
-                may_lack_key,
-                "USING or NATURAL after a RIGHT or FULL join with USING",
-                "use ON, with coalesce of the earlier keys",
-            )?;
-            padded_keys.extend(named.into_iter().filter(|_| pads_left));
-            refuse(
-                merges && (pads_left || pads_right) && has_star,
-                "* over an outer join with USING or NATURAL",
-                "use ON",
-            )?;
-            refuse(
-                pads_left && *constraint == JoinConstraint::Natural,
-                "a NATURAL RIGHT or FULL join",
-                "use ON",
-            )?;
-            let JoinConstraint::Using(keys) = constraint else {
-                continue;
-            };
-            let bare_keys = &mut BareKeys { keys, depth: 0 };
-            select.selection.visit(bare_keys)?;
-            if pads_left {
-                select.visit(bare_keys)?;
-                order.visit(bare_keys)?;
-            }
-        }
-    }
-    Flow::Continue(())
-}
-
-fn keys_of(constraint: &JoinConstraint) -> Vec<String> {
-    let JoinConstraint::Using(keys) = constraint else {
-        return Vec::new();
-    };
-    Vec::from_iter(
-        keys.iter()
-            .map(|it| it.to_string().to_lowercase().replace('"', "")),
-    )
-}
-
-/// The keys of the `RIGHT` and `FULL` joins in a join in parentheses.
-fn padded_keys_in(table: &TableFactor) -> Vec<String> {
-    let TableFactor::NestedJoin {
-        table_with_joins: from,
-        ..
-    } = table
-    else {
-        return Vec::new();
-    };
-    let mut keys = padded_keys_in(&from.relation);
-    for join in &from.joins {
-        keys.extend(padded_keys_in(&join.relation));
-        if let Some((constraint, true, _)) = kind_of(&join.join_operator) {
-            keys.extend(keys_of(constraint));
-        }
-    }
-    keys
-}
-
 /// The planner takes `count(t.*)` for `count(*)`, and so counts rows in which `t` has no partner.
 fn check_counted_rows(select: &Select) -> Flow {
     let is_of_table = |it: &FunctionArg| {
@@ -163,57 +67,37 @@ fn check_counted_rows(select: &Select) -> Flow {
     })
 }
 
-/// Refuses these names without a table's, except in a subquery.
-struct BareKeys<'a> {
-    keys: &'a [ObjectName],
-    depth: usize,
-}
-
-impl Visitor for BareKeys<'_> {
-    type Break = DataFusionError;
-
-    fn pre_visit_query(&mut self, _: &Query) -> Flow {
-        self.depth += 1;
-        Flow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &Query) -> Flow {
-        self.depth -= 1;
-        Flow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &Expr) -> Flow {
-        let Expr::Identifier(name) = expr else {
-            return Flow::Continue(());
-        };
-        let mut keys = self.keys.iter().filter_map(|key| key.0.first()?.as_ident());
-        let is_key = self.depth == 0 && keys.any(|key| key.value.eq_ignore_ascii_case(&name.value));
-        refuse(
-            is_key,
-            "a bare key of USING, in WHERE or after a RIGHT or FULL join,",
-            "put its table's name before it",
-        )
-    }
-}
-
 impl Visitor for Clauses<'_> {
     type Break = DataFusionError;
 
     fn pre_visit_query(&mut self, query: &Query) -> Flow {
         let Query {
             with: _,
-            body,
-            order_by,
+            body: _,
+            order_by: _,
             limit_clause: _,
             fetch: _,
-            pipe_operators: _,
+            pipe_operators,
             locks,
             for_clause,
             settings,
             format_clause,
         } = query;
-        if let SetExpr::Select(select) = &**body {
-            check_using(&select.from, select, order_by)?;
+        for operator in pipe_operators {
+            // The planner keeps both columns of a key, and may take the one that is padded.
+            if let PipeOperator::Join(join) = operator
+                && let Some((constraint, pads_left, pads_right)) = kind_of(&join.join_operator)
+            {
+                let merges = matches!(
+                    constraint,
+                    JoinConstraint::Using(_) | JoinConstraint::Natural
+                );
+                refuse(
+                    merges && (pads_left || pads_right),
+                    "an outer join with USING or NATURAL after |>",
+                    "put it in FROM, or use ON",
+                )?;
+            }
         }
         refuse(!locks.is_empty(), "FOR UPDATE or FOR SHARE", LEAVE_OUT)?;
         refuse(for_clause.is_some(), "FOR XML, JSON or BROWSE", LEAVE_OUT)?;
@@ -242,7 +126,7 @@ impl Visitor for Clauses<'_> {
             window_before_qualify: _,
             flavor: _,
             projection,
-            from,
+            from: _,
             exclude,
             prewhere,
             connect_by,
@@ -270,7 +154,6 @@ impl Visitor for Clauses<'_> {
                 refuse(options.opt_ilike.is_some(), "* ILIKE", "name the columns")?;
             }
         }
-        check_using(from, select, &None)?;
         check_counted_rows(select)?;
         named_window.iter().try_for_each(|window| {
             refuse_extended_window(

@@ -1,20 +1,13 @@
-//! Spells out what the planner misreads around a join: the key of `USING`, and `count(t.*)`.
-//!
-//! `a FULL JOIN b USING (k)` has one column `k`, which is `coalesce(a.k, b.k)`. The planner keeps
-//! both, and takes the left one. So a bare `k` is replaced by what it stands for, and a later
-//! `USING (k)` by an `ON`. Where the text does not tell which table has the key, `clauses` refuses it.
+//! Spells out `count(t.*)` beside an outer join, which the planner takes for `count(*)`.
 
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Distinct, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
-    JoinConstraint, JoinOperator, OrderByKind, Query, Select, SelectItem,
-    SelectItemQualifiedWildcardKind, SetExpr, Statement, TableFactor, TableWithJoins, VisitMut,
+    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, JoinConstraint, JoinOperator,
+    Query, Select, SelectItem, SetExpr, Statement, TableFactor, TableWithJoins, VisitMut,
     VisitorMut,
 };
 use datafusion::sql::sqlparser::{dialect::GenericDialect, parser::Parser};
-
-use super::syntax::{call, number, uncover_name, within_parentheses};
 
 pub(crate) fn spell_out_joins(statement: &mut Statement) {
     let _ = statement.visit(&mut Joins);
@@ -32,7 +25,7 @@ pub(super) fn kind_of(join: &JoinOperator) -> Option<(&JoinConstraint, bool, boo
     }
 }
 
-pub(super) fn name_of(table: &TableFactor) -> Option<&Ident> {
+fn name_of(table: &TableFactor) -> Option<&Ident> {
     match table {
         TableFactor::Table {
             alias: Some(alias), ..
@@ -47,7 +40,7 @@ pub(super) fn name_of(table: &TableFactor) -> Option<&Ident> {
     }
 }
 
-pub(super) fn is_same(a: &Ident, b: &Ident) -> bool {
+fn is_same(a: &Ident, b: &Ident) -> bool {
     let folded = |it: &Ident| match it.quote_style {
         Some(_) => it.value.clone(),
         None => it.value.to_lowercase(),
@@ -60,82 +53,14 @@ fn column(table: &TableFactor, name: &Ident) -> Option<Expr> {
     Some(Expr::CompoundIdentifier(parts))
 }
 
-/// A key of `USING`, and what it stands for.
-struct Merged {
-    key: Ident,
-    value: Expr,
-    /// Those that are known to have a column of its name.
-    tables: Vec<Ident>,
-    /// Whether the left table's column can be NULL where the key is not.
-    is_padded: bool,
-}
-
-/// With `restates`, each `USING` that the planner would misread becomes an `ON`.
-fn merged_keys(from: &mut TableWithJoins, restates: bool) -> Vec<Merged> {
-    let mut all: Vec<Merged> = Vec::new();
-    for (at, join) in from.joins.iter_mut().enumerate() {
-        let (keys, pads_left, pads_right) = match kind_of(&join.join_operator) {
-            Some((JoinConstraint::Using(keys), left, right)) => (keys, left, right),
-            Some((JoinConstraint::On(_) | JoinConstraint::None, ..)) => continue,
-            _ => return Vec::new(),
-        };
-        let (mut equalities, mut is_misread) = (Vec::new(), false);
-        for key in keys.iter().filter_map(|it| it.0.first()?.as_ident()) {
-            let earlier = all.extract_if(.., |it| is_same(&it.key, key)).next();
-            let was_padded = earlier.as_ref().is_some_and(|it| it.is_padded);
-            let first = column(&from.relation, key).filter(|_| at == 0);
-            let mut tables = earlier.as_ref().map_or(Vec::new(), |it| it.tables.clone());
-            tables.extend(name_of(&from.relation).filter(|_| at == 0).cloned());
-            tables.extend(name_of(&join.relation).cloned());
-            let left = earlier.map(|it| it.value).or(first);
-            let right = column(&join.relation, key);
-            let both = left.clone().zip(right.clone());
-            is_misread |= was_padded;
-            equalities.push(both.clone().map(|it| binary(it, BinaryOperator::Eq)));
-            let value = match (pads_left, pads_right) {
-                (false, false) => left.or(right),
-                (false, true) => left,
-                (true, false) => right,
-                (true, true) => both.map(|(left, right)| call("coalesce", [left, right])),
-            };
-            all.extend(value.map(|value| Merged {
-                key: key.clone(),
-                value,
-                tables,
-                is_padded: was_padded || pads_left,
-            }));
-        }
-        let equalities: Option<Vec<_>> = equalities.into_iter().collect();
-        let and = |a, b| binary((a, b), BinaryOperator::And);
-        if restates
-            && is_misread
-            && let Some(on) = equalities.and_then(|it| it.into_iter().reduce(and))
-        {
-            let kind = match (pads_left, pads_right) {
-                (false, false) => JoinOperator::Inner,
-                (false, true) => JoinOperator::LeftOuter,
-                (true, false) => JoinOperator::RightOuter,
-                (true, true) => JoinOperator::FullOuter,
-            };
-            join.join_operator = kind(JoinConstraint::On(on));
-        }
-    }
-    all
-}
-
-fn binary((left, right): (Expr, Expr), op: BinaryOperator) -> Expr {
-    let (left, right) = (left.into(), right.into());
-    Expr::BinaryOp { left, op, right }
-}
-
-fn has_star(select: &Select) -> bool {
-    (select.projection.iter()).any(|it| matches!(it, SelectItem::Wildcard(_)))
-}
-
 /// Even one of a table would show a column that we add.
 fn has_any_star(select: &Select) -> bool {
-    let is_of_table = |it: &SelectItem| matches!(it, SelectItem::QualifiedWildcard(..));
-    has_star(select) || select.projection.iter().any(is_of_table)
+    (select.projection.iter()).any(|it| {
+        matches!(
+            it,
+            SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..)
+        )
+    })
 }
 
 struct Joins;
@@ -144,124 +69,23 @@ impl VisitorMut for Joins {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
-        let order = query.order_by.as_mut().map(|it| &mut it.kind);
-        let (SetExpr::Select(select), Some(OrderByKind::Expressions(order))) =
-            (&mut *query.body, order)
-        else {
-            return ControlFlow::Continue(());
-        };
-        let keys = padded_keys(select);
-        for expr in order.iter_mut().map(|it| &mut it.expr) {
-            uncover_name(expr);
-            // A bare name means an output, if there is one.
-            let output = select.projection.iter().position(|output| {
-                matches!((output, &*expr),
-                    (SelectItem::ExprWithAlias { alias, .. }, Expr::Identifier(name))
-                    if is_same(alias, name) && keys.iter().any(|it| is_same(&it.key, name)))
+        if let SetExpr::Select(select) = &mut *query.body
+            && !has_any_star(select)
+        {
+            in_own_query(&mut query.order_by, |it| {
+                count_a_column(it, &mut select.from)
             });
-            let is_plain = |it: &SelectItem| {
-                matches!(
-                    it,
-                    SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. }
-                )
-            };
-            match output {
-                Some(at) if select.projection.iter().all(is_plain) => *expr = number(at as u64 + 1),
-                Some(_) => {}
-                None => {
-                    use_output(expr, select, &keys);
-                    in_own_query(expr, |it| replace_key(it, &keys));
-                }
-            }
-            if !has_any_star(select) {
-                in_own_query(expr, |it| count_a_column(it, &mut select.from));
-            }
         }
         ControlFlow::Continue(())
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
-        if select.from.iter().all(|it| it.joins.is_empty()) {
-            return ControlFlow::Continue(());
+        if !has_any_star(select) {
+            let mut from = std::mem::take(&mut select.from);
+            in_own_query(select, |it| count_a_column(it, &mut from));
+            select.from = from;
         }
-        let (restates, may_mark) = (!has_star(select), !has_any_star(select));
-        let mut distinct = select.distinct.take();
-        if let Some(Distinct::On(all)) = &mut distinct {
-            let keys = padded_keys(select);
-            for expr in all {
-                uncover_name(expr);
-                use_output(expr, select, &keys);
-            }
-        }
-        select.distinct = distinct;
-        let from = select.from.iter_mut();
-        let mut keys = Vec::from_iter(from.flat_map(|it| merged_keys(it, restates)));
-        in_own_query(&mut select.selection, |it| replace_key(it, &keys));
-        keys.retain(|it| it.is_padded);
-        for output in &mut select.projection {
-            if let SelectItem::UnnamedExpr(Expr::Identifier(name)) = output
-                && keys.iter().any(|it| is_same(&it.key, name))
-            {
-                let (expr, alias) = (Expr::Identifier(name.clone()), name.clone());
-                *output = SelectItem::ExprWithAlias { expr, alias };
-            }
-        }
-        // The join's own `ON` comes before any key is merged.
-        let mut from = std::mem::take(&mut select.from);
-        in_own_query(select, |expr| {
-            replace_key(expr, &keys);
-            if may_mark {
-                count_a_column(expr, &mut from);
-            }
-        });
-        select.from = from;
         ControlFlow::Continue(())
-    }
-}
-
-fn padded_keys(select: &mut Select) -> Vec<Merged> {
-    let all = select.from.iter_mut().flat_map(|it| merged_keys(it, false));
-    all.filter(|it| it.is_padded).collect()
-}
-
-/// If `expr` is the name of one of the `keys` and of an output, it becomes that output's expression.
-fn use_output(expr: &mut Expr, select: &Select, keys: &[Merged]) {
-    let Expr::Identifier(name) = &*expr else {
-        return;
-    };
-    let Some(merged) = keys.iter().find(|it| is_same(&it.key, name)) else {
-        return;
-    };
-    let output = select.projection.iter().find_map(|output| match output {
-        SelectItem::ExprWithAlias { expr, alias } => is_same(alias, name).then(|| expr.clone()),
-        SelectItem::UnnamedExpr(expr) => is_called(expr, name).then(|| expr.clone()),
-        SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
-            let table = table.0.last()?.as_ident()?;
-            let has_key = merged.tables.iter().any(|it| is_same(it, table));
-            has_key.then(|| Expr::CompoundIdentifier(vec![table.clone(), name.clone()]))
-        }
-        _ => None,
-    });
-    if let Some(output) = output {
-        *expr = output;
-    }
-}
-
-/// Whether an output without an alias has that name.
-fn is_called(output: &Expr, name: &Ident) -> bool {
-    match within_parentheses(output) {
-        Expr::Identifier(it) => is_same(it, name),
-        Expr::CompoundIdentifier(parts) => parts.last().is_some_and(|it| is_same(it, name)),
-        Expr::Cast { expr, .. } => is_called(expr, name),
-        _ => false,
-    }
-}
-
-fn replace_key(expr: &mut Expr, keys: &[Merged]) {
-    if let Expr::Identifier(name) = expr
-        && let Some(merged) = keys.iter().find(|it| is_same(&it.key, name))
-    {
-        *expr = merged.value.clone();
     }
 }
 
@@ -346,7 +170,7 @@ fn marked(table: &mut TableFactor) -> Option<Expr> {
 }
 
 /// Edits each expression that is not in a subquery.
-pub(super) fn in_own_query(part: &mut impl VisitMut, edit: impl FnMut(&mut Expr)) {
+fn in_own_query(part: &mut impl VisitMut, edit: impl FnMut(&mut Expr)) {
     struct Own<F>(F, usize);
     impl<F: FnMut(&mut Expr)> VisitorMut for Own<F> {
         type Break = ();

@@ -7,12 +7,11 @@
 //! |---|---|---|
 //! | `clauses` | parses the clauses of many dialects, and ignores some | they are refused |
 //! | `subqueries` | forgets that `IN` can be NULL, and moves conditions past any operator | we turn subqueries into joins ourselves (`correlation`, `domain`) |
-//! | `joins` | takes the left table's column for the key of `USING` | it is spelled out |
-//! | `bare_keys` | takes an outer query's column for the key of `USING`, and knows no type for it | it is found in its own query |
+//! | `names` | keeps both columns of a key of `USING`, and takes an output for the input of its name | we resolve such names ourselves |
+//! | `joins` | takes `count(t.*)` for `count(*)` | it counts a column |
 //! | `keys` | compares intervals and floats by their bits | by their values |
 //! | `set_operations` | plans `EXCEPT ALL` and `INTERSECT ALL` without counting copies | copies are numbered |
 //! | `simplifier` | applies identities of two-valued logic | it cannot see the operands |
-//! | `order_by` | sorts by a column that has the name of the output that was meant | that column is hidden |
 //! | `overflow` | lets integers wrap around | they are checked |
 //! | `table_arguments` | folds them unchecked | what could overflow is refused |
 //! | `distinct_on` | filters before it picks | it becomes a window |
@@ -31,7 +30,6 @@
 //! | `calls`, `regexes`, `aggregates`, `percentiles`, `statistics` | has functions of PostgreSQL's names with other results | they are corrected or replaced |
 //! | `array_agg` | measures all that it holds after each batch | it keeps a total |
 //! | `rows` | lets NULL equal NULL in `(a, b) = (c, d)` | they are compared field by field |
-//! | `outputs` | takes an input for the output of its name in `ORDER BY` | that output is hidden |
 //! | `ordered_input` | drops a subquery's `ORDER BY` | it is kept where it can matter |
 //! | `samples` | moves `random() < 0.1` below groups and windows | it stays |
 //! | `with_queries` | works out a `WITH` query anew for each use | one that may vary is recorded |
@@ -39,7 +37,7 @@
 //! | `frugal` | has faults in merge joins, and cannot spill some sorts and counts | they are planned otherwise |
 //! | `rules` | moves filters and joins where they mean something else | those rules skip such plans |
 //!
-//! They act at five stages: on the syntax tree (`syntax`), while the statement is planned
+//! They act at five stages: on the syntax tree (`names`, `syntax`), while the statement is planned
 //! (`operators`, `relations`), on the first plan ([`correct`]), once its types are coerced (`typed`),
 //! and in the optimiser (`rules`).
 //!
@@ -48,7 +46,6 @@
 
 mod aggregates;
 mod array_agg;
-mod bare_keys;
 mod calls;
 mod cast_names;
 mod casts;
@@ -65,17 +62,15 @@ mod function;
 mod grammar;
 mod grouping_sets;
 mod guards;
-mod inputs;
 mod joins;
 mod keys;
+mod names;
 mod nested;
 mod nested_loops;
 mod numbers;
 mod opaque;
 mod operators;
-mod order_by;
 mod ordered_input;
-mod outputs;
 mod overflow;
 mod percentiles;
 mod recursion;
@@ -104,15 +99,13 @@ use datafusion::{
 use stratum_scan::QueryError;
 
 pub(super) use self::{
-    bare_keys::mark_bare_keys,
     clauses::check_clauses,
     equivalences::ForgetExec,
     grammar::Grammar,
     joins::spell_out_joins,
     keys::FLOAT_KEY,
+    names::{Tables, resolve_names},
     operators::Operators,
-    order_by::hide_namesakes,
-    outputs::name_outputs,
     percentiles::ExactPercentile,
     relations::Relations,
     replay::{Replay, ReplayExec},
@@ -125,9 +118,10 @@ pub(super) use self::{
 
 /// Corrects a plan as it comes from the SQL planner, before its types are coerced.
 pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let names = &AliasGenerator::new();
     recursion::check(&plan)?;
-    let plan = with_queries::share(outputs::reveal(plan)?, names)?;
+    let plan = names::reveal(plan)?.transform_up_with_subqueries(subqueries::supply_sort_keys)?;
+    let names = &AliasGenerator::new();
+    let plan = with_queries::share(plan.data, names)?;
     let plan = plan.transform_up_with_subqueries(|node| {
         distinct_on::by_row_number(node, names)?
             .transform_data(|node| ordered_input::inherit(node, names))?

@@ -13,7 +13,7 @@ use datafusion::{
 };
 
 use super::{
-    bare_keys, numbers,
+    numbers,
     times::{arithmetic, fields::DatePart},
 };
 
@@ -27,10 +27,6 @@ impl ExprPlanner for Operators {
         mut operation: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        if let Some(column) = bare_keys::resolve(&operation, schema)? {
-            return Ok(PlannerResult::Planned(column));
-        }
-        let schema = &*bare_keys::typed(schema)?;
         // NULL is in no list. DataFusion's functions find it in one that has a NULL.
         let searched = match operation.op {
             BinaryOperator::AtArrow => Some(&mut operation.left),

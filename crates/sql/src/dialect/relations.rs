@@ -10,7 +10,7 @@ use datafusion::{
 };
 use itertools::Itertools;
 
-use super::{dependencies, outputs, with_queries};
+use super::{dependencies, names, with_queries};
 
 #[derive(Debug)]
 pub(crate) struct Relations {
@@ -62,7 +62,7 @@ impl RelationPlanner for Relations {
         if is_with_query {
             plan = with_queries::mark(plan)?;
         }
-        let planned = PlannedRelation::new(outputs::reveal(plan)?, alias);
+        let planned = PlannedRelation::new(names::reveal(plan)?, alias);
         Ok(RelationPlanning::Planned(planned.into()))
     }
 }

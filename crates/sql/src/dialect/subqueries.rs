@@ -27,7 +27,7 @@ use datafusion::{
     functions_window::expr_fn::row_number,
     logical_expr::{
         Aggregate, Expr, FetchType, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
-        SkipType, binary_expr,
+        Projection, SkipType, Sort, binary_expr,
         expr::{Exists, InSubquery, SetComparison, SetQuantifier},
         ident, lit, scalar_subquery,
         utils::{conjunction, split_conjunction_owned},
@@ -100,6 +100,42 @@ pub(super) fn filter_before_lateral(plan: LogicalPlan) -> Result<Transformed<Log
     )?;
     let rows = LogicalPlanBuilder::from(rows).filter(conjunction(after).unwrap_or(lit(true)))?;
     Ok(Transformed::yes(rows.build()?))
+}
+
+/// Below a sort, the planner keeps the inputs that its keys name, but not those that a subquery in a
+/// key does.
+pub(super) fn supply_sort_keys(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Sort(sort) = &plan else {
+        return Ok(Transformed::no(plan));
+    };
+    let LogicalPlan::Projection(outputs) = &*sort.input else {
+        return Ok(Transformed::no(plan));
+    };
+    let mut missing = Vec::new();
+    let mut note = |expr: &Expr| {
+        if let Expr::OuterReferenceColumn(_, column) = expr
+            && outputs.input.schema().has_column(column)
+            && !outputs.schema.has_column(column)
+            && !missing.contains(column)
+        {
+            missing.push(column.clone());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_subqueries(|subquery| {
+        subquery.apply_with_subqueries(|node| node.apply_expressions(|it| it.apply(&mut note)))
+    })?;
+    if missing.is_empty() {
+        return Ok(Transformed::no(plan));
+    }
+    let all = (outputs.expr.iter().cloned()).chain(missing.into_iter().map(Expr::from));
+    let rows = Projection::try_new(all.collect(), outputs.input.clone())?;
+    let sorted = LogicalPlan::Sort(Sort {
+        input: LogicalPlan::Projection(rows).into(),
+        ..sort.clone()
+    });
+    let outputs = LogicalPlanBuilder::from(sorted).project(columns_of(&plan))?;
+    Ok(Transformed::yes(outputs.build()?))
 }
 
 pub(super) fn into_joins(

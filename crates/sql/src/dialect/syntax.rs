@@ -400,10 +400,3 @@ pub(super) fn within_parentheses(expr: &Expr) -> &Expr {
         other => other,
     }
 }
-
-/// To PostgreSQL, `ORDER BY (n)` has a bare name, and so means an output.
-pub(super) fn uncover_name(key: &mut Expr) {
-    if let name @ Expr::Identifier(_) = within_parentheses(key) {
-        *key = name.clone();
-    }
-}

@@ -1,0 +1,156 @@
+//! The columns that a name can mean in one query.
+
+use arrow::datatypes::{DataType, FieldRef};
+use datafusion::{
+    common::{Column, DFSchema, DataFusionError, Result, SchemaError, TableReference},
+    sql::{
+        planner::IdentNormalizer,
+        sqlparser::ast::{Expr, Ident},
+    },
+};
+use itertools::Itertools;
+
+use crate::dialect::syntax::{call, within_parentheses};
+
+/// What a bare name can mean.
+#[derive(Clone)]
+pub(super) struct Input {
+    pub name: String,
+    /// Its value is the first of these that is not NULL. Only a key of `USING` has several.
+    pub sources: Vec<Column>,
+    pub data_type: DataType,
+    pub is_key: bool,
+}
+
+impl Input {
+    pub fn of(table: Option<&TableReference>, field: &FieldRef) -> Self {
+        Self {
+            name: field.name().clone(),
+            sources: vec![Column::from((table, field))],
+            data_type: field.data_type().clone(),
+            is_key: false,
+        }
+    }
+
+    pub fn value(&self) -> Expr {
+        match &self.sources[..] {
+            [only] => reference(only),
+            all => call("coalesce", all.iter().map(reference)),
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Scope {
+    /// In the order of `*`. The columns that a key has merged are not among them.
+    pub inputs: Vec<Input>,
+    /// The columns of each table, as the planner sees them.
+    pub fields: Vec<(Option<TableReference>, FieldRef)>,
+    /// Outputs that come before the inputs, for names that are not in a subquery.
+    pub outputs: Vec<(String, Expr)>,
+    /// Whether it holds the tables before a `LATERAL`.
+    pub is_lateral: bool,
+    is_unknown: bool,
+}
+
+impl Scope {
+    /// Of the outputs of a set operation or a pipe. Names that reach it are left to the planner.
+    pub fn unknown() -> Self {
+        Self {
+            is_unknown: true,
+            ..Self::default()
+        }
+    }
+
+    pub fn of_table(schema: &DFSchema) -> Self {
+        let fields = (schema.iter()).map(|(table, field)| (table.cloned(), field.clone()));
+        Self {
+            inputs: schema
+                .iter()
+                .map(|(table, field)| Input::of(table, field))
+                .collect(),
+            fields: fields.collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn and(mut self, other: Self) -> Self {
+        self.inputs.extend(other.inputs);
+        self.fields.extend(other.fields);
+        self
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        self.inputs.iter().any(|it| it.name == name)
+    }
+
+    /// It is an error if there are two.
+    pub fn find(&self, name: &str) -> Result<Option<&Input>> {
+        let all = self.inputs.iter().filter(|it| it.name == name);
+        all.at_most_one().map_err(|_| ambiguous(name))
+    }
+
+    /// The column of one of its tables that `expr` is, if it is no more than that.
+    pub fn column(&self, expr: &Expr) -> Option<Column> {
+        let (name, table) = match within_parentheses(expr) {
+            Expr::Identifier(name) => (name, None),
+            Expr::CompoundIdentifier(parts) => (parts.last()?, parts.iter().nth_back(1)),
+            _ => return None,
+        };
+        let (name, table) = (normalized(name), table.map(normalized));
+        let (table, field) = self.fields.iter().find(|(owner, field)| {
+            *field.name() == name
+                && (table.is_none() || owner.as_ref().map(|it| it.table()) == table.as_deref())
+        })?;
+        Some(Column::from((table.as_ref(), field)))
+    }
+}
+
+/// What to write for a bare name, unless the planner is sure to find what it means.
+pub(super) fn spell_out(scopes: &[Scope], name: &Ident) -> Result<Option<Expr>> {
+    let name = normalized(name);
+    let mut outputs = scopes.last().into_iter().flat_map(|it| &it.outputs);
+    if let Some((_, output)) = outputs.find(|it| it.0 == name) {
+        return Ok(Some(output.clone()));
+    }
+    let known = scopes.iter().enumerate().rev();
+    for (at, scope) in known.take_while(|it| !it.1.is_unknown) {
+        if let Some(input) = scope.find(&name)? {
+            // The planner puts the tables before a `LATERAL` in one schema with the outer query's.
+            let is_shared = scope.is_lateral && scopes[..at].iter().any(|it| it.has(&name));
+            return Ok((input.is_key || is_shared).then(|| input.value()));
+        }
+    }
+    Ok(None)
+}
+
+pub(super) fn ambiguous(name: &str) -> DataFusionError {
+    let field = Column::new_unqualified(name).into();
+    DataFusionError::SchemaError(
+        SchemaError::AmbiguousReference { field }.into(),
+        None.into(),
+    )
+}
+
+pub(super) fn reference(column: &Column) -> Expr {
+    let Some(table) = &column.relation else {
+        return Expr::Identifier(ident(&column.name));
+    };
+    let parts = table.to_vec().into_iter().chain([column.name.clone()]);
+    Expr::CompoundIdentifier(parts.map(|it| ident(&it)).collect())
+}
+
+/// It is quoted only if it must be, so that it equals the same name as it is usually written.
+pub(super) fn ident(name: &str) -> Ident {
+    match name
+        .bytes()
+        .all(|it| matches!(it, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+    {
+        true => Ident::new(name),
+        false => Ident::with_quote('"', name),
+    }
+}
+
+pub(super) fn normalized(name: &Ident) -> String {
+    IdentNormalizer::new(true).normalize(name.clone())
+}
