@@ -51,7 +51,7 @@ pub async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
 }
 
 fn parsed(sql: &str) -> Result<Statement> {
-    let statements = DFParserBuilder::new(sql)
+    let statements = DFParserBuilder::new(dialect::Grammar.tokens(sql)?)
         .with_dialect(&dialect::Grammar)
         .build()?
         .parse_statements()?;

@@ -10,11 +10,70 @@ use datafusion::sql::sqlparser::{
     dialect::{Dialect, GenericDialect, PostgreSqlDialect, Precedence},
     keywords::Keyword,
     parser::{Parser, ParserError},
-    tokenizer::Token,
+    tokenizer::{Token, TokenWithSpan, Tokenizer},
 };
 
 #[derive(Debug)]
 pub(crate) struct Grammar;
+
+impl Grammar {
+    /// In `ROLLUP ((a + 1) * 2)`, the parser would take `(a + 1)` for a list of keys. So a key that starts
+    /// with a parenthesis, and goes on after it, is put in one more.
+    pub fn tokens(&self, sql: &str) -> datafusion::common::Result<Vec<TokenWithSpan>> {
+        #[derive(Clone, Copy, PartialEq)]
+        enum Within {
+            /// The parentheses of `ROLLUP`, `CUBE` or `GROUPING SETS`.
+            Keys,
+            /// Those that a key starts with, which open at this position.
+            Start(usize),
+            /// Those that we have added.
+            Added,
+            Other,
+        }
+        let (mut all, mut open, mut closed) = (Vec::<TokenWithSpan>::new(), Vec::new(), None);
+        // Where the last token that is not a space lies.
+        let mut last = None;
+        for next in Tokenizer::new(self, sql)
+            .tokenize_with_location()
+            .map_err(ParserError::from)?
+        {
+            if matches!(next.token, Token::Whitespace(_)) {
+                all.push(next);
+                continue;
+            }
+            let ends_key = matches!(next.token, Token::Comma | Token::RParen);
+            if let (Some(Within::Start(at)), false) = (closed.take(), ends_key) {
+                all.insert(at, TokenWithSpan::wrap(Token::LParen));
+                open.push(Within::Added);
+                last = None;
+            }
+            if ends_key && open.pop_if(|it| *it == Within::Added).is_some() {
+                all.push(TokenWithSpan::wrap(Token::RParen));
+            }
+            match (&next.token, last.map(|at: usize| &all[at].token)) {
+                (Token::LParen, Some(Token::Word(word)))
+                    if matches!(
+                        word.keyword,
+                        Keyword::ROLLUP | Keyword::CUBE | Keyword::SETS
+                    ) =>
+                {
+                    open.push(Within::Keys);
+                }
+                (Token::LParen, Some(Token::LParen | Token::Comma))
+                    if open.last() == Some(&Within::Keys) =>
+                {
+                    open.push(Within::Start(all.len()));
+                }
+                (Token::LParen | Token::LBracket | Token::LBrace, _) => open.push(Within::Other),
+                (Token::RParen | Token::RBracket | Token::RBrace, _) => closed = open.pop(),
+                _ => {}
+            }
+            last = Some(all.len());
+            all.push(next);
+        }
+        Ok(all)
+    }
+}
 
 macro_rules! as_in_generic {
     ($($question:ident)*) => { $(fn $question(&self) -> bool { GenericDialect.$question() })* };

@@ -1,15 +1,20 @@
 //! Keeps what can fail, as `CAST(body AS INT)` can, from the rows that a condition has ruled out.
 //!
 //! DataFusion works out an aggregate's arguments before its `FILTER`. And it turns a `CASE` of booleans
-//! into `AND` and `OR`, whose operands are worked out for all rows.
+//! into `AND` and `OR`, whose operands are worked out for all rows. A correlated subquery becomes a join,
+//! which is made for all rows too.
 
 use datafusion::{
     common::{
         DFSchema, Result,
         tree_node::{Transformed, TreeNode},
     },
-    logical_expr::{Expr, ExprSchemable, Operator, lit, when},
+    logical_expr::{
+        Case, Expr, ExprSchemable, LogicalPlan, Operator, lit, utils::merge_schema, when,
+    },
 };
+
+use super::simplifier::rewrite_keeping_names;
 
 /// Corrects the top of `expr`, whose types are coerced.
 pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
@@ -54,4 +59,100 @@ fn may_fail(expr: &Expr, schema: &DFSchema) -> bool {
         })
     };
     matches!(expr.exists(is_one), Ok(true))
+}
+
+/// In a subquery that is a result of `CASE`, an outer value that is divided by, or cast from text, is
+/// made NULL for the rows that do not reach it. `schema` is that of the outer rows.
+pub(super) fn guard_subqueries(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let guard_results = |node: Expr| {
+        let Expr::Case(mut case) = node else {
+            return Ok(Transformed::no(node));
+        };
+        let tests = Vec::from_iter(case.when_then_expr.iter().map(|it| it.0.clone()));
+        let results = case.when_then_expr.iter_mut().map(|it| &mut it.1);
+        for (at, result) in results.chain(&mut case.else_expr).enumerate() {
+            if !has_subquery(result) {
+                continue;
+            }
+            let branches = tests.iter().take(at + 1).enumerate();
+            let is_reached = Expr::Case(Case::new(
+                case.expr.clone(),
+                Vec::from_iter(branches.map(|(it, test)| (test.clone(), lit(it == at).into()))),
+                Some(lit(at == tests.len()).into()),
+            ));
+            if !is_reached.is_volatile() && !has_subquery(&is_reached) {
+                let guard = is_reached.transform_up(|it| as_outer(it, schema))?.data;
+                let guarded = std::mem::take(&mut **result).transform_up(|it| within(it, &guard));
+                **result = guarded?.data;
+            }
+        }
+        Ok(Transformed::yes(Expr::Case(case)))
+    };
+    Ok(expr.transform_down(guard_results)?.data)
+}
+
+fn has_subquery(expr: &Expr) -> bool {
+    use Expr::{Exists, InSubquery, ScalarSubquery, SetComparison};
+    let is_one = |it: &Expr| {
+        Ok(matches!(
+            it,
+            ScalarSubquery(_) | Exists(_) | InSubquery(_) | SetComparison(_)
+        ))
+    };
+    matches!(expr.exists(is_one), Ok(true))
+}
+
+fn as_outer(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let Expr::Column(column) = expr else {
+        return Ok(Transformed::no(expr));
+    };
+    let (table, field) = schema.qualified_field_from_column(&column)?;
+    Ok(Transformed::yes(Expr::OuterReferenceColumn(
+        field.clone(),
+        (table, field).into(),
+    )))
+}
+
+/// Guards the operands within `expr`, if it is a subquery.
+fn within(mut expr: Expr, guard: &Expr) -> Result<Transformed<Expr>> {
+    let plan = match &mut expr {
+        Expr::ScalarSubquery(it) => &mut it.subquery,
+        Expr::Exists(it) => &mut it.subquery.subquery,
+        Expr::InSubquery(it) => &mut it.subquery.subquery,
+        Expr::SetComparison(it) => &mut it.subquery.subquery,
+        _ => return Ok(Transformed::no(expr)),
+    };
+    let mut is_changed = false;
+    let guarded = LogicalPlan::clone(plan).transform_up(|mut node| {
+        let schema = merge_schema(&node.inputs());
+        let mut guard_operand = |mut it: Expr| {
+            let operand = match &mut it {
+                Expr::BinaryExpr(it) if matches!(it.op, Operator::Divide | Operator::Modulo) => {
+                    &mut it.right
+                }
+                Expr::Cast(it) if it.expr.get_type(&schema).is_ok_and(|it| it.is_string()) => {
+                    &mut it.expr
+                }
+                _ => return Ok(Transformed::no(it)),
+            };
+            if operand.contains_outer() {
+                **operand = when(guard.clone(), std::mem::take(&mut **operand)).end()?;
+                is_changed = true;
+            }
+            Ok(Transformed::yes(it))
+        };
+        if node.contains_outer_reference() {
+            node = rewrite_keeping_names(node, |it| Ok(it.transform_up(&mut guard_operand)?.data))?
+                .data;
+        }
+        // What is guarded can be NULL.
+        match is_changed {
+            true => node.recompute_schema().map(Transformed::yes),
+            false => Ok(Transformed::no(node)),
+        }
+    })?;
+    if is_changed {
+        *plan = guarded.data.into();
+    }
+    Ok(Transformed::new_transformed(expr, is_changed))
 }

@@ -9,8 +9,8 @@ use datafusion::{
     },
     config::ConfigOptions,
     logical_expr::{
-        BinaryExpr, Expr, JoinType, LogicalPlan, WindowFrameBound, WindowFrameUnits,
-        expr_rewriter::normalize_col,
+        BinaryExpr, Expr, JoinType, LogicalPlan, LogicalPlanBuilder, WindowFrameBound,
+        WindowFrameUnits, expr_rewriter::normalize_col, ident,
     },
     optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule},
     physical_optimizer::{PhysicalOptimizerRule, optimizer::PhysicalOptimizer},
@@ -24,12 +24,13 @@ use datafusion::{
 };
 
 use super::{
+    correlation::columns_of,
     dependencies::{self, ForgetDependencies},
     equivalences::{ForgetEquivalences, ForgetExec},
     frugal::{self, DistinctBySorting},
     nested_loops::{GuardNestedLoops, SplitFullJoins},
     samples,
-    simplifier::Simplifier,
+    simplifier::{Simplifier, rewrite_keeping_names},
     with_queries,
 };
 
@@ -85,6 +86,7 @@ pub(crate) fn cautious_rules() -> Vec<Rule> {
     ];
     let mut rules = optimizer_rules();
     rules.retain(|rule| !NAMING.contains(&rule.name()));
+    rules.push(Arc::new(ProjectOrderKeys));
     rules
 }
 
@@ -172,6 +174,62 @@ impl OptimizerRule for QualifyJoinKeys {
             *right = normalize_col(right.clone(), &join.right)?;
         }
         Ok(Transformed::yes(LogicalPlan::Join(join)))
+    }
+}
+
+/// DataFusion may not recognise an aggregate's computed `ORDER BY` in the sort that it puts below it.
+/// It does recognise a column.
+#[derive(Debug)]
+struct ProjectOrderKeys;
+
+impl OptimizerRule for ProjectOrderKeys {
+    fn name(&self) -> &str {
+        "project_order_keys"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        let LogicalPlan::Aggregate(groups) = &plan else {
+            return Ok(Transformed::no(plan));
+        };
+        // Equal keys get one name, or the orders of two aggregates would conflict.
+        let mut keys: Vec<(Expr, String)> = Vec::new();
+        let mut name_keys = |mut node: Expr| {
+            if let Expr::AggregateFunction(call) = &mut node {
+                let all = call.params.order_by.iter_mut().map(|it| &mut it.expr);
+                // Some aggregates take their order from an argument that is the key.
+                for key in
+                    all.filter(|it| it.try_as_col().is_none() && !call.params.args.contains(it))
+                {
+                    let at = keys.iter().position(|it| it.0 == *key).unwrap_or_else(|| {
+                        keys.push((key.clone(), config.alias_generator().next("__order")));
+                        keys.len() - 1
+                    });
+                    *key = ident(&keys[at].1);
+                }
+            }
+            Ok(Transformed::yes(node))
+        };
+        let named =
+            rewrite_keeping_names(plan.clone(), |it| Ok(it.transform_up(&mut name_keys)?.data))?;
+        if keys.is_empty() {
+            return Ok(Transformed::no(plan));
+        }
+        let keys = keys.into_iter().map(|(key, name)| key.alias(name));
+        let columns = columns_of(&groups.input).into_iter().chain(keys);
+        let rows = LogicalPlanBuilder::from(groups.input.clone())
+            .project(columns)?
+            .build()?;
+        named
+            .data
+            .map_children(|_| Ok(Transformed::yes(rows.clone())))
     }
 }
 

@@ -42,6 +42,7 @@ use super::{
     },
     domain,
     function::Function,
+    guards::guard_subqueries,
     opaque::Opaque,
     ordered_input::with_keys,
     simplifier::rewrite_keeping_names,
@@ -450,6 +451,7 @@ impl<'a> Outer<'a> {
 
     /// An expression without subqueries that has the same value.
     fn value(&mut self, expr: Expr) -> Result<Expr> {
+        let expr = guard_subqueries(expr, self.rows.schema())?;
         let rewritten = expr.transform_down(|node| {
             let value = match (Quantified::of(&node), node) {
                 (Some(test), _) => {

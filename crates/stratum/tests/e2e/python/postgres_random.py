@@ -108,14 +108,14 @@ class Judge(differential.Judge):
         return "failed: wrong", differential.difference(answer, expected)
 
 
-def main(url, first, count):
+def main(url, first, count, judge=Judge):
     if not (programs := postgres.installed()):
         return print("{}")
     start = (int(time.time()) // 86400 - 1) * 86400 + 3600
     differential.store(url, tables := differential.make_rows(start))
     with postgres.postgres(programs) as psql:
         postgres.run(psql, postgres.definitions(tables))
-        differential.judge_all(first, count, Judge, url, start, psql)
+        differential.judge_all(first, count, judge, url, start, psql)
 
 
 if __name__ == "__main__":

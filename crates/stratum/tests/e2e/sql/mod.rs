@@ -122,6 +122,13 @@ async fn random_queries_agree_with_postgresql_or_are_refused_by_name() {
     agree_with_postgresql(&Bed::single().await, 1000, &[]);
 }
 
+#[tokio::test]
+async fn ambiguous_names_agree_with_postgresql() {
+    if let Some(tally) = compare(&Bed::single().await, "postgres_names.py", scaled(500), &[]) {
+        assert_few_are_refused(&tally);
+    }
+}
+
 fn variable(name: &str) -> Option<u64> {
     std::env::var(name).ok().map(|text| text.parse().unwrap())
 }

@@ -155,6 +155,7 @@ scripts!(
     correlated,
     expressions,
     functions,
+    guarded_subquery,
     ids,
     joins,
     json,
@@ -168,73 +169,15 @@ scripts!(
     refusals,
     regrouping,
     rollup_keys,
+    rollup_parentheses,
     samples,
     sort_names,
+    sorted_aggregate,
     statistics,
     subqueries,
     times,
     tokens
 );
-
-#[tokio::test]
-#[should_panic(expected = "ParserError")]
-async fn known_issue_a_key_of_rollup_cannot_start_with_a_parenthesis() {
-    run("rollup_parentheses").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "No field named")]
-async fn known_issue_a_subquery_does_not_find_a_bare_key_of_using() {
-    run("outer_key").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_a_star_does_not_put_the_keys_of_using_first() {
-    run("using_star").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_a_key_of_using_has_the_type_of_its_left_column() {
-    run("using_types").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_a_star_loses_a_key_of_a_subquerys_using() {
-    run("using_elsewhere").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_an_output_hides_the_key_of_a_join_in_parentheses() {
-    run("using_in_parentheses").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_an_output_hides_an_input_that_the_text_does_not_name() {
-    run("sort_unseen_input").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_an_output_hides_an_input_from_a_sort_key_after_parentheses() {
-    run("sort_after_parentheses").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "Divide by zero")]
-async fn known_issue_case_does_not_guard_a_correlated_subquery() {
-    run("guarded_subquery").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "does not satisfy order requirements")]
-async fn known_issue_an_aggregate_ordered_by_an_attribute_may_not_be_planned() {
-    run("sorted_aggregate").await;
-}
 
 #[tokio::test]
 #[should_panic(expected = "that two nested subqueries depend on")]
