@@ -10,15 +10,12 @@ use datafusion::{
     execution::SessionState,
     sql::sqlparser::ast::{
         Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr,
-        JoinConstraint, NamedWindowExpr, PipeOperator, Query, Select, SelectItem, Statement,
-        TableFactor, Visit, Visitor, WindowType, visit_expressions,
+        NamedWindowExpr, Query, Select, SelectItem, Statement, TableFactor, Visit, Visitor,
+        WindowType, visit_expressions,
     },
 };
 
-use super::{
-    joins::{kind_of, may_be_padded},
-    unsupported,
-};
+use super::{joins::may_be_padded, unsupported};
 
 const LEAVE_OUT: &str = "leave it out";
 const SAMPLE: &str = "use WHERE random() < 0.01";
@@ -77,28 +74,12 @@ impl Visitor for Clauses<'_> {
             order_by: _,
             limit_clause: _,
             fetch: _,
-            pipe_operators,
+            pipe_operators: _,
             locks,
             for_clause,
             settings,
             format_clause,
         } = query;
-        for operator in pipe_operators {
-            // The planner keeps both columns of a key, and may take the one that is padded.
-            if let PipeOperator::Join(join) = operator
-                && let Some((constraint, pads_left, pads_right)) = kind_of(&join.join_operator)
-            {
-                let merges = matches!(
-                    constraint,
-                    JoinConstraint::Using(_) | JoinConstraint::Natural
-                );
-                refuse(
-                    merges && (pads_left || pads_right),
-                    "an outer join with USING or NATURAL after |>",
-                    "put it in FROM, or use ON",
-                )?;
-            }
-        }
         refuse(!locks.is_empty(), "FOR UPDATE or FOR SHARE", LEAVE_OUT)?;
         refuse(for_clause.is_some(), "FOR XML, JSON or BROWSE", LEAVE_OUT)?;
         refuse(settings.is_some(), "SETTINGS", LEAVE_OUT)?;

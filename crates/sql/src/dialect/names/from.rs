@@ -9,18 +9,19 @@ use arrow::datatypes::DataType;
 use datafusion::{
     common::{Column, Result, plan_datafusion_err},
     sql::sqlparser::ast::{
-        BinaryOperator, ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName,
-        SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, Value,
-        WildcardAdditionalOptions,
+        BinaryOperator, ExcludeSelectItem, Expr, Ident, Join, JoinConstraint, JoinOperator,
+        ObjectName, PipeOperator, Query, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
+        TableFactor, TableWithJoins, Value, WildcardAdditionalOptions,
     },
 };
 use itertools::Itertools;
 
 use super::{
-    Resolver,
+    Resolver, no_rows,
     outputs::unused,
-    probe::{alias, all_of, query_of},
+    probe::{alias, all_of, query_of, subquery},
     scope::{Input, Scope, ident, normalized},
+    take_query,
 };
 use crate::dialect::unsupported;
 
@@ -57,13 +58,61 @@ fn merges_keys(from: &mut TableWithJoins) -> bool {
         _ => false,
     };
     is_within(&mut from.relation)
-        || from.joins.iter_mut().any(|join| {
-            let parts = parts_of(&mut join.join_operator);
-            matches!(
-                parts,
-                Some((_, JoinConstraint::Using(_) | JoinConstraint::Natural))
-            ) || is_within(&mut join.relation)
-        })
+        || from
+            .joins
+            .iter_mut()
+            .any(|join| has_keys(join) || is_within(&mut join.relation))
+}
+
+fn has_keys(join: &mut Join) -> bool {
+    let parts = parts_of(&mut join.join_operator);
+    matches!(
+        parts,
+        Some((_, JoinConstraint::Using(_) | JoinConstraint::Natural))
+    )
+}
+
+/// Makes `query |> JOIN b USING (k)` into `SELECT * FROM (query) JOIN b USING (k)`.
+pub(super) fn unpipe_joins(query: &mut Query) {
+    let merges = |it: &mut PipeOperator| match it {
+        PipeOperator::Join(join) => has_keys(join),
+        _ => false,
+    };
+    let Some(last) = query.pipe_operators.iter_mut().rposition(merges) else {
+        return;
+    };
+    let (with, later) = (query.with.take(), query.pipe_operators.split_off(last + 1));
+    for operator in std::mem::take(&mut query.pipe_operators) {
+        let PipeOperator::Join(join) = operator else {
+            query.pipe_operators.push(operator);
+            continue;
+        };
+        // A query that is no more than its tables is not wrapped, so that they keep their names.
+        let mut bare = query_of(all_of(subquery(query_of(no_rows()))));
+        if let (SetExpr::Select(bare), SetExpr::Select(select)) = (&mut *bare.body, &*query.body) {
+            bare.from = select.from.iter().take(1).cloned().collect();
+        }
+        if bare != *query {
+            let name = match query.pipe_operators.last() {
+                Some(PipeOperator::As { alias }) => alias.clone(),
+                _ => ident("q"),
+            };
+            let mut table = subquery(take_query(query));
+            if let TableFactor::Derived {
+                alias: Some(alias), ..
+            } = &mut table
+            {
+                alias.name = name;
+            }
+            *query = query_of(all_of(table));
+        }
+        if let SetExpr::Select(select) = &mut *query.body
+            && let Some(from) = select.from.first_mut()
+        {
+            from.joins.push(join);
+        }
+    }
+    (query.with, query.pipe_operators) = (with, later);
 }
 
 impl Resolver<'_> {

@@ -84,6 +84,7 @@ impl Resolver<'_> {
 
     /// Returns whether it leaves the name of an output hidden.
     fn query(&mut self, query: &mut Query) -> Result<bool> {
+        from::unpipe_joins(query);
         move_order_inside(query);
         let known = self.with_queries.len();
         if let Some(with) = &mut query.with {

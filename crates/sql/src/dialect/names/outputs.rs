@@ -368,20 +368,23 @@ fn name_as_implied(outputs: &mut [Output], sorts_by_more: bool) {
 /// called `t.k`, and a repeated name gets a number.
 fn name_apart(outputs: &mut [Output]) {
     let aliases: HashSet<_> = outputs.iter().filter_map(|it| it.alias.clone()).collect();
-    let (mut taken, mut shown) = (HashSet::new(), HashSet::new());
+    let mut taken = aliases.clone();
+    for output in outputs.iter() {
+        if let (None, Some(column)) = (output.kept_alias(), &output.column) {
+            taken.insert(column.name.clone());
+            // The planner drops that alias, and so compares this name with the others.
+            taken.extend(output.alias.as_ref().map(|_| column.flat_name()));
+        }
+    }
+    let (mut given, mut shown) = (HashSet::new(), HashSet::new());
     for output in outputs {
-        output.alias = match (output.alias.take(), &output.column) {
-            (Some(alias), _) => Some(unused(&alias, &mut taken)),
-            (None, Some(column)) if aliases.contains(&column.name) && column.relation.is_some() => {
-                Some(unused(&column.flat_name(), &mut taken))
-            }
-            (None, Some(column))
-                if aliases.contains(&column.name) || !shown.insert(column.clone()) =>
-            {
-                Some(unused(&format!("{}:1", column.name), &mut taken))
-            }
-            _ => None,
+        let wanted = match (&output.alias, &output.column) {
+            (Some(alias), _) if !given.insert(alias.clone()) => alias.clone(),
+            (None, Some(column)) if aliases.contains(&column.name) => column.flat_name(),
+            (None, Some(column)) if !shown.insert(column.clone()) => column.name.clone(),
+            _ => continue,
         };
+        output.alias = Some(unused(&wanted, &mut taken));
     }
 }
 

@@ -1,6 +1,6 @@
 //! Plans one table of a statement on its own, to learn the names and types of its columns.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, ops::ControlFlow, sync::Arc};
 
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::{
@@ -22,8 +22,8 @@ use datafusion::{
         planner::{PlannerContext, SqlToRel},
         sqlparser::{
             ast::{
-                Cte, Ident, ObjectName, Query, SetExpr, Statement, TableAlias, TableFactor, With,
-                helpers::attached_token::AttachedToken,
+                Cte, Ident, ObjectName, Query, Select, SetExpr, Statement, TableAlias, TableFactor,
+                VisitMut, VisitorMut, With, helpers::attached_token::AttachedToken,
             },
             dialect::GenericDialect,
             parser::Parser,
@@ -83,8 +83,21 @@ impl Resolver<'_> {
             context.append_outer_query_schema(schema.into());
         }
         let mut statement = Statement::Query(query.into());
+        let _ = statement.visit(&mut DropFilters);
         restate(&mut statement);
         SqlToRel::new(self.tables).sql_statement_to_plan_with_context(statement, &mut context)
+    }
+}
+
+/// They make no difference to the columns, and a long one is slow to plan.
+struct DropFilters;
+
+impl VisitorMut for DropFilters {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        select.selection = None;
+        ControlFlow::Continue(())
     }
 }
 

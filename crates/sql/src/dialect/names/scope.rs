@@ -116,9 +116,14 @@ pub(super) fn spell_out(scopes: &[Scope], name: &Ident) -> Result<Option<Expr>> 
     let known = scopes.iter().enumerate().rev();
     for (at, scope) in known.take_while(|it| !it.1.is_unknown) {
         if let Some(input) = scope.find(&name)? {
-            // The planner puts the tables before a `LATERAL` in one schema with the outer query's.
-            let is_shared = scope.is_lateral && scopes[..at].iter().any(|it| it.has(&name));
-            return Ok((input.is_key || is_shared).then(|| input.value()));
+            // The planner may find a column before a `LATERAL` twice, or in the outer query too. But it
+            // takes `t.k` for a field if a nearer column is called `t`.
+            let is_shadowed =
+                |table: &TableReference| scopes[at + 1..].iter().any(|it| it.has(table.table()));
+            let is_unsafe = scope.is_lateral
+                && (scopes[..at].iter().any(|it| it.has(&name))
+                    || !input.sources[0].relation.as_ref().is_some_and(is_shadowed));
+            return Ok((input.is_key || is_unsafe).then(|| input.value()));
         }
     }
     Ok(None)

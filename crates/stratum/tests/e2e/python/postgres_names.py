@@ -15,6 +15,8 @@ import postgres_random
 COLUMNS = ["k", "k", "x", "x", "y", "flags", "column1", "column2", '"K"']
 TYPES = ["BIGINT"] * 5 + ["INT", "DOUBLE", "NUMERIC(20, 2)"]
 JOINS = ["JOIN", "JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]
+# For where every name is ambiguous.
+CONSTANT = "(1 + 0)"
 
 # `bare` is what `*` stands for, and `tables` has the columns of each table by its name.
 Scope = collections.namedtuple("Scope", "bare tables")
@@ -100,7 +102,7 @@ class Generator:
         scope = scopes[-1] if self.chance(0.7) else self.pick(scopes)
         bare = [name for name in once(scope.bare) if name in once((unique_in or scope).bare)]
         qualified = [f"{table}.{name}" for table, names in scope.tables.items() for name in once(names)]
-        return self.pick(bare if bare and self.chance(0.75) else qualified or ["(1 + 0)"])
+        return self.pick(bare if bare and self.chance(0.75) else qualified or [CONSTANT])
 
     def around(self, name):
         return self.pick(["- @", "@ + 0", "@ / 2", "(@)", "CAST(@ AS DOUBLE)", "coalesce(@, 9)", "CASE WHEN @ = 2 THEN 7 ELSE @ END"]).replace("@", name)
@@ -139,6 +141,8 @@ class Generator:
         tables, scope = self.tables(outer, depth)
         scopes, items, names = [*outer, scope], [], []
         groups = list(dict.fromkeys(self.column([scope]) for _ in range(self.pick([1, 2])))) if self.chance(0.3) else []
+        # PostgreSQL takes a constant key of ROLLUP for constant, though it can be NULL, and so loses a row to DISTINCT ON.
+        groups = [it for it in groups if it != CONSTANT]
 
         def value():
             if not groups:
