@@ -46,7 +46,7 @@ DuckDB does not work the value out. Two failed, and are fixed. We then ran 40,00
 
 | seed | | cure |
 |---|---|---|
-| 2043277 | **A wrong order.** In `SELECT b AS a, a AS c ... ORDER BY a`, DataFusion can sort by `c` | The column is hidden from it (`dialect/order_by.rs`) |
+| 2043277 | **A wrong order.** In `SELECT b AS a, a AS c ... ORDER BY a`, DataFusion can sort by `c` | The output goes by another name meanwhile (`dialect/names`) |
 | 2016543 | A reference to an outer query, from a subquery inside `LATERAL`, was left in the plan | Any that is left is refused by name |
 
 ## Overflow

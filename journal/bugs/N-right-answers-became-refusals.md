@@ -18,7 +18,7 @@ The fixes of [W03](W03-sql-times-and-intervals.md) and [W09](W09-sql-misread.md)
 A refusal was cheaper than a rewrite, and two results changed their types.
 
 ## Fix
-These are answered. `sql::dialect::joins` spells out the key of `USING`, and gives a padded table a column to count. To look for more, we put some 9,000 queries of DataFusion's own tests to both builds.
+These are answered. `sql::dialect::names` spells out the key of `USING`, and `sql::dialect::joins` gives a padded table a column to count. To look for more, we put some 9,000 queries of DataFusion's own tests to both builds.
 
 ## Cost
 None.
@@ -44,7 +44,7 @@ Some forms that e3ae1b8 took are still refused. PostgreSQL refuses them too, or 
 
 ## Review
 A second engineer put 31 statements with `USING` and `count(t.*)` to this build, to 62a37f9 and to PostgreSQL. None was answered wrongly, and none that 62a37f9 answered was refused.
-Some [still fail unnamed](N-rare-statements-fail-unnamed.md).
+Some [failed unnamed](N-rare-statements-fail-unnamed.md).
 
 A third found three more, and fixed them: `count(t.*)` of a table that is in parentheses but not padded, `var_pop(DISTINCT ...)` under `ROLLUP` or in a window, and `EXISTS` with `random()` in a recursion or another subquery.
 The random statements that are refused by name were [put to e3ae1b8](../sql-answers.md#a-hundred-thousand-twice) too.

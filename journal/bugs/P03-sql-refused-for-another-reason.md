@@ -10,7 +10,7 @@
 DataFusion's planner confuses outputs with inputs of the same name, knows positions only in some places, and reads fewer forms of time than PostgreSQL.
 
 ## Fix
-Eight are answered (`sql::dialect::outputs`, `grammar`, `casts`). A recursion that names itself only in a subquery, which PostgreSQL refuses too, is refused by name.
+Eight are answered (`sql::dialect::names`, `grammar`, `casts`). A recursion that names itself only in a subquery, which PostgreSQL refuses too, is refused by name.
 
 ## Cost
 An unaliased output that is computed from groups and sorted by its position is named by its SQL. A statement that cannot be planned is planned twice.
