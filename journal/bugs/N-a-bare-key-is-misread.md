@@ -40,7 +40,11 @@ These are now refused:
 - After `|> JOIN b USING (k)`, which PostgreSQL lacks, `b.k`. Write `k`.
 
 ## Checks
-`postgres_names.py` makes statements in which tables, columns and outputs share a few names, with keys of four types. RESULTS
+`postgres_names.py` makes statements in which tables, columns and outputs share a few names, with keys of four types. Of 600, commit 646a48f agreed with PostgreSQL on 204, answered one wrongly, and refused or failed on 326. PostgreSQL refused the rest.
+
+Of 4,000 from seed 20000, PostgreSQL answers 3,513. Of those, 3,490 now agree and none is wrong. The other 23 are 400s, and 646a48f answered none of them rightly.
+
+While the fix was written, 5,500 more showed repeated outputs being refused, which is mended, and one difference that is PostgreSQL's: it takes a constant key of `ROLLUP` for constant in `DISTINCT ON`, though that key can be NULL.
 
 ## Still open
 Nothing that we know of. The rewrite has not been reviewed.

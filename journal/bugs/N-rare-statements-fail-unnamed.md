@@ -1,7 +1,7 @@
 # N: A few valid statements fail in DataFusion's words
 
-- **State:** fixed
-- **Test:** `sql::scripts::outer_items`, `sql::scripts::rollup_keys`, `sql::scripts::joins`, `sql::scripts::keys`, `sql::scripts::rollup_parentheses`, `sql::scripts::guarded_subquery`, `sql::scripts::sorted_aggregate`
+- **State:** partly fixed
+- **Test:** `sql::scripts::outer_items`, `sql::scripts::rollup_keys`, `sql::scripts::joins`, `sql::scripts::keys`, `sql::scripts::rollup_parentheses`, `sql::scripts::guarded_subquery`, `sql::scripts::sorted_aggregate`; open: `sql::scripts::known_issue_a_test_with_a_subquery_does_not_guard_another`
 
 ## How it showed
 Of 50,200 random queries, 7 got a 400 that does not name the construct. Statements written by hand found more.
@@ -25,11 +25,20 @@ Four more were fixed later:
 |---|---|
 | A key of `ROLLUP` or `CUBE` such as `(a + 1) * 2` was a syntax error, since the parser took it for a list of keys | It gets one more pair of parentheses before it is parsed (`sql::dialect::grammar`) |
 | A subquery did not find the bare key of some joins, and a bare key was a duplicate beside `a.k` | [Names are resolved before planning](N-a-bare-key-is-misread.md) |
-| A correlated subquery was worked out for the rows that `CASE` keeps from it too, and could divide by zero | For those rows, an outer value that it divides by or casts from text is made NULL (`sql::dialect::guards`). This does not apply if the `CASE`'s tests have a subquery or `random()` |
+| A correlated subquery was worked out for the rows that `CASE` keeps from it too, and could divide by zero | For those rows, an outer value that it divides by or casts from text is made NULL (`sql::dialect::guards`) |
 | Seeds 12045430, 15030212 and 15030252: DataFusion did not recognise the computed `ORDER BY` of a grouped `string_agg` in the sort below it | When such a plan fails, the key is worked out in a projection first (`cautious_rules`) |
 
 ## Cost
 None.
+
+## Still open
+Each is a 400.
+
+| | instead |
+|---|---|
+| A test of `CASE` that has a subquery or `random()` does not guard a correlated subquery, since it would have to be worked out twice | Divide by `nullif(k, 0)` |
+| A key of `ROLLUP` or `CUBE` that is a subquery is a syntax error | Put it in one more pair of parentheses |
+| Seed 20439 of `postgres_names.py`, at 646a48f too: "No field named column1" | |
 
 ## Review
 A second engineer fixed the first row of the causes. A third reran the seeds, and fixed the other rows. A fourth put eight statements of those rows' kinds to PostgreSQL.

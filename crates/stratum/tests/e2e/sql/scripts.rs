@@ -184,3 +184,9 @@ scripts!(
 async fn known_issue_a_draw_within_two_correlated_subqueries_is_refused() {
     run("nested_draws").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "Divide by zero")]
+async fn known_issue_a_test_with_a_subquery_does_not_guard_another() {
+    run("unguarded_subquery").await;
+}
