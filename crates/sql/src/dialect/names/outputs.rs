@@ -69,6 +69,8 @@ struct Output {
     is_cast: bool,
     /// The text of a subquery.
     written: Option<String>,
+    /// If it has no alias, what the planner calls it after, as that was written.
+    called_after: Option<SelectItem>,
 }
 
 impl Output {
@@ -198,6 +200,12 @@ impl Resolver<'_> {
         let written = (is_subquery && alias.is_none()).then(|| expr.to_string());
         let (own_name, implied) = (column_name(&expr), implied_name(&expr));
         let is_cast = own_name.is_none() && is_column_or_its_cast(&expr);
+        let first = || {
+            innermost(&expr)
+                .cloned()
+                .unwrap_or_else(|| SelectItem::UnnamedExpr(expr.clone()))
+        };
+        let called_after = alias.is_none().then(first);
         self.resolve(&mut expr)?;
         let column = self.scope().column(&expr);
         let name = match (&alias, &own_name) {
@@ -220,6 +228,7 @@ impl Resolver<'_> {
             column,
             is_cast,
             written,
+            called_after,
         })
     }
 
@@ -343,10 +352,9 @@ fn position(key: &Expr, outputs: &[Output]) -> Option<usize> {
 /// The planner calls any other subquery after its expression. It then refuses two that are alike, and takes
 /// the subquery for a sort key with that expression. So those are called by their text.
 fn name_as_implied(outputs: &mut [Output], sorts_by_more: bool) {
-    let inner = Vec::from_iter(outputs.iter().map(|it| innermost(&it.expr).cloned()));
     for at in 0..outputs.len() {
         let output = &outputs[at];
-        let is_named = inner[at].as_ref().is_some_and(|it| match it {
+        let is_named = innermost(&output.expr).is_some_and(|it| match it {
             SelectItem::UnnamedExpr(expr) => column_name(expr).is_some(),
             _ => true,
         });
@@ -358,7 +366,9 @@ fn name_as_implied(outputs: &mut [Output], sorts_by_more: bool) {
         outputs[at].alias = if (output.is_cast || is_named) && !outputs.iter().any(has_name) {
             name.cloned()
         } else {
-            let is_repeated = inner.iter().filter(|it| **it == inner[at]).count() > 1;
+            let is_alike = |it: &&Output| it.called_after == output.called_after;
+            let is_repeated =
+                output.written.is_some() && outputs.iter().filter(is_alike).count() > 1;
             (output.written.clone()).filter(|_| is_named || is_repeated || sorts_by_more)
         };
     }
