@@ -27,7 +27,7 @@ The planner no longer sees `USING`, `NATURAL` or `*`. `sql::dialect::names` plan
 
 So the forms that the first fix refused are answered too: `*` over an outer join with `USING`, a `NATURAL` `RIGHT` or `FULL` join, and a bare key in any subquery.
 
-Two more wrong answers were found in the planner's source, and are fixed. A `NATURAL LEFT JOIN` without a common column was a cross join, and so did not pad. After `WITH RECURSIVE`, the `ORDER BY` and `LIMIT` of any union were ignored.
+Three more wrong answers were found on the way, and are fixed. A subquery without an alias showed the names of the tables within it, and so hid an outer table of such a name. A `NATURAL LEFT JOIN` without a common column was a cross join, and so did not pad. After `WITH RECURSIVE`, the `ORDER BY` and `LIMIT` of any union were ignored.
 
 ## Cost
 A subquery in `FROM` is planned once more, without its `WHERE`, for each `FROM` that it lies within. It is optimised and run once. This was not timed on a quiet machine.
@@ -44,7 +44,11 @@ These are now refused:
 
 Of 4,000 from seed 20000, PostgreSQL answers 3,513. Of those, 3,490 now agree and none is wrong. The other 23 are 400s, and 646a48f answered none of them rightly.
 
+Some 2,650 queries of DataFusion's own tests that 646a48f answers gave the same rows and names of columns as before.
+
 While the fix was written, 5,500 more showed repeated outputs being refused, which is mended, and one difference that is PostgreSQL's: it takes a constant key of `ROLLUP` for constant in `DISTINCT ON`, though that key can be NULL.
 
 ## Still open
-Nothing that we know of. The rewrite has not been reviewed.
+Nothing that the standard settles. A computed output without an alias has another name than in PostgreSQL, which calls it `max` or `?column?`. So that name does not find it from outside its query, and `NATURAL` does not join by `?column?`.
+
+The rewrite has not been reviewed.

@@ -172,15 +172,7 @@ impl Resolver<'_> {
             TableFactor::UNNEST { .. } => true,
             _ => false,
         };
-        // A key is spelled out with the name of its table.
-        if let TableFactor::Derived { alias: name, .. } | TableFactor::UNNEST { alias: name, .. } =
-            table
-            && name.is_none()
-            && merges
-        {
-            self.aliases_made += 1;
-            *name = Some(alias(&format!("unnamed_{}", self.aliases_made)));
-        }
+        let outer = self.scopes.len();
         let is_join = matches!(table, TableFactor::NestedJoin { .. });
         if is_join {
             self.named_join(table, before, merges)?;
@@ -194,10 +186,22 @@ impl Resolver<'_> {
         if !is_join {
             self.resolve(table)?;
         }
-        let columns = self.columns_of(table, merges)?;
-        if is_lateral || is_join {
-            self.scopes.pop();
+        let mut columns = self.columns_of(table, merges)?;
+        // Without an alias, its columns keep the names of the tables within it, if they have any. But a
+        // key is spelled out with the name of its table, and `t.k` must still reach an outer `t`.
+        if let TableFactor::Derived { alias: name, .. } | TableFactor::UNNEST { alias: name, .. } =
+            table
+            && name.is_none()
+            && (merges
+                || self.scopes[..outer]
+                    .iter()
+                    .any(|it| it.shares_a_table(&columns)))
+        {
+            self.aliases_made += 1;
+            *name = Some(alias(&format!("unnamed_{}", self.aliases_made)));
+            columns = self.columns_of(table, merges)?;
         }
+        self.scopes.truncate(outer);
         Ok(columns)
     }
 

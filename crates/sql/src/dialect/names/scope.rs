@@ -84,6 +84,11 @@ impl Scope {
         self.inputs.iter().any(|it| it.name == name)
     }
 
+    pub fn shares_a_table(&self, other: &Self) -> bool {
+        let mut tables = self.fields.iter().filter_map(|it| it.0.as_ref()).dedup();
+        tables.any(|table| other.fields.iter().any(|it| it.0.as_ref() == Some(table)))
+    }
+
     /// It is an error if there are two.
     pub fn find(&self, name: &str) -> Result<Option<&Input>> {
         let all = self.inputs.iter().filter(|it| it.name == name);
