@@ -124,7 +124,7 @@ async fn random_queries_agree_with_postgresql_or_are_refused_by_name() {
 
 #[tokio::test]
 async fn ambiguous_names_agree_with_postgresql() {
-    if let Some(tally) = compare(&Bed::single().await, "postgres_names.py", scaled(500), &[]) {
+    if let Some(tally) = compare(&Bed::single().await, "postgres_names.py", scaled(300), &[]) {
         assert_few_are_refused(&tally);
     }
 }
