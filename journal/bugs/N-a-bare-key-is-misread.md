@@ -43,6 +43,7 @@ These are now refused:
 `postgres_names.py` makes statements in which tables, columns and outputs share a few names, with keys of four types. Of 600, commit 646a48f agreed with PostgreSQL on 204, answered one wrongly, and refused or failed on 326. PostgreSQL refused the rest.
 
 Of 4,000 from seed 20000, PostgreSQL answers 3,513. Of those, 3,490 now agree and none is wrong. The other 23 are 400s, and 646a48f answered none of them rightly.
+After two last mends, 3,000 from seed 50000 gave the same picture: of 2,694, none is wrong and 30 are such 400s.
 
 Some 2,650 queries of DataFusion's own tests that 646a48f answers gave the same rows and names of columns as before.
 

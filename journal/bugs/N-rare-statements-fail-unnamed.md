@@ -38,7 +38,7 @@ Each is a 400.
 |---|---|
 | A test of `CASE` that has a subquery or `random()` does not guard a correlated subquery, since it would have to be worked out twice | Divide by `nullif(k, 0)` |
 | A key of `ROLLUP` or `CUBE` that is a subquery is a syntax error | Put it in one more pair of parentheses |
-| Seed 20439 of `postgres_names.py`, at 646a48f too: "No field named column1" | |
+| A set operation whose first query has two outputs of one name, such as `a.x` and `d.x` (seed 20439 of `postgres_names.py`). About one in 1,000 of that script's statements fail with a "Schema error", and not all were traced | Give each output its own alias |
 
 ## Review
 A second engineer fixed the first row of the causes. A third reran the seeds, and fixed the other rows. A fourth put eight statements of those rows' kinds to PostgreSQL.
