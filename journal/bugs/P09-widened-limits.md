@@ -15,7 +15,7 @@ The guarantees were reworded to fit runs that had missed them. Each is held here
 | 4 | Acks resume within 6 s, with no allowance for an overloaded standby | Met: 4.0 to 5.2 s, simulated. The simulation does not starve the standby of processor |
 | 5 | A suspended leader is stale for 0.6 s | Met: it is never stale unsaid, whether its wall clock shows the suspension ([L08](L08-a-suspended-leader.md)) or [not](N-a-frozen-leader-confirms-an-old-snapshot.md) |
 | 6 | Two nodes can lead for 2.3 s | Met: a confirmation lasts 2.2 s at most. It was 3 s if the bucket was slow |
-| 7 | A node stays under `--memory` | Met since [M02](M02-ordinary-queries-exhaust-the-node.md), by [the smallest node](N-smallest-node-passes-its-memory.md) too. The run that reached 9.3 GB peaked at 4,053 MiB when [repeated at a smaller scale](../memory-runs.md) |
+| 7 | A node stays under `--memory` | Met since [M02](M02-ordinary-queries-exhaust-the-node.md), but for [the smallest node](N-smallest-node-passes-its-memory.md). The run that reached 9.3 GB peaked at 4,053 MiB when [repeated at a smaller scale](../memory-runs.md) |
 | 8 | A recovered log does not expire early | [Partly fixed](N-recovered-log-expires-early.md) |
 | 9 | A query's work ends at its deadline | Met: a node took 0.05 s of CPU after eight searches of long texts had run out of time |
 

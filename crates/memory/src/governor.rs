@@ -254,6 +254,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the process passed its limit")]
+    fn known_issue_a_query_within_its_allowance_takes_the_smallest_process_past_its_limit() {
+        let verdict = verdict(128, 133, 60);
+        assert!(verdict.is_err(), "the process passed its limit");
+    }
+
+    #[test]
     fn a_lone_query_that_an_idle_node_has_no_room_for_is_not_to_be_tried_again() {
         // An idle node of 512 MiB has 240 resident.
         assert_eq!(verdict(512, 425, 185), Err(TooLarge));

@@ -2,6 +2,7 @@
 
 mod access;
 mod allocator;
+mod code;
 mod direct;
 mod flags;
 mod key;

@@ -45,8 +45,7 @@ async fn the_smallest_node_answers_a_searchs_first_screen() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the node passed its --memory")]
-async fn known_issue_the_smallest_node_with_every_role_passes_its_memory() {
+async fn the_smallest_node_with_every_role_stays_within_its_memory() {
     let (dir, spec) = (
         tempfile::tempdir().unwrap(),
         node("all")
@@ -75,6 +74,7 @@ async fn known_issue_the_smallest_node_with_every_role_passes_its_memory() {
         futures::future::join_all([sql; 4].map(|sql| client.sql(sql))).await;
     }
     let peak_mib = cluster.nodes[0].usage().peak_rss_bytes >> 20;
+    println!("the node peaked at {peak_mib} MiB");
     assert!(
         peak_mib <= 128,
         "the node passed its --memory: {peak_mib} MiB"
