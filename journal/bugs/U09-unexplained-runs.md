@@ -1,6 +1,6 @@
 # U09: Results that the journal never explained
 
-- **State:** partly fixed
+- **State:** not reproduced
 - **Test:** `accidents::power_cut::what_was_acknowledged_had_been_synced`. The leads that were reproduced broke no promise of the server's, so they have none
 
 ## How it showed
@@ -39,7 +39,18 @@ Nothing in the server was changed.
 
 None.
 
+## Tried again on 646a48f
+
+Each ran once, on four cores of a machine with a load of 160 to 210.
+
+| lead | `stratum-lab check` with | result |
+|---|---|---|
+| slow refusals | `--scenario sickness --kinds silent-bucket --faults 10 --seed 71042` | passed. In ten silences of 27 s, no write waited over 2.8 s |
+| the left join, which had met a flood and a paused leader | `--seed 5043 --kinds overload,pause-leader --faults 12` | passed, with six of each. 2,130 answers were right. 1,437 queries failed, none with a status that the checker forbids |
+
+The searches over 3,000 services were not tried again: on so busy a machine their times would say nothing.
+
 ## Still open
 
 Three results of earlier builds have not come again, and so are not explained: rare refusals that took over 10 s in a silent bucket, a join that was refused for its memory, and searches of 50 s over 3,000 services.
-None lost a record or gave a wrong answer.
+None lost a record or gave a wrong answer. No test can show them, since no run of this code has.

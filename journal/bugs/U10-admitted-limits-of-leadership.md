@@ -28,8 +28,7 @@
    It does so anew for each query, so the answer is fresh even if some node leads after all, though beside a busy one a reading may fail, and the query is then refused. If the ledger and `commits/` differ by their last version, it answers from the earlier and says that it is stale.
    It may serve a version that a living leader has stored but not published. The simulation found that other nodes then called that snapshot unknown; they now give a retryable error.
 4. Fixed: a node that does not lead makes one small read every 1.5 s, if `/ready` has been asked in the last two minutes.
-5. Open. No fix exists while the ledger is SlateDB: both leaders' writes have one name, a PUT that is on its way cannot be recalled, and a bucket that ignores its condition applies it. A log whose objects
-   were named by their writer would avoid that, and has not been attempted. `simulation::two_leaders` holds that no acknowledged record is deleted.
+5. Open: see below.
 
 ## Cost
 
@@ -50,3 +49,12 @@ before its rename may put a rival's new file in place, which makes neither the l
 ## Still open
 
 If the bucket stops honouring conditional PUTs while a deposed leader's write is on its way, that write can overwrite its successor's: no acknowledged record is deleted, but the catalog may need `stratum recover`.
+
+It is an outage, and neither a loss nor a wrong answer: `simulation::two_leaders` holds that the next leader serves each acknowledged record once, or refuses to lead and keeps every file.
+
+**No node can prevent the overwrite while the ledger is SlateDB.**
+1. SlateDB names each object of its log, and each manifest, by the next number. A successor fences its predecessor by creating the very object which that one would write next. So the two PUTs have one name.
+2. The successor cannot wait for the other PUT. One that is delayed and one that was never sent look the same to it, since its sender may be dead, and nothing bounds the delay. It must go on in the second case, and so does in the first.
+3. The sender's checks, of the lease and of the conditions, all come before it sends. After that only the bucket can refuse the PUT, and by assumption it does not.
+
+So only a log whose objects are named by their writer would cure it, with a rule by which every reader picks the same writer. That is another ledger and another stored format, for a bucket that breaks its own contract at that moment. It has not been attempted.

@@ -1,7 +1,8 @@
 # U11: Many attribute keys, gzip bombs and an unfinished Flight body
 
 - **State:** partly fixed
-- **Test:** `api::tests::a_flight_call_whose_body_never_ends_is_refused`; `catalog::tests::the_leader_takes_in_only_so_many_ids_at_once` and `a_huge_commit_and_small_calls_do_not_keep_each_other_out`; for the keys, those of M01
+- **Test:** `api::tests::a_flight_call_whose_body_never_ends_is_refused`; `catalog::tests::the_leader_takes_in_only_so_many_ids_at_once` and `a_huge_commit_and_small_calls_do_not_keep_each_other_out`; for the keys, those of M01;
+  open: `catalog::tests::known_issue_one_tenants_ids_can_fill_the_leaders_room` and `known_issue_two_huge_commits_pass_the_leaders_bound_on_ids`
 
 ## How it showed
 2.25M different attribute keys took a node to 1,580 MiB of 1,024. Gzip bombs were never charged to a tenant's rate. An unfinished Flight body was still open after 70 s, where 30 are promised.
@@ -22,13 +23,14 @@ In nine exports, the keys took a node of 1 GiB to 537 MiB while it stored them, 
 A leader that is that far behind is sent the same ids again.
 
 ## Still open
-The leader's growth after floods was seen once, and has not been seen again. So the unbounded ids, which were found by reading, may not have been its cause. These were the attempts, on a machine with a load of 250 to 400, which took fewer records than an idle one would:
+The leader's growth after floods was seen once, and has not been seen again. So the unbounded ids, which were found by reading, may not have been its cause. What does not come again has no test. These were the attempts, on a machine with a load of 180 to 540, which took fewer records than an idle one would:
 
 | build | load | the leader's peak, of 1,536 MiB | afterwards |
 |---|---|--:|---|
 | e3ae1b8 | five floods in a row | 908 | level |
 | 62a37f9 | the same | 989 | level |
 | with the bound | the run that first showed it, ended after 760 s of its 900, by when it had had four floods among its faults | 1,019 | fell |
+| 646a48f | that run to its end, with four floods, on four busy cores | 1,087 | fell to 388 |
 
 Leave a node's container room above `--memory`.
 

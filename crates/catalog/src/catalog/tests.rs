@@ -731,6 +731,40 @@ async fn the_leader_takes_in_only_so_many_ids_at_once() {
     assert!(versions.chunk_by(Version::eq).all(is_small), "{versions:?}");
 }
 
+/// A call does not say whose its ids are, so the room for them is not shared out.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another tenant was kept out")]
+async fn known_issue_one_tenants_ids_can_fill_the_leaders_room() {
+    let (bucket, catalog) = over_a_faulty_bucket(128 << 20).await;
+    let second = Duration::from_secs(1);
+    bucket.fail_under(Some(("commits/", Fault::Delay(second * 3 / 2))));
+    let records = |at| records(i64::MAX - at, 650_000);
+    let own = (0..2).map(|at| catalog.commit(entry(&catalog, 0), records(at)));
+    let other = async {
+        tokio::time::sleep(second / 10).await;
+        let known = catalog.hold(catalog.new_holder(), records(2), second);
+        known.await.expect("another tenant was kept out");
+    };
+    tokio::join!(join_all(own), other);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the leader held both")]
+async fn known_issue_two_huge_commits_pass_the_leaders_bound_on_ids() {
+    let (bucket, catalog) = over_a_faulty_bucket(128 << 20).await;
+    let second = Duration::from_secs(1);
+    bucket.fail_under(Some(("commits/", Fault::Delay(second))));
+    // Twenty megabytes each, of 32 MiB. They come while the catalog is being written.
+    let huge = async |at| {
+        tokio::time::sleep(second / 10).await;
+        let ids = records(i64::MAX - at, 1_300_000);
+        catalog.commit(entry(&catalog, 0), ids).await.unwrap()
+    };
+    let small = catalog.set_retention(Duration::from_hours(48));
+    let (_, one, other) = tokio::join!(small, huge(0), huge(1));
+    assert_ne!(one, other, "the leader held both");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_commit_that_is_withdrawn_too_late_is_told_that_it_was_applied() {
     let (bucket, catalog) = over_a_faulty_bucket(1 << 20).await;
