@@ -35,7 +35,7 @@ A second engineer found that while the bucket was slow, the leader looked beside
 The story of copies had gained a node, and so other runs for its seeds. It now runs both ways.
 
 A third engineer saw both tests of a repointed ingester fail with the look taken out, and found no test made less strict. Looks for uploads that fail or hang hold up only the commits that need them, and move no lead.
-`a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` is unchanged, and passes, but [by the luck of its 20 seeds](N-refused-commits-on-a-very-slow-bucket.md).
+`a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` was unchanged, and passed, but [by the luck of its 20 seeds](N-refused-commits-on-a-very-slow-bucket.md).
 The look for the previous commit is that engineer's.
 
 A fourth engineer saw its test fail without it, and tried to make it depose an honest leader. A leader looks only for an object that it has written or listed itself, and removes that only after the next commit.

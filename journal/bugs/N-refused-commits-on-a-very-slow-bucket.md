@@ -1,7 +1,7 @@
 # N: On a very slow bucket, repeated batches hold up a new file for over 12 s
 
-- **State:** open
-- **Test:** `simulation::sickness::known_issue_refused_commits_hold_up_a_new_file_on_a_very_slow_bucket`
+- **State:** fixed
+- **Test:** `simulation::sickness::refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket`
 
 ## How it showed
 `a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` gives every request to the bucket a round trip of 0.9 to 1.3 s. An ingester then flushes one batch after another, and must add a file within 12 s.
@@ -9,7 +9,7 @@ The test passes its 20 seeds. Run with 1,000, it failed at 12, the first of whic
 
 ## Cause
 In none of the 12 did the leadership lapse or move, or the ingester take the bucket for silent. The time went on serial round trips.
-Each of them began with two to four commits that were refused, since the batch repeated ids that were stored. Such a flush takes two round trips: its upload, and the write of the ledger that makes the refusal final.
+Each of them began with two to four commits that were refused, since the batch repeated ids that were stored. Such a flush took two round trips: its upload, and the write of the ledger that made the refusal final.
 A flush that adds a file takes three: the upload, the [leader's look for it](N-endpoint-pointed-at-a-copy.md), and the write. In 62a37f9 it took two. The look for the previous commit and the read of the lease run beside the write, and add none.
 A read of the ledger that misses its cache adds one, and so may a write that is already under way.
 
@@ -24,8 +24,20 @@ Two simulated requests in five are drawn as retries, so nothing bounds the numbe
 
 Each change gives the seeds other runs, so these counts hardly differ. Neither was kept. The first costs a HEAD for each repeat. The second is unsafe too: after a takeover, a late attempt of a commit that was refused could be applied, if its ids had expired or been lost.
 
-## Still open
-While round trips take over a second, a flush that adds a file takes over 3 s, and each that is refused before it over 2 s. Nothing is lost or doubled.
+## Fix
+A refusal is written only so that a delayed attempt cannot succeed after its sender has moved on. A sender that hears the answer to its *first* attempt has no other on its way.
+So an operation now says whether it is the first, and the leader refuses a first attempt that repeats a stored id without any write (`catalog/src/leader/intake.rs`). If that answer is lost, the next attempt is decided and written as before.
+The second try above told the refusal early but still wrote it, so the sender's next commit waited for that write.
 
-The first test is unchanged. Any change to the catalog's requests gives its seeds other runs, and at 1.2% each, one of the 20 then fails about one time in five.
-The known issue's test therefore spells out the flushes of seed 190, and does not depend on a seed.
+| 1,000 seeds of the first test | over 12 s | median of a seed's longest wait | longest |
+|---|--:|--:|--:|
+| before | 18 | 7.1 s | 15.9 s |
+| after | 1 | 5.7 s | 12.1 s |
+
+That test is unchanged, and can still fail for a rare seed. Its ingester uploads half of its batches without asking about their ids, and nothing bounds how many in a row have nothing new. A real one always asks first.
+
+The new runs also showed that an idle leader made 59 or 60 requests in half a minute, by the phase of its renewals, where `five_hundred_idle_ingesters_ask_the_bucket_nothing` allows 59.
+Its first sweep no longer reads the list of unknown objects if it finds neither such an object nor a marker of one.
+
+## Cost
+Operations have one more field, in calls and in `commits/`. Earlier releases skip it, and their repeats are refused with a write.

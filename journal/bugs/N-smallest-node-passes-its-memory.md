@@ -27,7 +27,7 @@ With 50 MB of 2 kB lines whose words are drawn evenly from 20,000, such a node s
    They stay in the kernel's cache, and those in use are mapped again. A container could always reclaim them, so this changes what the node itself, `ps` and a killer that goes by resident size see.
 2. **SQL's workers could always have 64 MiB,** whatever the node held, so the two together had 156 MiB of anonymous memory, which nothing can reclaim. Now only the node's code is left out of that sum, and the least is 32 MiB.
 
-With both, one run peaked at 102 MiB while it merged and at 119 under those counts, and node and workers had at most 112 of anonymous memory. The test peaked at PEAKS.
+With both, one run peaked at 102 MiB while it merged and at 119 under those counts, and node and workers had at most 112 of anonymous memory. The test peaked at 102 to 116 in 13 runs.
 
 It costs a small node that is nearly full the faults that map its code again, up to forty times a second. They were not timed. SQL spills or is refused sooner on a node that has under 64 MiB to spare.
 

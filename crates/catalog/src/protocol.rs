@@ -1,4 +1,5 @@
-//! What a node asks of the leader, and what it hears back. Every request may safely be sent twice.
+//! What a node asks of the leader, and what it hears back. Every request may safely be sent twice,
+//! so long as an [`Operation`] then says that it is not the first attempt.
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
@@ -222,8 +223,10 @@ message!(Heartbeat {
 pub struct Operation {
     pub id: OperationId,
     pub change: Change,
+    /// Its sender makes no other attempt unless it has given this one up.
+    pub is_first_attempt: bool,
 }
-message!(Operation { 1 id, 2 change });
+message!(Operation { 1 id, 2 change, 3 is_first_attempt });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct OperationId {

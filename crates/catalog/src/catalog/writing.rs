@@ -214,14 +214,17 @@ impl Catalog {
     async fn apply_or(
         &self,
         id: OperationId,
-        change: Change,
+        mut change: Change,
         replacement: impl Fn() -> Option<Change>,
     ) -> Result<Outcome> {
         let host = &self.link.around.host;
-        let request_for = |change| Request::Apply(Arc::new(Operation { id, change }));
-        let (mut request, began) = (request_for(change), host.now());
-        let mut is_first_attempt = true;
+        let (mut is_first_attempt, began) = (true, host.now());
         loop {
+            let request = Request::Apply(Arc::new(Operation {
+                id,
+                change: change.clone(),
+                is_first_attempt,
+            }));
             match self.link.call(&request, ATTEMPT_TIMEOUT).await {
                 Ok(Reply::Outcome(Outcome::Forgotten)) if is_first_attempt => {
                     return Ok(Outcome::BelowFloor);
@@ -238,7 +241,7 @@ impl Catalog {
                 }
                 Err(_) => self.link.pause().await,
             }
-            request = replacement().map_or(request, request_for);
+            change = replacement().unwrap_or(change);
             is_first_attempt = false;
         }
     }

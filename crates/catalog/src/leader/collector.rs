@@ -60,7 +60,8 @@ pub struct Garbage {
 }
 
 impl Garbage {
-    /// The refusal must be durable.
+    /// It only spares them the grace period. One that a later attempt adds after all is kept, like
+    /// any that the catalog lists.
     pub fn add_refused(&self, objects: Vec<ObjectName>) {
         let mut refused = self.refused.lock();
         let room = REFUSED_OBJECTS_MAX.saturating_sub(refused.len());
@@ -141,6 +142,10 @@ impl Collector {
         let bucket = &*self.around.bucket;
         let markers: Markers = unlisted.iter().cloned().collect();
         let old_markers = Markers::list(bucket).await?;
+        if unlisted.is_empty() && old_markers.is_empty() {
+            // A file's marker outlasts its place in the stored list, so that need not be read.
+            self.unknown.get_or_insert_default();
+        }
         // A full store refuses them, and deleting what is unknown may make room.
         let marked = markers.write(bucket, &old_markers, &state).await;
         if !removed.is_empty() {

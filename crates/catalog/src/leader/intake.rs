@@ -1,5 +1,10 @@
 //! Readies an operation for the sequencer: looks for an earlier outcome and for its ids, alongside
 //! all the others.
+//!
+//! A refusal is written to the ledger so that no delayed attempt can succeed after its sender has
+//! moved on. A sender that hears the answer to its first attempt has no other on its way. So if that
+//! repeats a stored id it is refused here, and costs no write. If the answer is lost, the next attempt
+//! is decided as though it were the only one.
 
 use std::sync::Arc;
 
@@ -7,6 +12,7 @@ use stratum_dedup::{Lookup, NextPack};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::{
+    collector::Garbage,
     ids::StoredIds,
     operation_locks::{OperationLock, OperationLocks},
     rows,
@@ -53,19 +59,25 @@ impl Prepared {
 pub struct Intake {
     ledger: Arc<dyn Ledger>,
     ids: Arc<StoredIds>,
+    garbage: Arc<Garbage>,
     locks: OperationLocks,
     room: Arc<Semaphore>,
     queue: mpsc::Sender<Prepared>,
 }
 
 impl Intake {
-    pub fn new(ledger: Arc<dyn Ledger>, ids: Arc<StoredIds>) -> (Self, mpsc::Receiver<Prepared>) {
+    pub fn new(
+        ledger: Arc<dyn Ledger>,
+        ids: Arc<StoredIds>,
+        garbage: Arc<Garbage>,
+    ) -> (Self, mpsc::Receiver<Prepared>) {
         let (queue, prepared) = mpsc::channel(OPERATIONS_IN_FLIGHT_MAX);
         let room = Arc::new(Semaphore::new(OPERATIONS_IN_FLIGHT_MAX));
         (
             Self {
                 ledger,
                 ids,
+                garbage,
                 locks: OperationLocks::default(),
                 room,
                 queue,
@@ -112,6 +124,14 @@ impl Intake {
         };
         // A look-up never loses an id that it has found, so the sequencer is sure to refuse this.
         let is_repeat = prepared.has_stored_id(&NextPack::default());
+        if let Change::Commit { entry, .. } = &prepared.operation.change
+            && is_repeat
+            && prepared.operation.is_first_attempt
+        {
+            let upload = entry.iter().map(|it| it.object.clone());
+            self.garbage.add_refused(upload.collect());
+            return Ok(Reply::Outcome(Outcome::AlreadyStored));
+        }
         if !is_repeat && let Some(reply) = objection.await {
             return Ok(reply);
         }

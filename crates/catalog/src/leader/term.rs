@@ -127,7 +127,7 @@ pub async fn lead(
         let again = again.into_iter().map(Prepared::again);
         sequencer.step(again.collect()).await?;
 
-        let (intake, queue) = Intake::new(ledger.clone(), ids.clone());
+        let (intake, queue) = Intake::new(ledger.clone(), ids.clone(), garbage.clone());
         announce(Arc::new(Leader::new(
             around.clone(),
             leadership.clone(),

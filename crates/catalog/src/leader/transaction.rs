@@ -62,7 +62,7 @@ impl Transaction {
     /// The caller has found no earlier outcome, and has kept all others from writing one since.
     /// `has_stored_id` covers the operations that this transaction has applied.
     ///
-    /// Refusals are kept like successes. Otherwise a delayed copy of a refused operation could
+    /// These refusals are kept like successes. Otherwise a delayed copy of a refused operation could
     /// succeed after its sender had moved on.
     pub fn decide(&mut self, operation: &Operation, has_stored_id: bool) -> Outcome {
         if !self.is_committable(operation.id.began) {

@@ -221,11 +221,9 @@ fn a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one() {
     });
 }
 
-/// The flushes that took longest in the test above, at its seed 190, spelled out so that they do not
-/// depend on the dice. Each refusal waits for a write of the ledger.
+/// Flushes that the test above draws only now and then.
 #[test]
-#[should_panic(expected = "no file was added in 12 s")]
-fn known_issue_refused_commits_hold_up_a_new_file_on_a_very_slow_bucket() {
+fn refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket() {
     check(1, |cluster| async move {
         // The oracle knows only the ids of its own senders.
         cluster.universe.garbling.get_or_init(|| 0.0);
