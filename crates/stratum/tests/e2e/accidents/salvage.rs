@@ -781,3 +781,24 @@ async fn known_issue_an_upload_whose_retry_has_other_rows_is_doubled_without_che
     let [logs, _] = kept_of_the_data_files(&bed).await;
     assert!(logs != 2, "a log is kept twice");
 }
+
+/// All but `data/` is put back from a backup that lacks one commit. Its file gets the name that it would
+/// have had if the node had not been stopped for the backup.
+#[tokio::test]
+#[should_panic(expected = "is served without its last commit")]
+async fn known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    store_batch(&bed, 0).await;
+    stop(&mut bed).await;
+    let mut store = copy_of(&bed, "").await;
+    let first = copy_of(&bed, "data/").await.pop_first().unwrap().0;
+    bed.cluster.start_stopped().await.unwrap();
+    store_batch(&bed, 1).await;
+    let mut newer = without(&copy_of(&bed, "data/").await, &[&first]);
+    store.insert(renamed(&first), newer.pop_first().unwrap().1);
+    let census = census(holding(&store).await).await;
+    assert!(
+        census == census_of(20),
+        "the store is served without its last commit"
+    );
+}
