@@ -23,7 +23,7 @@ take writes at once.
 | option | why not |
 |---|---|
 | refuse a reading that is far from the last one | a store that was off never starts |
-| let the nodes' wall clocks vote | on a folder they are the bucket's clock, and one NTP server moves them all |
+| let the nodes' wall clocks vote | on a folder they are the bucket's clock, and one NTP server moves them all. The leader's was later given a veto [on dropping](bugs/N-a-clock-that-is-wrong-for-two-graces.md), and a vote [that drops nothing](bugs/N-too-old-while-the-clock-is-behind.md) |
 | let expiry gain a bounded amount on each reading or takeover | a crash loop ratchets it up, and records within the bound are still dropped |
 | take the least reading of the last grace period | one reading in the past stops expiry, and a shorter retention, for a day |
 | **keep two times, and let each decision take the one that keeps more** | chosen |

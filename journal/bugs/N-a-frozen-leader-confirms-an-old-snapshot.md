@@ -1,7 +1,7 @@
 # N: A leader that was frozen with all its clocks confirms an old snapshot
 
 - **State:** partly fixed
-- **Test:** `simulation::suspension::a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot`, `a_leader_that_was_frozen_with_all_its_clocks_deletes_nothing`, `a_leader_has_the_time_with_its_first_snapshot_after_waking`, `queries_that_come_together_share_reads_of_the_lease`, `a_frozen_leader_that_reaches_the_bucket_keeps_the_stale_limit`, `a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit`, `a_frozen_follower_that_had_long_been_in_touch_keeps_the_stale_limit`, `an_earlier_freeze_costs_no_stale_answer_after_a_short_one` and `an_earlier_jump_of_the_buckets_clock_costs_no_stale_answer`; open: `known_issue_a_frozen_node_that_wakes_without_the_bucket_passes_the_stale_limit`, `known_issue_a_follower_whose_server_is_far_ahead_gives_no_stale_answer` and `known_issue_a_follower_whose_server_is_a_little_ahead_waits_for_the_time`
+- **Test:** `simulation::suspension::a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot`, `a_leader_that_was_frozen_with_all_its_clocks_deletes_nothing`, `a_leader_has_the_time_with_its_first_snapshot_after_waking`, `queries_that_come_together_share_reads_of_the_lease`, `a_frozen_leader_that_reaches_the_bucket_keeps_the_stale_limit`, `a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit`, `a_frozen_follower_that_had_long_been_in_touch_keeps_the_stale_limit`, `an_earlier_freeze_costs_no_stale_answer_after_a_short_one`, `an_earlier_jump_of_the_buckets_clock_costs_no_stale_answer`, `a_frozen_node_that_wakes_without_the_bucket_keeps_the_stale_limit`, `a_node_that_was_frozen_while_its_calls_were_failing_keeps_the_stale_limit`, `a_follower_whose_server_is_far_ahead_answers_stale`, `a_follower_whose_server_is_a_little_ahead_keeps_its_time` and `a_frozen_follower_whose_server_is_far_ahead_keeps_the_stale_limit`; open: `known_issue_a_frozen_node_that_wakes_cut_off_from_everything_passes_the_stale_limit`
 
 ## How it showed
 
@@ -21,8 +21,10 @@ Such a machine cannot tell by itself that anything has happened, so it must ask.
 
 The `Date` of that reply shows the freeze (`catalog/src/freezes.rs`), and the leader then reads the bucket's clock as after a suspension. While the bucket refuses the write that this takes, the dates stand in for it.
 
-A stale answer must be within `--stale-limit`, which such a machine cannot tell either. So for the first half second after its calls to the leader fail, a node reads the lease for its date before it gives one.
-A follower compares that with the date in the last heartbeat that confirmed its replica.
+A stale answer must be within `--stale-limit`, which such a machine cannot tell either. So a node reads the lease for its date before it gives one (`catalog/src/node/dates.rs`).
+A follower compares that with the date in the last heartbeat that confirmed its replica. If the bucket has not replied in 40 ms, the node also asks three peers for the date, and any of them can show that the replica is too old.
+
+The bucket's servers may have different clocks. So under each new leader, and every 45 s, a follower that holds the files looks at its own server's date. If that is ahead, it has the leader read its own afterwards, and allows for the difference.
 
 A machine can still be frozen between that read and the DELETE. That is the same as a DELETE that is slow on its way, which no bucket fences. What it deletes was garbage when the lease was read, and only a recovery in between could make it live.
 SlateDB's own collector still goes by the clocks, since a recovered catalog has another path.
@@ -31,9 +33,10 @@ SlateDB's own collector still goes by the clocks, since a recovered catalog has 
 
 On S3, one more round trip to the leader and one GET before each query that does not name its snapshot. Queries share those reads: at most about 80 a second, or $85 a month (computed). A folder needs none.
 
-The protocol has a new request, and the heartbeat two new fields. Under a leader of an earlier release a node takes the heartbeat's word, as before.
+The protocol has two new requests, and the heartbeat two new fields. Under a leader of an earlier release a node takes the heartbeat's word, as before.
 
-In the first half second of an outage each query makes one more GET, and waits for it. So does a query whose leader takes over 0.6 s to answer.
+A stale answer waits for a GET: up to half a second, or 0.1 s once one has gone unanswered. So does a query whose leader takes over 0.6 s to answer. Queries share those, at most 40 a second on a node.
+Each follower that holds the files makes one GET every 45 s.
 
 ## Review
 
@@ -49,13 +52,16 @@ Such a node also [stamped its first logs early](N-a-frozen-node-stamps-logs-earl
 A third engineer tried the date in the heartbeat, by reading and in the simulation. A node added up every freeze that it had ever noticed, so after one of 70 s, a later one of 10 s cost it a stale answer that was due.
 It now counts only those since its replica was confirmed (`catalog/src/gaps.rs`), and the test fails without that.
 
-That engineer suspected that a follower whose bucket server is ahead of the leader's would refuse stale answers. A fourth showed it in the simulation, with leads of 70 s and 10 s. A lead of 2 s did no harm.
+That engineer suspected that a follower whose bucket server is ahead of the leader's would refuse stale answers. A fourth showed it in the simulation, with leads of 70 s and 10 s. A lead of 2 s did no harm. Followers now measure that lead.
+At first they read the lease again for it under each new leader. With that `five_hundred_idle_ingesters_ask_the_bucket_nothing` failed, though by the code that read only moved its random choices. The date of the read that found the leader now serves.
+A wait of only 0.1 s in every outage was too short for a healthy bucket, and `a_node_that_was_frozen_while_its_calls_were_failing_keeps_the_stale_limit` failed with it.
 
 ## Still open
 
-If the bucket does not answer it within that half second, or its calls were already failing when it was frozen, a node can give an answer that is marked stale but is older than `--stale-limit`.
-Without any reply it cannot tell that from a short outage, in which a stale answer is promised.
+A node that wakes from such a freeze, and has no reply in time from the bucket or from a peer that was running, can give an answer that is marked stale but is older than `--stale-limit`.
 
-A follower compares the dates of its own replies with the leader's. If it reaches a server of the bucket whose clock is more than about 3 s ahead of the one that the leader reaches, it takes the difference for a freeze once the leader stops answering.
-It then waits for a leader to tell it the time, which SQL and searches ask for, and so gives them no stale answer. Past `--stale-limit` it refuses the snapshot too. By the code, a real freeze of that length has the same effect.
-No answer is wrong. Keep the clocks of the bucket's servers in step. No fix has been tried: to tell the two apart, a follower would need a recent date from its own server.
+No fix is possible that keeps stale answers. Take two runs: in one a node is cut off from everything and then gets a query, and in the other it is also frozen for an hour just before the query.
+Its memory, its clocks and the messages that it receives are the same in both, so it does the same. A stale answer is promised in the first, and is too old in the second.
+Have the hypervisor set the guest's clock when it resumes it: the node then sees a suspension.
+
+By the code, dates are only as good as the servers' clocks. One that jumps ahead after it was last measured reads as a freeze, and costs stale answers in that outage. One that is behind the leader's hides as much of a freeze.

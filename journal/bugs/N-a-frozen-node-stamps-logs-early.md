@@ -1,7 +1,7 @@
 # N: A node that was frozen with all its clocks stamps its first logs early
 
 - **State:** fixed
-- **Test:** `ingest::tests::what_was_decoded_by_a_frozen_clock_is_refused_and_spares_the_rest_of_its_batch` and `no_request_is_rejected_as_too_new_by_a_time_that_cannot_be_confirmed`; `simulation::suspension::a_stamp_is_found_to_lag_if_its_node_or_the_leader_was_frozen_with_all_its_clocks`, `a_frozen_leader_confirms_the_true_time_though_its_renewal_is_due` and `a_right_stamp_is_not_found_to_lag`
+- **Test:** `ingest::tests::what_was_decoded_by_a_frozen_clock_is_refused_and_spares_the_rest_of_its_batch` and `no_record_is_rejected_by_a_time_or_a_retention_that_cannot_be_confirmed`; `simulation::suspension::a_stamp_is_found_to_lag_if_its_node_or_the_leader_was_frozen_with_all_its_clocks`, `a_frozen_leader_confirms_the_true_time_though_its_renewal_is_due` and `a_right_stamp_is_not_found_to_lag`
 
 ## How it showed
 
@@ -23,7 +23,7 @@ and 4 were decoded after the node had heard the time. Each was stored once, stam
 
 ## Cost
 
-A flush with such a request makes one more call to the leader, and shares one GET of the lease. The upload waits for both, so every ack of that flush is up to a round trip to the bucket later. A request whose records are all too new waits for them too.
+A flush with such a request makes one more call to the leader, and shares one GET of the lease. The upload waits for both, so every ack of that flush is up to a round trip to the bucket later. A request with a record that is too new waits for them [before it joins a batch](N-rejected-by-an-old-retention.md).
 Other flushes pay nothing. When the bucket's clock jumps ahead, such requests that are under way are refused once, and so may those be that meet a pause of their node of over 5 s.
 
 A stamp can still be about 5 s early, which is as far as clocks are taken to agree. A folder has no clock but the machine's, so there nothing shows a freeze. Nor does a leader of an earlier release that was frozen itself.

@@ -107,8 +107,9 @@ pub struct Retention {
 
 pub async fn retention(State(node): State<Node>, _: Caller) -> Result<Json<Retention>, Failure> {
     node.check_ready()?;
+    let retention = node.catalog()?.confirmed_retention().await?;
     Ok(Json(Retention {
-        retention: humantime::format_duration(node.catalog()?.settings().retention).to_string(),
+        retention: humantime::format_duration(retention).to_string(),
     }))
 }
 

@@ -72,6 +72,8 @@ pub enum Request {
     },
     /// Asks for a heartbeat, once the leader has read its lease again.
     Confirm,
+    /// Asks any node for the bucket's time: see `node::dates`.
+    Date,
 }
 oneof!(Request {
     1 Apply(operation),
@@ -88,6 +90,7 @@ oneof!(Request {
     12 TimeBucket { 1 is_large },
     30 ReadBack { 1 nonce },
     50 Confirm,
+    70 Date,
 });
 
 #[derive(Clone, Debug)]
@@ -122,6 +125,7 @@ pub enum Reply {
     Object(Option<Bytes>),
     /// The store has been restored or recovered since the caller last heard of it.
     AnotherHistory,
+    Date(Nanos),
 }
 oneof!(Reply {
     1 Outcome(outcome),
@@ -138,6 +142,7 @@ oneof!(Reply {
     30 Elsewhere(token),
     31 Object(content),
     32 AnotherHistory,
+    70 Date(date),
 });
 
 /// A member of the cluster.
@@ -165,10 +170,12 @@ pub(crate) fn least_merge_memory(nodes: &[Node]) -> Option<u64> {
 pub struct Heartbeat {
     pub version: Version,
     pub uptime: Duration,
-    /// These four are explained in `state::cluster_clock`.
+    /// These six are explained in `state::cluster_clock`.
     pub now: Nanos,
     pub earliest: Nanos,
     pub corroborated: Nanos,
+    pub outvoting: Option<Nanos>,
+    pub disputing: Option<Nanos>,
     pub clock_went_back: bool,
     pub retention: Duration,
     pub expired_before: Nanos,
@@ -217,6 +224,8 @@ message!(Heartbeat {
     32 is_merely_slow,
     50 term,
     51 date,
+    70 outvoting,
+    71 disputing,
 });
 
 #[derive(Clone, Debug)]

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::Either;
+use futures::future::{Either, ready};
 use stratum_catalog::Catalog;
 use stratum_dedup::IdentityBuilder;
 use stratum_model::{DAY, Signal, Tenant, nanos};
@@ -22,7 +22,7 @@ use crate::{
     linger::Linger,
     memory::Budget,
     pressure::Pressure,
-    time_check::TimeCheck,
+    time_check::RejectionCheck,
 };
 
 /// About 80,000 records, which take a tenth of a second to encode. More would lengthen the wait for
@@ -55,6 +55,7 @@ pub struct Ingester {
     cores: usize,
     decoding: Arc<CpuPool>,
     pub(crate) copies: Arc<Copies>,
+    pub(crate) rejection_check: Arc<RejectionCheck>,
     answer_time_max: Duration,
     pub(crate) batcher: Arc<Batcher>,
 }
@@ -84,6 +85,7 @@ impl Ingester {
             cores: config.cores,
             decoding,
             copies: Arc::default(),
+            rejection_check: Arc::default(),
             answer_time_max: ANSWER_TIME_MAX.saturating_add(config.flush_interval),
             batcher: Arc::new(batcher),
         }
@@ -114,7 +116,8 @@ impl Ingester {
     }
 
     /// Stores all the records that `decode` finds, or none. If the future is dropped they are stored
-    /// all the same, unless a retry could double some and their commit has not left yet.
+    /// all the same, unless their rejections have yet to be checked, or a retry could double some and
+    /// their commit has not left yet.
     pub async fn write(
         &self,
         memory: Reservation,
@@ -131,9 +134,12 @@ impl Ingester {
                     .decode(memory, &envelope, decode)
                     .instrument(span!("decode"))
                     .await?;
-                Ok::<_, WriteError>(match Ack::for_nothing_to_store(&request) {
-                    Some(ack) => Either::Left(ingester.ack_without_a_flush(request, ack)),
-                    None => Either::Right(ingester.submit(envelope.tenant, request).wait()),
+                Ok::<_, WriteError>(if RejectionCheck::is_needed(&request) {
+                    let tasks = ingester.batcher.tasks.clone();
+                    let answer = ingester.answer_once_checked(envelope.tenant, request);
+                    Either::Left(tasks.track_future(answer))
+                } else {
+                    Either::Right(ingester.answer(envelope.tenant, request))
                 })
             }
             .in_current_span(),
@@ -204,14 +210,26 @@ impl Ingester {
         Ok(request)
     }
 
-    async fn ack_without_a_flush(self, request: Request, ack: Ack) -> Result<Ack, WriteError> {
-        if let Some(time_check) = TimeCheck::begin(&self.batcher.flusher.catalog, [&request]) {
-            let (refusal, applies) = time_check.verdict().await;
-            if applies(&request) {
-                return Err(refusal);
-            }
+    pub(crate) async fn answer_once_checked(
+        self,
+        tenant: Tenant,
+        mut request: Request,
+    ) -> Result<Ack, WriteError> {
+        let catalog = &self.batcher.flusher.catalog;
+        self.rejection_check.pass(catalog, &mut request).await?;
+        self.answer(tenant, request).await
+    }
+
+    /// The request is submitted at once, whether or not its answer is awaited.
+    fn answer(
+        &self,
+        tenant: Tenant,
+        request: Request,
+    ) -> impl Future<Output = Result<Ack, WriteError>> + use<> {
+        match Ack::for_nothing_to_store(&request) {
+            Some(ack) => Either::Left(ready(Ok(ack))),
+            None => Either::Right(self.submit(tenant, request).wait()),
         }
-        Ok(ack)
     }
 
     fn submit(&self, tenant: Tenant, request: Request) -> PendingAnswer {

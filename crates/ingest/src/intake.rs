@@ -16,8 +16,8 @@ const PART_BYTES: usize = 4 << 20;
 /// Rows stay in memory while their file is sorted, built and uploaded. This covers that, and the
 /// allocator's slack.
 const FLUSH_FACTOR: usize = 2;
-const CLOCK_WENT_BACK: &str = "the bucket's clock has gone back, and a record is within the \
-    retention by that clock but has expired by the earlier one: set the clock right";
+const AGE_IS_IN_DOUBT: &str = "the bucket's clock has gone back or is ahead of the leader's, and a \
+    record is within the retention by one time but has expired by the other: set the clocks right";
 
 /// Where a decoder puts what it finds. It is used on a thread that may block.
 pub struct Intake {
@@ -25,6 +25,7 @@ pub struct Intake {
     clock: Clock,
     identity: IdentityBuilder,
     rejections: Rejections,
+    newest_too_old: Option<Nanos>,
     unstamped_logs: Nanos,
     builder: RowsBuilder,
     builder_has_resource: bool,
@@ -49,6 +50,8 @@ pub(crate) struct Request {
     /// The clock by which it was decoded, if that stamped a log or found a record too new. Either is
     /// wrong if the clock was behind.
     pub relies_on: Option<Clock>,
+    /// The latest time of a record that was found too old.
+    pub newest_too_old: Option<Nanos>,
     _memory: Reservation,
 }
 
@@ -64,6 +67,7 @@ impl Intake {
             clock,
             identity,
             rejections: Rejections::default(),
+            newest_too_old: None,
             unstamped_logs: 0,
             builder: RowsBuilder::new(signal),
             builder_has_resource: false,
@@ -147,6 +151,7 @@ impl Intake {
             rejections,
             mut memory,
             clock,
+            newest_too_old,
             unstamped_logs,
             ..
         } = self;
@@ -162,16 +167,21 @@ impl Intake {
             rejections,
             parts,
             relies_on: is_relied_on.then_some(clock),
+            newest_too_old,
             _memory: memory,
         })
     }
 
     /// Fails the whole request, for a retry, if the clock is too doubtful for a verdict.
-    fn judge(&self, time: Nanos) -> Result<Result<(), Rejection>, WriteError> {
+    fn judge(&mut self, time: Nanos) -> Result<Result<(), Rejection>, WriteError> {
         if (self.clock.oldest_retryable..self.clock.oldest_accepted).contains(&time) {
-            return Err(WriteError::unavailable(CLOCK_WENT_BACK));
+            return Err(WriteError::unavailable(AGE_IS_IN_DOUBT));
         }
-        Ok(judge(time, &self.clock))
+        let verdict = judge(time, &self.clock);
+        if verdict == Err(Rejection::TooOld) {
+            self.newest_too_old = self.newest_too_old.max(Some(time));
+        }
+        Ok(verdict)
     }
 
     fn push(

@@ -390,14 +390,64 @@ async fn what_was_decoded_by_a_frozen_clock_is_refused_and_spares_the_rest_of_it
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_request_is_rejected_as_too_new_by_a_time_that_cannot_be_confirmed() {
+async fn no_record_is_rejected_by_a_time_or_a_retention_that_cannot_be_confirmed() {
+    for offset in [-31 * DAY, 2 * DAY] {
+        let cluster = Cluster::new().await;
+        let ingester = cluster.ingester(Duration::ZERO);
+        cluster.catalog_bucket.fail_under(Some(("", Fault::Error)));
+        let answer = write(&ingester, "a", &[cluster.now + offset]).await;
+        assert!(matches!(answer, Err(WriteError::Unavailable(_))));
+    }
+}
+
+/// Whether it has nothing else to store, is new, is a copy of a stored request or is a retry of one.
+#[tokio::test]
+async fn what_was_rejected_by_an_old_retention_is_refused() {
     let cluster = Cluster::new().await;
+    let (old, now) = (cluster.catalog.clock().unwrap(), cluster.now);
+    let [first, second] = [(); 2].map(|()| cluster.ingester(Duration::ZERO));
+    let answer = async |ingester: &Ingester, times: &[Nanos]| {
+        let request = cluster.member_at(old, times).0.request;
+        let answer = (ingester.clone()).answer_once_checked(Tenant::default(), request);
+        answer.await.map(|ack| ack.rejections().total())
+    };
+    let stored = [now, now - 2, now - 4, now - 40 * DAY, now - 70 * DAY];
+    assert_eq!(answer(&first, &stored).await.unwrap(), 2);
+
+    let raised = Duration::from_hours(60 * 24);
+    cluster.catalog.set_retention(raised).await.unwrap();
+    for (ingester, times) in [
+        (&first, &[now - 41 * DAY][..]),
+        (&first, &[now + 2, now - 42 * DAY]),
+        (&first, &stored),
+        (&second, &stored),
+    ] {
+        let answer = answer(ingester, times).await;
+        assert!(matches!(answer, Err(WriteError::Unavailable(_))));
+    }
+    assert_eq!(cluster.stored().await.1, 3);
+    assert_eq!(answer(&first, &[now - 70 * DAY]).await.unwrap(), 1);
+    write(&first, "a", &stored).await.unwrap();
+    assert_eq!(cluster.stored().await.1, 4);
+}
+
+#[tokio::test]
+async fn only_requests_with_rejections_are_checked_and_they_share_calls() {
+    let cluster = Cluster::new().await;
+    let (clock, now) = (cluster.catalog.clock().unwrap(), cluster.now);
     let ingester = cluster.ingester(Duration::ZERO);
-    cluster.catalog_bucket.fail_under(Some(("", Fault::Error)));
-    let too_old = write(&ingester, "a", &[cluster.now - 31 * DAY]).await;
-    assert_eq!(too_old.unwrap().rejections().total(), 1);
-    let too_new = write(&ingester, "a", &[cluster.now + 2 * DAY]).await;
-    assert!(matches!(too_new, Err(WriteError::Unavailable(_))));
+    write(&ingester, "a", &[now]).await.unwrap();
+    assert_eq!(ingester.rejection_check.calls(), 0);
+
+    let answers = (1..=100).map(|nth| {
+        let (member, _) = cluster.member_at(clock, &[now + 2 * nth, now - 31 * DAY]);
+        (ingester.clone()).answer_once_checked(Tenant::default(), member.request)
+    });
+    for answer in join_all(Vec::from_iter(answers)).await {
+        assert_eq!(answer.unwrap().rejections().total(), 1);
+    }
+    assert_eq!(ingester.rejection_check.calls(), 2);
+    assert_eq!(cluster.stored().await.1, 101);
 }
 
 /// The node cannot tell this from a program that logs the line twice.

@@ -441,6 +441,7 @@ impl Engine {
         &self,
         tenant: &Tenant,
         sql: &str,
+        timeout: Duration,
         consume: impl FnOnce(Batches) -> F,
     ) -> Result<Answer<T>> {
         let work = |session: Arc<Session>| async move {
@@ -456,7 +457,7 @@ impl Engine {
         };
         let terms = Terms {
             options: QueryOptions {
-                timeout: Duration::MAX,
+                timeout,
                 ..Default::default()
             },
             never_stale: true,

@@ -17,7 +17,7 @@ use tokio::time::{error::Elapsed, timeout};
 use crate::{direct, flags::STORE_DEFAULT};
 
 /// Nodes hear of the change with their next heartbeat. Whoever goes on to load old records should
-/// find them accepted.
+/// find them accepted at the first attempt.
 const SPREAD_TIME: Duration = Duration::from_millis(1500);
 
 const ROUTE: &str = "/api/v1/retention";
@@ -168,7 +168,8 @@ impl Way {
             }
             Self::Store { url } => {
                 let store = Store::open(url)?;
-                direct::with_catalog(&store, async |catalog| Ok(catalog.settings().retention)).await
+                direct::with_catalog(&store, async |catalog| catalog.confirmed_retention().await)
+                    .await
             }
         }
     }

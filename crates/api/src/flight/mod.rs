@@ -1,8 +1,9 @@
 //! Arrow Flight SQL, for notebooks and BI tools, and for answers too large for JSON.
 //!
-//! Nothing is kept between calls: a ticket or a prepared statement's handle is the SQL itself. So
-//! each call may go to another node, and each is checked against its own caller.
+//! Nothing is kept between calls: a ticket or a prepared statement's handle is the SQL itself, with the
+//! time that it has used. So each call may go to another node, and each is checked against its own caller.
 
+pub(crate) mod handle;
 mod metadata;
 mod portable;
 mod session;

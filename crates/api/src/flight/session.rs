@@ -1,6 +1,6 @@
 //! Flight's calls, as Flight SQL uses them.
 //!
-//! A command serves as its own ticket, so `GetFlightInfo` and `DoGet` read the same message. The
+//! A ticket is a command, so `GetFlightInfo` and `DoGet` read the same messages. The
 //! library's `FlightSqlService` would split that into two methods for each kind of command.
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef, ipc::writer::IpcWriteOptions};
@@ -11,18 +11,20 @@ use arrow_flight::{
     flight_service_server::FlightService,
     sql::{
         ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult, Any, Command,
-        ProstMessageExt,
+        CommandPreparedStatementQuery, ProstMessageExt,
     },
 };
+use bytes::Bytes;
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use prost::Message;
-use stratum_model::Tenant;
+use stratum_model::{Nanos, Tenant};
+use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
 
-use super::{metadata, statement};
+use super::{handle::Handle, metadata, statement};
 use crate::Node;
 
 type FlightResult<T> = Result<Response<T>, Status>;
@@ -34,18 +36,18 @@ pub struct Session {
 }
 
 enum Wanted {
-    Rows { sql: String },
+    Rows(Handle),
     Metadata(RecordBatch),
 }
 
 impl Wanted {
-    fn decode(bytes: &[u8]) -> Result<Self, Status> {
+    fn decode(bytes: &[u8], now: Nanos) -> Result<Self, Status> {
         match Command::try_from(Any::decode(bytes).map_err(invalid)?).map_err(invalid)? {
-            Command::CommandStatementQuery(command) => Ok(Self::Rows { sql: command.query }),
-            Command::CommandPreparedStatementQuery(command) => Ok(Self::Rows {
-                sql: String::from_utf8(command.prepared_statement_handle.into())
-                    .map_err(invalid)?,
-            }),
+            Command::CommandStatementQuery(command) => Ok(Self::Rows(Handle::new(command.query))),
+            Command::CommandPreparedStatementQuery(command) => {
+                let text = str::from_utf8(&command.prepared_statement_handle).map_err(invalid)?;
+                Ok(Self::Rows(Handle::decode(text, now)))
+            }
             other => {
                 let unknown = unsupported(other.type_url());
                 Ok(Self::Metadata(metadata::answer(other).ok_or(unknown)??))
@@ -55,20 +57,28 @@ impl Wanted {
 }
 
 impl Session {
-    async fn schema(&self, wanted: Wanted) -> Result<SchemaRef, Status> {
-        match wanted {
-            Wanted::Rows { sql } => {
-                Ok(statement::describe(&self.node, self.tenant.clone(), sql).await?)
+    /// A node that does not know the time cannot run a statement either, and says why when it tries.
+    fn now(&self) -> Nanos {
+        let clock = self.node.catalog().ok().and_then(|it| it.clock().ok());
+        clock.map_or(0, |clock| clock.now)
+    }
+
+    /// With the handle for the next call, if it is that of a statement.
+    async fn schema(&self, command: &[u8]) -> Result<(SchemaRef, Option<String>), Status> {
+        match Wanted::decode(command, self.now())? {
+            Wanted::Rows(handle) => {
+                let (schema, handle) = self.describe(handle).await?;
+                Ok((schema, Some(handle)))
             }
-            Wanted::Metadata(batch) => Ok(batch.schema()),
+            Wanted::Metadata(batch) => Ok((batch.schema(), None)),
         }
     }
 
-    async fn encoded_schema(&self, wanted: Wanted) -> Result<SchemaResult, Status> {
-        let schema = self.schema(wanted).await?;
-        SchemaAsIpc::new(&schema, &IpcWriteOptions::default())
-            .try_into()
-            .map_err(invalid)
+    async fn describe(&self, mut handle: Handle) -> Result<(SchemaRef, String), Status> {
+        let began = Instant::now();
+        let schema = statement::describe(&self.node, self.tenant.clone(), &handle).await?;
+        handle.spent += began.elapsed();
+        Ok((schema, handle.encode(self.now())))
     }
 
     async fn prepare(&self, body: &[u8]) -> Result<arrow_flight::Result, Status> {
@@ -78,12 +88,10 @@ impl Session {
             .map_err(invalid)?;
         let ActionCreatePreparedStatementRequest { query, .. } =
             request.ok_or_else(|| invalid("it has no SQL"))?;
+        let (schema, handle) = self.describe(Handle::new(query)).await?;
         let prepared = ActionCreatePreparedStatementResult {
-            dataset_schema: self
-                .encoded_schema(Wanted::Rows { sql: query.clone() })
-                .await?
-                .schema,
-            prepared_statement_handle: query.into(),
+            dataset_schema: encode(&schema)?.schema,
+            prepared_statement_handle: handle.into(),
             ..Default::default()
         };
         Ok(arrow_flight::Result::new(prepared.as_any().encode_to_vec()))
@@ -105,8 +113,9 @@ impl FlightService for Session {
         request: Request<FlightDescriptor>,
     ) -> FlightResult<FlightInfo> {
         let descriptor = request.into_inner();
-        let schema = self.schema(Wanted::decode(&descriptor.cmd)?).await?;
-        let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(descriptor.cmd.clone()));
+        let (schema, handle) = self.schema(&descriptor.cmd).await?;
+        let ticket = handle.map_or(descriptor.cmd.clone(), |it| command(it.into()));
+        let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(ticket));
         let info = FlightInfo::new()
             .try_with_schema(&schema)
             .map_err(invalid)?;
@@ -117,18 +126,18 @@ impl FlightService for Session {
     }
 
     async fn get_schema(&self, request: Request<FlightDescriptor>) -> FlightResult<SchemaResult> {
-        Ok(self
-            .encoded_schema(Wanted::decode(&request.get_ref().cmd)?)
-            .await?
-            .into())
+        let (schema, _) = self.schema(&request.get_ref().cmd).await?;
+        Ok(encode(&schema)?.into())
     }
 
     async fn do_get(&self, request: Request<Ticket>) -> FlightResult<Self::DoGetStream> {
         Ok(Response::new(
-            match Wanted::decode(&request.get_ref().ticket)? {
-                Wanted::Rows { sql } => statement::run(self.node.clone(), self.tenant.clone(), sql)
-                    .err_into()
-                    .boxed(),
+            match Wanted::decode(&request.get_ref().ticket, self.now())? {
+                Wanted::Rows(handle) => {
+                    statement::run(self.node.clone(), self.tenant.clone(), handle)
+                        .err_into()
+                        .boxed()
+                }
                 Wanted::Metadata(batch) => FlightDataEncoderBuilder::new()
                     .build(stream::iter([Ok(batch)]))
                     .err_into()
@@ -180,10 +189,86 @@ impl FlightService for Session {
     }
 }
 
+fn command(prepared_statement_handle: Bytes) -> Bytes {
+    let command = CommandPreparedStatementQuery {
+        prepared_statement_handle,
+    };
+    command.as_any().encode_to_vec().into()
+}
+
+fn encode(schema: &SchemaRef) -> Result<SchemaResult, Status> {
+    SchemaAsIpc::new(schema, &IpcWriteOptions::default())
+        .try_into()
+        .map_err(invalid)
+}
+
 fn invalid(error: impl ToString) -> Status {
     Status::invalid_argument(error.to_string())
 }
 
 fn unsupported(what: &str) -> Status {
     Status::unimplemented(format!("Stratum's Flight SQL does not support {what}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{pin::pin, time::Duration};
+
+    use stratum_catalog::{Catalog, Config, Settings};
+    use stratum_store::Store;
+    use tokio::{runtime, time};
+
+    use super::*;
+    use crate::tests::node_that_queries_on;
+
+    /// The clock moves on by `delay` once the call has begun.
+    async fn held_up<T>(delay: Duration, call: impl Future<Output = T>) -> T {
+        let mut call = pin!(call);
+        if let std::task::Poll::Ready(done) = futures::poll!(&mut call) {
+            return done;
+        }
+        time::pause();
+        time::advance(delay).await;
+        time::resume();
+        call.await
+    }
+
+    /// Makes the calls that the ADBC driver does.
+    async fn execute(session: &Session, delay: Duration) -> Result<(), Status> {
+        let request = ActionCreatePreparedStatementRequest {
+            query: "SELECT 1;".to_owned(),
+            transaction_id: None,
+        };
+        let reply = held_up(delay, session.prepare(&request.as_any().encode_to_vec())).await?;
+        let prepared: Option<ActionCreatePreparedStatementResult> =
+            Any::decode(reply.body).unwrap().unpack().unwrap();
+        let descriptor =
+            FlightDescriptor::new_cmd(command(prepared.unwrap().prepared_statement_handle));
+        let info = held_up(delay, session.get_flight_info(Request::new(descriptor))).await?;
+        let ticket = info.into_inner().endpoint.remove(0).ticket.unwrap();
+        let rows = session.do_get(Request::new(ticket)).await?.into_inner();
+        held_up(delay, rows.try_collect::<Vec<_>>()).await.map(drop)
+    }
+
+    #[tokio::test]
+    async fn the_calls_for_one_statement_share_its_deadline() {
+        let (store, limit) = (Store::in_memory(), Duration::from_secs(20));
+        let config = Config {
+            new_store: Settings {
+                query_timeout_max: limit,
+                ..Settings::default()
+            },
+            ..Config::default()
+        };
+        let catalog = Catalog::start(store.clone(), config, Default::default()).await;
+        let catalog = catalog.unwrap();
+        catalog.ready().await;
+        let session = Session {
+            node: node_that_queries_on(runtime::Handle::current(), catalog, store),
+            tenant: Tenant::default(),
+        };
+        let late = execute(&session, limit * 2 / 5).await;
+        assert_eq!(late.unwrap_err().code(), tonic::Code::DeadlineExceeded);
+        execute(&session, Duration::ZERO).await.unwrap();
+    }
 }

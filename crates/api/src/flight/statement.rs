@@ -3,9 +3,12 @@
 //! Invariant: the stream ends without an error only after the engine has said that every row was
 //! sent.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use arrow::datatypes::SchemaRef;
@@ -15,22 +18,23 @@ use stratum_model::Tenant;
 use stratum_query::{Batches, FairPool, Owner, QueryError};
 use tokio::sync::mpsc;
 
-use super::portable;
+use super::{handle::Handle, portable};
 use crate::{Node, access::person::PERSON, failure::Failure};
 
 /// An answer up to this size cannot hold much, so any number may be under way.
 const SMALL_BYTES_MAX: usize = 1 << 20;
 
 /// Plans the query, but reads no rows.
-pub async fn describe(node: &Node, tenant: Tenant, sql: String) -> Result<SchemaRef, Failure> {
+pub async fn describe(node: &Node, tenant: Tenant, handle: &Handle) -> Result<SchemaRef, Failure> {
+    let (timeout, sql) = (time_left(node, handle)?, handle.sql.clone());
     node.query_within(
-        node.timeout_max()?,
+        timeout,
         || true,
         async move |queries| {
             let schema = |batches: Batches| ready(Ok(portable::schema(&batches.schema)));
             Ok(queries
                 .engine
-                .stream_sql(&tenant, &sql, schema)
+                .stream_sql(&tenant, &sql, timeout, schema)
                 .await?
                 .value)
         },
@@ -42,7 +46,7 @@ pub async fn describe(node: &Node, tenant: Tenant, sql: String) -> Result<Schema
 pub fn run(
     node: Node,
     tenant: Tenant,
-    sql: String,
+    handle: Handle,
 ) -> impl Stream<Item = Result<FlightData, Failure>> {
     // One message waits while the next is made.
     let (sender, mut receiver) = mpsc::channel(1);
@@ -55,10 +59,11 @@ pub fn run(
         let counted = sent.clone();
         // The first message is the schema, which another run would give again.
         let start_again = move || counted.load(Relaxed) <= 1;
-        node.query_within(node.timeout_max()?, start_again, async move |queries| {
+        let (timeout, sql) = (time_left(&node, &handle)?, handle.sql);
+        node.query_within(timeout, start_again, async move |queries| {
             Ok(queries
                 .engine
-                .stream_sql(&tenant, &sql, |batches| {
+                .stream_sql(&tenant, &sql, timeout, |batches| {
                     send(batches, sender, &sent, &queries.large_streams, owner)
                 })
                 .await?)
@@ -70,6 +75,11 @@ pub fn run(
         messages,
         stream::once(outcome).filter_map(|outcome| ready(outcome.err().map(Err))),
     )
+}
+
+fn time_left(node: &Node, handle: &Handle) -> Result<Duration, Failure> {
+    let left = node.timeout_max()?.checked_sub(handle.spent);
+    Ok(left.ok_or(QueryError::Deadline)?)
 }
 
 /// `sent` counts the messages, those of earlier runs included.
@@ -139,9 +149,9 @@ mod tests {
                 store,
             );
             tokio::time::pause();
-            let described = describe(&node, Tenant::default(), "SELECT 1".to_owned());
-            let streamed =
-                run(node.clone(), Tenant::default(), "SELECT 1".to_owned()).try_collect::<Vec<_>>();
+            let [planned, read] = [(); 2].map(|()| Handle::new("SELECT 1".to_owned()));
+            let described = describe(&node, Tenant::default(), &planned);
+            let streamed = run(node.clone(), Tenant::default(), read).try_collect::<Vec<_>>();
             let both = timeout(
                 2 * node.timeout_max().unwrap(),
                 futures::future::join(described, streamed),

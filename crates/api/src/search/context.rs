@@ -217,11 +217,13 @@ async fn handle<T: Route>(
             None if has_relative_start => queries.engine.rely_on_now(Some(now.end)),
             Some(_) | None => {}
         }
-        // Whoever has a trace's id should not need its time too.
-        let from = if search.trace_id().is_some() {
-            catalog.clock()?.oldest_accepted
+        // Whoever has a trace's id should not need its time too. This node may not have heard of the
+        // current retention, so a snapshot says how far back the rows go.
+        let (from, stale) = if search.trace_id().is_some() && request.from.is_none() {
+            let snapshot = (catalog.snapshot(request.snapshot).await).map_err(QueryError::from)?;
+            (snapshot.expired_before(), snapshot.is_stale())
         } else {
-            end - HOUR
+            (end - HOUR, false)
         };
         let mut times = read_range(
             &request.from,
@@ -262,7 +264,7 @@ async fn handle<T: Route>(
             watch,
             partial: false,
             has_partial_try: AtomicBool::new(false),
-            stale: false,
+            stale,
             stats: Stats::default(),
         };
         if !T::RESOLVES_ITSELF {

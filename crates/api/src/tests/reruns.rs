@@ -113,7 +113,8 @@ async fn every_kind_of_answer_is_whole_after_a_second_run() {
     }
 
     let stream = || {
-        let messages = flight::statement::run(node.clone(), Tenant::default(), sql.to_owned());
+        let handle = flight::handle::Handle::new(sql.to_owned());
+        let messages = flight::statement::run(node.clone(), Tenant::default(), handle);
         messages.try_collect::<Vec<_>>()
     };
     let undisturbed = stream().await.unwrap();

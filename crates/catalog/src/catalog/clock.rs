@@ -1,7 +1,7 @@
 //! What time it is, and which records that allows.
 //!
 //! The cluster may have two times and not know which is right: see `state::cluster_clock`. A record
-//! is turned away for good only if it is out of range by both.
+//! is turned away for good only if it is out of range by both, or the earlier one is outvoted.
 
 use stratum_model::{DAY, Nanos, SECOND, nanos};
 use tokio::time::Instant;
@@ -18,7 +18,7 @@ const LAG_MAX: Nanos = 5 * SECOND;
 pub struct Clock {
     /// The bucket's time, unless that has jumped back. On S3 it may be a second behind.
     pub now: Nanos,
-    /// The time by which records expire. It is within minutes of `now`, unless `is_in_doubt`.
+    /// The time by which records are dropped. It is within minutes of `now`, unless `is_in_doubt`.
     pub earliest: Nanos,
     pub is_in_doubt: bool,
     /// Older records cannot be stored.
@@ -57,8 +57,7 @@ impl Clock {
                 .map(|time| time.saturating_add(nanos(elapsed)));
         let is_in_doubt = now.saturating_sub(earliest) > DISAGREEMENT_MIN;
         // Not carried on, so that a node that is cut off turns nothing away by its own clock.
-        let oldest_retained = heartbeat
-            .earliest
+        let oldest_retained = (heartbeat.outvoting.unwrap_or(heartbeat.earliest))
             .saturating_sub(nanos(heartbeat.retention));
         let oldest_accepted = oldest_retained.max(heartbeat.expired_before);
         Self {
@@ -66,10 +65,10 @@ impl Clock {
             earliest,
             is_in_doubt,
             oldest_accepted,
-            oldest_retryable: if heartbeat.clock_went_back {
-                oldest_retained
-            } else {
-                oldest_accepted
+            oldest_retryable: match heartbeat.disputing {
+                Some(time) => oldest_retained.min(time.saturating_sub(nanos(heartbeat.retention))),
+                None if heartbeat.clock_went_back => oldest_retained,
+                None => oldest_accepted,
             },
             newest_accepted: now.saturating_add(if is_in_doubt { FUTURE_IN_DOUBT } else { DAY }),
             corroborated,

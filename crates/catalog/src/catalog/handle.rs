@@ -23,6 +23,9 @@ use crate::{
     world::{Bucket, within},
 };
 
+/// The longest that one ordinarily takes.
+const TAKEOVER: Duration = Duration::from_secs(6);
+
 /// One node's catalog. It hides whether the leader is this process or a peer.
 #[derive(Clone)]
 pub struct Catalog {
@@ -97,11 +100,12 @@ impl Catalog {
         };
         let Self { link, stop, .. } = catalog.clone();
         host.spawn(Box::pin(async move {
-            let all = futures::future::join4(
+            let all = futures::future::join5(
                 node::follow(&link),
                 node::prove_places(&link),
                 node::watch_health(&link),
                 node::watch_for_full_bucket(&link),
+                node::watch_dates(&link),
             );
             stop.run_until_cancelled(all).await;
         }));
@@ -165,7 +169,7 @@ impl Catalog {
         }
     }
 
-    /// The store's own, whatever this node was started with.
+    /// The store's own, whatever this node was started with. The retention is the last that it heard of.
     pub fn settings(&self) -> Settings {
         let created = self.link.around.settings;
         Settings {
@@ -187,17 +191,27 @@ impl Catalog {
     }
 
     /// The time by a request to the bucket that leaves after this call, so it is right even if this
-    /// machine or the leader's was frozen with all its clocks. It waits for a leader as a commit does.
+    /// machine or the leader's was frozen with all its clocks. Its retention is as recent. It waits for a
+    /// leader as a commit does.
     pub async fn confirmed_clock(&self) -> Result<Clock> {
+        let it = self.heard_afresh(DEADLINE).await?;
+        Ok(Clock::carried_on(&it.heartbeat, it.asked, it.asked))
+    }
+
+    /// Unlike that of [`Catalog::settings`], it is never one that was changed before this call.
+    pub async fn confirmed_retention(&self) -> Result<Duration> {
+        Ok(self.heard_afresh(TAKEOVER).await?.heartbeat.retention)
+    }
+
+    async fn heard_afresh(&self, patience: Duration) -> Result<Heard> {
         let host = &self.link.around.host;
         let began = host.now();
         loop {
             match node::heard_afresh(&self.link, ATTEMPT_TIMEOUT).await {
-                Ok(it) => return Ok(Clock::carried_on(&it.heartbeat, it.asked, it.asked)),
-                Err(error) if host.since(began) >= DEADLINE || self.stop.is_cancelled() => {
-                    return Err(error);
+                Err(_) if host.since(began) < patience && !self.stop.is_cancelled() => {
+                    self.link.pause().await;
                 }
-                Err(_) => self.link.pause().await,
+                result => return result,
             }
         }
     }

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use stratum_model::Version;
+use stratum_model::{Nanos, Version};
 use tokio::time::Instant;
 
 use super::{
@@ -133,8 +133,19 @@ fn note_date(Surroundings { host, bucket, .. }: &Surroundings) {
 }
 
 /// Reads the lease only for the date of the reply, which shows whether this machine has been frozen.
-pub async fn look_for_freeze(around: &Surroundings) {
-    Content::read(around.clone()).await.ok();
+/// False if there was none.
+pub async fn look_for_freeze(around: &Surroundings) -> bool {
+    let has_replied = around.bucket.read(PATH).await.is_ok();
+    if has_replied {
+        note_date(around);
+    }
+    has_replied
+}
+
+/// The same read, from which nothing is concluded.
+pub async fn read_date(around: &Surroundings) -> Option<Nanos> {
+    around.bucket.read(PATH).await.ok()?;
+    around.bucket.last_date()
 }
 
 /// Of three readings of the lease or the lock: whether the second is the first, the last, or a

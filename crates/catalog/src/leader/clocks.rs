@@ -123,6 +123,10 @@ impl Clocks {
         *self.jumped.lock()
     }
 
+    pub fn wall_clock(&self) -> Nanos {
+        self.host.wall_clock()
+    }
+
     fn agrees_with_wall_clock(&self, time: Nanos) -> bool {
         time.abs_diff(self.host.wall_clock()) <= MINUTE as u64
     }

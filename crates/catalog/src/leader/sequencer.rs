@@ -101,6 +101,7 @@ impl Sequencer {
 
         let tick = Tick {
             bucket_time: self.clocks.time_for_expiry(),
+            wall_clock: self.clocks.wall_clock(),
             observation: self.clocks.observation(),
             collected: self.garbage.collected(),
             is_forced: std::mem::take(&mut self.must_write),

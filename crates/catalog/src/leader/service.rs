@@ -205,9 +205,10 @@ impl Leader {
             Request::Release { id } => Reply::Done(self.claims.lock().release(id)),
             Request::Claimed => Reply::Claimed(self.claims.lock().claimed(now)),
             Request::Peers => Reply::Peers(self.membership.lock().peers.clone()),
-            Request::PingLeader | Request::TimeBucket { .. } | Request::ReadBack { .. } => {
-                Reply::NotLeader
-            }
+            Request::PingLeader
+            | Request::Date
+            | Request::TimeBucket { .. }
+            | Request::ReadBack { .. } => Reply::NotLeader,
             Request::Totals(tenant) => Reply::Totals(self.state().snapshot().totals(&tenant)),
         }
     }
@@ -228,9 +229,13 @@ impl Leader {
 
     fn heartbeat(&self, state: &State) -> Heartbeat {
         let host = &self.around.host;
-        let stored = Heartbeat::of(state, self.clocks.bucket_now(), self.clocks.uptime());
+        let (bucket_time, uptime) = (self.clocks.bucket_now(), self.clocks.uptime());
+        let stored = Heartbeat::of(state, bucket_time, uptime);
+        let (clock, wall_clock) = (&state.head().clock, host.wall_clock());
         Heartbeat {
             earliest: stored.earliest.min(self.clocks.time_for_expiry()),
+            outvoting: clock.outvoting(bucket_time, wall_clock, uptime),
+            disputing: clock.disputing(stored.earliest, wall_clock, uptime),
             jumped: self.clocks.jumped(),
             commits_per_second: self.commits.lock().per_second(self.clocks.uptime()),
             holder: self.leadership.holder,
@@ -257,6 +262,8 @@ impl Heartbeat {
             now: times.now,
             earliest: times.earliest,
             corroborated: times.corroborated,
+            outvoting: None,
+            disputing: None,
             jumped: (head.clock).jumped_by(bucket_time.saturating_sub(nanos(uptime)), false),
             clock_went_back: times.went_back,
             retention: head.retention,

@@ -26,6 +26,7 @@ pub fn is_backlogged(state: &State) -> bool {
 /// What a tick needs from outside the state.
 pub struct Tick {
     pub bucket_time: Nanos,
+    pub wall_clock: Nanos,
     pub observation: Observation,
     /// See [`Garbage::collected`](super::collector::Garbage::collected).
     pub collected: Version,
@@ -170,7 +171,10 @@ impl Transaction {
         ) = (settings.tick_period(), &mut self.head);
         clock.observe(tick.observation, settings.grace);
         let now = clock.time_for_expiry(tick.bucket_time, uptime);
-        let expire_before = now.saturating_sub(nanos(retention));
+        let latest = tick.observation.offset.saturating_add(nanos(uptime));
+        let outvoting = clock.outvoting(latest, tick.wall_clock, uptime);
+        let undisputed = clock.disputing(now, tick.wall_clock, uptime).unwrap_or(now);
+        let expire_before = outvoting.unwrap_or(now).saturating_sub(nanos(retention));
         let next = timeline.next_expired_before(expire_before);
         let distance = Duration::from_nanos(next.abs_diff(timeline.expired_before(version)));
         if tick.is_forced
@@ -180,10 +184,14 @@ impl Transaction {
                 .last_tick()
                 .is_none_or(|last| uptime >= last + period)
         {
+            let drop_before = undisputed.saturating_sub(nanos(retention));
+            if drop_before < expire_before {
+                timeline.put_off_dropping(drop_before, uptime, &settings);
+            }
             timeline.tick(version, uptime, expire_before, &settings);
             timeline.collected = timeline.collected.max(tick.collected);
             self.ticked = true;
-            self.expire_classes(now.saturating_sub(nanos(settings.grace)));
+            self.expire_classes(undisputed.saturating_sub(nanos(settings.grace)));
         }
     }
 

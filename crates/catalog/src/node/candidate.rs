@@ -1,6 +1,6 @@
 //! Finds the leader whenever this node is out of touch, and takes the lead if it is free.
 //!
-//! A node that is in touch does not read the lease, so the size of the cluster puts no load on it.
+//! A node that is in touch does not watch the lease, so the size of the cluster puts little load on it.
 //!
 //! A node that has lost its leader pings it again, itself and through a few peers, as in SWIM. If
 //! none of them gets an answer it takes the lease at once. If one does, or no peer can be asked,

@@ -6,6 +6,7 @@ use stratum_net::Peers;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
+    dates::{self, Dates},
     health::{Health, Timer},
     leaderless::Leaderless,
     place::{self, Place, Standing},
@@ -55,6 +56,8 @@ pub struct Contact {
     pub latest: Option<Heard>,
     /// The latest heartbeat whose version the replica had reached.
     pub confirmed: Option<Heard>,
+    /// When a heartbeat was asked for that a peer's date has shown to be past the stale limit.
+    pub too_old: Option<Instant>,
     /// When a call first failed, if one has since the last heartbeat.
     pub failing_since: Option<Instant>,
     /// When another node was last in touch: the leader, or if this node led, a follower.
@@ -95,6 +98,7 @@ pub struct Link {
     pub readiness_asked: Watched<Option<Instant>>,
     pub timer: Timer,
     pub(super) leaderless: Leaderless,
+    pub(super) dates: Dates,
 }
 
 impl Link {
@@ -112,6 +116,7 @@ impl Link {
             readiness_asked: Watched::default(),
             timer: Timer::default(),
             leaderless: Leaderless::default(),
+            dates: Dates::default(),
         }
     }
 
@@ -255,6 +260,8 @@ impl Link {
     pub async fn answer(&self, call: Call) -> Reply {
         let (leads, token) = (self.leads(), self.place.standing().token);
         match call.request {
+            // A caller that was frozen may have an old token.
+            Request::Date => Reply::Date(dates::tell(self)),
             _ if call.place != token && leads => Reply::Elsewhere(token),
             _ if call.place != token => Reply::NotLeader,
             Request::ReadBack { nonce } if leads => {
@@ -396,7 +403,8 @@ impl Link {
     /// that.
     pub(super) fn confirm(&self, heard: Heard) {
         if self.around.replica.version() >= Some(heard.heartbeat.version) {
-            let date = Some(heard.heartbeat.date).filter(|date| *date != 0 && !self.leads());
+            let date = (heard.heartbeat.date != 0 && !self.leads())
+                .then(|| self.dates.by_own_server(&heard));
             self.contact.update(|contact| {
                 if contact.confirmed.is_none_or(|it| it.asked <= heard.asked) {
                     contact.confirmed = Some(heard);

@@ -2,6 +2,7 @@
 //! goes quiet.
 
 mod candidate;
+mod dates;
 mod follower;
 mod health;
 mod leaderless;
@@ -10,6 +11,7 @@ mod place;
 mod reading;
 
 pub use candidate::stand_by;
+pub use dates::watch_dates;
 pub use follower::follow;
 pub use health::{Health, watch_health};
 pub use leaderless::watch_for_full_bucket;

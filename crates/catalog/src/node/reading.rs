@@ -18,11 +18,11 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{
+    dates::LOOK_TIMEOUT,
     leaderless,
     link::{Contact, Heard, Link},
 };
 use crate::{
-    election::look_for_freeze,
     error::{CatalogError, Result},
     leader::SUSPENSION_IGNORED,
     protocol::Request,
@@ -37,8 +37,6 @@ const TIMEOUT: Duration = Duration::from_millis(800);
 const TIMEOUT_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// Longer than any lease is valid.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(3);
-/// For this long after calls to the leader begin to fail, a stale answer waits for the bucket's date.
-const DATE_WAIT: Duration = Duration::from_millis(500);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Calls that have failed for this long are an outage, which is refused at once. A takeover needs
 /// about a third of it.
@@ -176,14 +174,20 @@ async fn view_by_clocks(link: &Link, wanted: Wanted, stop: &CancellationToken) -
 }
 
 /// To a machine that was frozen with all its clocks, an old replica looks recent. So once a stale
-/// answer is likely, this asks the bucket for the date, which shows the replica's true age.
+/// answer is likely, this asks for the date, which shows the replica's true age. Once the bucket is known
+/// to be silent too, it waits no longer than for the leader.
 async fn wait_for_date(link: &Link) {
     let failure = link.contact.wait(|contact| contact.failing_since);
     let failing_since = timeout(TIMEOUT * 3 / 4, failure).await;
     let failing_for = failing_since.map_or(Duration::ZERO, |it| link.around.host.since(it));
-    if failing_for < DATE_WAIT && link.around.bucket.folder().is_none() {
-        let look = look_for_freeze(&link.around);
-        timeout(DATE_WAIT - failing_for, look).await.ok();
+    let may_answer = |it: &Contact| it.confirmed.is_some_and(|heard| is_recent(link, it, heard));
+    if link.around.bucket.folder().is_none() && link.contact.read(may_answer) {
+        let patience = if link.dates.is_silent.read(|it| *it) {
+            (LOOK_TIMEOUT.saturating_sub(failing_for)).max(TIMEOUT_AFTER_FAILURE)
+        } else {
+            LOOK_TIMEOUT
+        };
+        timeout(patience, link.dates.look()).await.ok();
     }
 }
 
@@ -298,11 +302,15 @@ async fn current(link: &Link) -> Result<View> {
 fn good_enough(link: &Link, contact: &Contact, wanted: Wanted, began: Instant) -> Option<View> {
     let (heard, state) = (contact.confirmed?, link.around.replica.get()?);
     let is_fresh = heard.asked > began;
-    let is_recent = link.around.host.age(heard.asked) < link.around.settings.stale_limit;
     let stale_will_do = !wanted.never_stale && wanted.is_within(&state);
-    (is_recent && (is_fresh || stale_will_do)).then_some(View {
+    (is_recent(link, contact, heard) && (is_fresh || stale_will_do)).then_some(View {
         state,
         heard,
         is_fresh,
     })
+}
+
+fn is_recent(link: &Link, contact: &Contact, heard: Heard) -> bool {
+    link.around.host.age(heard.asked) < link.around.settings.stale_limit
+        && contact.too_old != Some(heard.asked)
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use stratum_model::{HOUR, Nanos, SECOND};
+use stratum_model::{DAY, HOUR, Nanos, SECOND};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -191,6 +191,76 @@ fn now_is_right_though_the_buckets_clock_jumps_by_only_minutes() {
     });
 }
 
+/// Across a takeover too, and whether the leader's own clock is right or ahead.
+#[test]
+fn the_retention_holds_while_the_buckets_clock_is_behind() {
+    check(20, |cluster| async move {
+        let (universe, catalog) = (&cluster.universe, cluster.member(QUERY).worker.catalog);
+        universe.stored.lock().clock_shift = -40 * DAY;
+        // With both wrong, nothing checks a monotonic clock that runs 3% fast.
+        let (shift, drift) = universe.pick(&[(0, 0), (40 * DAY, 4)]).unwrap();
+        universe.oracle.lock().drift_unchecked = seconds(drift);
+        for node in cluster.nodes() {
+            cluster.member(node).process.set_wall_clock(shift);
+        }
+        if universe.chance(0.5) {
+            cluster.member(LEADER).process.kill();
+        }
+        sleep(seconds(130)).await;
+        let clock = catalog.confirmed_clock().await.unwrap();
+        let hidden = catalog.fresh_snapshot().await.unwrap().expired_before();
+        assert!(clock.is_in_doubt);
+        for horizon in [clock.oldest_retryable, hidden] {
+            let lag = universe.true_time() - 30 * DAY - horizon;
+            assert!((-(drift as Nanos) * SECOND..HOUR).contains(&lag), "{lag}");
+        }
+    });
+}
+
+#[test]
+fn no_row_is_dropped_by_a_time_that_outvotes_the_buckets() {
+    let settings = Settings {
+        grace: seconds(160),
+        ..Settings::default()
+    };
+    check_with(settings, 5, |cluster| async move {
+        let catalog = cluster.member(LEADER).worker.catalog;
+        let dropped_before = || {
+            let state = catalog.link.around.replica.get().unwrap();
+            state.head().timeline.dropped_before()
+        };
+        sleep(seconds(400)).await;
+        cluster.universe.stored.lock().clock_shift = -40 * DAY;
+        while !catalog.clock().unwrap().is_in_doubt {
+            sleep(seconds(1)).await;
+        }
+        sleep(seconds(30)).await;
+        let before = dropped_before();
+        sleep(seconds(100)).await;
+        assert!(before > 0 && dropped_before() == before);
+    });
+}
+
+#[test]
+fn a_time_that_only_the_bucket_has_reached_drops_and_rejects_nothing() {
+    let settings = Settings {
+        grace: seconds(30),
+        ..Settings::default()
+    };
+    check_with(settings, 3, |cluster| async move {
+        let (universe, catalog) = (&cluster.universe, cluster.member(LEADER).worker.catalog);
+        // Once that time is believed, rows are hidden by it.
+        universe.oracle.lock().drift_unchecked = Duration::from_hours(41 * 24);
+        universe.stored.lock().clock_shift = 40 * DAY;
+        sleep(seconds(240)).await;
+        let state = catalog.link.around.replica.get().unwrap();
+        assert!(state.head().expired_before() > universe.true_time());
+        let due = universe.true_time() - 30 * DAY + 10 * SECOND;
+        assert!(state.head().timeline.dropped_before() < due);
+        assert!(catalog.clock().unwrap().oldest_retryable < due);
+    });
+}
+
 /// A jump of the bucket's clock while no node leads reads the same as a store that was off.
 #[test]
 fn now_is_right_or_said_to_be_unknown_after_a_restart() {
@@ -309,20 +379,27 @@ async fn query_a_follower_whose_server_is_ahead(cluster: &Cluster, lead: Nanos) 
     assert_eq!(node.worker.query().await, Ok(true), "no stale answer");
 }
 
-/// It takes the difference between its own dates and the leader's for a freeze.
+/// It must not take the difference between its own dates and the leader's for a freeze.
 #[test]
-#[should_panic(expected = "no stale answer")]
-fn known_issue_a_follower_whose_server_is_far_ahead_gives_no_stale_answer() {
-    check(1, |cluster| async move {
+fn a_follower_whose_server_is_far_ahead_answers_stale() {
+    check(10, |cluster| async move {
         query_a_follower_whose_server_is_ahead(&cluster, 70 * SECOND).await;
     });
 }
 
-/// Its snapshot is within the stale limit, but after what it takes for a freeze it distrusts its time.
 #[test]
-#[should_panic(expected = "no time")]
-fn known_issue_a_follower_whose_server_is_a_little_ahead_waits_for_the_time() {
-    check(1, |cluster| async move {
+fn a_frozen_follower_whose_server_is_far_ahead_keeps_the_stale_limit() {
+    check(20, |cluster| async move {
+        cluster.universe.stored.lock().dates_ahead_for = Some((Place::Node(QUERY), 70 * SECOND));
+        sleep(cluster.universe.millis(60_000..120_000)).await;
+        query_a_frozen_follower(&cluster).await;
+    });
+}
+
+/// After what it took for a freeze it would distrust its time.
+#[test]
+fn a_follower_whose_server_is_a_little_ahead_keeps_its_time() {
+    check(10, |cluster| async move {
         query_a_follower_whose_server_is_ahead(&cluster, 10 * SECOND).await;
         let now = cluster.member(QUERY).worker.catalog.now_for_query().await;
         assert!(now.is_ok(), "no time");
@@ -352,7 +429,7 @@ fn an_earlier_freeze_costs_no_stale_answer_after_a_short_one() {
     });
 }
 
-/// The wait for the date is brief, and only queries at the outage's beginning have it.
+/// The wait for the date is brief.
 #[test]
 fn stale_answers_come_in_time_when_the_bucket_falls_silent() {
     check(50, |cluster| async move {
@@ -377,9 +454,32 @@ fn stale_answers_come_in_time_when_the_bucket_falls_silent() {
 }
 
 #[test]
+fn a_frozen_node_that_wakes_without_the_bucket_keeps_the_stale_limit() {
+    check(50, |cluster| query_a_frozen_leader(cluster, seconds(60)));
+}
+
+#[test]
+fn a_node_that_was_frozen_while_its_calls_were_failing_keeps_the_stale_limit() {
+    check(50, |cluster| async move {
+        let frozen = cluster.member(QUERY);
+        cluster.universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(QUERY));
+        sleep(seconds(10)).await;
+        frozen.process.pause();
+        cluster.expect_service(INGEST, seconds(12)).await;
+        sleep(seconds(70)).await;
+        frozen.process.resume(true);
+        assert!(frozen.worker.query().await.is_err());
+    });
+}
+
+/// Nothing tells it from a node that has only just been cut off, whose stale answer is promised.
+#[test]
 #[should_panic(expected = "stale: true, misses")]
-fn known_issue_a_frozen_node_that_wakes_without_the_bucket_passes_the_stale_limit() {
-    check(1, |cluster| query_a_frozen_leader(cluster, seconds(60)));
+fn known_issue_a_frozen_node_that_wakes_cut_off_from_everything_passes_the_stale_limit() {
+    check(1, |cluster| async move {
+        cluster.universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(LEADER));
+        query_a_frozen_leader(cluster, seconds(60)).await;
+    });
 }
 
 #[test]

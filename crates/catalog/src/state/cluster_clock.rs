@@ -7,8 +7,12 @@
 //! accepted by the later.
 //!
 //! A query's `now` has no safe side, so it needs a witness. The clock also keeps the last offset on which the bucket
-//! and a leader's own clock agreed. Nothing expires by that. And for a node whose own clock agrees with
+//! and a leader's own clock agreed. And for a node whose own clock agrees with
 //! neither, it keeps how far leaders have seen the bucket's jump since.
+//!
+//! A bucket's clock that goes back would let in and show rows that are beyond the retention. So it is outvoted by a
+//! time that all the others have reached. Rows are hidden and rejected by that time, but never dropped.
+//! One that stays ahead for the grace period is believed, but destroys nothing until another clock bears it out.
 
 use std::time::Duration;
 
@@ -120,6 +124,27 @@ impl ClusterClock {
         time
     }
 
+    /// The earliest of the cluster's own time, the last corroborated one and the leader's `wall_clock`, if the
+    /// bucket's time is far behind all three. That is too late only if the bucket's clock and the leader's were
+    /// both ahead for the grace period or since the store began, and the leader's still is.
+    pub fn outvoting(
+        &self,
+        bucket_time: Nanos,
+        wall_clock: Nanos,
+        uptime: Duration,
+    ) -> Option<Nanos> {
+        let corroborated = self.corroborated.saturating_add(nanos(uptime));
+        let time = self.time(uptime).min(corroborated).min(wall_clock);
+        (time.saturating_sub(bucket_time) > DISAGREEMENT_MIN).then_some(time)
+    }
+
+    /// The later of the last corroborated time and the leader's `wall_clock`, if `time` is far ahead of both. Rows
+    /// are then dropped, and rejected for good, by that one.
+    pub fn disputing(&self, time: Nanos, wall_clock: Nanos, uptime: Duration) -> Option<Nanos> {
+        let witnessed = wall_clock.max(self.corroborated.saturating_add(nanos(uptime)));
+        (time.saturating_sub(witnessed) > DISAGREEMENT_MIN).then_some(witnessed)
+    }
+
     pub fn times(&self, bucket_time: Nanos, uptime: Duration) -> Times {
         let own = self.time(uptime);
         let earliest = own.min(bucket_time);
@@ -167,6 +192,37 @@ mod tests {
             Some(expected),
             "{readings:?}"
         );
+    }
+
+    /// Readings as above, each with the days by which the leader's clock is off. Gives those of the outvoting time.
+    fn outvoting(readings: &[(Nanos, Nanos)]) -> Option<Nanos> {
+        let (mut clock, mut days_off) = (ClusterClock::starting_at(0), None);
+        for ((bucket, wall), hour) in readings.iter().zip(0..) {
+            let (offset, uptime) = (bucket * DAY, Duration::from_hours(hour));
+            let observation = Observation {
+                offset,
+                uptime,
+                is_corroborated: bucket == wall,
+                jumped: 0,
+            };
+            clock.observe(observation, Duration::from_hours(3));
+            let time = clock.outvoting(offset + nanos(uptime), wall * DAY + nanos(uptime), uptime);
+            days_off = time.map(|time| (time - nanos(uptime)) / DAY);
+        }
+        days_off
+    }
+
+    #[test]
+    fn a_clock_that_is_behind_is_outvoted_only_by_a_time_that_all_others_have_reached() {
+        assert_eq!(outvoting(&[(0, 0), (-40, 0)]), Some(0));
+        assert_eq!(outvoting(&[(0, 0), (-40, 40)]), Some(0));
+        assert_eq!(outvoting(&[(0, 0), (-40, -40)]), None);
+        assert_eq!(outvoting(&[(0, 0), (0, 40)]), None);
+        // The bucket's clock is set right, and the leader's is wrong as that was.
+        assert_eq!(outvoting(&[(40, 40), (40, 40), (0, 40)]), None);
+        let believed = |wall| [(40, wall); 5];
+        assert_eq!(outvoting(&[&believed(0)[..], &[(0, 40)]].concat()), None);
+        assert_eq!(outvoting(&[&believed(40)[..], &[(0, 0)]].concat()), None);
     }
 
     #[test]

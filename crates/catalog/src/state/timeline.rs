@@ -94,6 +94,12 @@ impl Timeline {
         .max(self.read_floor)
     }
 
+    /// For a tick that hides rows by a time that is in dispute. No row from `time` on is dropped until the
+    /// grace period has passed from now.
+    pub fn put_off_dropping(&mut self, time: Nanos, uptime: Duration, settings: &Settings) {
+        self.dropped_before.propose(time, uptime, settings.grace);
+    }
+
     pub fn tick(
         &mut self,
         version: Version,

@@ -116,7 +116,9 @@ async fn without_a_leader_an_answer_is_stale_and_a_stream_is_refused() {
     assert!(fixture.sql("SELECT 1").await.unwrap().stale);
     let streamed = fixture
         .engine
-        .stream_sql(&Tenant::default(), "SELECT 1", async |_| Ok(()))
+        .stream_sql(&Tenant::default(), "SELECT 1", Duration::MAX, async |_| {
+            Ok(())
+        })
         .await;
     assert!(
         matches!(streamed, Err(QueryError::Unavailable(_))),

@@ -164,8 +164,7 @@ async fn rejected(bed: &Bed, time: u64) -> u64 {
 }
 
 #[tokio::test]
-#[should_panic(expected = "rejected by the old retention")]
-async fn known_issue_an_ingester_that_was_paused_rejects_by_the_old_retention() {
+async fn an_ingester_that_was_paused_rejects_nothing_by_the_old_retention() {
     let nodes = [node("catalog,query"), node("ingest")];
     let bed = Bed::start(nodes.map(|it| it.flag("retention", "2d"))).await;
     let (leader, ingester) = (&bed.cluster.nodes[0], &bed.cluster.nodes[1]);
@@ -179,8 +178,28 @@ async fn known_issue_an_ingester_that_was_paused_rejects_by_the_old_retention() 
     ingester.resume();
 
     let within_the_retention = logs_of("shop", [log(now() - 5 * DAY, "old")]);
-    let reply = bed.client(1).send(&within_the_retention).await;
+    let client = bed.client(1);
+    let setting = reqwest::get(format!("{}/api/v1/retention", client.url()));
+    let (reply, setting) = tokio::join!(client.send(&within_the_retention), setting);
     leader.resume();
     let is_rejected = reply.is_ok_and(|ack| ack.rejected > 0);
     assert!(!is_rejected, "it was rejected by the old retention");
+    assert_eq!(setting.unwrap().status(), 503);
+}
+
+/// Its range is that of its snapshot, whichever retention its node last heard of.
+#[tokio::test]
+async fn a_search_for_a_trace_goes_as_far_back_as_its_snapshot() {
+    let bed = Bed::single().await;
+    let old = span(1, 1, "old", now() - 10 * DAY);
+    bed.store(&spans_of("shop", [old])).await;
+    let mut search = json!({ "signal": "spans", "query": trace_id(1) });
+    let first = ask(&bed, "", search.clone()).await;
+    assert_eq!(cells(&first, "/name"), ["old"]);
+
+    let mut command = bed.cluster.nodes[0].command("retention");
+    assert!(command.arg("5d").output().unwrap().status.success());
+    assert!(cells(&ask(&bed, "", search.clone()).await, "/name").is_empty());
+    search["snapshot"] = first["snapshot"].clone();
+    assert_eq!(cells(&ask(&bed, "", search).await, "/name"), ["old"]);
 }

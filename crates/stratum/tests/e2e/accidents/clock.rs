@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use serde_json::json;
+use stratum_lab::check::Shim;
 
 use super::{data_files, node_with_grace, stop, store_batch, under_load, until_logged};
 use crate::bed::{Bed, eventually, node, status_of};
@@ -95,9 +96,28 @@ async fn after_a_week_off_writes_are_taken_at_once_and_expiry_catches_up_after_t
 }
 
 #[tokio::test]
-async fn after_a_wrong_clock_outlasted_the_grace_writes_are_refused_and_not_dropped() {
+async fn the_buckets_clock_alone_loses_no_record_however_long_it_is_ahead() {
     let mut bed = Bed::start([node_with_grace("all", "1s")]).await;
     store_batch(&bed, 0).await;
+    bed.bucket.shift_clock(40 * DAY_SECONDS).await.unwrap();
+    let count = async || bed.count("logs").await;
+    eventually("the wrong time is believed", count, |it| *it == 0).await;
+    // Several times the grace.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let current = bed.client(0).send(&numbered(now(), 10..20)).await;
+    assert_eq!(status_of(current), 503);
+    restart_with_clock(&mut bed, 0).await;
+    store_batch(&bed, 1).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(20));
+}
+
+#[tokio::test]
+async fn after_two_wrong_clocks_outlasted_the_grace_writes_are_refused_and_not_dropped() {
+    let shim = Shim::build().unwrap();
+    let spec = shim.preload(node_with_grace("all", "1s"), 0).unwrap();
+    let mut bed = Bed::start([spec]).await;
+    store_batch(&bed, 0).await;
+    shim.shift_clock(0, 40 * 24).unwrap();
     bed.bucket.shift_clock(40 * DAY_SECONDS).await.unwrap();
     eventually(
         "all has expired for good",
@@ -105,6 +125,7 @@ async fn after_a_wrong_clock_outlasted_the_grace_writes_are_refused_and_not_drop
         Vec::is_empty,
     )
     .await;
+    shim.shift_clock(0, 0).unwrap();
     restart_with_clock(&mut bed, 0).await;
     assert_eq!(
         status_of(bed.client(0).send(&numbered(now(), 10..20)).await),
@@ -146,8 +167,7 @@ async fn now_stays_right_after_a_wrong_clock_outlasted_the_grace() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a log beyond the retention was taken")]
-async fn known_issue_a_log_that_is_too_old_is_stored_while_the_clock_is_behind() {
+async fn a_log_that_is_too_old_is_rejected_while_the_clock_is_behind() {
     let bed = Bed::start([node_with_grace("all", "1h")]).await;
     store_batch(&bed, 0).await;
     bed.bucket.shift_clock(-40 * DAY_SECONDS).await.unwrap();
