@@ -80,7 +80,7 @@ The peak is still a third below that of e3ae1b8, which is what the ids cost.
 By fix 6, files stay without bloom filters for as long as a node that was swamped goes on refusing most writes and is ever busy, even if a slow bucket has become the cause.
 
 ## Still open
-The margin is small. Under overload the last seven runs acked 172,000 to 189,000 a second whatever their peak, so a peak of about 230,000 would fail, and ones of 217,000 and 224,000 have been seen. No run was made on an idle machine, or of an overload longer than a minute.
+The margin is small. Under overload the last seven runs acked 172,000 to 189,000 a second whatever their peak, so a peak of about 230,000 would fail, and ones of 217,000 and 224,000 have been seen. On 646a48f [seven more runs](../lab-runs.md) passed, at 82 to 105%. No run was made on an idle machine, or of an overload longer than a minute.
 A node that is started at a niceness of 9 or more has no room for the order of fix 1.
 
 ## Review
