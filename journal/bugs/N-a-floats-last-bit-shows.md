@@ -28,4 +28,8 @@ Arithmetic on a `DOUBLE` stays binary, as the documents say of its type: `floor(
 A cast of text to a decimal, a date or a timestamp copies the text once more. `to_timestamp` of a float keeps microseconds, not nanoseconds.
 
 ## Review
-None yet.
+A second engineer compared some 1,100 statements on 646a48f, this build and PostgreSQL 15. Both tests failed on 646a48f. One new fault showed:
+`to_timestamp` of a float can now fail, and did so on rows that a `CASE` had ruled out. `guards.rs` now knows that it can (`sql::scripts::times`, which failed before).
+As with a cast, `OR` is no such guard: use `CASE`.
+
+`round` and `trunc` agreed with exact decimal arithmetic on all but 63 of 30,000 floats near an edge. The seven of those that were looked at had 16 or 17 digits, and were off in the last.

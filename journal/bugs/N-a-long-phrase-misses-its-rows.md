@@ -19,4 +19,5 @@ The exact rule demands the digit itself. A property test now holds that the filt
 None. Indexes and filters that are stored already have every true key, and a few more that nothing asks for, so they stay right.
 
 ## Review
-None yet.
+A second engineer had e3ae1b8 and 646a48f each write and index some 4,000 long lines, and looked for 1,200 long pieces of them with this build. None missed its row.
+The three tests failed without the fix.

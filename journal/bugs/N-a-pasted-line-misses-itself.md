@@ -1,7 +1,7 @@
 # N: A pasted line misses itself, and a comparison with spaces finds nothing
 
 - **State:** fixed
-- **Test:** `search_corners::a_pasted_line_finds_itself`, `search_corners::a_comparison_may_have_spaces`, and `tests::a_typed_search_is_not_taken_for_a_pasted_line` in `stratum-search`
+- **Test:** `search_corners::a_pasted_line_finds_itself`, `search_corners::a_comparison_may_have_spaces`, `search_corners::what_looks_pasted_still_negates_and_filters`, and `tests::a_typed_search_is_not_taken_for_a_pasted_line` in `stratum-search`
 
 ## How it showed
 The documents say that a line can be pasted as it is. Of 1,499 real lines of many formats, 177 got a 200 without their own row, and 59 a 400.
@@ -25,4 +25,14 @@ It also offers `code:500` for `code: 500`. A line with an unpaired bracket or qu
 Such searches read the text, where some were counted from summaries or rollups. `a = b` no longer finds a line that has `a`, `=` and `b` apart from each other.
 
 ## Review
-None yet.
+A second engineer compared searches on 646a48f and this build, and found three new wrong answers. They are fixed, and `search_corners::what_looks_pasted_still_negates_and_filters` failed before.
+
+| search | what went wrong | now |
+|---|---|---|
+| `-INFO started`, `-200 GET`, `"user":*` | The text was looked for from its first token to its last, so `INFO started` was found, and any line with `user` | It keeps the punctuation at its ends |
+| `-Cart.java:42` | It negated only the field, so a row could match both it and `Cart.java:42` | What is negated is read as it would be alone |
+| `tries = 3` | It no longer found the line `tries=3` | It finds what `tries=3` does |
+
+`PID:"5"`, `PID:*` and a column's filter such as `name:db:get` are only fields again, and so can be counted from summaries. The web UI quotes the value of a name in capitals.
+Of the 1,499 lines, 11 now miss their row. Each ends in what reads as a filter, `(in:0 out:1)`, and has a hint that finds it.
+The tests of pasted lines and of spaces failed on 646a48f.

@@ -16,4 +16,5 @@ The record is still stored, and `partial_success` names the value, with a count 
 None.
 
 ## Review
-None yet.
+A second engineer sent `"code": "ERROR"` to real nodes: 646a48f gave a plain 200, and this build names it. The names of the value 0, such as `STATUS_CODE_UNSET`, and a number in quotes get no warning.
+The test was not run without the fix.

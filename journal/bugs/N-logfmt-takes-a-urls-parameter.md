@@ -16,4 +16,4 @@ A pair after `?` or `&` counts only if the line has no other of that key.
 None.
 
 ## Review
-None yet.
+A second engineer saw `open` on a node of 646a48f, and `200` with the fix, and found no fault. The test failed without the fix.

@@ -16,4 +16,5 @@ It goes on to the longest duration, in the web UI's heat map too. The documents 
 The SQL that is shown for `bucket` is longer. While a cluster is being upgraded, older nodes still use the shorter list.
 
 ## Review
-None yet.
+Summaries have always had buckets up to the longest duration. A second engineer had e3ae1b8 and 646a48f each write and summarize 20,000 spans, at and beside the edges.
+This build counted them rightly in all 85 buckets, by the search and by the SQL that it shows. The test failed on 646a48f.

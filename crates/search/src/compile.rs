@@ -141,7 +141,10 @@ fn free_text(signal: Signal, term: &Term) -> Result<Predicate> {
     }
     // Request ids and MD5 sums look just like trace ids, so the texts are searched as well.
     let as_trace = trace_id.map(|id| Predicate::equals(Fixed::TraceId, id.to_string()));
-    let in_texts = texts.into_iter().map(|text| has_text(text, &pattern));
+    let in_texts = texts.into_iter().map(|text| match &pattern {
+        Pattern::Tokens(line) if term.pasted.is_some() => pasted::is_in(text, line),
+        _ => has_text(text, &pattern),
+    });
     Ok(Predicate::any(as_trace.into_iter().chain(in_texts)))
 }
 

@@ -174,13 +174,10 @@ impl Parser<'_> {
         }
         let negates = |next: char| !next.is_whitespace() && !"-)>".contains(next);
         if self.peek(1).is_some_and(negates) && self.take("-") || self.take_keyword("NOT") {
-            return Ok(Query::Not(
-                self.unary(Scope {
-                    depth: scope.depth + 1,
-                    ..scope
-                })?
-                .into(),
-            ));
+            return self.negated(Scope {
+                depth: scope.depth + 1,
+                ..scope
+            });
         }
         if scope.field.is_none() {
             if let Some(condition) = self.condition(scope)? {

@@ -89,7 +89,7 @@ pub(crate) struct Term {
     pub at: Range<usize>,
     /// Where the field's name is, unless that stands before a bracket and is shared with others.
     pub name_at: Option<Range<usize>>,
-    /// The whole term, if it may well be text from a log: `shard=3`, or `db.example.com:5432`.
+    /// The whole term, if it may well be text from a log: `shard=3`, `db.example.com:5432` or a line.
     pub pasted: Option<String>,
     /// It is one reading of words that may be mere text, as `level = 3` is. If its field cannot
     /// have its value, it matches nothing, and is no mistake.

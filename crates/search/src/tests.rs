@@ -122,6 +122,7 @@ fn a_typed_search_is_not_taken_for_a_pasted_line() {
         ("card (a OR b) -host:web-1 code>=500", "a OR b"),
         ("url:http://a.io/b NOT(host:a) timeout", "url:"),
         ("service:cart ERROR: no route to host", "no route"),
+        (r#"host:db:5432 PID:"5" PID:*"#, "has_token"),
         ("from <bob@example.com> a => b", "from <"),
     ] {
         let search = Search::compile(Logs, query).unwrap();

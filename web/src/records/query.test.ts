@@ -18,6 +18,8 @@ test.each([
   ['a\\"b', 'k:"a\\\\\\"b"'],
 ])("the value %s is taken literally", (value, spelt) => expect(term("k", value)).toBe(spelt));
 
+test("a name in capitals is only a field", () => expect(term("PID", "5")).toBe('PID:"5"'));
+
 test.each([
   ["", "k:v", "k:v"],
   ["a k:v", "k:v", "a k:v"],

@@ -44,8 +44,9 @@ export const spellName = (name: string) => (PLAIN_NAME.test(name) ? name : quote
 export const spellValue = (value: string) =>
   /^\w[\w.@-]*$/.test(value) && !KEYWORD.test(value) && !PORT.test(value) ? value : quote(value);
 
-/** `name` is already spelt as a search needs it. */
-export const term = (name: string, value: string) => `${name}:${spellValue(value)}`;
+/** `name` is already spelt as a search needs it. The server would also look for `PID:5` as text. */
+export const term = (name: string, value: string) =>
+  `${name}:${/\p{Ll}/u.test(name) ? spellValue(value) : quote(value)}`;
 
 /** A search for what `query` finds and `added` does too. A term that says the opposite gives way. */
 export function withTerm(query: string, added: string): string {

@@ -5,12 +5,15 @@
 //! all of it as text. That can only add rows which hold the very words that were typed. It does cost
 //! the counts from summaries, so a search that has no mark of a log's line is left as it is.
 //!
+//! The text keeps the punctuation at its ends. Or else `-INFO started` would find `INFO started`.
+//!
 //! Terms such as `service:cart` at either end of the run are not part of the line.
 
 use std::ops::Range;
 
 use super::{Parser, Scope, is_plain_name};
 use crate::{
+    field::is_column,
     mistake::Result,
     syntax::{Form, Query, Term},
 };
@@ -45,6 +48,13 @@ impl Parser<'_> {
         })
     }
 
+    /// What follows a `-` or a `NOT`. It is read as it would be alone, so that the two are opposites.
+    pub(super) fn negated(&mut self, scope: Scope) -> Result<Query> {
+        let part = self.part(scope)?;
+        let query = self.with_pasted_line(vec![part], scope).remove(0);
+        Ok(Query::Not(query.into()))
+    }
+
     /// The parts' queries, with those of a pasted line as one.
     pub(super) fn with_pasted_line(&self, parts: Vec<Part>, scope: Scope) -> Vec<Query> {
         let line = (self.pasted_line(&parts))
@@ -53,7 +63,11 @@ impl Parser<'_> {
         let mut queries = Vec::from_iter(parts.into_iter().map(|it| it.query));
         if let Some((at, line)) = line {
             let as_query = Query::All(queries.drain(line.clone()).collect());
-            let as_text = Term::text(String::from_iter(&self.text[at.clone()]), at);
+            let typed = String::from_iter(&self.text[at.clone()]);
+            let as_text = Term {
+                pasted: Some(typed.clone()),
+                ..Term::text(typed, at)
+            };
             queries.insert(line.start, Query::Any(vec![as_query, Query::Term(as_text)]));
         }
         queries
@@ -112,10 +126,12 @@ impl Parser<'_> {
             // As in `{"user":"bob"}`.
             _ if typed.starts_with('"') => is_plain_name(name),
             Some('=') => ends_clause || LOGGED_KEYS.contains(&name.as_str()),
+            Some(':') if ends_clause => true,
+            // Quotes ask for only the field. And a column's filter must go on ruling out files.
+            Some(':') if word.is_empty() || word == "*" || is_column(name) => false,
             // As in `SHA256:Kl8k`, `ERROR:root:failed` and `C:\Users`.
             Some(':') => {
-                ends_clause
-                    || !name.contains(char::is_lowercase)
+                !name.contains(char::is_lowercase)
                     || word.contains(':') && !word.contains("://")
                     || word.starts_with('\\')
                     || extension.is_some_and(|it| SOURCE_EXTENSIONS.contains(&it))

@@ -37,12 +37,21 @@ impl Parser<'_> {
             return Ok(None);
         }
         let is_negated = operator == "!=";
-        let test = self.operand(Scope {
+        let mut test = self.operand(Scope {
             field: Some(name),
             comparison,
             is_tentative: !is_negated && !self.is_after_stats,
             ..scope
         })?;
+        // Whoever types `shard = 3` also means what `shard=3` finds.
+        if let Query::Term(term) = &mut test
+            && operator == "="
+            && term.form != Form::Regex
+            && !term.value.contains('*')
+        {
+            let value = String::from_iter(&self.text[term.at.clone()]);
+            term.pasted = Some(format!("{name}={value}"));
+        }
         let whole = name_at.start..self.at;
         let text = Term::text(String::from_iter(&self.text[whole.clone()]), whole);
         Ok(Some(match (self.is_after_stats, is_negated) {

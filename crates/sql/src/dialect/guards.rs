@@ -14,7 +14,7 @@ use datafusion::{
     },
 };
 
-use super::simplifier::rewrite_keeping_names;
+use super::{floats::FROM_SECONDS, simplifier::rewrite_keeping_names};
 
 /// Corrects the top of `expr`, whose types are coerced.
 pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
@@ -55,6 +55,7 @@ fn may_fail(expr: &Expr, schema: &DFSchema) -> bool {
             Expr::BinaryExpr(it) => {
                 matches!(it.op, Operator::Divide | Operator::Modulo) && it.right.any_column_refs()
             }
+            Expr::ScalarFunction(it) => it.name() == FROM_SECONDS.name && node.any_column_refs(),
             _ => false,
         })
     };

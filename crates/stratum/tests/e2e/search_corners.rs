@@ -72,6 +72,34 @@ async fn a_pasted_line_finds_itself() {
     check_bodies(&bed, "Process -1", &[]).await;
 }
 
+#[tokio::test]
+async fn what_looks_pasted_still_negates_and_filters() {
+    let (info, frame, pid) = ("INFO app is up now", "at Cart.java:42", "user has PID:5");
+    let (plain, pair, attribute) = ("app is up now", "tries=3", "in an attribute");
+    let bed = bed_with(&[
+        (info, "", ""),
+        (frame, "", ""),
+        (pid, "", ""),
+        (plain, "", ""),
+        (pair, "", ""),
+        (attribute, "PID", "5"),
+    ])
+    .await;
+    for (query, expected) in [
+        ("-INFO app", &[plain][..]),
+        ("-info app is up now", &[plain]),
+        ("at -Cart.java:42", &[]),
+        ("at NOT Cart.java:42", &[]),
+        ("PID:*", &[attribute]),
+        (r#"PID:"5""#, &[attribute]),
+        ("PID:5", &[pid, attribute]),
+        (r#""user":*"#, &[]),
+        ("tries = 3", &[pair]),
+    ] {
+        check_bodies(&bed, query, expected).await;
+    }
+}
+
 /// One word or another of it lies across its 64th byte, where the search for ids starts anew.
 #[tokio::test]
 async fn a_long_phrase_is_found_wherever_it_starts() {
