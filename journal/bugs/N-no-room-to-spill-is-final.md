@@ -26,4 +26,5 @@ The limits are the same. Passing the one that depends on free space is now a 429
 The node cannot know how much more the query would have spilled. So one that can never fit a small disk gets a 429 too, and a client that retries spends the work again.
 
 ## Review
-None yet.
+A second engineer repeated the case with 300,000 logs and a disk of 900 MiB: a retryable 429 with 8 MiB free, and the right answer once the filler was gone. Every place that matches on a query that is too large was read,
+and no fault was found. The web UI retries twice and then shows the message, so a query that can never fit does not loop. The test in `scan` failed without the fix. That in `worker` was not run without it.
