@@ -29,6 +29,8 @@ receivers:
     fingerprint_size: 8KiB
     # Or such a file that follows a longer one would be skipped until it is as long.
     on_truncate: read_whole_file
+    # Twice the files, at least. With fewer, two such files could be read again at every poll.
+    max_concurrent_files: 8192
     storage: file_storage
     resource:
       service.name: files

@@ -142,7 +142,7 @@ Each bug's file has the rest.
 | With `deploy/collector.yaml`, lines whose times are in whole seconds are doubled again if a killed Collector reads them twice. That ends a loss. A dated line takes 26 µs of CPU, where 646a48f's file took 37 (one run each) | [rereads](bugs/N-a-line-that-the-collector-reads-again.md) |
 | The notes of `stratum ingest` gain fields, and it reads older ones. A file of under 16 different lines without times is stored again if it is touched, or copied without its time. A file without times is read twice, and counts as new if it is edited | [equal openings](bugs/N-equal-openings-of-a-file.md) |
 | `stratum ingest` waits up to 2 s for a file that ends within a line, and may leave that line to a run an hour later | [half lines](bugs/N-a-half-written-line-is-doubled.md) |
-| With `deploy/collector.yaml`, the Collector takes 5.6% of a core to watch 100 idle files, where it took 2.7%. It reads a half-made copy that matches `include` from its start | [fingerprints](bugs/N-the-collector-takes-two-files-for-one.md) |
+| With `deploy/collector.yaml`, the Collector takes 5.6% of a core to watch 100 idle files, where it took 2.7%. It reads a half-made copy that matches `include` from its start, and keeps up to 8,192 files open | [fingerprints](bugs/N-the-collector-takes-two-files-for-one.md) |
 | `stratum ingest` stores a line again, with the right time, if an older build misread its zone and left no notes. With 646a48f's notes, such lines keep their wrong times, as do those of 10 minutes more | [zones](bugs/N-ingest-ignores-a-stated-zone.md) |
 | A search that looks like a pasted line, or has spaces round a comparison, also reads the text. `to_timestamp` of a float keeps microseconds. An unknown name of an enum in OTLP/JSON is named in `partial_success` | [pasted lines](bugs/N-a-pasted-line-misses-itself.md), [floats](bugs/N-a-floats-last-bit-shows.md), [enums](bugs/N-an-unknown-enum-name-is-dropped.md) |
 | A request with a record that is too old waits for a read of the lease, and gets a 503 without a leader. So does `GET /api/v1/retention`. A search for a trace's id without `from` waits for one more such read | [old retention](bugs/N-rejected-by-an-old-retention.md) |

@@ -29,3 +29,4 @@ If a program closes its file within a line, or writes it from another machine or
 ## Review
 A second engineer read the first sign and ran its test. Another read the later signs, and found no line that is left out without a message. The proof holds.
 The test of the wait of 2 s passes in a function for the sleep, which appends to the file, so it depends on no timing.
+A third engineer took the wait out, and saw that test fail.

@@ -1,7 +1,7 @@
 # N: `stratum ingest` stores once the lines with which two generations of a file begin alike
 
 - **State:** partly fixed
-- **Test:** `cli::files::equal_lines_of_files_with_different_dates_are_each_stored_once`, `the_banner_of_each_generation_is_stored_once_through_rotation_and_compression`, `copies_of_a_growing_file_and_lines_with_equal_times_are_no_new_generation`, `a_generation_that_begins_as_a_deleted_or_overwritten_one_keeps_those_lines`, `files_of_one_name_in_two_folders_keep_their_equal_first_lines_and_a_copy_does_not`, `a_short_file_that_is_overwritten_with_equal_lines_is_new_each_time`, `equal_short_files_are_each_stored_but_not_their_copies_with_times`, `a_short_file_that_is_copied_and_truncated_keeps_the_lines_of_both`, `files_that_part_only_after_many_lines_each_keep_them_all`, `a_long_file_that_is_written_again_is_taken_for_a_copy_and_the_user_is_told`, `a_banner_of_hundreds_of_lines_is_stored_once_for_each_generation`, `a_long_file_that_begins_monotonously_is_not_stored_again_when_it_is_touched`, `a_short_file_that_grows_and_is_rotated_into_a_subfolder_is_the_same_file`, `an_equal_file_with_the_same_time_in_another_folder_is_not_left_out_silently`; open: `cli::files::known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to_have_grown`, `known_issue_a_banner_is_stored_again_if_the_notes_are_lost_and_the_order_changes`
+- **Test:** `cli::files::equal_lines_of_files_with_different_dates_are_each_stored_once`, `the_banner_of_each_generation_is_stored_once_through_rotation_and_compression`, `copies_of_a_growing_file_and_lines_with_equal_times_are_no_new_generation`, `a_generation_that_begins_as_a_deleted_or_overwritten_one_keeps_those_lines`, `files_of_one_name_in_two_folders_keep_their_equal_first_lines_and_a_copy_does_not`, `a_short_file_that_is_overwritten_with_equal_lines_is_new_each_time`, `equal_short_files_are_each_stored_but_not_their_copies_with_times`, `a_short_file_that_is_copied_and_truncated_keeps_the_lines_of_both`, `files_that_part_only_after_many_lines_each_keep_them_all`, `a_long_file_that_is_written_again_is_taken_for_a_copy_and_the_user_is_told`, `a_banner_of_hundreds_of_lines_is_stored_once_for_each_generation`, `a_long_file_that_begins_monotonously_is_not_stored_again_when_it_is_touched`, `a_short_file_that_grows_and_is_rotated_into_a_subfolder_is_the_same_file`, `an_equal_file_with_the_same_time_in_another_folder_is_not_left_out_silently`, `a_short_file_that_is_written_again_is_taken_for_new_and_the_user_is_told`; open: `cli::files::known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again`, `known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to_have_grown`, `known_issue_a_banner_is_stored_again_if_the_notes_are_lost_and_the_order_changes`
 
 ## How it showed
 `backup-20270101.log` and `backup-20270102.log` each hold `backup failed`, without a time. One line is stored. Before E03's fix each date made another service, so both were, and every file that was rotated with a date was doubled.
@@ -22,7 +22,7 @@ A file that parts from every note of its name is new, and its shared lines get a
 | has that inode and has grown, or has that length and time of last write | the same file. If it is a copy in another folder, the command says so |
 | follows a generation beside it that has the noted lines, or has another date in its name | a new one |
 | is what `copytruncate`, compression, a rotation into a subfolder or a backup would have made of the noted file | the same file, and the command says so |
-| was overwritten, touched, made anew, or lies in another folder | a new one if they share under 16 different lines. Otherwise a copy, and the command says so |
+| was overwritten, touched, made anew, or lies in another folder | a new one if they share under 16 different lines. Otherwise a copy. The command says which |
 
 The last row cannot be decided. In one history a job writes `backup failed` to `backup.log` on two nights. In another it does so once, and `scp` fetches that file on two nights. Each run sees the same in both, and one history wants two rows and the other one.
 So a few lines are kept, since a double does less harm than a loss, and many are not left out silently.
@@ -39,10 +39,13 @@ One of under 16 different lines is stored again if it is touched or copied witho
 
 ## Still open
 If a file is overwritten in place with the lines that it had and more, and those state no time, `stratum ingest` takes it to have grown, and silently stores only the further lines. So it does if another machine or 646a48f loaded the earlier file, or the notes are lost.
-If it takes a file for a copy on a guess, it says so. Have the job delete or rotate the file first, have its lines state a time, or pipe it.
+If it takes a file for a copy on a guess, it says so. It may guess so of a file that is shorter than a deleted one, has its first 256 lines, and parts from it only near its own end; the lines that they share are then left out.
+Have the job delete or rotate the file first, have its lines state a time, or pipe it.
 
-First lines without a time may also be stored once more than they were written: if the notes are lost or another machine loads the files too, if 646a48f or older loaded files that began alike, if a rotated file is written to late or is compressed without its time,
-or if a file of under 16 different lines is touched or copied without its time. Keep `--state-dir`, and copy with `cp -p` or `rsync -t`.
+First lines without a time may also be stored once more than they were written: if the notes are lost or another machine loads the files too, if 646a48f or older loaded files that began alike, if a rotated file is written to late or is compressed without its time.
+Keep `--state-dir`.
+
+A file of under 16 different lines without times is stored again each time that it is touched or copied without its time, as by a nightly `scp host:app.log . && stratum ingest app.log`, and the command says so. 646a48f stored it once. Copy with `scp -p`, `cp -p` or `rsync -t`.
 
 ## Review
 A second engineer compared the rows with the truth in 780 random histories of growth, three ways of rotation, compression, deletion, late writes, copies, two folders, runs side by side, lost notes and loads by 62a37f9.
@@ -68,3 +71,7 @@ A third engineer ran logrotate itself, in 11 settings, on six kinds of file, wit
 All 132 are now exact. After the upgrade, 22 with that banner and no times doubled 38 lines once, and three of only `ok` and `failed` up to 3. None lost a line. The author's 900 histories end as before. In one of those with an upgrade, a banner is left out that 646a48f alone stores: its note of a deleted file of just that line has no inode, and passes to the next generation.
 Reading found two more, both mended: only the first 256 lines counted towards the 16 different ones, and equal files that two machines wrote in one second were taken for one without a message.
 The proofs hold, and the changed test is stricter. Their price is real: a short file without times that `cp` or `rsync` fetches without its time is stored again at every run, which 646a48f did not do.
+
+A fourth engineer found no safe cure for that. `scp` truncates the file and writes the same bytes, as the job does, so whatever spares the copy loses the job's second `backup failed`. That loss was the worse bug, and the choice stays. But the double was silent, and the command now says so.
+There were also 90 histories of three generations, with banners of 255 to 1,100 lines and loads that end at and around the further hashes. None doubled a line or lost one beyond a banner. Five lost a banner, each with a message, where 646a48f lost one silently in 26; in all of them the earlier file had been deleted.
+With an upgrade after the first generation, the same 26 lost no more than with 646a48f alone, and 9 others doubled up to 10 lines.

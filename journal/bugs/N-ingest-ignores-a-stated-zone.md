@@ -18,10 +18,11 @@ A line's time is part of its identity, so a line that 646a48f misread would be s
 Rows that were stored with a wrong time keep it. So do the lines of up to 10 minutes after the old build's last run, which it may still have read. A new `--state-dir` gives all lines the right times, as for a new store.
 
 ## Still open
-If 62a37f9 loaded a file whose lines state `PM`, `+02` or a zone's name that differs from `--zone`, or if 646a48f did and its notes are gone, loading the file again stores those lines a second time, with the right times. Rotate such files before the upgrade, and give the new build only newer ones.
+If 62a37f9 loaded a file whose lines state `PM`, `+02` or a zone's name that differs from `--zone`, or if 646a48f did and its notes are gone, loading the file again stores those lines a second time, with the right times. With the notes, so it does for lines whose times lay ahead of the clock, as under a wrong `--zone`, and for all but one of the generations that share a banner of 256 lines or more. Rotate such files before the upgrade, and give the new build only newer ones.
 
 Only the store then knows what the old build loaded. `stratum ingest` cannot ask it with a key that may only write, and to leave the time out of a log's identity would change every stored id.
 
 ## Review
 A second engineer had 646a48f load a file with times in 11 forms, and the first fix load it again after it had grown. Its 1,342 lines gave 2,542 rows. With the use of 646a48f's notes they give 1,342, also under `--zone`, and rotation and compression add no double.
 `UTC +02:00` was read as UTC, and is now read whole.
+A third had 646a48f load 96 lines of two days in two generations, and this build load them twice. `PM`, `PST`, `CST` and `+02` gave no double. `PM` in a local time two hours ahead of `--zone` doubled the last 3 lines, once. A banner of 300 lines doubled one generation's 48, once, since 646a48f kept one note for both. Neither is mended. No line was lost.

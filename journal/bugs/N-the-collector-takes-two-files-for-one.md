@@ -1,7 +1,7 @@
 # N: The recommended Collector takes files that begin alike for one
 
 - **State:** partly fixed
-- **Test:** `go::collector::files_with_one_long_banner_are_both_read`, `a_shorter_file_that_follows_one_with_the_same_8_kib_is_read`; open: `go::collector::known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read`
+- **Test:** `go::collector::files_with_one_long_banner_are_both_read`, `a_shorter_file_that_follows_one_with_the_same_8_kib_is_read`, `files_that_begin_alike_among_hundreds_are_not_read_at_every_poll`; open: `go::collector::known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read`, `known_issue_files_that_begin_alike_in_two_batches_are_read_at_every_poll`
 
 ## How it showed
 Two files began with the same long banner, and no line of one of them was stored. A file that was written twice with `job ok` gave one row. docs/collector.md named neither loss.
@@ -12,14 +12,19 @@ The Collector's `file_log` knows a file by its first 1,000 bytes alone. Those li
 ## Fix
 `deploy/collector.yaml` raises `fingerprint_size` to 8 KiB. By the source of `pkg/stanza` 0.165, no setting makes it tell files apart by anything but their first bytes.
 With `on_truncate: read_whole_file`, a file that is shorter than the position that was saved for its fingerprint is read from its start.
+The Collector reads its files in batches of half of `max_concurrent_files`, and leaves out equal fingerprints only within a batch. That limit is raised to 8,192, so that 4,096 files make one batch.
 
 ## Cost
 The Collector reads and saves that much of each file at every poll. With 100 idle files it took 5.6% of a core, where it took 2.7% (one run each). Positions that were saved with the shorter fingerprint still hold, but to go back to it reads every longer file again.
-A copy that matches `include`, comes first by name and is found half made is taken for a truncated file, and its lines are read again.
+A copy that matches `include`, comes first by name and is found half made is taken for a truncated file, and its lines are read again. So are the remaining lines of a file whose end is cut off.
+It keeps a descriptor open for each file: 3,015 for 3,000 files, where it had 926.
 
 ## Still open
 Of files that exist at once and agree in their first 8 KiB, the Collector reads one. It takes a new file that begins with all of a recent, shorter one for that file, and skips as much as it had read there. Have each file's first line state a time, or raise `fingerprint_size`.
+Among over 4,096 files, two that agree in 8 KiB may fall into different batches, and are then stored again at every poll. Keep `max_concurrent_files` at twice the number of files.
 
 ## Review
 A second engineer found a setting left to try, `on_truncate`. Files with a banner of over 8 KiB were rotated by logrotate's `create` and `copytruncate`, each shorter than the last. Of 10,400 lines, 3,200 were stored without it, and all with it.
 Files of 3 to 2,000 lines that were read with 646a48f's settings, and then with these, lost and doubled nothing.
+
+A third engineer found that `on_truncate` had caused a bug. With 700 files between two that began alike, the two shared a position, and the shorter passed for truncated at every poll: 14,910 rows were doubled in 15 s, without end. With the higher `max_concurrent_files` none was, among 700 or 3,000 files, and one of the two is left unread, as among few.

@@ -165,6 +165,15 @@ fn consult_notes(
             counted(verdict.presumed_lines, "line")
         );
     }
+    if verdict.repeated_lines > 0 {
+        eprintln!(
+            "{} is stored as a new file, though one that was loaded before begins with the same {}, \
+             without a time. If it is a copy, they are now stored again: copy it with its time, \
+             as `scp -p` and `rsync -t` do",
+            path.display(),
+            counted(verdict.repeated_lines, "line")
+        );
+    }
     Some(verdict)
 }
 

@@ -7,7 +7,7 @@
 //! 1. Find its note. A file that parts from a note is not that one. If one is the start of the
 //!    other, a time in their shared lines decides, and otherwise `sighting` does. Where that is in
 //!    doubt, a short opening counts as new, since a double does less harm than a loss. A long one
-//!    counts as a copy, and the user is told.
+//!    counts as a copy. The user is told of both.
 //! 2. Choose marks for the lines that the note lacks. A line keeps its mark for good, whatever
 //!    becomes of the files beside it.
 //!
@@ -66,6 +66,8 @@ pub struct Verdict {
     pub marks: Vec<SharedOpening>,
     /// So many first lines are taken for a copy of stored ones, though they might be new.
     pub presumed_lines: u64,
+    /// So many are taken for new ones, though they might be a copy of stored ones.
+    pub repeated_lines: u64,
     pub misread_until: Option<Nanos>,
 }
 
@@ -157,7 +159,12 @@ impl Note {
 impl Loaded<'_> {
     fn add_to(&self, notes: &mut Vec<Note>) -> Verdict {
         let matches = notes.iter().map(|note| self.match_with(note)).enumerate();
-        let best = (matches.filter_map(|(index, it)| Some((index, it?))))
+        let (short, matches): (Vec<_>, Vec<_>) = matches
+            .filter_map(|(index, it)| Some((index, it?)))
+            .partition(|(_, it)| {
+                it.likeness == Likeness::Doubtful && !self.reading.is_long(it.lines)
+            });
+        let best = (matches.into_iter())
             // Among guesses, the more text they share the better.
             .max_by_key(|(_, it)| {
                 (
@@ -167,6 +174,8 @@ impl Loaded<'_> {
                     it.written,
                 )
             });
+        let repeated_lines =
+            (short.iter().map(|(_, it)| it.lines).max()).filter(|_| best.is_none());
         let mut note = match &best {
             Some((index, _)) => notes.remove(*index),
             None => Note {
@@ -202,6 +211,7 @@ impl Loaded<'_> {
         Verdict {
             marks,
             presumed_lines: guess.map_or(0, |it| it.lines),
+            repeated_lines: repeated_lines.unwrap_or(0),
             misread_until,
         }
     }
@@ -232,14 +242,11 @@ impl Loaded<'_> {
         let (likeness, written) = likenesses
             .max()
             .unwrap_or_else(|| (self.likeness_to_old(note, lines), 0));
-        let is_long = self.reading.is_long(lines);
-        (likeness > Likeness::Doubtful || (likeness == Likeness::Doubtful && is_long)).then_some(
-            Match {
-                likeness,
-                lines,
-                written,
-            },
-        )
+        (likeness > Likeness::Other).then_some(Match {
+            likeness,
+            lines,
+            written,
+        })
     }
 
     /// 646a48f and older kept no sightings, and might share a note between generations. It goes to

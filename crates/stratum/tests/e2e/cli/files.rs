@@ -436,6 +436,30 @@ async fn a_long_file_that_is_written_again_is_taken_for_a_copy_and_the_user_is_t
     assert_eq!(shell.bed.count("logs").await, 16);
 }
 
+#[tokio::test]
+async fn a_short_file_that_is_written_again_is_taken_for_new_and_the_user_is_told() {
+    let shell = Shell::new().await;
+    let runs = [(1, 3, false), (2, 3, true), (2, 3, false), (3, 4, false)];
+    for (day, lines, is_told) in runs {
+        shell.write_on(day, "job.log", lines_of(0..lines));
+        let run = shell.run(&["ingest", "job.log"]).await;
+        assert_eq!(run.err.contains("as a new file"), is_told, "{run:?}");
+    }
+    assert_eq!(shell.bed.count("logs").await, 3 + 4);
+}
+
+/// The file system shows the same if a job writes that line again.
+#[tokio::test]
+#[should_panic(expected = "the copy adds no row")]
+async fn known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again() {
+    let shell = Shell::new().await;
+    for day in [1, 2] {
+        shell.write_on(day, "app.log", "started\n");
+        shell.load(&["app.log"]).await;
+    }
+    assert_eq!(shell.bed.count("logs").await, 1, "the copy adds no row");
+}
+
 /// The file system shows the same if the second line is appended.
 #[tokio::test]
 #[should_panic(expected = "the second day's lines are stored")]

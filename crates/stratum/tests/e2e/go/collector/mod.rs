@@ -429,6 +429,44 @@ async fn known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read() 
     assert_eq!(rows, 4, "both files are read");
 }
 
+/// Of two files that begin alike and are `files_between` apart by name, over several polls.
+async fn assert_neither_is_read_again(mut collector: Collector, files_between: u32) {
+    let (bed, banner) = (Bed::single().await, "=".repeat(9000));
+    collector.append("a", &format!("{banner}\nthe longer\n"));
+    collector.append("z", &format!("{banner}\nshorter\n"));
+    for number in 0..files_between {
+        collector.append(&format!("m{number}"), &format!("{number}\n"));
+    }
+    collector.start(&format!("http://{}", bed.cluster.nodes[0].http()), &[]);
+    for marker in ["first", "second", "third"] {
+        collector.append(marker, &format!("{marker}\n"));
+        let stored = async || bed.count(&format!("logs WHERE body = '{marker}'")).await;
+        eventually("the marker is stored", stored, |count| *count > 0).await;
+    }
+    // While files are read again, the queue may never be empty.
+    let look = async || {
+        let is_sent = collector.queued().await == Some(0);
+        let banners = bed.count("logs WHERE length(body) = 9000").await;
+        assert!(banners <= 2, "no file is read again: {banners} banners");
+        is_sent
+    };
+    eventually("the queue is empty", look, |is_sent| *is_sent).await;
+}
+
+#[tokio::test]
+async fn files_that_begin_alike_among_hundreds_are_not_read_at_every_poll() {
+    assert_neither_is_read_again(Collector::new("otlp_http", json!({})), 520).await;
+}
+
+/// With a lower limit, so that it takes fewer files.
+#[tokio::test]
+#[should_panic(expected = "no file is read again")]
+async fn known_issue_files_that_begin_alike_in_two_batches_are_read_at_every_poll() {
+    let mut collector = Collector::new("otlp_http", json!({}));
+    collector.set(json!({ "receivers": { "file_log": { "max_concurrent_files": 4 } } }));
+    assert_neither_is_read_again(collector, 4).await;
+}
+
 /// As logrotate's `copytruncate` can leave at the start of a file.
 #[tokio::test]
 async fn a_long_hole_in_a_file_costs_none_of_its_lines() {

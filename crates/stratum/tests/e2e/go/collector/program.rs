@@ -85,6 +85,13 @@ impl Collector {
         }
     }
 
+    /// They override the earlier ones.
+    pub fn set(&mut self, settings: Value) {
+        let path = self.folder.path().join("more.yaml");
+        fs::write(&path, settings.to_string()).unwrap();
+        self.arguments.push(format!("--config={}", path.display()));
+    }
+
     /// With the queue and the positions in files that the last run left.
     pub fn start(&mut self, url: &str, env: &[(&str, &str)]) {
         let mut command = tool("collector");
