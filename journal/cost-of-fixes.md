@@ -127,6 +127,7 @@ Each bug's file has the rest.
 | The leader makes a HEAD for each upload of a peer, and one for each version of the catalog. While the former fail, only its own writes are acknowledged | [copies of a bucket](bugs/N-endpoint-pointed-at-a-copy.md) |
 | No file is deleted while ids cannot be archived, or while listings fail | [ids](bugs/N-ids-are-lost-with-the-checkpoints.md), [marks](bugs/N-an-upload-outlives-its-retry.md) |
 | An ingester that gives up an upload with requests that have no id writes a marker under `unlisted/`. A recovery writes one for each data file that it leaves out. `unlisted/live` begins with a version, so 646a48f ignores it | [refused](bugs/N-recover-keeps-a-refused-upload.md), [marks](bugs/N-an-upload-outlives-its-retry.md) |
+| A recovery does without a checkpoint from before an earlier recovery. Its copy under `commits/` has one more field | [old checkpoints](bugs/N-an-old-checkpoint-hides-a-recovered-file.md) |
 | To recover a store that e3ae1b8 wrote last takes `--keep-all`, and exits with 3. A recovery without current `commits/` can take much longer | [commits](bugs/N-a-flush-lost-with-the-commits.md), [U03](bugs/U03-recover-memory-and-snapshot.md) |
 | Decoding and encoding run at niceness 5, so other programs outrank them. While a node refuses most writes, an ack is up to half a second later | [overload](bugs/N-acks-fall-under-overload.md) |
 | A large query waits and runs again in place of a quick 429, and so more of them end in a 504. A search for a slow pattern gets a 429 while 256 others run | [large queries](bugs/N-large-queries-are-refused.md), M05 |

@@ -181,9 +181,9 @@ On a build of 728466b from a few minutes before it was committed, `orphans` held
 
 | | what happened on 646a48f |
 | --: | --- |
-| 29 | `--keep-all` without checkpoints [doubled every merge that an earlier recovery had set aside](bugs/N-a-merge-that-a-recovery-set-aside.md): 7,640 logs became 16,040 rows |
+| 29 | `--keep-all` without checkpoints [doubled every merge that an earlier recovery had set aside](bugs/N-an-upload-outlives-its-retry.md): 7,640 logs became 16,040 rows |
 | 30 | A plain recovery, and at once one without checkpoints but with `commits/`, [doubled an upload that was never committed](bugs/N-an-upload-outlives-its-retry.md). Without the first it did not. That is the order of events in seed 56015, whose record is gone, so 29 would explain that seed too |
-| 31 | With `commits/` put back beside an older catalog, [a node served the store without its last 20 commits](bugs/N-an-older-catalog-with-its-commits.md), and said nothing |
+| 31 | With `commits/` put back beside an older catalog, [a node served the store without its last 20 commits](bugs/N-file-names-lag-behind-commits.md), and said nothing |
 | 32 | [A bucket's clock that was ahead for ten graces dropped every record](bugs/N-a-clock-that-is-wrong-for-two-graces.md), though the node's clock was right. The guarantees admit that |
 | 33 | A leader that had been frozen for 67 s, and woke half a second before its link to the bucket, [answered one search from its old snapshot](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md#still-open). It was marked stale, but the limit was 8 s, and the snapshot had expired. This was a known issue |
 

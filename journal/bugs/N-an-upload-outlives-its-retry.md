@@ -1,7 +1,7 @@
 # N: Without checkpoints, a recovery doubles an upload that has outlived its retry
 
 - **State:** partly fixed
-- **Test:** `accidents::salvage::an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints`, `rebuild::tests::an_upload_whose_committed_twin_is_deleted_gives_way_if_it_is_marked`, `a_marked_file_keeps_the_rows_that_no_other_has`, `an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one`, `a_request_that_gave_way_to_equal_rows_does_not_count_as_stored`, `last_commit::tests`, `known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_commits_and_ids`, `known_issue_an_upload_whose_retry_has_other_rows_is_doubled_without_checkpoints`, `known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_marker`
+- **Test:** `accidents::salvage::an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints`, `rebuild::tests::an_upload_whose_committed_twin_is_deleted_gives_way_if_it_is_marked`, `a_marked_file_keeps_the_rows_that_no_other_has`, `an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one`, `a_request_that_gave_way_to_equal_rows_does_not_count_as_stored`, `last_commit::tests`, `rebuild::chain_tests`, `known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_commits_and_ids`, `known_issue_an_upload_whose_retry_has_other_rows_is_doubled_without_checkpoints`, `known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_marker`
 
 ## How it showed
 In the check from outside, seed 54015. 88 batches of spans and of logs with an identity, written in 7 s of a slow bucket and concurrent retries, were each stored once. 70 s later the catalog, `commits/` and both copies of the checkpoint were lost.
@@ -9,6 +9,9 @@ In the check from outside, seed 54015. 88 batches of spans and of logs with an i
 
 Two of them had been sent only once, which the judge counts against compaction (B6, B10). Compaction had not doubled them: each was counted once after its ack, and twice only after that recovery.
 An ingester whose commit is refused, because another request of the batch has been stored meanwhile, uploads the rest of the batch again. That would explain them, but the bucket was not kept to confirm it.
+
+A merge is such an upload too, and needs no fault. A recovery keeps the flushes since its checkpoint, and sets their merges aside for the grace. The nodes merge those flushes again, and delete them.
+With 646a48f, a second recovery without checkpoints then doubled all 4,000 logs of 40 flushes (seed 58330), if `commits/` or `unlisted/` was lost too, or if a plain recovery had come just before.
 
 ## Cause
 An upload that was never committed waits out the grace, a day. The flush that has the same records is merged, and deleted a quarter of an hour later, and with it go the only ids by which a recovery compares uploads.
@@ -28,7 +31,7 @@ The first test finds 40 spans for 20, or 200 logs for 100, without the fix. Seed
 That version could lose records (see the review). The seed loses `commits/` too, and has not been run again.
 
 **Without `commits/`,** a flush that came after the list may be lost unnoticed. So the list now has its version, and a marked file gives way only with the records that had been stored by then, which are in the list's files.
-For a merge those are all. For a flush they are the rows under an id in a segment of `ids/` that was written by that version (`catalog/stored_before.rs`). Such a row must still have an equal one in a file that is kept, so this drops no row that would be kept with `commits/` there.
+For a merge those are all. For a flush they are the rows under an id in a segment of `ids/` that was written by that version (`catalog/stored_before.rs`). Such a row must still have an equal one in a file that is kept.
 
 **After a recovery,** the files that it left out had no markers, and there was no list, until the first sweep. That is the likely cause of two doubled batches in seed 56015. A recovery now writes both, just after its checkpoint.
 They are what that sweep would write, from the same durable state, so they put no more at risk.
@@ -50,10 +53,11 @@ The other leaves the same objects, but M's row is another record, and U has the 
 |---|---|
 | U has no marker: no leader has swept since it arrived, or `unlisted/` is lost too. After an earlier recovery, that goes for all the files that it left out, for a day | U was committed, and is live. (If `commits/` is there, its number of records differs, but does not say which file is the spare one. If `cluster/unknown.json` is there it names U, but nothing shows that no live file is lost, as in the next case) |
 | The list of live files is lost, or a file that it names is | U's retry was in the lost file |
-| `commits/` is lost too, and no segment from before the last sweep has an id of the row: it has none, `ids/` is lost, or its segment has been merged since | U's retry came after the last sweep, in a flush that is lost and that nothing names |
+| `commits/` is lost too, and no segment from before the last sweep has an id of the row: it has none, `ids/` is lost, or its segment was written or merged during that sweep or since | U's retry came after the last sweep, in a flush that is lost and that nothing names |
 | The retry's rows differ from U's: logs that were stamped on arrival, or records that a Collector changed between tries | The id under `ids/` is that of a retry whose file an earlier recovery had to do without, or of U itself, whose entry a damaged catalog had lost. An id says that a record was stored, and not where |
 
 The first case is met in practice, by whoever loses four folders: in seed 58025 of the check from outside, `catalog/`, `checkpoints/`, `spare/` and `unlisted/` were lost after earlier recoveries, and 7,640 logs became 16,040.
+Every recovery prepares it, for a day, for all the records that had been merged since its checkpoint. Put the newest checkpoint back from a backup, if there is one, before `--keep-all`.
 
 ## Review
 A second engineer found four ways to lose a record, and fixed them. Each has a test that was seen to fail without its fix.
@@ -76,4 +80,12 @@ Its write is not fenced, so a deposed leader that wakes can put back an older li
 A fourth engineer reviewed the move of the markers to `unlisted/` (8b51689), by reading. Writing, listing, parsing and the removal of half-written files all go by the new folder, and no landed build wrote the old one. One comment still named it.
 The move has one effect: the folder can now be lost, or put back from a backup, apart from the data files. Its loss costs only doubles. But an old list of live files was trusted beside a current `commits/`, though neither names the files between that list and the last checkpoint,
 as with the deposed leader above. Nor did a file count that only one of two leaders' copies of the last commit names. Now a list counts as complete only if it is no older than the checkpoint that the copies rely on, and the files of every copy must be sound.
-`last_commit::tests` holds both. Neither they nor the fixes for a lost `commits/` and an earlier recovery have been reviewed.
+`last_commit::tests` holds both.
+
+A fifth engineer reviewed those, and the fixes for a lost `commits/` and an earlier recovery. `rebuild::chain_tests` runs random chains of flushes, merges, sweeps and recoveries over equal rows. It loses data files,
+and loses or puts back the checkpoint, the markers and the list, each apart. It models `ids/`, `commits/` and the cuts, and runs the real plan. No marker cost a record in 60,000 chains. It found [an older way to lose one](N-an-old-checkpoint-hides-a-recovered-file.md), which is fixed.
+
+With real nodes (seeds 59300 to 59302) no record was lost. The merges that a recovery had set aside were kept once in all four cases. Two of the open cases showed: three batches were doubled with `unlisted/` lost,
+and one with `commits/` lost just after the sweep that deleted its retry. A sweep writes the list before it archives ids, so by reading, the fix for a lost `commits/` may take until the next sweep.
+
+The fix had narrowed `a_request_that_gave_way_to_equal_rows_does_not_count_as_stored` to the upload's own marker, so it no longer showed that no live file is marked, or that the old list goes. It checks both again.

@@ -51,3 +51,6 @@ Real nodes of all three took 1.6 to 2.5 million rows, in which each line came th
 One bug was found and fixed. A cut held every decoded row of its file, and only their number was limited, so a merged file of long lines could take tens of gigabytes. It now decodes one row group at a time.
 Its test cuts 300 MB of text within 150 MiB, and fails without that.
 A third engineer read this change, and found no fault: the rows' places among the repeats run on across row groups, also past one that is left out whole. Its tests were not run again for that.
+
+A fourth engineer checked the two rules for merges that shared an input, and the two histories above, and found no fault. `rebuild::chain_tests` runs those rules with checkpoints, markers and the cut files of earlier recoveries, and they lost no record in 60,000 chains.
+The last case of `a_merge_is_passed_over_if_complete_ones_have_all_its_lost_inputs` is one of the doubles that the argument does not cover.

@@ -1,7 +1,7 @@
 # N: A recovery doubles a log without an identity whose first try was uploaded and refused
 
 - **State:** partly fixed
-- **Test:** `accidents::salvage::a_request_without_an_identity_that_was_uploaded_and_given_up_is_kept_once`, `ingest::tests::an_upload_is_marked_as_abandoned_only_if_no_request_without_an_id_was_acknowledged`, `rebuild::tests::an_abandoned_upload_loses_only_its_requests_without_an_id`, `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost`; open: `rebuild::tests::known_issue_a_killed_ingesters_upload_without_an_identity_is_kept_beside_its_retry`
+- **Test:** `accidents::salvage::a_request_without_an_identity_that_was_uploaded_and_given_up_is_kept_once`, `ingest::tests::an_upload_is_marked_as_abandoned_only_if_no_request_without_an_id_was_acknowledged`, `rebuild::tests::an_abandoned_upload_loses_only_its_requests_without_an_id`, `rebuild::unlisted::tests`, `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost`; open: `rebuild::tests::known_issue_a_killed_ingesters_upload_without_an_identity_is_kept_beside_its_retry`
 
 ## How it showed
 In the review of [the withdrawal of commits](N-a-refused-write-is-committed-later.md). The only leader was killed during an upload, and stayed away for 18 s. The clients were refused or hung up, and their retries were each stored once.
@@ -18,7 +18,7 @@ That needs no leader. If the bucket fails too, it tries for a minute or two. A r
 This rests on no other object, so it holds whatever else is lost, and even if the commit was applied after all. Requests with an id stay in the file, since their retries may have been acknowledged by it.
 A file whose requests went on into one that was committed gets no marker, so it can still stand in for that one. A marker that is lost costs a double.
 
-The first test finds 4 logs for 2 with 646a48f. In the simulation of recoveries, 438 of 600 new seeds (70000 to 70599) left out such a request, and none lost an acknowledged event. The fix has not been reviewed.
+The first test finds 4 logs for 2 with 646a48f. In the simulation of recoveries, 438 of 600 new seeds (70000 to 70599) left out such a request, and none lost an acknowledged event.
 
 ## Cost
 One PUT and one DELETE for each such upload. A node that is shutting down waits up to 2 s for each. Earlier builds ignore the marker, and never remove it.
@@ -36,3 +36,11 @@ Both leave R, U and the copy of version 5. To leave out U loses a record in the 
 That was tried: leaving out the rows without an id of every flush that a current `commits/` does not name failed the simulation on 39 of those 600 seeds, with `a recovery lost event`.
 
 The leader could rule out the second history, by refusing a file once an equal request has overtaken it. That was designed and not built: it adds state to the leader and an upload to ordinary writes, and it would still lose the record if two leaders had written at once.
+
+## Review
+A second engineer found no way to lose an acknowledged record, by reading. A request without an id has no id of a block or a record either, nor a legacy one. So it shares no other request's answer, is never found stored, and cancels no row.
+Only the commit of a file that holds it acknowledges it, and that takes the file off the list to be marked. A lost reply, a timeout or a deposed leader can get a committed file marked, but its clients were then refused.
+Queries may have shown those rows, and a recovery that does not know of the commit drops them. A marker that outlasts a recovery costs no more than that.
+
+Nothing tested that the markers are removed. `rebuild::unlisted::tests` now does. The simulation's ingesters mark the same files as real ones, and some names that they never uploaded. Its checks are unchanged, so it is as strict.
+The two histories above do leave the same objects.

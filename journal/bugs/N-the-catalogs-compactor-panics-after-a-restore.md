@@ -17,3 +17,7 @@ So does a listing of them that ends before this opening's last write. The ledger
 
 ## Cost
 The leader decodes each manifest and each state of the compactor once more, as it writes or reads them: a few each second at most. It makes no further request.
+
+## Review
+A second engineer read the guard, to see whether it could keep a sound store from opening. It cannot. It stores nothing, starts empty at each opening, and compares only with that opening's own writes.
+Those come after the highest manifest that it found, whatever epochs a restored, moved or recovered store has. A listing that starts at an offset is not checked.

@@ -75,6 +75,13 @@ impl LastCommit {
         self.is_current && copies.all(|(copy, files)| copy.names_all_files && files.is_some())
     }
 
+    /// Whether no node has run since a recovery, which may have started from this `checkpoint` and been
+    /// killed before it saved its own.
+    pub fn may_be_an_attempt_from(&self, checkpoint: &Checkpoint) -> bool {
+        let fits = |it: &CommitCopy| it.is_of_recovery && it.checkpoint <= Some(checkpoint.version);
+        self.is_current && self.copies.iter().all(fits)
+    }
+
     /// Adds to the `list` the files that were committed since, as far as they are known. `newest` is the
     /// last version, and `saved` is that of the checkpoint.
     pub fn extend(&self, list: &mut LiveList, newest: Version, saved: Option<Version>) {

@@ -175,9 +175,14 @@ pub(crate) async fn recover_in(
         };
         manifest.restore(bucket).await?;
         let mut copy = CommitCopy::of(state.head(), settings, now);
+        copy.is_of_recovery = true;
         copy.has_doubts = !rebuilt.recovery.doubts.is_empty();
         copy.unreadable.clone_from(&rebuilt.recovery.unreadable);
         remains.last_commit.hand_on(&mut copy);
+        if remains.is_checkpoint_overruled {
+            // So a second attempt does not trust it either.
+            copy.checkpoint = Some(remains.newest);
+        }
         CopyName { version, epoch }.write(bucket, &copy).await?;
 
         let segments = remains.segments.clone();
@@ -236,6 +241,9 @@ async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Resu
 /// What the bucket holds outside `catalog/`.
 struct Remains {
     checkpoint: Option<Checkpoint>,
+    /// Whether it is from before an earlier recovery, whose own is lost. That one may have listed files
+    /// below this one's floor, and their retries have been acknowledged since.
+    is_checkpoint_overruled: bool,
     survey: Survey,
     segments: Manifest,
     /// See [`Recovery::damaged`].
@@ -272,9 +280,13 @@ impl Remains {
         if let Some(list) = &mut last_live {
             last_commit.extend(list, newest, checkpoint.as_ref().map(|it| it.version));
         }
+        let is_checkpoint_overruled = checkpoint.as_ref().is_some_and(|it| {
+            is_before_a_recovery(it, newest) && !last_commit.may_be_an_attempt_from(it)
+        });
         let present = objects.into_iter().filter(|it| it.kind == Kind::Data);
         Ok(Self {
             checkpoint,
+            is_checkpoint_overruled,
             survey: Survey {
                 present: present.collect(),
                 committed: last_commit.committed(),
@@ -296,8 +308,9 @@ impl Remains {
         in_doubt: InDoubt,
         progress: &(dyn Fn(Progress) + Sync),
     ) -> Result<()> {
-        let (checkpoint, mut done) = (self.checkpoint.as_ref(), 0);
+        let mut done = 0;
         loop {
+            let checkpoint = self.checkpoint_of_files();
             let mut to_open = files_to_open(checkpoint, &self.survey);
             if to_open.is_empty() && in_doubt == InDoubt::KeepAll {
                 to_open = files_to_search(checkpoint, &self.survey, self.dropped_before());
@@ -322,6 +335,10 @@ impl Remains {
         }
     }
 
+    fn checkpoint_of_files(&self) -> Option<&Checkpoint> {
+        (self.checkpoint.as_ref()).filter(|_| !self.is_checkpoint_overruled)
+    }
+
     /// It only grows within one catalog, so an old checkpoint's is safe. But a recovery that did not
     /// know it has set it back, and older rows may have been accepted since.
     fn dropped_before(&self) -> Nanos {
@@ -331,9 +348,7 @@ impl Remains {
             .iter()
             .map(|it| it.dropped_before)
             .min();
-        // That recovery may have skipped ahead from a version somewhat before the checkpoint's.
-        let oldest = Version(self.newest.0.saturating_sub(Version::RECOVERY_GAP / 2));
-        let saved = self.checkpoint.iter().filter(|it| it.version >= oldest);
+        let saved = (self.checkpoint.iter()).filter(|it| !is_before_a_recovery(it, self.newest));
         saved
             .map(|it| it.dropped_before)
             .chain(copied.filter(|_| self.last_commit.is_current))
@@ -345,6 +360,11 @@ impl Remains {
         let copied = self.last_commit.copies.first().map(|it| it.settings);
         copied.or(self.checkpoint.as_ref().and_then(|it| it.settings))
     }
+}
+
+/// Whether one led to `version`. It may have skipped ahead from somewhat before the checkpoint's.
+fn is_before_a_recovery(checkpoint: &Checkpoint, version: Version) -> bool {
+    checkpoint.version.0 < version.0.saturating_sub(Version::RECOVERY_GAP / 2)
 }
 
 /// All that goes into the new catalog.
@@ -360,7 +380,7 @@ impl<'a> Rebuilt<'a> {
         files: &dyn DataFiles,
         in_doubt: InDoubt,
     ) -> Result<Self> {
-        let (checkpoint, survey) = (remains.checkpoint.as_ref(), &remains.survey);
+        let (checkpoint, survey) = (remains.checkpoint_of_files(), &remains.survey);
         let mut plan = rebuild(checkpoint, survey, files, remains.dropped_before()).await?;
         if !remains.last_commit.is_current {
             plan.doubts.push(Doubt::CommitsLost);
@@ -541,4 +561,91 @@ fn refusal(doubts: &[Doubt]) -> CatalogError {
          Otherwise run it with --keep-all, which keeps every record that any sound file holds, even if twice",
         lines.join("\n  ")
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::rebuild::tests::flush_with_key;
+
+    /// Flushes that share no row.
+    struct Flushes(Vec<Upload>);
+
+    #[async_trait]
+    impl Lineages for Flushes {
+        async fn ids(&self, file: &Upload) -> Result<Bytes> {
+            let opened = self.open(&file.entry.object).await?;
+            Ok(opened.upload.unwrap().lineage.ids)
+        }
+    }
+
+    #[async_trait]
+    impl DataFiles for Flushes {
+        async fn open(&self, file: &ObjectName) -> Result<Opened> {
+            Ok(Opened {
+                upload: self.0.iter().find(|it| it.entry.object == *file).cloned(),
+                is_damaged: false,
+            })
+        }
+
+        async fn repeats(&self, _: &Entry, _: &[Arc<Entry>]) -> Result<Vec<bool>> {
+            unreachable!()
+        }
+
+        async fn cut(&self, _: &Arc<Entry>, _: &[bool], _: ObjectName) -> Result<Entry> {
+            unreachable!()
+        }
+    }
+
+    async fn take(bucket: &dyn Bucket, folders: &[&str]) -> Vec<(String, Bytes)> {
+        let mut objects = Vec::new();
+        for folder in folders {
+            for path in bucket.list(folder).await.unwrap() {
+                let (bytes, _) = bucket.read(&path).await.unwrap().unwrap();
+                bucket.remove(&path).await.unwrap();
+                objects.push((path, bytes));
+            }
+        }
+        objects
+    }
+
+    /// The second recovery has no checkpoint, and lists a file that the first one's passes over. A leader
+    /// then acknowledges that file's retry, by its ids.
+    #[tokio::test]
+    async fn a_checkpoint_from_before_a_recovery_hides_no_file_that_it_listed() {
+        for lost in [&["commits"][..], &[]] {
+            let store = Store::in_memory();
+            let bucket = &StoreBucket::new(store.clone());
+            let flush = |file: &str| flush_with_key(file, file.as_bytes(), 1);
+            let files = Flushes(vec![flush("2:a"), flush("1:b")]);
+            let upload = async |at: usize| {
+                let file = &files.0[at].entry.object;
+                store.put(file, Bytes::from_static(b"rows")).await.unwrap();
+            };
+            let recover = async || {
+                let recovery = recover(store.clone(), &files, InDoubt::KeepAll, &drop).await;
+                recovery.unwrap()
+            };
+            upload(0).await;
+            recover().await;
+            let backup = take(bucket, &["checkpoints", "spare"]).await;
+            upload(1).await;
+            let Recovery { version, live, .. } = recover().await;
+            assert_eq!(live.len(), 2);
+
+            let (version, epoch) = (Version(version.0 + 1), 1);
+            let copy = CommitCopy::of(&Head::default(), Settings::default(), 0);
+            (CopyName { version, epoch }.write(bucket, &copy).await).unwrap();
+            let write = async |(path, bytes): (String, Bytes)| {
+                bucket.write(&path, bytes, Condition::Always).await.unwrap();
+            };
+            write((Mark { version, epoch }.path(), Bytes::new())).await;
+            take(bucket, &["checkpoints", "spare"]).await;
+            take(bucket, lost).await;
+            stream::iter(backup).for_each(write).await;
+            assert_eq!(recover().await.live.len(), 2, "with {lost:?} lost");
+        }
+    }
 }

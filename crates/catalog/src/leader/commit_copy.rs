@@ -81,8 +81,10 @@ pub struct CommitCopy {
     pub names_all_files: bool,
     /// Of a recovery: the files that it lists and could not read, for a second attempt to name again.
     pub unreadable: Vec<ObjectName>,
+    /// Whether a recovery wrote it. Commit 646a48f did not say.
+    pub is_of_recovery: bool,
 }
-message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable });
+message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery });
 
 impl CommitCopy {
     /// With no operations or files.
@@ -100,6 +102,7 @@ impl CommitCopy {
             has_doubts: false,
             names_all_files: false,
             unreadable: Vec::new(),
+            is_of_recovery: false,
         }
     }
 }

@@ -27,6 +27,8 @@
 //! were not refused. A commit that added no row left no file, so its ids may be forgotten. Its
 //! records are still known by the ids under which they were stored.
 
+#[cfg(test)]
+mod chain_tests;
 mod checkpoint;
 mod doubt;
 mod flushes;

@@ -16,16 +16,21 @@ use super::{
 };
 
 /// Its row, and what tells it from others with that row.
-type Record = (u8, usize);
+pub(super) type Record = (u8, usize);
 
 #[derive(Default)]
-struct History {
-    uploads: Vec<Upload>,
-    records: HashMap<ObjectName, Vec<Record>>,
+pub(super) struct History {
+    pub uploads: Vec<Upload>,
+    pub records: HashMap<ObjectName, Vec<Record>>,
 }
 
 impl History {
-    fn upload(&mut self, mut records: Vec<Record>, inputs: &[Arc<Entry>], at: u64) -> Arc<Entry> {
+    pub fn upload(
+        &mut self,
+        mut records: Vec<Record>,
+        inputs: &[Arc<Entry>],
+        at: u64,
+    ) -> Arc<Entry> {
         records.sort_unstable();
         let rows = String::from_iter(records.iter().map(|it| char::from(it.0)));
         let mut entry = entry(&format!("{at}:{rows}"));
@@ -38,7 +43,16 @@ impl History {
         entry
     }
 
-    /// Every other merge is committed. Each has an output for the first two rows, and one for the others.
+    /// It has an output for the first two rows, and one for the others.
+    pub fn merge(&mut self, inputs: &[Arc<Entry>], at: u64) -> Vec<Arc<Entry>> {
+        let records = inputs.iter().flat_map(|it| &self.records[&it.object]);
+        let outputs: (Vec<Record>, _) = records.partition(|it| it.0 < b'c');
+        let outputs = <[_; 2]>::from(outputs).into_iter();
+        let outputs = outputs.filter(|it| !it.is_empty());
+        outputs.map(|it| self.upload(it, inputs, at)).collect()
+    }
+
+    /// Every other merge is committed.
     fn random(random: &mut SmallRng) -> Self {
         let (mut history, mut live) = (Self::default(), Vec::new());
         for file in 0..random.random_range(2..6_usize) {
@@ -49,16 +63,7 @@ impl History {
         for at in 2..random.random_range(3..8) {
             let mut inputs = live.clone();
             inputs.retain(|_| random.random_bool(0.5));
-            let records = inputs
-                .iter()
-                .flat_map(|it| history.records[&it.object].clone());
-            let outputs: (Vec<_>, _) = records.partition(|it| it.0 < b'c');
-            let outputs = <[_; 2]>::from(outputs)
-                .into_iter()
-                .filter(|it| !it.is_empty());
-            let outputs = outputs
-                .map(|it| history.upload(it, &inputs, at))
-                .collect_vec();
+            let outputs = history.merge(&inputs, at);
             if random.random_bool(0.5) {
                 live.retain(|it| !inputs.contains(it));
                 live.extend(outputs);

@@ -240,3 +240,28 @@ pub(super) fn compare(
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stratum_store::Store;
+
+    use super::*;
+    use crate::{rebuild::tests::entry, system::StoreBucket};
+
+    #[tokio::test]
+    async fn an_ingesters_marker_goes_once_its_file_is_committed_or_gone() {
+        let bucket = StoreBucket::new(Store::in_memory());
+        let files = ["1:a", "1:b", "2:c"].map(|it| entry(it).object.clone());
+        for file in &files {
+            Markers::write_abandoned(&bucket, file).await.unwrap();
+        }
+        let [_, unlisted, undecided] = files;
+        let there = Markers::list(&bucket).await.unwrap();
+        assert!(there.is_empty(), "it is taken for a leader's");
+        let wanted = Markers::from_iter([unlisted.clone()]);
+        let removal = there.remove_abandoned(&bucket, &wanted, Version(2));
+        removal.await.unwrap();
+        let left = Markers::list(&bucket).await.unwrap().abandoned;
+        assert_eq!(left, [unlisted, undecided].into());
+    }
+}

@@ -693,9 +693,20 @@ async fn a_request_that_gave_way_to_equal_rows_does_not_count_as_stored() {
         let bed = with_a_marked_upload(&uploaded, &request("equal", "first")).await;
         let mut bed = holding(&data_and_commits(&bed).await).await;
         assert_eq!(run(&bed, "recover", &["--keep-all"]).await.0, 3);
-        let marked = copy_of(&bed, "unlisted/").await.into_keys();
-        let marked = marked.filter(|path| path.contains("/1-")).count();
-        assert_eq!(marked, markers, "a file that is kept loses its marker");
+        let mut marked = copy_of(&bed, "unlisted/").await;
+        let list = marked.remove(LIVE_LIST).unwrap_or_default();
+        let own = marked.keys().filter(|path| path.contains("/1-")).count();
+        assert_eq!(own, markers, "a file that is kept loses its marker");
+        let list = String::from_utf8_lossy(&list);
+        let is_listed = |path: &String| list.contains(&path["unlisted".len()..]);
+        assert!(!marked.keys().any(is_listed), "a live file is marked");
+        let is_new = |line: &str| line.parse().is_ok_and(|it: u64| it > Version::RECOVERY_GAP);
+        let expected = (!marked.is_empty()).then_some(true);
+        assert_eq!(
+            list.lines().next().map(is_new),
+            expected,
+            "the old list stays"
+        );
         bed.cluster.start_stopped().await.unwrap();
         assert_eq!(bed.count("logs").await, kept);
         bed.store(&uploaded).await;
