@@ -147,7 +147,8 @@ Each bug's file has the rest.
 | `stratum ingest` stores a line again, with the right time, if an older build misread its zone and left no notes. With 646a48f's notes, such lines keep their wrong times, as do those of 10 minutes more | [zones](bugs/N-ingest-ignores-a-stated-zone.md) |
 | A search that looks like a pasted line, or has spaces round a comparison, also reads the text. `to_timestamp` of a float keeps microseconds. An unknown name of an enum in OTLP/JSON is named in `partial_success` | [pasted lines](bugs/N-a-pasted-line-misses-itself.md), [floats](bugs/N-a-floats-last-bit-shows.md), [enums](bugs/N-an-unknown-enum-name-is-dropped.md) |
 | A request with a record that is too old waits for a read of the lease, and gets a 503 without a leader. So does `GET /api/v1/retention`. A search for a trace's id without `from` waits for one more such read | [old retention](bugs/N-rejected-by-an-old-retention.md) |
-| If the bucket's clock and the leader's were both ahead for a whole grace, records are rejected by that time until both are set right, not just the bucket's. The heartbeat gains a field | [clock behind](bugs/N-too-old-while-the-clock-is-behind.md) |
+| If the bucket's clock and the leader's were both ahead for a whole grace, a node whose own is too rejects records by that time until both are set right, not just the bucket's. The heartbeat gains a field | [clock behind](bugs/N-too-old-while-the-clock-is-behind.md) |
 | Every stale answer waits up to 0.5 s for the date, from the bucket or, by a new request, from peers. A follower that holds the files makes a GET every 45 s | [frozen nodes](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) |
 | The calls for one statement over Flight SQL share one deadline. Handles and tickets end in a comment that carries it | [Flight](bugs/N-flight-has-a-deadline-for-each-call.md) |
-| If a store was off and its leader's clock is behind, expired records are dropped later, and a request with a record just beyond the retention gets a 503, until that clock is set. The heartbeat gains a field | [one clock](bugs/N-a-clock-that-is-wrong-for-two-graces.md) |
+| While the bucket's clock and an ingester's are both behind, a request with a record that is beyond the retention by no more than that gets a 503 | [a leader that stays ahead](bugs/N-a-leader-that-stays-ahead-rejects-records.md) |
+| If a store was off or is new, and its leader's clock is behind, expired records are dropped later, and a request with a record just beyond the retention gets a 503, until that clock is set. The heartbeat gains a field | [one clock](bugs/N-a-clock-that-is-wrong-for-two-graces.md) |

@@ -21,3 +21,9 @@ One more field in the heartbeat. If a store was off and its leader's clock is be
 
 If the leader's clock is as far ahead as the bucket's, nothing tells that from time that has passed, and records are dropped. The test that had them dropped by the bucket's clock alone now sets both, and asserts the same
 (`after_two_wrong_clocks_outlasted_the_grace_writes_are_refused_and_not_dropped`).
+
+## Review
+A second engineer ran the case that first showed the bug, which holds, and both tests on real nodes five times. The replaced test is as strict: it waits for the same deletion and demands the same 503, and a new test covers its old fault.
+
+By the code, dropping cannot stop for good, since both of the disputing times advance. But it lags for as long as every leader's clock is behind and the two have not agreed since the store was off.
+That includes a store that was created under a leader whose clock is behind: the lag is then that clock's whole error, and so is the span beyond the retention in which a record gets its request a 503. Only that reply says so. Setting the clock ends both.

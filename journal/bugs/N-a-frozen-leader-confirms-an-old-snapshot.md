@@ -56,6 +56,9 @@ That engineer suspected that a follower whose bucket server is ahead of the lead
 At first they read the lease again for it under each new leader. With that `five_hundred_idle_ingesters_ask_the_bucket_nothing` failed, though by the code that read only moved its random choices. The date of the read that found the leader now serves.
 A wait of only 0.1 s in every outage was too short for a healthy bucket, and `a_node_that_was_frozen_while_its_calls_were_failing_keeps_the_stale_limit` failed with it.
 
+A fifth read `catalog/src/node/dates.rs` and found no way to a wrong answer beyond those below. The cases from outside with frozen and suspended leaders hold, and a node whose peers ran 646a48f, which do not know the request for the date, answered stale while the bucket was silent.
+`five_hundred_idle_ingesters_ask_the_bucket_nothing` has one seed and simulated time, and passed twelve runs of twelve. Any change to the catalog's random choices can move its count.
+
 ## Still open
 
 A node that wakes from such a freeze, and has no reply in time from the bucket or from a peer that was running, can give an answer that is marked stale but is older than `--stale-limit`.

@@ -18,3 +18,7 @@ The small case was run again on two real nodes with the ADBC driver. The stateme
 
 ## Cost
 Handles and tickets end in an SQL comment, which a node of an earlier release skips. Each execution in the first 20 s of a prepared statement is charged for its preparation.
+
+## Review
+A second engineer could not break it. By the code, a forged handle can only claim that no time was spent, which is what a new statement gets. On real nodes, a ticket that was read 21 s late was answered.
+A node of 646a48f read this build's tickets, and the reverse, also where the SQL ended in a semicolon or a comment. The case that first showed the bug holds.

@@ -31,3 +31,10 @@ A request with such a record waits for one or two calls to the leader, each with
 While there is no leader, a request whose records are all too old gets a 503 in place of its 200, and so does `GET /api/v1/retention`, after about 6 s. A search for a trace's id without `from` waits for one more read of the lease.
 
 One test, `no_request_is_rejected_as_too_new_by_a_time_that_cannot_be_confirmed`, demanded a rejection as too old while nothing could be confirmed. Its replacement demands a 503 for both kinds.
+
+## Review
+A second engineer could not break it. The case that first showed the bug holds, with the ingester paused, cut off or both. The replaced test is as strict: it keeps the case of a record that is too new, and demands a refusal where it allowed a rejection.
+
+Eight clients that sent only old records, without pause, moved the median of ordinary writes from 0.17 to 0.20 s on a busy machine, and no request was refused.
+With the leader paused, a search for a trace's id was answered, whole and stale, in 0.3 to 1.0 s, whether or not the bucket replied. On 646a48f it took 0.1 to 0.8 s.
+Nodes of 646a48f and of this build stored, rejected and answered alike under a leader of either.

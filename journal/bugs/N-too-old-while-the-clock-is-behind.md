@@ -21,7 +21,11 @@ No one wrong clock can make that time too late, since it is the least of three. 
 One more field in the heartbeat, which earlier releases skip. They keep the old rule.
 
 Suppose that the bucket's clock and the leader's were both ahead for a whole grace, or since the store was created, and only the bucket's is then set right. Every clock reads as it does in this bug, so no rule can tell the two apart.
-Records that were being rejected by the wrong time go on being rejected until the leader's clock is set too, or the grace has passed. That used to end with the bucket's. No record is rejected that was accepted before the correction.
+On a node whose own clock is ahead too, records that were being rejected by the wrong time go on being rejected until the leader's clock is set too, or the grace has passed. That used to end with the bucket's. No record is rejected that was accepted before the correction.
 
 Where the bucket's clock is not outvoted, the store still keeps more, as it must: if the leader's is as far behind, or the store was created under it. Those read the same as a right clock on the bucket with one wrong clock against it.
 A time that holds for the whole grace is believed, as before.
+
+## Review
+A second engineer ran that case on real nodes. Even an ingester whose own clock was right rejected current logs, where 646a48f gave a 503. That is [a bug of its own](N-a-leader-that-stays-ahead-rejects-records.md), and partly fixed.
+Reading found no other mix of clocks that rejects or hides a timely record where 646a48f did not, and none that drops one. The case that first showed the bug holds.

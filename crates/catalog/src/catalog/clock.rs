@@ -1,7 +1,8 @@
 //! What time it is, and which records that allows.
 //!
 //! The cluster may have two times and not know which is right: see `state::cluster_clock`. A record
-//! is turned away for good only if it is out of range by both, or the earlier one is outvoted.
+//! is turned away for good only if it is out of range by both, or the earlier one is outvoted and this
+//! node's own clock does not side with it.
 
 use stratum_model::{DAY, Nanos, SECOND, nanos};
 use tokio::time::Instant;
@@ -49,8 +50,13 @@ pub struct Now {
 }
 
 impl Clock {
-    /// Of a heartbeat that is taken to have been true `then`.
-    pub(super) fn carried_on(heartbeat: &Heartbeat, then: Instant, at: Instant) -> Self {
+    /// Of a heartbeat that is taken to have been true `then`, on a node whose own clock says `wall_clock`.
+    pub(super) fn carried_on(
+        heartbeat: &Heartbeat,
+        then: Instant,
+        at: Instant,
+        wall_clock: Nanos,
+    ) -> Self {
         let elapsed = at.saturating_duration_since(then);
         let [now, earliest, corroborated] =
             [heartbeat.now, heartbeat.earliest, heartbeat.corroborated]
@@ -60,12 +66,16 @@ impl Clock {
         let oldest_retained = (heartbeat.outvoting.unwrap_or(heartbeat.earliest))
             .saturating_sub(nanos(heartbeat.retention));
         let oldest_accepted = oldest_retained.max(heartbeat.expired_before);
+        // The outvoting time is wrong if the bucket's clock has been set right and the leader's has not.
+        let dissent = heartbeat
+            .outvoting
+            .map(|_| wall_clock.max(heartbeat.earliest));
         Self {
             now,
             earliest,
             is_in_doubt,
             oldest_accepted,
-            oldest_retryable: match heartbeat.disputing {
+            oldest_retryable: match heartbeat.disputing.or(dissent) {
                 Some(time) => oldest_retained.min(time.saturating_sub(nanos(heartbeat.retention))),
                 None if heartbeat.clock_went_back => oldest_retained,
                 None => oldest_accepted,

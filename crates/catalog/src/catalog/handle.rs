@@ -195,7 +195,8 @@ impl Catalog {
     /// leader as a commit does.
     pub async fn confirmed_clock(&self) -> Result<Clock> {
         let it = self.heard_afresh(DEADLINE).await?;
-        Ok(Clock::carried_on(&it.heartbeat, it.asked, it.asked))
+        let own = self.link.around.host.wall_clock();
+        Ok(Clock::carried_on(&it.heartbeat, it.asked, it.asked, own))
     }
 
     /// Unlike that of [`Catalog::settings`], it is never one that was changed before this call.
@@ -227,8 +228,13 @@ impl Catalog {
     }
 
     fn carry_on(&self, heard: Heard) -> Clock {
-        let now = self.link.around.host.now();
-        Clock::carried_on(&heard.heartbeat, heard.answered, now)
+        let host = &self.link.around.host;
+        Clock::carried_on(
+            &heard.heartbeat,
+            heard.answered,
+            host.now(),
+            host.wall_clock(),
+        )
     }
 
     /// The current snapshot, or an earlier one again. If the leader cannot be reached, the current

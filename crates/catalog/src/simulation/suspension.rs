@@ -217,13 +217,54 @@ fn the_retention_holds_while_the_buckets_clock_is_behind() {
     });
 }
 
-#[test]
-fn no_row_is_dropped_by_a_time_that_outvotes_the_buckets() {
-    let settings = Settings {
+/// The bucket's clock and those of both nodes that can lead are ahead until that is believed. Then the
+/// bucket's alone is set right, and `node` judges a record of the true time.
+async fn judge_once_only_the_buckets_clock_is_set_right(cluster: Cluster, node: usize) {
+    let (universe, catalog) = (&cluster.universe, cluster.member(node).worker.catalog);
+    universe.oracle.lock().drift_unchecked = Duration::from_hours(41 * 24);
+    universe.stored.lock().clock_shift = 40 * DAY;
+    for other in cluster.nodes().into_iter().filter(|it| *it != INGEST) {
+        cluster.member(other).process.set_wall_clock(40 * DAY);
+    }
+    let is_believed = || catalog.clock().unwrap().earliest > universe.true_time() + DAY;
+    while !is_believed() {
+        sleep(seconds(1)).await;
+    }
+    universe.stored.lock().clock_shift = 0;
+    while is_believed() {
+        sleep(seconds(1)).await;
+    }
+    let clock = catalog.confirmed_clock().await.unwrap();
+    let is_rejected = clock.oldest_retryable > universe.true_time() - 29 * DAY;
+    assert!(!is_rejected, "a current record is rejected");
+}
+
+fn with_a_short_grace() -> Settings {
+    Settings {
         grace: seconds(160),
         ..Settings::default()
-    };
-    check_with(settings, 5, |cluster| async move {
+    }
+}
+
+#[test]
+fn a_node_whose_clock_sides_with_the_buckets_rejects_nothing_by_the_leaders() {
+    check_with(with_a_short_grace(), 5, |cluster| {
+        judge_once_only_the_buckets_clock_is_set_right(cluster, INGEST)
+    });
+}
+
+/// Every clock that it can read is as it would be if the bucket's had gone back from the true time.
+#[test]
+#[should_panic(expected = "a current record is rejected")]
+fn known_issue_a_leader_that_stays_ahead_rejects_records_after_the_buckets_clock_is_set_right() {
+    check_with(with_a_short_grace(), 1, |cluster| {
+        judge_once_only_the_buckets_clock_is_set_right(cluster, LEADER)
+    });
+}
+
+#[test]
+fn no_row_is_dropped_by_a_time_that_outvotes_the_buckets() {
+    check_with(with_a_short_grace(), 5, |cluster| async move {
         let catalog = cluster.member(LEADER).worker.catalog;
         let dropped_before = || {
             let state = catalog.link.around.replica.get().unwrap();
