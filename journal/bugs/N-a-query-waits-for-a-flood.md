@@ -1,7 +1,7 @@
 # N: A query that connects as a flood begins is answered up to 3 s after its timeout
 
-- **State:** fixed
-- **Test:** in `net`, `lobby::tests::a_client_that_connects_as_a_flood_begins_waits_under_a_second`, `a_flood_is_not_taken_for_a_storm_because_its_connections_come_and_go` and `slow_clients_are_no_flood_while_others_show_their_credentials`
+- **State:** open
+- **Test:** `lobby::tests::known_issue_a_client_that_connects_as_a_flood_begins_waits_past_a_short_timeout`
 
 ## How it showed
 In a check from outside. A client with a valid key connected in the first half second of a flood of connections without one. Its query, with a `timeout_ms` of 900, got the right answer after 3.0 to 3.4 s, in three floods of three.
@@ -9,14 +9,22 @@ In a check from outside. A client with a valid key connected in the first half s
 ## Cause
 The fix of [M03](M03-keyless-clients.md) bounds the connections that have yet to show a key. A newcomer waits up to 3 s for a place, and only then is its request read and its deadline set.
 
-## Fix
-The wait is for a *storm*: many honest clients that connect at once. Those show their keys within two round trips, one after another, and a flood shows none.
-So a newcomer now takes the others for a flood once it has waited 0.8 s in which none of them showed a key. It closes the oldest, and for a while nobody waits, as before.
-That time is counted in pauses of 100 ms, which stretch on a node that is too busy to read its connections.
+## Still open
+A shorter wait was tried and undone, as the review tells. Until those inside have had time to show a key, a flood looks like many honest clients that reconnect at once. Without the wait, a third to two thirds of 2,000 such clients were cut off.
+Counting the wait against the deadline would only turn a late answer into a late 504. Connections that are open already, and those that come once the flood has been noticed, do not wait. Keep connections open.
 
-Behind 1,000 unfinished requests on a node of 1 GiB, on a busy machine, a search was answered after 1.37, 0.81 and 1.12 s. With 646a48f beside it, that took 3.17, 2.94 and 3.05 s.
+## Review
+The attempt took connections for a flood once a newcomer had waited 0.8 s in which none of them showed a key. Behind 1,000 unfinished requests a search was then answered after 0.8 to 1.4 s, against 2.9 to 3.2.
 
-## Cost
-A storm that fills every place, and of which not one client shows a key in 0.8 s, is now taken for a flood, and its oldest connections are closed. The storm of 2,000 real clients was not run again.
+A second engineer had Go clients with valid keys connect all at once, over TLS and HTTP/2, to a node of 1 GiB on a busy machine. These many were cut off, in each run:
 
-The 0.8 s remain, and still come before a query's deadline begins. Until a client has had its round trips, no server can tell it from one of a flood, so a shorter wait would cut off honest ones.
+| clients | round trip | waiting 3 s | waiting 0.8 s |
+|--:|--:|---|---|
+| 1,000 | 300 or 450 ms | 0, 0, 0 | 0, 0, 0 |
+| 1,000 | 900 ms | 0, 0 | 488, 488 |
+| 2,000 | 50 or 300 ms | 0, 0, 0, 0, 0, 0, 326 | 0, 0, 34, 53, 63, 181, 252 |
+| 2,000 | 450 ms | 356 | 154 |
+| 2,000 | 900 ms | 974 | 1,488 |
+
+To cut off honest clients when nobody attacks is worse than to answer late in the first seconds of an attack, so the attempt was undone. `lobby::tests::a_storm_is_no_flood_though_its_first_credential_takes_a_second` guards against it.
+The table also shows that 3 s are too few for a storm that takes longer to get in. Its oldest connections are then closed before they have sent a request, and must connect again.

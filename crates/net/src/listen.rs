@@ -161,11 +161,7 @@ impl Port {
                 () = sleep(self.opening_time_max()) => return count_closed(IDLE),
                 () = self.stop.cancelled() => return,
             }
-            let Some(place) = self
-                .stop
-                .run_until_cancelled(self.buffering.enter(&standing))
-                .await
-            else {
+            let Some(place) = self.stop.run_until_cancelled(self.buffering.enter()).await else {
                 return;
             };
             select! {
