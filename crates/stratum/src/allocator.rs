@@ -6,8 +6,7 @@
 //!
 //! By itself it returns only huge pages that are wholly free. The scraps between what lives on stay
 //! resident, and each burst of queries leaves more of them, so a node that is short of room sweeps
-//! those up too. A small one also gives back its [code](crate::code). If it is still nearly full, the
-//! governor stops its largest query.
+//! those up too. If it is still nearly full, the governor stops its largest query.
 
 use std::{
     io,
@@ -21,7 +20,7 @@ use mimalloc::{
 };
 use stratum_memory::{Governor, Metered, SMALL_PROCESS_BYTES};
 
-use crate::{code::Code, machine};
+use crate::machine;
 
 #[global_allocator]
 static ALLOCATOR: Metered<MiMalloc> = Metered(MiMalloc);
@@ -44,8 +43,6 @@ const THRIFT_PERIOD: Duration = Duration::from_secs(1);
 const SWEEP_PERIOD: Duration = Duration::from_secs(5);
 /// Scraps then cost queries their answers, which is dearer.
 const SWEEP_PERIOD_WHEN_FULL: Duration = Duration::from_millis(100);
-/// Of `--memory`. It is below where the governor stops queries.
-const CODE_KEPT_PERCENT: u64 = 75;
 /// The allocator's own unit.
 const SCRAP_KIBIBYTES: i64 = 64;
 
@@ -75,11 +72,9 @@ impl Keep {
 
 /// On a thread of its own, which no busy runtime can delay. Queries are to run under the governor.
 pub fn keep_under(memory_bytes: u64) -> io::Result<Arc<Governor>> {
-    let is_small = memory_bytes <= SMALL_PROCESS_BYTES as u64;
-    if is_small {
+    if memory_bytes <= SMALL_PROCESS_BYTES as u64 {
         machine::forgo_huge_pages();
     }
-    let code = is_small.then(Code::find);
     let resident_bytes = || Some(machine::resident_bytes()? as usize);
     let governor = Governor::new(memory_bytes as usize, resident_bytes);
     let watched = governor.clone();
@@ -110,11 +105,6 @@ pub fn keep_under(memory_bytes: u64) -> io::Result<Arc<Governor>> {
             }
             if must_collect || wanted == Keep::Never {
                 held_until = Instant::now() + THRIFT_PERIOD;
-            }
-            if let Some(code) = &code
-                && resident_bytes > Some(memory_bytes / 100 * CODE_KEPT_PERCENT)
-            {
-                code.give_back();
             }
             let period = match watched.look() {
                 true => SWEEP_PERIOD_WHEN_FULL,

@@ -2,7 +2,6 @@
 
 mod access;
 mod allocator;
-mod code;
 mod direct;
 mod flags;
 mod key;

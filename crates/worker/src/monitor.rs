@@ -24,10 +24,7 @@ const PERIOD: Duration = Duration::from_millis(10);
 /// Of the node's memory, for growth between two looks.
 const FREE_PERCENT: usize = 15;
 /// However large the node itself has grown, a few small statements can run.
-const BUDGET_BYTES_MIN: usize = 32 << 20;
-/// Up to so much, the node's code is not counted against them. It fills half of a small node, and the
-/// kernel can always drop it.
-const BUDGET_BYTES_OVER_CODE: usize = 64 << 20;
+const BUDGET_BYTES_MIN: usize = 64 << 20;
 /// The unit of times in `/proc`, on every Linux.
 const TICK: Duration = Duration::from_millis(10);
 
@@ -111,7 +108,7 @@ impl Monitor {
 
 impl Shared {
     fn budget(&self) -> usize {
-        budget(self.memory_bytes, &self.node.read()).min(self.budget_bytes_max)
+        budget(self.memory_bytes, self.node.read().resident).min(self.budget_bytes_max)
     }
 
     fn look(&self) {
@@ -143,10 +140,9 @@ impl Shared {
     }
 }
 
-fn budget(memory_bytes: usize, node: &Bytes) -> usize {
-    let left = |used| (memory_bytes / 100 * (100 - FREE_PERCENT)).saturating_sub(used);
-    let least = left(node.anonymous).clamp(BUDGET_BYTES_MIN, BUDGET_BYTES_OVER_CODE);
-    left(node.resident).max(least)
+fn budget(memory_bytes: usize, node_bytes: usize) -> usize {
+    let left = (memory_bytes / 100 * (100 - FREE_PERCENT)).saturating_sub(node_bytes);
+    left.max(BUDGET_BYTES_MIN)
 }
 
 /// Which of the workers of these sizes to kill, if any.
@@ -252,25 +248,10 @@ impl Process {
 mod tests {
     use super::*;
 
-    /// All are in MiB.
-    fn budget_beside(memory: usize, code: usize, anonymous: usize) -> usize {
-        let node = Bytes {
-            resident: (code + anonymous) << 20,
-            anonymous: anonymous << 20,
-        };
-        budget(memory << 20, &node) >> 20
-    }
-
     #[test]
     fn workers_get_what_the_node_leaves() {
-        let mebibytes = |node| budget_beside(4000, 0, node);
-        assert_eq!([0, 1000, 2000, 3900].map(mebibytes), [3400, 2400, 1400, 32]);
-    }
-
-    #[test]
-    fn a_small_node_leaves_them_the_room_of_its_code_but_not_of_its_data() {
-        let mebibytes = |node| budget_beside(128, 60, node);
-        assert_eq!([15, 40, 60, 90].map(mebibytes), [64, 64, 48, 32]);
+        let mebibytes = |node: usize| budget(4000 << 20, node << 20) >> 20;
+        assert_eq!([0, 1000, 2000, 3900].map(mebibytes), [3400, 2400, 1400, 64]);
     }
 
     #[test]
