@@ -142,10 +142,6 @@ impl Collector {
         let bucket = &*self.around.bucket;
         let markers: Markers = unlisted.iter().cloned().collect();
         let old_markers = Markers::list(bucket).await?;
-        if unlisted.is_empty() && old_markers.is_empty() {
-            // A file's marker outlasts its place in the stored list, so that need not be read.
-            self.unknown.get_or_insert_default();
-        }
         // A full store refuses them, and deleting what is unknown may make room.
         let marked = markers.write(bucket, &old_markers, &state).await;
         if !removed.is_empty() {

@@ -107,10 +107,6 @@ impl Markers {
         remove_all(bucket, files.map(Self::abandoned_path).sorted().collect()).await
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.files.is_empty()
-    }
-
     /// Writes those that are not `there`, after the live files of the `state` that lacks them.
     pub async fn write(&self, bucket: &dyn Bucket, there: &Self, state: &State) -> Result<()> {
         if !self.files.is_empty() {
