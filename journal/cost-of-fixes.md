@@ -134,8 +134,7 @@ Each bug's file has the rest.
 | A few more rare forms of SQL are refused by name, and subqueries with `random()` are not shuffled | [bare keys](bugs/N-a-bare-key-is-misread.md), [subqueries](bugs/N-equal-outer-rows-share-a-subquery.md) |
 | A subquery in `FROM` is planned more than once. `*` puts the keys of `USING` first, and `(SELECT ... LIMIT n) ORDER BY x` sorts before it limits | [bare keys](bugs/N-a-bare-key-is-misread.md), [sort keys](bugs/N-a-sort-key-takes-an-output-for-an-input.md) |
 | Operations say whether they are a first attempt, in calls and in `commits/`. Earlier releases skip that | [refusals](bugs/N-refused-commits-on-a-very-slow-bucket.md) |
-| Connections that fill a port's places, and of which none shows a key in 0.8 s, are taken for a flood | [floods](bugs/N-a-query-waits-for-a-flood.md) |
-| A nearly full node leaves SQL 32 MiB, where it left 64. One of up to 512 MiB then maps its code again and again | [the smallest node](bugs/N-smallest-node-passes-its-memory.md) |
+| The leader takes in one call at a time whose ids fill over a third of its room for them: 700,000 ids on the smallest. Another is told to come back | [U11](bugs/U11-floods-and-unfinished-bodies.md) |
 | The OpenAPI description needs a key, if the node has any | [OpenAPI](bugs/N-the-description-needs-no-key.md) |
 | `stratum retention` exits with 2 to 5, as other commands do, in place of 1 | [exit codes](bugs/N-retention-exits-with-1.md) |
 | `stratum ingest` keeps notes in `~/.local/state/stratum`. A file that is edited within its first 256 lines counts as new | [equal openings](bugs/N-equal-openings-of-a-file.md) |

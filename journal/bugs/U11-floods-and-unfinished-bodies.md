@@ -1,8 +1,8 @@
 # U11: Many attribute keys, gzip bombs and an unfinished Flight body
 
 - **State:** partly fixed
-- **Test:** `api::tests::a_flight_call_whose_body_never_ends_is_refused`; `catalog::tests::the_leader_takes_in_only_so_many_ids_at_once` and `a_huge_commit_and_small_calls_do_not_keep_each_other_out`; for the keys, those of M01;
-  open: `catalog::tests::known_issue_one_tenants_ids_can_fill_the_leaders_room` and `known_issue_two_huge_commits_pass_the_leaders_bound_on_ids`
+- **Test:** `api::tests::a_flight_call_whose_body_never_ends_is_refused`; `catalog::tests::the_leader_takes_in_only_so_many_ids_at_once`, `the_leader_takes_in_one_huge_commit_at_a_time` and `a_huge_commit_and_small_calls_do_not_keep_each_other_out`; for the keys, those of M01;
+  open: `catalog::tests::known_issue_one_tenants_ids_can_fill_the_leaders_room`
 
 ## How it showed
 2.25M different attribute keys took a node to 1,580 MiB of 1,024. Gzip bombs were never charged to a tenant's rate. An unfinished Flight body was still open after 70 s, where 30 are promised.
@@ -17,7 +17,7 @@ In nine exports, the keys took a node of 1 GiB to 537 MiB while it stored them, 
 - A Flight call whose body has not ended after 30 s gets `INVALID_ARGUMENT`.
 - The leader bounded the commits that wait for it by their number, 4,096, and not by their ids. So one that fell behind held the ids of all that every ingester had in its memory, and then wrote them as one version, with several copies.
   Calls that are being answered may now hold a quarter of its memory for ids, and at least 32 MiB. Others are told to come back.
-  A call must leave as much of that as it takes, and none counts as over a third.
+  A call must leave as much of that as it takes, and none counts as more than just over a third. So only one that is larger than that is in at a time, and the bound is passed by no more than the rest of that one.
 
 ## Cost
 A leader that is that far behind is sent the same ids again.
@@ -35,7 +35,6 @@ The leader's growth after floods was seen once, and has not been seen again. So 
 Leave a node's container room above `--memory`.
 
 The leader does not know whose ids a call has. So a tenant whose look-ups are slow can fill that room against another whose batches are as large, though never against one whose batches count for under half as much.
-Since no call counts as over a third, two that are larger than that can be in at once, and together hold more than the bound.
 
 ## Review
 A second engineer attacked the bound on ids. A commit with as many as the bound needed the leader to be idle, so on a busy cluster it was refused for good, and once admitted it would have kept out every other call. The new test shows the first, and both are fixed.
@@ -43,3 +42,5 @@ A second engineer attacked the bound on ids. A commit with as many as the bound 
 A third engineer saw that test fail with the old rule and pass with the new, and tried to starve a commit of 2.2M ids on a leader with the least room. A call of that size needs two thirds of it free.
 Beside five commits a second of 50,000, 150,000, 300,000 and 600,000 ids each, with writes of the catalog that take half a second, it was applied within 2.5 s of simulated time. Only at the last rate, 3M ids a second, did any of the others fail: 41 of 130.
 The floods, the keys and the bombs were not run again.
+
+A fourth found that two huge calls fitted only because each counted as exactly a third, and made that one byte more. Sharing the room among tenants needs a tenant in each call, and was not attempted.

@@ -749,8 +749,7 @@ async fn known_issue_one_tenants_ids_can_fill_the_leaders_room() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the leader held both")]
-async fn known_issue_two_huge_commits_pass_the_leaders_bound_on_ids() {
+async fn the_leader_takes_in_one_huge_commit_at_a_time() {
     let (bucket, catalog) = over_a_faulty_bucket(128 << 20).await;
     let second = Duration::from_secs(1);
     bucket.fail_under(Some(("commits/", Fault::Delay(second))));

@@ -98,10 +98,11 @@ impl StoredIds {
     /// they all went into one version.
     ///
     /// A call must leave as much room as it takes, so large ones whose look-ups are slow never keep
-    /// out a small one. And none counts as over a third, or it would need the leader to be idle.
+    /// out a small one. And none counts as more than just over a third: it need not wait for the leader
+    /// to be idle, and yet no two that count for less than they hold are in at once.
     pub fn admit(&self, ids: &Ids) -> Option<OwnedSemaphorePermit> {
         let bytes = IdKind::ALL.map(|kind| ids[kind].memory_bytes());
-        let bytes = (self.in_flight_bytes_max / 3).min(bytes.iter().sum());
+        let bytes = (self.in_flight_bytes_max / 3 + 1).min(bytes.iter().sum());
         let room = self.in_flight.clone();
         let mut twice = room.try_acquire_many_owned(2 * bytes as u32).ok()?;
         twice.split(bytes)
