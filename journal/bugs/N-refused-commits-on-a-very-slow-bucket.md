@@ -37,7 +37,15 @@ The second try above told the refusal early but still wrote it, so the sender's 
 That test is unchanged, and can still fail for a rare seed. Its ingester uploads half of its batches without asking about their ids, and nothing bounds how many in a row have nothing new. A real one always asks first.
 
 The new runs also showed that an idle leader made 59 or 60 requests in half a minute, by the phase of its renewals, where `five_hundred_idle_ingesters_ask_the_bucket_nothing` allows 59.
-Its first sweep no longer reads the list of unknown objects if it finds neither such an object nor a marker of one.
+It makes 51 or 52 for its lease, 4 to probe the bucket's conditions, and 4 in a sweep. The sweep of a new store, whose commit floor has yet to rise, now does not read the list of unknown objects, which cannot exist. That saves nothing worth having, but keeps within the limit at any phase.
 
 ## Cost
 Operations have one more field, in calls and in `commits/`. Earlier releases skip it, and their repeats are refused with a write.
+
+## Review
+A second engineer found no way to lose or double a record by it. The refusal acknowledges nothing: the ingester asks about the ids again. The leader finds only ids that are durable, and replies only while it leads.
+An attempt that is delayed finds the outcome of a later one first. An upload that a later attempt adds after all is in the catalog, so the collector keeps it.
+Real nodes of this release and of 646a48f, each way round, and of 62a37f9, were sent every batch two or three times at once while the leader was paused and then killed. Each record was stored once.
+
+At first, any leader skipped the list of unknown objects if it found neither such an object nor a marker. But derived objects have no markers, nor do the files that 62a37f9 had listed. Their names would have stayed in the list,
+and an object that was put back could have been deleted without its grace. `simulation::scenarios::a_new_leader_forgets_an_unknown_object_that_is_gone` holds that the list is cleared.

@@ -222,6 +222,10 @@ impl Collector {
         floor: Version,
     ) -> Result<()> {
         metrics::gauge!("stratum_catalog_unknown_objects").set(objects.len() as f64);
+        // Only an object below the floor is unknown, so a new store has never had a list of them.
+        if floor == Version(0) {
+            return Ok(());
+        }
         let (bucket, grace) = (&*self.around.bucket, self.around.settings.grace);
         let before = match &mut self.unknown {
             Some(unknown) => unknown,

@@ -551,6 +551,20 @@ fn a_live_file_that_is_listed_twice_is_kept() {
     });
 }
 
+/// If it were put back, it would be deleted without its grace.
+#[test]
+fn a_new_leader_forgets_an_unknown_object_that_is_gone() {
+    check(1, |cluster| async move {
+        let (stored, path) = (&cluster.universe.stored, crate::leader::UNKNOWN_PATH);
+        sleep(Settings::default().commit_window() * 2).await;
+        let list = r#"{"gone": {"secs": 0, "nanos": 0}}"#;
+        stored.lock().control.insert(path.into(), list.into());
+        cluster.member(LEADER).process.kill();
+        sleep(Settings::default().sweep_period()).await;
+        assert_eq!(stored.lock().control[path], "{}");
+    });
+}
+
 #[test]
 fn five_hundred_idle_ingesters_ask_the_bucket_nothing() {
     check(1, |cluster| async move {
