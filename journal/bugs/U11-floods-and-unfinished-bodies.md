@@ -43,4 +43,4 @@ A third engineer saw that test fail with the old rule and pass with the new, and
 Beside five commits a second of 50,000, 150,000, 300,000 and 600,000 ids each, with writes of the catalog that take half a second, it was applied within 2.5 s of simulated time. Only at the last rate, 3M ids a second, did any of the others fail: 41 of 130.
 The floods, the keys and the bombs were not run again.
 
-A fourth found that two huge calls fitted only because each counted as exactly a third, and made that one byte more. Sharing the room among tenants needs a tenant in each call, and was not attempted.
+A fourth found that two huge calls fitted only because each counted as exactly a third, and made that one byte more. Sharing the room among tenants needs a tenant in each call, and was not attempted. Both tests run on a paused clock, and gave the same result in 15 runs on a busy machine.
