@@ -1,6 +1,6 @@
 # N: On a very slow bucket, repeated batches hold up a new file for over 12 s
 
-- **State:** fixed
+- **State:** partly fixed
 - **Test:** `simulation::sickness::refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket`
 
 ## How it showed
@@ -42,6 +42,9 @@ It makes 51 or 52 for its lease, 4 to probe the bucket's conditions, and 4 in a 
 ## Cost
 Operations have one more field, in calls and in `commits/`. Earlier releases skip it, and their repeats are refused with a write.
 
+## Still open
+The first test passed at d0f10b8. With the changes up to 08b5599 its seed 0 fails: no file is added in 12 s. That run has not been diagnosed.
+
 ## Review
 A second engineer found no way to lose or double a record by it. The refusal acknowledges nothing: the ingester asks about the ids again. The leader finds only ids that are durable, and replies only while it leads.
 An attempt that is delayed finds the outcome of a later one first. An upload that a later attempt adds after all is in the catalog, so the collector keeps it.
@@ -49,3 +52,4 @@ Real nodes of this release and of 646a48f, each way round, and of 62a37f9, were 
 
 At first, any leader skipped the list of unknown objects if it found neither such an object nor a marker. But derived objects have no markers, nor do the files that 62a37f9 had listed. Their names would have stayed in the list,
 and an object that was put back could have been deleted without its grace. `simulation::scenarios::a_new_leader_forgets_an_unknown_object_that_is_gone` holds that the list is cleared.
+The three random stories passed 200 new seeds each.
