@@ -37,4 +37,4 @@ A second engineer found that the test of wide rows failed whenever it ran first 
 With a tenth it fits in 33,000 KiB. The test is unchanged, and fails without the limit on row groups. The peaks above were measured with an eighth.
 Another saw that test fail with an eighth and pass with a tenth, and found what is still open with a real node. Its count of the rows was exact.
 
-A third undid the two cures above. The test with a real node waited for the backlog of merges to end, which it did not within minutes in two runs by hand. It now queries at once, until the limit is passed: in four runs the first round took 646a48f to between 157 and 167 MiB. The governor's test needs no process, and depends on no timing.
+A third undid the two cures above. The test with a real node waited for the backlog of merges to end, which it did not within minutes in two runs by hand. It now queries at once, until the limit is passed: in six runs the first round took 646a48f to between 141 and 167 MiB. The governor's test needs no process, and depends on no timing.
