@@ -22,7 +22,7 @@ An `ORDER BY` after parentheses is moved inside them, as PostgreSQL does. An inp
 A statement that fails in this way is planned once more with outputs before inputs, as before. So `SELECT sum(n) AS n ... HAVING n > 1` is still answered, though PostgreSQL refuses it.
 
 ## Cost
-That of [bare keys](N-a-bare-key-is-misread.md#cost). `EXPLAIN` shows a renamed output as `time (output)`.
+That of [bare keys](N-a-bare-key-is-misread.md#cost). `EXPLAIN` shows a renamed output as `time ⟨output⟩`.
 `(SELECT ... LIMIT 3) ORDER BY x` now sorts before it limits, as in PostgreSQL. To limit first, put the query in a `FROM`.
 
 ## Still open

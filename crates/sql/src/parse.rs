@@ -13,7 +13,7 @@ use datafusion::{
 use itertools::Itertools;
 use stratum_scan::{QueryError, Result};
 
-use crate::dialect;
+use crate::dialect::{self, Guess};
 
 /// Room for 25,000 trace ids.
 const SQL_BYTES_MAX: usize = 1 << 20;
@@ -27,7 +27,7 @@ pub async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
     }
     let mut statement = parsed(sql)?;
     dialect::check_clauses(query_of(&mut statement)?, state)?;
-    let plan = match as_planned(state, statement, true).await {
+    let plan = match as_planned(state, statement, Guess::Never).await {
         Ok(plan) => plan,
         // PostgreSQL would refuse it too, but DataFusion may know what is meant: an output inside an
         // expression of `ORDER BY`, or a column that `GROUP BY` determines and does not name.
@@ -38,7 +38,10 @@ pub async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
             let lenient = SessionStateBuilder::from(state.clone())
                 .with_relation_planners(vec![Arc::new(relations)])
                 .build();
-            let plan = as_planned(&lenient, parsed(sql)?, false).await;
+            let mut plan = as_planned(&lenient, parsed(sql)?, Guess::IfNoInput).await;
+            if plan.is_err() {
+                plan = as_planned(&lenient, parsed(sql)?, Guess::Always).await;
+            }
             plan.map_err(|_| error)?
         }
     };
@@ -65,11 +68,11 @@ fn parsed(sql: &str) -> Result<Statement> {
 async fn as_planned(
     state: &SessionState,
     mut statement: Statement,
-    is_strict: bool,
+    guess: Guess,
 ) -> Result<LogicalPlan> {
     let tables = dialect::Tables::of(&statement, state).await?;
     let query = query_of(&mut statement)?;
-    dialect::resolve_names(query, &tables, is_strict)?;
+    dialect::resolve_names(query, &tables, guess)?;
     dialect::restate(query);
     Ok(state.statement_to_plan(statement).await?)
 }

@@ -104,7 +104,7 @@ pub(super) use self::{
     grammar::Grammar,
     joins::spell_out_joins,
     keys::FLOAT_KEY,
-    names::{Tables, resolve_names},
+    names::{Guess, Tables, resolve_names},
     operators::Operators,
     percentiles::ExactPercentile,
     relations::Relations,

@@ -38,15 +38,25 @@ use super::{
     unsupported,
 };
 
-/// Unless `is_strict`, a name inside `HAVING` or a sort key means an output before an input.
+/// Where a name inside `HAVING` or a sort key means an output, though an input has it too. It never does
+/// within an aggregate or a key of `GROUP BY`.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Guess {
+    Never,
+    /// Where the input is ambiguous or has been grouped away, so that PostgreSQL would refuse it.
+    IfNoInput,
+    /// In the sort keys of ungrouped rows too, for an input of the wrong type.
+    Always,
+}
+
 pub(crate) fn resolve_names(
     statement: &mut Statement,
     tables: &Tables,
-    is_strict: bool,
+    guess: Guess,
 ) -> Result<()> {
     let mut resolver = Resolver {
         tables,
-        is_strict,
+        guess,
         with_queries: Vec::new(),
         scopes: Vec::new(),
         aliases_made: 0,
@@ -56,7 +66,7 @@ pub(crate) fn resolve_names(
 
 struct Resolver<'a> {
     tables: &'a Tables<'a>,
-    is_strict: bool,
+    guess: Guess,
     /// Those that can be named here.
     with_queries: Vec<(String, LogicalPlan)>,
     /// From the outermost query's to the innermost's.
@@ -71,6 +81,7 @@ impl Resolver<'_> {
             resolver: self,
             resolved: None,
             path_parts: Vec::new(),
+            of_inputs: None,
         };
         part.visit(&mut walk).break_value().map_or(Ok(()), Err)
     }
@@ -241,6 +252,8 @@ struct Walk<'a, 'b> {
     resolved: Option<Box<Query>>,
     /// The parts of `t.attributes['k']` are not names of their own.
     path_parts: Vec<*const Expr>,
+    /// The aggregate or key of `GROUP BY` that the visit is within.
+    of_inputs: Option<*const Expr>,
 }
 
 fn flow<T>(result: Result<T>) -> ControlFlow<DataFusionError, T> {
@@ -267,6 +280,13 @@ impl VisitorMut for Walk<'_, '_> {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<DataFusionError> {
+        if self.of_inputs.is_none()
+            && let Some(scope) = self.resolver.scopes.last()
+            && !scope.guesses.is_empty()
+            && (self.resolver.tables.is_aggregate(expr) || scope.groups_by(expr))
+        {
+            self.of_inputs = Some(&raw const *expr);
+        }
         if let Expr::CompoundFieldAccess { root, access_chain } = expr {
             if matches!(access_chain[..], [AccessExpr::Dot(_), ..]) {
                 self.path_parts.push(&raw const **root);
@@ -282,11 +302,16 @@ impl VisitorMut for Walk<'_, '_> {
 
     #[inline(never)]
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<DataFusionError> {
-        let here = &raw const *expr;
+        let (here, suits_an_input) = (&raw const *expr, self.of_inputs.is_some());
+        self.of_inputs.take_if(|it| *it == here);
         if let Some(at) = self.path_parts.iter().position(|it| *it == here) {
             self.path_parts.swap_remove(at);
         } else if let Expr::Identifier(name) = expr
-            && let Some(meant) = flow(scope::spell_out(&self.resolver.scopes, name))?
+            && let Some(meant) = flow(scope::spell_out(
+                &self.resolver.scopes,
+                name,
+                suits_an_input,
+            ))?
         {
             *expr = meant;
         }

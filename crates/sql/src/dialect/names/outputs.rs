@@ -21,15 +21,15 @@ use datafusion::{
 use itertools::Itertools;
 
 use super::{
-    Resolver,
+    Guess, Resolver,
     from::expand_star,
     scope::{Scope, ambiguous, ident, normalized, reference},
     uncover,
 };
 use crate::dialect::syntax::{number, within_parentheses};
 
-/// Ends the name that an output goes by meanwhile.
-const HIDDEN: &str = " (output)";
+/// Ends the name that an output goes by meanwhile. A statement's own names may well end in `(output)`.
+const HIDDEN: &str = " ⟨output⟩";
 
 /// Gives a planned query's outputs their names back.
 pub(in crate::dialect) fn reveal(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -124,6 +124,7 @@ impl Resolver<'_> {
             }
         }
 
+        let is_distinct = matches!(select.distinct, Some(Distinct::Distinct));
         let mut distinct = match &mut select.distinct {
             Some(Distinct::On(keys)) => keys.iter_mut().collect(),
             _ => Vec::new(),
@@ -143,6 +144,18 @@ impl Resolver<'_> {
                 self.name_sorted_expression(&mut outputs, at, &select.group_by);
             }
         }
+        // Beside `DISTINCT ON` a position is replaced by its output, and a number would be a position again.
+        for key in order
+            .iter()
+            .chain(&distinct)
+            .filter(|_| !distinct.is_empty())
+        {
+            if let Some(output) = position(key, &outputs).map(|at| &mut outputs[at])
+                && matches!(within_parentheses(&output.expr), Expr::Value(_))
+            {
+                output.alias.get_or_insert_with(|| output.expr.to_string());
+            }
+        }
         name_apart(&mut outputs);
         let is_grouped =
             !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
@@ -155,11 +168,29 @@ impl Resolver<'_> {
         if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
             self.group_keys(keys, &outputs)?;
         }
+        let (tables, groups) = (self.tables, self.grouped_by(&select.group_by, &outputs));
+        let has_aggregate = |it: &Output| contains(&it.expr, |part| tables.is_aggregate(part));
+        self.scope_mut().guesses = self.guesses(&outputs, |it| {
+            it.kept_alias().is_none() || groups.contains(&it.expr) || has_aggregate(it)
+        });
+        self.scope_mut().groups = groups;
         // `QUALIFY` is there to test the results of windows.
-        self.prefer(&outputs, |it| it.alias.is_some() && has_window(&it.expr));
+        self.scope_mut().windows =
+            by_name(&outputs, |it| it.alias.is_some() && has_window(&it.expr));
         self.resolve(&mut select.qualify)?;
-        self.prefer(&outputs, |_| false);
+        self.scope_mut().windows.clear();
         self.resolve(&mut select.having)?;
+        let merges_rows = is_grouped || is_distinct || outputs.iter().any(has_aggregate);
+        let mut guesses = self.guesses(&outputs, |_| true);
+        if !merges_rows && self.guess == Guess::IfNoInput {
+            guesses.retain(|it| self.scope().find(&it.0).is_err());
+        }
+        self.scope_mut().guesses = guesses;
+        if is_distinct && self.guess != Guess::Never {
+            self.scope_mut()
+                .groups
+                .extend(outputs.iter().map(|it| it.expr.clone()));
+        }
         let has_distinct_on = !distinct.is_empty();
         for key in order.into_iter().chain(distinct) {
             match position(key, &outputs).map(|at| &outputs[at]) {
@@ -193,6 +224,10 @@ impl Resolver<'_> {
 
     fn scope(&self) -> &Scope {
         self.scopes.last().expect("a query is being resolved")
+    }
+
+    fn scope_mut(&mut self) -> &mut Scope {
+        self.scopes.last_mut().expect("a query is being resolved")
     }
 
     fn output(&mut self, mut expr: Expr, mut alias: Option<String>) -> Result<Output> {
@@ -235,11 +270,7 @@ impl Resolver<'_> {
     /// The planner takes the position of what is computed from groups only if that has an alias.
     fn name_sorted_expression(&self, outputs: &mut [Output], at: usize, groups: &GroupByExpr) {
         let Output { expr, alias, .. } = &mut outputs[at];
-        let is_aggregate = |it: &Expr| {
-            let known = self.tables.state.aggregate_functions();
-            matches!(it, Expr::Function(call)
-                if call.over.is_none() && known.contains_key(&call.name.to_string().to_lowercase()))
-        };
+        let is_aggregate = |it: &Expr| self.tables.is_aggregate(it);
         let is_of_keys = matches!(groups, GroupByExpr::Expressions(keys, _)
             if !keys.is_empty() && !keys.contains(expr) && !keys.contains(&number(at as u64 + 1)));
         let is_computed = column_name(expr).is_none() && !is_aggregate(expr);
@@ -260,30 +291,44 @@ impl Resolver<'_> {
         hides
     }
 
-    /// Lets some outputs come before the inputs of their names. Unless it is strict, all do.
-    fn prefer(&mut self, outputs: &[Output], is_preferred: impl Fn(&Output) -> bool) {
-        let mut preferred = Vec::new();
-        for (at, output) in outputs.iter().enumerate() {
-            if let Some((claim, name)) = &output.name
-                && (is_preferred(output)
-                    || !self.is_strict && (*claim != Claim::Implied || output.alias.is_some()))
-                && matches!(named(outputs, name), Ok(Some(best)) if best == at)
-            {
-                preferred.push((name.clone(), output.reference()));
+    /// If it may guess, the chosen outputs come before the inputs of their names.
+    fn guesses(
+        &self,
+        outputs: &[Output],
+        is_chosen: impl Fn(&Output) -> bool,
+    ) -> Vec<(String, Expr)> {
+        let has_name =
+            |it: &Output| it.alias.is_some() || !matches!(it.name, Some((Claim::Implied, _)));
+        by_name(outputs, |it| {
+            self.guess != Guess::Never && has_name(it) && is_chosen(it)
+        })
+    }
+
+    /// The keys of a resolved `GROUP BY`, as expressions of the inputs. Only guesses need them.
+    fn grouped_by(&self, groups: &GroupByExpr, outputs: &[Output]) -> Vec<Expr> {
+        let keys = match groups {
+            _ if self.guess == Guess::Never => return Vec::new(),
+            GroupByExpr::Expressions(keys, _) => keys,
+            GroupByExpr::All(_) => {
+                let is_key = |it: &Expr| !contains(it, |part| self.tables.is_aggregate(part));
+                return Vec::from_iter(outputs.iter().map(|it| it.expr.clone()).filter(is_key));
             }
-        }
-        (self.scopes.last_mut().expect("a query is being resolved")).outputs = preferred;
+        };
+        let keys = keys.iter().flat_map(|key| match key {
+            Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => sets.concat(),
+            _ => vec![key.clone()],
+        });
+        Vec::from_iter(keys.map(|key| {
+            let at = position(&key, outputs)
+                .or_else(|| outputs.iter().position(|it| it.reference() == key));
+            at.map_or(key, |at| outputs[at].expr.clone())
+        }))
     }
 
     fn group_keys(&mut self, keys: &mut [Expr], outputs: &[Output]) -> Result<()> {
         // In `SELECT b.k FROM a JOIN b ... GROUP BY k`, PostgreSQL would not take `k` for `b.k`.
-        if !self.is_strict {
-            self.prefer(outputs, |_| false);
-            let scope = self.scopes.last_mut().expect("a query is being resolved");
-            scope
-                .outputs
-                .retain(|it| matches!(it.1, Expr::CompoundIdentifier(_)));
-        }
+        let is_qualified = |it: &Output| matches!(it.reference(), Expr::CompoundIdentifier(_));
+        self.scope_mut().guesses = self.guesses(outputs, is_qualified);
         for key in keys {
             let (Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets)) = key else {
                 self.group_key(key, outputs)?;
@@ -312,6 +357,15 @@ impl Resolver<'_> {
         }
         self.resolve(key)
     }
+}
+
+/// The names of the chosen outputs, and what to write for each.
+fn by_name(outputs: &[Output], is_chosen: impl Fn(&Output) -> bool) -> Vec<(String, Expr)> {
+    let chosen = outputs.iter().enumerate().filter(|it| is_chosen(it.1));
+    Vec::from_iter(chosen.filter_map(|(at, output)| {
+        let (_, name) = output.name.as_ref()?;
+        (named(outputs, name).ok()?? == at).then(|| (name.clone(), output.reference()))
+    }))
 }
 
 /// The position of the output that has the best claim to `name`, if one alone has.

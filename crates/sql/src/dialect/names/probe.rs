@@ -22,8 +22,8 @@ use datafusion::{
         planner::{PlannerContext, SqlToRel},
         sqlparser::{
             ast::{
-                Cte, Ident, ObjectName, Query, Select, SetExpr, Statement, TableAlias, TableFactor,
-                VisitMut, VisitorMut, With, helpers::attached_token::AttachedToken,
+                self, Cte, Ident, ObjectName, Query, Select, SetExpr, Statement, TableAlias,
+                TableFactor, VisitMut, VisitorMut, With, helpers::attached_token::AttachedToken,
             },
             dialect::GenericDialect,
             parser::Parser,
@@ -150,7 +150,7 @@ pub(super) fn query_of(body: SetExpr) -> Query {
 /// The tables that a statement names, and the session's functions. DataFusion keeps its own such
 /// provider private.
 pub(crate) struct Tables<'a> {
-    pub(super) state: &'a SessionState,
+    state: &'a SessionState,
     sources: HashMap<ResolvedTableReference, Arc<dyn TableSource>>,
 }
 
@@ -167,6 +167,13 @@ impl<'a> Tables<'a> {
             }
         }
         Ok(tables)
+    }
+
+    /// Whether it is a call of an aggregate that has no window.
+    pub(super) fn is_aggregate(&self, expr: &ast::Expr) -> bool {
+        let known = self.state.aggregate_functions();
+        matches!(expr, ast::Expr::Function(call)
+            if call.over.is_none() && known.contains_key(&call.name.to_string().to_lowercase()))
     }
 
     fn in_full(&self, name: TableReference) -> ResolvedTableReference {

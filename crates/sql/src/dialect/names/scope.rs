@@ -1,11 +1,13 @@
 //! The columns that a name can mean in one query.
 
+use std::ops::ControlFlow;
+
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::{
     common::{Column, DFSchema, DataFusionError, Result, SchemaError, TableReference},
     sql::{
         planner::IdentNormalizer,
-        sqlparser::ast::{Expr, Ident},
+        sqlparser::ast::{Expr, Ident, visit_expressions_mut},
     },
 };
 use itertools::Itertools;
@@ -47,7 +49,11 @@ pub(super) struct Scope {
     /// The columns of each table, as the planner sees them.
     pub fields: Vec<(Option<TableReference>, FieldRef)>,
     /// Outputs that come before the inputs, for names that are not in a subquery.
-    pub outputs: Vec<(String, Expr)>,
+    pub windows: Vec<(String, Expr)>,
+    /// So do these, in a statement that PostgreSQL would refuse, but not within an aggregate or one of `groups`.
+    pub guesses: Vec<(String, Expr)>,
+    /// The keys of `GROUP BY`, and of `DISTINCT`.
+    pub groups: Vec<Expr>,
     /// Whether it holds the tables before a `LATERAL`.
     pub is_lateral: bool,
     is_unknown: bool,
@@ -84,6 +90,24 @@ impl Scope {
         self.inputs.iter().any(|it| it.name == name)
     }
 
+    pub fn groups_by(&self, expr: &Expr) -> bool {
+        // Those are resolved, so their keys of `USING` are spelled out.
+        let mut expr = expr.clone();
+        let _ = visit_expressions_mut(&mut expr, |part| {
+            if let Expr::Identifier(name) = part
+                && let Ok(Some(input)) = self.find(&normalized(name))
+                && input.is_key
+            {
+                *part = input.value();
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        let column = self.column(&expr);
+        self.groups.iter().any(|key| {
+            *within_parentheses(key) == expr || column.is_some() && self.column(key) == column
+        })
+    }
+
     pub fn shares_a_table(&self, other: &Self) -> bool {
         let mut tables = self.fields.iter().filter_map(|it| it.0.as_ref()).dedup();
         tables.any(|table| other.fields.iter().any(|it| it.0.as_ref() == Some(table)))
@@ -111,12 +135,20 @@ impl Scope {
     }
 }
 
-/// What to write for a bare name, unless the planner is sure to find what it means.
-pub(super) fn spell_out(scopes: &[Scope], name: &Ident) -> Result<Option<Expr>> {
+/// What to write for a bare name, unless the planner is sure to find what it means. Nothing is guessed
+/// if it `suits_an_input`, and just one has that name.
+pub(super) fn spell_out(
+    scopes: &[Scope],
+    name: &Ident,
+    suits_an_input: bool,
+) -> Result<Option<Expr>> {
     let name = normalized(name);
-    let mut outputs = scopes.last().into_iter().flat_map(|it| &it.outputs);
-    if let Some((_, output)) = outputs.find(|it| it.0 == name) {
-        return Ok(Some(output.clone()));
+    if let Some(scope) = scopes.last() {
+        let is_input = suits_an_input && matches!(scope.find(&name), Ok(Some(_)));
+        let guesses = scope.guesses.iter().filter(|_| !is_input);
+        if let Some((_, output)) = scope.windows.iter().chain(guesses).find(|it| it.0 == name) {
+            return Ok(Some(output.clone()));
+        }
     }
     let known = scopes.iter().enumerate().rev();
     for (at, scope) in known.take_while(|it| !it.1.is_unknown) {
