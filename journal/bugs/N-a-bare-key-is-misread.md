@@ -30,7 +30,7 @@ So the forms that the first fix refused are answered too: `*` over an outer join
 Three more wrong answers were found on the way, and are fixed. A subquery without an alias showed the names of the tables within it, and so hid an outer table of such a name. A `NATURAL LEFT JOIN` without a common column was a cross join, and so did not pad. After `WITH RECURSIVE`, the `ORDER BY` and `LIMIT` of any union were ignored.
 
 ## Cost
-A subquery in `FROM` is planned once more, without its `WHERE`, for each `FROM` that it lies within. It is optimised and run once. This was not timed on a quiet machine.
+A subquery in `FROM` is planned once more, without its `WHERE`, for each `FROM` that it lies within. It is optimised and run once. A `WITH` query is planned twice more. The [review](#review) has times.
 
 These are now refused:
 
@@ -52,4 +52,23 @@ While the fix was written, 5,500 more showed repeated outputs being refused, whi
 ## Still open
 Nothing that the standard settles. A computed output without an alias has another name than in PostgreSQL, which calls it `max` or `?column?`. So that name does not find it from outside its query, and `NATURAL` does not join by `?column?`.
 
-The rewrite has not been reviewed.
+A key that joins an integer to a `NUMERIC(5, 1)` has that scale, so as text it is `1.0`, where PostgreSQL has `1`.
+
+## Review
+A second engineer put some 270 statements written by hand to 646a48f and to the rewrite, and 65 more to PostgreSQL too. They had stars with `EXCLUDE` and `REPLACE`, quoted names, recursions, `UNNEST`, `LATERAL`, windows and the web UI's examples.
+No key or star was misread. The changes of answer, name or type were those listed above, an unnamed subquery that is now called by its text, and the faults under [sort keys](N-a-sort-key-takes-an-output-for-an-input.md#review).
+
+Planning was timed once each on an overloaded machine, with a deadline of 6 s. No shape became exponential. Each statement ended by its deadline, and the parser refuses a nest of 24 subqueries.
+
+| | 646a48f, s | now, s |
+|---|--:|--:|
+| 22 nested subqueries in `FROM` | 0.02 | 0.10 |
+| A chain of 50, 200 and 400 `WITH` queries | 0.05, 0.67, 1.8 | 0.16, 3.8, over 6 |
+| 18 and 20 `WITH` queries, each within the next | 1.4, 2.7 | 3.1, over 6 |
+| 25,000 rows of `VALUES` in a `WITH` query | 0.41 | 1.2 |
+| A union of 200 scans | 0.91 | 1.1 |
+| 30 `FULL` joins with `USING` | over 6 | 0.08 |
+
+The generator is right to leave out constant keys. PostgreSQL 15.18 gives two rows for `SELECT 1 + 0, count(*) ... GROUP BY ROLLUP (1 + 0)`, with 1 and NULL. With `DISTINCT ON` that key it gives one, but two if the groups come from a subquery with `OFFSET 0`. We give two.
+
+Of 5,000 statements of `postgres_names.py` from seed 34000000, two were wrong for [another reason](N-except-keeps-the-left-type.md), 42 were refused by name and three failed with a "Schema error".

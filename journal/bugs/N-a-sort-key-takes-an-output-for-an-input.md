@@ -19,11 +19,22 @@ or of an outer query's column, goes by another until the query is planned. The p
 
 An `ORDER BY` after parentheses is moved inside them, as PostgreSQL does. An input that only a subquery in a sort key names is kept below the sort.
 
-A statement that fails in this way is planned once more with outputs before inputs, as before. So `SELECT sum(n) AS n ... HAVING n > 1` is still answered, though PostgreSQL refuses it.
+A statement that fails in this way is planned once more. A name then means an output where the input is ambiguous or has been grouped away, and so never within an aggregate or a key of `GROUP BY`.
+So `SELECT sum(n) AS n ... HAVING n > 1` is answered, though PostgreSQL refuses it. A third try lets the sort keys of ungrouped rows mean outputs too, for `SELECT length(x) AS x ... ORDER BY -x`.
 
 ## Cost
 That of [bare keys](N-a-bare-key-is-misread.md#cost). `EXPLAIN` shows a renamed output as `time ⟨output⟩`.
 `(SELECT ... LIMIT 3) ORDER BY x` now sorts before it limits, as in PostgreSQL. To limit first, put the query in a `FROM`.
 
 ## Still open
-Nothing that we know of. The comparisons with PostgreSQL are under [bare keys](N-a-bare-key-is-misread.md#checks).
+A statement that needs the third try, which PostgreSQL refuses, has outputs before inputs in the sort keys of all its ungrouped queries, as at 646a48f. The comparisons with PostgreSQL are under [bare keys](N-a-bare-key-is-misread.md#checks).
+
+## Review
+A second engineer found three faults, and fixed them. Those fixes have not been reviewed.
+
+- **Wrong answers that 646a48f did not give.** The second try took every name in `HAVING` for an output. In `SELECT upper(service) AS service, sum(n) AS n ... GROUP BY service HAVING service = 'a' ORDER BY -n`, no row passed.
+  `HAVING sum(n) > 0` became a sum of sums, and was refused. The second try now guesses only as described above.
+- **Another.** Beside `DISTINCT ON`, a position was replaced by its output. If that was the number 2, it was taken for a position again. Such an output now gets an alias.
+- An output that the statement itself called `"tokens (output)"` came back as `tokens`, as at 646a48f. The mark is now `⟨output⟩`.
+
+To check the second try, 1,500 statements of `postgres_names.py` from seed 33000000 were each given an unused `WITH` query that forces it. Before the fix, 11 were wrong and 38 failed. LENIENT

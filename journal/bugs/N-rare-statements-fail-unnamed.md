@@ -38,9 +38,12 @@ Each is a 400.
 |---|---|
 | A test of `CASE` that has a subquery or `random()` does not guard a correlated subquery, since it would have to be worked out twice | Divide by `nullif(k, 0)` |
 | A key of `ROLLUP` or `CUBE` that is a subquery is a syntax error | Put it in one more pair of parentheses |
+| Seed 31011061 of `differential.py`, as at 646a48f: in the plan for little memory, the input of a merge join is not sorted as DataFusion's check requires | None is known |
+| Seed 32031638 of `postgres_random.py`: a `string_agg` without groups, ordered by a cast of a comparison of intervals, fails that check too | Work the key out in a subquery |
 | A set operation whose first query has two outputs of one name, such as `a.x` and `d.x` (seed 20439 of `postgres_names.py`). About one in 1,000 of that script's statements fail with a "Schema error", and not all were traced | Give each output its own alias |
 
 ## Review
 A second engineer fixed the first row of the causes. A third reran the seeds, and fixed the other rows. A fourth put eight statements of those rows' kinds to PostgreSQL.
 Seven agreed, and one with the same key twice in a `ROLLUP` was refused by name, as before.
-The four later fixes have not been reviewed.
+A fifth put some 35 guarded subqueries and keys in parentheses to PostgreSQL or to 646a48f, and found no wrong answer. `CASE WHEN k <> 0 AND 4 / k > 1` divides by zero as it did, since `AND` guards nothing.
+The fix for a sorted `string_agg` was not attacked, and seed 32031638 shows a form that it misses.

@@ -10,7 +10,7 @@
 //! | `names` | keeps both columns of a key of `USING`, and takes an output for the input of its name | we resolve such names ourselves |
 //! | `joins` | takes `count(t.*)` for `count(*)` | it counts a column |
 //! | `keys` | compares intervals and floats by their bits | by their values |
-//! | `set_operations` | plans `EXCEPT ALL` and `INTERSECT ALL` without counting copies | copies are numbered |
+//! | `set_operations` | plans `EXCEPT ALL` and `INTERSECT ALL` without counting copies, and with the left's types | copies are numbered, and numbers widened |
 //! | `simplifier` | applies identities of two-valued logic | it cannot see the operands |
 //! | `overflow` | lets integers wrap around | they are checked |
 //! | `table_arguments` | folds them unchecked | what could overflow is refused |
@@ -125,7 +125,7 @@ pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = plan.transform_up_with_subqueries(|node| {
         distinct_on::by_row_number(node, names)?
             .transform_data(|node| ordered_input::inherit(node, names))?
-            .transform_data(|node| set_operations::count_copies(node, names))
+            .transform_data(|node| set_operations::correct(node, names))
     })?;
     let plan = (plan.data).transform_down_with_subqueries(subqueries::filter_before_lateral)?;
     // Upwards, so that a subquery has none of its own left when it is reached.
