@@ -162,6 +162,26 @@ One change came after the second run: the refusal of a bare key in a deeper subq
 We put the 337 statements that the first run's plain nodes refused by name to commit e3ae1b8. It answered three rightly: 12026832, 12045625 and 13010303. Each has a construct that it could not run either,
 in a place that cannot affect the answer, such as a sort key after all the keys of `GROUP BY`.
 
+## A hundred thousand, with names resolved
+
+After [names were resolved before planning](bugs/N-a-bare-key-is-misread.md), 108,000 more were put to single nodes, one in 23 for little memory too: 45,000 against DuckDB from seed 31,000,000, and 63,000 against PostgreSQL from 32,000,000.
+The first 72,000 ran on the rewrite, and the others on a build with most of [its review's fixes](bugs/N-a-sort-key-takes-an-output-for-an-input.md#review). Neither had [the fix of `EXCEPT`](bugs/N-except-keeps-the-left-type.md), which another generator called for.
+
+| | | share |
+|---|--:|--:|
+| Agree | 103,820 | 96.1% |
+| The reference refuses it | 3,525 | 3.3% |
+| An overflow, in both or only here | 291 | 0.27% |
+| Refused: a subquery in an outer join's `ON` that refers to both sides | 163 | 0.15% |
+| Refused: an aggregate that cannot slide over a window | 94 | 0.09% |
+| Refused: a `LIMIT` or window that two nested subqueries depend on | 60 | 0.06% |
+| Refused: aggregates with conflicting orders | 30 | 0.03% |
+| Refused: one name for two expressions, or too deep a nest | 15 | 0.01% |
+| [A 400 that names nothing](bugs/N-rare-statements-fail-unnamed.md), still open: seeds 31011061 and 32031638 | 2 | 0.002% |
+| **Wrong** | **0** | |
+
+So 362, or 0.34%, were refused by name.
+
 ## Not covered
 
 Functions that PostgreSQL lacks are compared only with DataFusion itself, and the generators make no structs or maps. Statistics get no huge integers. Arithmetic in the arguments of `range` and
