@@ -69,6 +69,8 @@ Planning was timed once each on an overloaded machine, with a deadline of 6 s. N
 | A union of 200 scans | 0.91 | 1.1 |
 | 30 `FULL` joins with `USING` | over 6 | 0.08 |
 
+`SELECT 1+1+...` with many thousands of terms now overflows its worker's stack, where it met the limit on memory. Both are a 400, but `sql_that_planning_cannot_survive_ends_alone` expects the latter.
+
 The generator is right to leave out constant keys. PostgreSQL 15.18 gives two rows for `SELECT 1 + 0, count(*) ... GROUP BY ROLLUP (1 + 0)`, with 1 and NULL. With `DISTINCT ON` that key it gives one, but two if the groups come from a subquery with `OFFSET 0`. We give two.
 
 Of 5,000 statements of `postgres_names.py` from seed 34000000, two were wrong for [another reason](N-except-keeps-the-left-type.md), 42 were refused by name and three failed with a "Schema error".

@@ -37,4 +37,4 @@ A second engineer found three faults, and fixed them. Those fixes have not been 
 - **Another.** Beside `DISTINCT ON`, a position was replaced by its output. If that was the number 2, it was taken for a position again. Such an output now gets an alias.
 - An output that the statement itself called `"tokens (output)"` came back as `tokens`, as at 646a48f. The mark is now `⟨output⟩`.
 
-To check the second try, 1,500 statements of `postgres_names.py` from seed 33000000 were each given an unused `WITH` query that forces it. Before the fix, 11 were wrong and 38 failed.
+To check the second try, 1,500 statements of `postgres_names.py` from seed 33000000 were each given an unused `WITH` query that forces it. Before the fix, 11 were wrong and 38 failed. Now none is wrong, and 16 fail.
