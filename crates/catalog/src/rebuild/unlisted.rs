@@ -253,7 +253,7 @@ mod tests {
         }
         let [_, unlisted, undecided] = files;
         let there = Markers::list(&bucket).await.unwrap();
-        assert!(there.is_empty(), "it is taken for a leader's");
+        assert!(there.files.is_empty(), "it is taken for a leader's");
         let wanted = Markers::from_iter([unlisted.clone()]);
         let removal = there.remove_abandoned(&bucket, &wanted, Version(2));
         removal.await.unwrap();
