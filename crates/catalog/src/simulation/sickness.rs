@@ -6,9 +6,10 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use stratum_dedup::{IdentityBuilder, Ids, LegacyDigest, Selection};
 use stratum_model::{Log, Origin, Signal, Tenant, Version};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -202,6 +203,8 @@ fn a_bucket_that_is_slow_for_all_makes_nobody_sick_and_moves_no_lead() {
 
 #[test]
 fn a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one() {
+    /// For each file of each seed, in round trips, with nothing left out.
+    static WAITS: Mutex<Vec<f64>> = Mutex::new(Vec::new());
     check(20, |cluster| async move {
         let round_trip = cluster.universe.millis(900..1300);
         for node in cluster.nodes() {
@@ -210,15 +213,41 @@ fn a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one() {
         with_slow_queries(&cluster, async {
             sleep(seconds(30)).await;
             for _ in 0..10 {
-                cluster.expect_service(INGEST, seconds(12)).await;
-                assert_eq!(
-                    cluster.member(INGEST).worker.catalog.check_writable(),
-                    Ok(())
-                );
+                let began = Instant::now();
+                expect_new_file(&cluster, seconds(12), round_trip).await;
+                let wait = began.elapsed().div_duration_f64(round_trip);
+                WAITS.lock().push(wait);
             }
         })
         .await;
     });
+    // A file takes three, and retries and misses of the cache add 0.8. One more for each commit fails.
+    let waits = WAITS.lock();
+    let mean = waits.iter().sum::<f64>() / waits.len() as f64;
+    assert!(mean < 4.25, "a file took {mean} round trips on average");
+}
+
+/// No flush may fail meanwhile, or leave the bucket taken for unwritable, and the lead must stay.
+///
+/// Any number of batches in a row may hold nothing but retries, and each can take a round trip however
+/// quick the catalog is: for its upload, or to store its ids. That one alone is not counted in the
+/// `limit`. The pauses are, so retries cannot put off the end for ever.
+async fn expect_new_file(cluster: &Cluster, limit: Duration, round_trip: Duration) {
+    let worker = cluster.member(INGEST).worker;
+    let mut deadline = Instant::now() + limit;
+    loop {
+        let began = Instant::now();
+        let flush = timeout_at(deadline, worker.ingest()).await;
+        let has_added = flush.expect("no file was added in time").unwrap();
+        assert_eq!(worker.catalog.check_writable(), Ok(()));
+        assert_eq!(terms(cluster), 1);
+        if has_added {
+            return;
+        }
+        deadline += began.elapsed().min(round_trip);
+        sleep(Duration::from_millis(100)).await;
+        assert!(Instant::now() < deadline, "no file was added in time");
+    }
 }
 
 /// Flushes that the test above draws only now and then.
