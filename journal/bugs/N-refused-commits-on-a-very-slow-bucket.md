@@ -1,7 +1,7 @@
 # N: On a very slow bucket, repeated batches hold up a new file for over 12 s
 
-- **State:** partly fixed
-- **Test:** `simulation::sickness::refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket`
+- **State:** fixed
+- **Test:** `simulation::sickness::refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket`, and `a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one`, which was [replaced](#the-first-test-was-wrong)
 
 ## How it showed
 `a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` gives every request to the bucket a round trip of 0.9 to 1.3 s. An ingester then flushes one batch after another, and must add a file within 12 s.
@@ -34,7 +34,7 @@ The second try above told the refusal early but still wrote it, so the sender's 
 | before | 18 | 7.1 s | 15.9 s |
 | after | 1 | 5.7 s | 12.1 s |
 
-That test is unchanged, and can still fail for a rare seed. Its ingester uploads half of its batches without asking about their ids, and nothing bounds how many in a row have nothing new. A real one always asks first.
+That test could still fail for a rare seed. Its ingester uploads half of its batches without asking about their ids, and nothing bounds how many in a row have nothing new. A real one always asks first.
 
 The new runs also showed that an idle leader made 59 or 60 requests in half a minute, by the phase of its renewals, where `five_hundred_idle_ingesters_ask_the_bucket_nothing` allows 59.
 It makes 51 or 52 for its lease, 4 to probe the bucket's conditions, and 4 in a sweep. The sweep of a new store, whose commit floor has yet to rise, now does not read the list of unknown objects, which cannot exist. That saves nothing worth having, but keeps within the limit at any phase.
@@ -42,8 +42,41 @@ It makes 51 or 52 for its lease, 4 to probe the bucket's conditions, and 4 in a 
 ## Cost
 Operations have one more field, in calls and in `commits/`. Earlier releases skip it, and their repeats are refused with a write.
 
+## The first test was wrong
+08b5599 added requests, which gave each seed another run, and seed 0 then took 14.2 s for a file. Its round trip is 1.29 s, and the simulated bucket adds up to 0.18 s of its own.
+
+| flush | began | took | round trips | result |
+|--:|--:|--:|---|---|
+| 1 | 0 s | 1.34 s | upload | all stored already |
+| 2 | 1.44 s | 2 ms | | all stored already |
+| 3 | 1.55 s | 4.06 s | upload, read of the ledger, write | new ids for stored rows |
+| 4 | 5.70 s | 3 ms | | all stored already |
+| 5 | 5.81 s | 1.36 s | upload | all stored already |
+| 6 | 7.26 s | 6.93 s | upload, upload without the repeats, read of the ledger, look, write | a file |
+
+Each flush was acknowledged, and the first with a new record got its file in 6.9 s. Apart from the test's pauses of 0.1 s, all the time went on these round trips.
+The test counted five correct answers as no service. No catalog can pass it for every seed, since each such batch may cost an upload before the catalog hears of it.
+
+| 1,000 seeds | over 12 s | mean wait | median of a seed's longest wait | longest flush |
+|---|--:|--:|--:|--:|
+| before 08b5599 | 1 | 4.17 s | 5.69 s | 8.4 s |
+| db72e48 | 3 | 4.18 s | 5.67 s | 8.3 s |
+
+So 08b5599 slowed nothing. The other two seeds, 101 and 624, began with three and six batches that had no new record. In no run did a flush fail or the lead move.
+
+The replacement has the same seeds, requests and 12 s, and still needs ten new files. For each flush that is acknowledged without a file, it leaves at most one round trip out of the 12 s. In that alone it is more lenient.
+It is stricter in four ways: no flush may fail, the bucket must be taken for writable after every flush, the lead may not move, and the mean wait for a file, with nothing left out, must be under 4.25 round trips. That is 3.81 over 1,000 seeds, all of which pass.
+
+| planted bug | old test, seeds of 20 that fail | replacement |
+|---|--:|---|
+| a read that takes over 1 s counts as unanswered | 18 | the same 18 fail |
+| no flush reports a file | 20 | all 20 fail |
+| the leader takes twice as long over each write | 1 | the same one fails, and so does the mean, at 4.99 |
+| three times as long | 4 | one fails, and so does the mean, at 5.65 |
+| each refusal is written, as before the fix | 2 | passes narrowly, with a mean of 4.248. `refused_commits_do_not_hold_up_…` fails |
+
 ## Still open
-The first test passed at d0f10b8. With the changes up to 08b5599 its seed 0 fails: no file is added in 12 s. That run has not been diagnosed.
+Nothing. A leader still reads the ledger and then looks for the upload, which costs a round trip when the read misses its cache. That was [tried](#tried) side by side.
 
 ## Review
 A second engineer found no way to lose or double a record by it. The refusal acknowledges nothing: the ingester asks about the ids again. The leader finds only ids that are durable, and replies only while it leads.
