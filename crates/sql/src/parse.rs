@@ -62,6 +62,7 @@ fn parsed(sql: &str) -> Result<Statement> {
     let mut statement =
         statement.map_err(|_| QueryError::Invalid("send exactly one statement".to_owned()))?;
     dialect::spell_out_joins(query_of(&mut statement)?);
+    dialect::fetch_as_limit(query_of(&mut statement)?);
     Ok(statement)
 }
 

@@ -23,7 +23,7 @@ use datafusion::{
 };
 
 use super::times::{
-    converted,
+    INTERVAL, converted,
     intervals::JUSTIFY_HOURS,
     is_interval,
     text::{self, DAY_TEXT, TIME_TEXT, TO_INTERVAL, TO_TEXT},
@@ -73,12 +73,10 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
             TO_INTERVAL.call([old(), lit(ScalarValue::Boolean(None))])
         }
         (_, Interval(_)) if from.is_string() => TO_INTERVAL.call([old()]),
-        (_, Timestamp(..)) if let Some(time) = text_of(value).and_then(text::with_seconds) => {
+        (_, Timestamp(..)) if let Some(time) = text_of(value).and_then(text::for_arrow) => {
             lit(time)
         }
-        (_, Timestamp(..)) if from.is_string() && value.any_column_refs() => {
-            TIME_TEXT.call([old()])
-        }
+        (_, Timestamp(..)) if from.is_string() && is_computed(value) => TIME_TEXT.call([old()]),
         (_, DataType::Date32)
             if from.is_string() && !text_of(value).is_some_and(text::is_only_a_day) =>
         {
@@ -98,6 +96,14 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         _ => return Ok(Transformed::no(expr)),
     };
     Ok(Transformed::yes(expr))
+}
+
+/// A literal, even one that is cast, must stay in sight of `compare_with_far_times`.
+fn is_computed(value: &Expr) -> bool {
+    match value {
+        Expr::Cast(cast) => is_computed(&cast.expr),
+        other => other.as_literal().is_none(),
+    }
 }
 
 /// Its argument, of whose order the optimiser then knows nothing.
@@ -289,12 +295,13 @@ pub(super) fn quoted_results(mut expr: Expr, schema: &DFSchema) -> Result<Transf
     let types: Vec<_> = types.filter(|it| !it.is_null()).collect();
     let fits = |to: &&DataType| {
         let mut literals = quoted.iter().filter_map(|it| it.as_literal());
-        literals.all(|it| it.cast_to(to).is_ok())
+        is_interval(to) || literals.all(|it| it.cast_to(to).is_ok())
     };
     let to = types.iter().find(fits);
     let Some(to) = to.filter(|_| !types.iter().any(DataType::is_string)) else {
         return Ok(Transformed::no(expr));
     };
+    let to = if is_interval(to) { &INTERVAL } else { to };
     for result in quoted {
         **result = cast(std::mem::take(result), to.clone());
     }

@@ -9,13 +9,13 @@ use datafusion::{
     common::{DataFusionError, Result},
     execution::SessionState,
     sql::sqlparser::ast::{
-        Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr,
-        NamedWindowExpr, Query, Select, SelectItem, Statement, TableFactor, Visit, Visitor,
-        WindowType, visit_expressions,
+        DataType, DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
+        GroupByExpr, NamedWindowExpr, Query, Select, SelectItem, Statement, TableFactor, Visit,
+        Visitor, WindowType, visit_expressions,
     },
 };
 
-use super::{joins::may_be_padded, unsupported};
+use super::{joins::may_be_padded, syntax::text_of, unsupported};
 
 const LEAVE_OUT: &str = "leave it out";
 const SAMPLE: &str = "use WHERE random() < 0.01";
@@ -64,6 +64,32 @@ fn check_counted_rows(select: &Select) -> Flow {
     })
 }
 
+/// PostgreSQL pads a `CHAR(n)` with spaces, and cuts `INTERVAL '1.5' HOUR` down to an hour.
+fn check_type(expr: &Expr) -> Flow {
+    use DateTimeField::{Day, Hour, Minute, Month, Year};
+    let data_type = match expr {
+        Expr::Cast { data_type, .. } => data_type,
+        Expr::TypedString(typed) => &typed.data_type,
+        Expr::Interval(interval) => {
+            let has_fraction = |text: &str| text.trim_end_matches(['0', '.', ' ']).contains('.');
+            return refuse(
+                matches!(
+                    interval.leading_field,
+                    Some(Year | Month | Day | Hour | Minute)
+                ) && text_of(&interval.value).is_some_and(has_fraction),
+                "an interval with a fraction and its unit outside the quotes",
+                "write INTERVAL '1.5 hours'",
+            );
+        }
+        _ => return Flow::Continue(()),
+    };
+    refuse(
+        matches!(data_type, DataType::Char(_) | DataType::Character(_)),
+        "the type CHAR, which is padded with spaces,",
+        "use TEXT or VARCHAR(n), and rpad to pad it",
+    )
+}
+
 impl Visitor for Clauses<'_> {
     type Break = DataFusionError;
 
@@ -73,13 +99,18 @@ impl Visitor for Clauses<'_> {
             body: _,
             order_by: _,
             limit_clause: _,
-            fetch: _,
+            fetch,
             pipe_operators: _,
             locks,
             for_clause,
             settings,
             format_clause,
         } = query;
+        refuse(
+            fetch.is_some(),
+            "FETCH with TIES, with PERCENT or beside LIMIT",
+            "use LIMIT, or filter on rank() or cume_dist() OVER (ORDER BY ...)",
+        )?;
         refuse(!locks.is_empty(), "FOR UPDATE or FOR SHARE", LEAVE_OUT)?;
         refuse(for_clause.is_some(), "FOR XML, JSON or BROWSE", LEAVE_OUT)?;
         refuse(settings.is_some(), "SETTINGS", LEAVE_OUT)?;
@@ -203,6 +234,7 @@ impl Visitor for Clauses<'_> {
             "SIMILAR TO",
             "use LIKE, or ~ with a regular expression",
         )?;
+        check_type(expr)?;
         let Expr::Function(call) = expr else {
             return Flow::Continue(());
         };
@@ -216,6 +248,11 @@ impl Visitor for Clauses<'_> {
             over,
             within_group,
         } = call;
+        refuse(
+            name.to_string().eq_ignore_ascii_case("percentile_disc"),
+            "percentile_disc",
+            "use percentile_cont, or take min(x) of the rows whose cume_dist() OVER (ORDER BY x) is at least the fraction, with NULLs left out",
+        )?;
         refuse(
             *parameters != FunctionArguments::None,
             "a second list of arguments",

@@ -21,6 +21,7 @@
 //! | `equivalences` | leaves out sorts of columns that were constant before an outer join | it is made to forget them |
 //! | `times` | has Arrow's intervals, zones and formats | PostgreSQL's |
 //! | `casts` | has Arrow's casts | PostgreSQL's |
+//! | `quoted_arguments` | has no type for `coalesce(time, '2026-08-01')` | the text takes the other's |
 //! | `cast_names` | takes a cast for its operand, since they have one name | the name shows the cast |
 //! | `dependencies` | believes a key unique after its rows were repeated | it is made to forget that |
 //! | `nested_loops` | miscounts when a join without an equality spills | it spills only where that is right |
@@ -73,6 +74,7 @@ mod operators;
 mod ordered_input;
 mod overflow;
 mod percentiles;
+mod quoted_arguments;
 mod recursion;
 mod regexes;
 mod relations;
@@ -111,7 +113,7 @@ pub(super) use self::{
     replay::{Replay, ReplayExec},
     rules::{cautious_rules, optimizer_rules, physical_rules},
     statistics::statistics,
-    syntax::restate,
+    syntax::{fetch_as_limit, restate},
     typed::TypedCorrections,
     with_queries::PlanOnce,
 };
@@ -210,6 +212,7 @@ pub(super) fn named_functions() -> impl Iterator<Item = ScalarUDF> {
         times::zones::TIMEZONE.into(),
     ]
     .into_iter()
+    .chain(quoted_arguments::functions())
 }
 
 fn unsupported(construct: impl Display, advice: &str) -> DataFusionError {

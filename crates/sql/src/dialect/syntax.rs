@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr,
     Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
-    Interval, ObjectName, Statement, Subscript, TableFactor, TimezoneInfo, UnaryOperator, Value,
-    VisitMut, VisitorMut, visit_expressions, visit_expressions_mut,
+    Interval, LimitClause, ObjectName, Query, Statement, Subscript, TableFactor, TimezoneInfo,
+    UnaryOperator, Value, VisitMut, VisitorMut, visit_expressions, visit_expressions_mut,
 };
 
 use super::{
@@ -45,6 +45,36 @@ pub(crate) fn restate(statement: &mut Statement) {
         }
         ControlFlow::<()>::Continue(())
     });
+}
+
+/// `FETCH FIRST n ROWS ONLY` becomes `LIMIT n`. `clauses` refuses the other forms.
+pub(crate) fn fetch_as_limit(statement: &mut Statement) {
+    let _ = statement.visit(&mut FetchAsLimit);
+}
+
+struct FetchAsLimit;
+
+impl VisitorMut for FetchAsLimit {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        let no_limit = LimitClause::LimitOffset {
+            limit: None,
+            offset: None,
+            limit_by: Vec::new(),
+        };
+        if let Some(fetch) = &mut query.fetch
+            && !(fetch.with_ties || fetch.percent)
+            && let LimitClause::LimitOffset {
+                limit: limit @ None,
+                ..
+            } = query.limit_clause.get_or_insert(no_limit)
+        {
+            *limit = Some(fetch.quantity.take().unwrap_or_else(|| number(1)));
+            query.fetch = None;
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 struct Restate;
@@ -109,16 +139,14 @@ fn restate_top(expr: &mut Expr) {
             timestamp,
             time_zone,
         } => {
-            edit_text(timestamp, |it| {
-                text::with_seconds(it).unwrap_or(it.to_owned())
-            });
+            edit_text(timestamp, |it| text::for_arrow(it).unwrap_or(it.to_owned()));
             *expr = call("timezone", [take(time_zone), take(timestamp)]);
         }
         Expr::Cast { .. } => restate_cast(expr),
         Expr::TypedString(typed) => {
             if let (DataType::Timestamp(..), Value::SingleQuotedString(written)) =
                 (&typed.data_type, &mut typed.value.value)
-                && let Some(whole) = text::with_seconds(written)
+                && let Some(whole) = text::for_arrow(written)
             {
                 *written = whole;
             }
@@ -289,13 +317,11 @@ fn restate_cast(cast: &mut Expr) {
         DataType::Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..)) => {
             *data_type = DataType::DoublePrecision;
         }
-        DataType::Char(None) => length_max = Some(1),
-        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::Char(Some(CharacterLength::IntegerLength { length, .. })) => {
+        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. })) => {
             length_max = Some(length);
         }
         DataType::Timestamp(..) => {
-            edit_text(expr, |it| text::with_seconds(it).unwrap_or(it.to_owned()));
+            edit_text(expr, |it| text::for_arrow(it).unwrap_or(it.to_owned()));
         }
         _ => {}
     }
@@ -317,7 +343,7 @@ fn names_a_column(expr: &Expr) -> bool {
     visit_expressions(expr, stop_at_one).is_break()
 }
 
-fn text_of(expr: &Expr) -> Option<&str> {
+pub(super) fn text_of(expr: &Expr) -> Option<&str> {
     match expr {
         Expr::Value(literal) if let Value::SingleQuotedString(text) = &literal.value => Some(text),
         _ => None,

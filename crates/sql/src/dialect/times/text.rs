@@ -13,7 +13,9 @@ use chrono::{DateTime, NaiveDate, NaiveDateTime, Timelike, Utc};
 use datafusion::common::{Result, exec_datafusion_err};
 use stratum_model::{HOUR, MINUTE, Nanos, SECOND};
 
-use super::{INTERVAL, arithmetic::with_fractions, converted, intervals, is_interval, nanoseconds};
+use super::{
+    INTERVAL, arithmetic::with_fractions, converted, intervals, is_interval, nanoseconds, zones,
+};
 use crate::dialect::{casts::edit_texts, function::Function};
 
 /// `2027-01-02 03:04:05.6+00`, or `1 day 02:03:04.5`.
@@ -90,7 +92,7 @@ pub(in crate::dialect) fn is_only_a_day(text: &str) -> bool {
 }
 
 fn time_text(text: &str) -> Option<String> {
-    with_seconds(text).or_else(|| (text.trim() != text).then(|| text.trim().to_owned()))
+    for_arrow(text).or_else(|| (text.trim() != text).then(|| text.trim().to_owned()))
 }
 
 /// `.25`, or nothing.
@@ -215,8 +217,24 @@ fn read_amount(amount: &str, unit: &str) -> Option<IntervalMonthDayNano> {
     }
 }
 
-/// A timestamp as Arrow reads it, if it lacks its seconds: `2027-01-02 03:04`, perhaps with a zone.
-pub(in crate::dialect) fn with_seconds(text: &str) -> Option<String> {
+/// A timestamp as Arrow reads it, if Arrow would refuse or misread it as it is.
+pub(in crate::dialect) fn for_arrow(text: &str) -> Option<String> {
+    let whole = with_seconds(text);
+    with_offset(whole.as_deref().unwrap_or(text)).or(whole)
+}
+
+/// If it ends in an abbreviation. Arrow takes `CET` for a region, which has a summer time.
+fn with_offset(text: &str) -> Option<String> {
+    let text = text.trim();
+    let time = text.trim_end_matches(|it: char| it.is_ascii_alphabetic());
+    let (name, time) = (&text[time.len()..], time.trim_end());
+    let is_after_time = time.contains(':') && time.ends_with(|it: char| it.is_ascii_digit());
+    let hours = (name.len() > 1 && is_after_time).then(|| zones::hours_of(name))??;
+    Some(format!("{time}{hours:+03}:00"))
+}
+
+/// If it lacks them: `2027-01-02 03:04`, perhaps with a zone.
+fn with_seconds(text: &str) -> Option<String> {
     let (minutes, zone) = text.trim().split_at_checked("2027-01-02 03:04".len())?;
     NaiveDateTime::parse_from_str(&minutes.replace('T', " "), "%F %R").ok()?;
     (!zone.starts_with(':')).then(|| format!("{minutes}:00{zone}"))

@@ -24,6 +24,11 @@ const ABBREVIATIONS: &[(&str, Nanos)] = &[
     ("MST", -7), ("PDT", -7), ("PST", -8), ("HST", -10),
 ];
 
+pub(super) fn hours_of(abbreviation: &str) -> Option<Nanos> {
+    let mut all = ABBREVIATIONS.iter();
+    Some(all.find(|it| it.0.eq_ignore_ascii_case(abbreviation))?.1)
+}
+
 pub(in crate::dialect) const TIMEZONE: Function = Function {
     name: "timezone",
     returns: |types| match types {
@@ -85,7 +90,7 @@ fn zones(zones: &ArrayRef) -> Result<Vec<Option<Zone>>> {
 impl Zone {
     fn named(name: &str) -> Result<Self> {
         let upper = name.to_ascii_uppercase();
-        if let Some((_, hours)) = ABBREVIATIONS.iter().find(|(it, _)| *it == upper) {
+        if let Some(hours) = hours_of(name) {
             return Ok(Self::Fixed(hours * HOUR));
         }
         let offset = upper.trim_start_matches("UTC").trim_start_matches("GMT");

@@ -166,6 +166,7 @@ scripts!(
     optimizer,
     outer_items,
     overflow,
+    quoted_values,
     refusals,
     regrouping,
     rollup_keys,
