@@ -152,6 +152,8 @@ impl Route for TailRequest {
             changes.mark_unchanged();
             let (rows, within) =
                 read_page(&mut context, cursor.within, Order::Oldest, self.limit, 1000).await?;
+            let is_last_of_pages = cursor.within.is_some() && within.is_none();
+            let is_behind = within.is_some() || is_last_of_pages && !catch_up(&mut context).await;
             let finished = context.snapshot.filter(|_| within.is_none());
             cursor = TailCursor {
                 after: finished.unwrap_or(cursor.after),
@@ -162,7 +164,7 @@ impl Route for TailRequest {
                 changes.changed().await
             };
             if rows.num_rows() > 0 || !matches!(timeout_at(wait_until, news).await, Ok(Ok(()))) {
-                let (next, behind) = (Some(cursor.to_string()), Some(within.is_some()));
+                let (next, behind) = (Some(cursor.to_string()), Some(is_behind));
                 context.times = TimeRange::ALL;
                 return context.respond(RowsReply {
                     rows: Cells(&StructArray::from(rows)),
@@ -172,6 +174,20 @@ impl Route for TailRequest {
             }
         }
     }
+}
+
+/// Moves `context` from the snapshot whose pages a tail has finished to the newest, if no matching row
+/// has arrived between them. That snapshot is as old as the first of the pages, so a reader that was
+/// told to rest on it would leave rows waiting, and might find it expired.
+///
+/// A failure costs the reader no page. It will ask again at once, and learn of it then.
+async fn catch_up(context: &mut SearchContext) -> bool {
+    let finished = context.snapshot;
+    (context.times, context.snapshot, context.arrived_after) = (TimeRange::ALL, None, finished);
+    let first = read_page(context, None, Order::Oldest, Some(1), 1).await;
+    let is_caught_up = first.is_ok_and(|(rows, _)| rows.num_rows() == 0);
+    context.snapshot = finished.max(context.snapshot.filter(|_| is_caught_up));
+    is_caught_up
 }
 
 /// Also returns the place after the page, if any row is there. A page has as many rows as were

@@ -77,6 +77,30 @@ async fn pages_pass_more_rows_of_one_time_than_the_node_can_hold() {
 }
 
 #[tokio::test]
+async fn the_last_page_of_a_tail_is_behind_or_else_of_the_newest_snapshot() {
+    for (meanwhile, is_behind) in [("wanted too", true), ("other", false)] {
+        let node = small_node().await;
+        let before = store(&node, &["wanted 1".into(), "wanted 2".into()]).await;
+        let mut request = json!({ "query": "wanted", "after": before, "limit": 1, "wait_ms": 0 });
+        let mut page = async || {
+            let (_, page) = post(&node, "search/tail", request.clone()).await;
+            request["cursor"] = page["next"].clone();
+            page
+        };
+        let first = page().await;
+        store(&node, &[meanwhile.into()]).await;
+        let (last, rest) = (page().await, page().await);
+        assert_eq!(last["rows"].as_array().unwrap().len(), 1);
+        assert_eq!(last["behind"], is_behind, "{meanwhile}");
+        assert_eq!(last["snapshot"] == first["snapshot"], is_behind);
+        assert_eq!(
+            rest["rows"].as_array().unwrap().len(),
+            usize::from(is_behind)
+        );
+    }
+}
+
+#[tokio::test]
 async fn pages_give_each_of_many_equal_rows_once() {
     let bodies = (0..4000).map(|it| ["a", "b", "b", "b", "c"][it % 5].to_owned());
     check_pages(bodies.collect(), 450).await;

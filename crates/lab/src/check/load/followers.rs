@@ -73,7 +73,7 @@ impl Load {
             all.lines.extend(page.answer.lines);
             cursor = page.next;
             let since = *behind_since.get_or_insert(during.start);
-            if !page.behind && !lags {
+            if !page.is_unfinished && !lags {
                 (caught_up, behind_since, reached) =
                     (Some((all.clone(), since..during.end)), None, all.snapshot);
                 if during.end > began + TAIL_S {

@@ -33,7 +33,8 @@ pub struct Target {
 pub struct Page {
     pub answer: Answer,
     pub next: Value,
-    pub behind: bool,
+    /// A tail has more pages of this snapshot. After the last it is judged, even if it is still behind.
+    pub is_unfinished: bool,
 }
 
 impl Target {
@@ -199,7 +200,8 @@ impl Target {
         Ok(Page {
             answer,
             next: body["next"].clone(),
-            behind: body["behind"] == true,
+            is_unfinished: body["behind"] == true
+                && body["next"].as_str().is_some_and(|it| it.contains('.')),
         })
     }
 
