@@ -18,3 +18,13 @@ None.
 
 ## Review
 A second engineer read the change, and found the cause plausible and the new test as strict. The race is narrowed and not closed: the test can still fail falsely, but never pass falsely.
+
+## A timeout on a starved machine
+The test later failed once with its client's timeout, at a load of about 230. No hang was found, and nothing was changed.
+
+The same failure came when it ran on two cores of a busy machine beside eight busy loops. The coordinating node also ingests, so its worker runs at the lowest priority, by design.
+Sampled every 5 s, that worker always had a runnable thread, and got about 0.5% of a core. In the 22 s after a peer was paused it had 0.1 s of CPU, and did not act on that.
+Within 15 s of the loops' end every statement was in a later attempt. No deadline had passed: the statement asks for 300 s, and the test's client waits for 120.
+On one node beside such loops, three statements with a timeout of 5 s each got their 504 within 5.1 s.
+
+So the test needs its workers to get some of the processor, and can fail on a machine that other work has filled.

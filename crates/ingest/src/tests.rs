@@ -476,6 +476,23 @@ async fn known_issue_a_cut_piece_without_an_identity_is_doubled() {
     assert_eq!(cluster.stored().await.1, 3, "each line is stored once");
 }
 
+/// Logs without a uid are known by their neighbours, and these come again with others.
+#[tokio::test]
+#[should_panic(expected = "each line is stored once")]
+async fn known_issue_a_retry_whose_logs_are_reordered_or_thinned_is_doubled() {
+    let cluster = Cluster::new().await;
+    let start = cluster.now / 1_000_000 * 1_000_000;
+    let times = Vec::from_iter((1..=40).map(|it| start + it * 10_007));
+    let reversed = Vec::from_iter(times.iter().rev().copied());
+    let thinned = Vec::from_iter(times.iter().step_by(2).copied());
+    for attempt in [times, reversed, thinned] {
+        write(&cluster.ingester(Duration::ZERO), "paid", &attempt)
+            .await
+            .unwrap();
+    }
+    assert_eq!(cluster.stored().await.1, 40, "each line is stored once");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_held_ids_and_failed_loses_nothing() {
     let cluster = Cluster::new().await;
