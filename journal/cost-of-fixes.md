@@ -151,5 +151,5 @@ Each bug's file has the rest.
 | The calls for one statement over Flight SQL share one deadline. Handles and tickets end in a comment that carries it | [Flight](bugs/N-flight-has-a-deadline-for-each-call.md) |
 | While the bucket's clock and an ingester's are both behind, a request with a record that is beyond the retention by no more than that gets a 503 | [a leader that stays ahead](bugs/N-a-leader-that-stays-ahead-rejects-records.md) |
 | If a store was off or is new, and its leader's clock is behind, expired records are dropped later, and a request with a record just beyond the retention gets a 503, until that clock is set. The heartbeat gains a field | [one clock](bugs/N-a-clock-that-is-wrong-for-two-graces.md) |
-| The type `CHAR` and `INTERVAL '1.5' HOUR` are refused | [quoted values](bugs/N-sql-misreads-quoted-values.md) |
+| `INTERVAL '1.5' HOUR`, with a fraction, is refused | [quoted values](bugs/N-sql-misreads-quoted-values.md) |
 | A tail makes one more scan after the last of several pages | [paged tails](bugs/N-a-paged-tail-seems-caught-up.md) |

@@ -13,7 +13,7 @@ use serde_json::{Map, Value};
 use stratum_model::{TimeRange, Version};
 use stratum_query::{Pick, QueryError, bytes_of, equal_rows_at_end, row_digest};
 use stratum_search::{Cursor, LastRow, Order, Search, TailCursor};
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{
     context::{Route, SearchContext, unreadable},
@@ -180,12 +180,14 @@ impl Route for TailRequest {
 /// has arrived between them. That snapshot is as old as the first of the pages, so a reader that was
 /// told to rest on it would leave rows waiting, and might find it expired.
 ///
-/// A failure costs the reader no page. It will ask again at once, and learn of it then.
+/// A look that fails or is slow costs the reader no page. It will ask again at once, and learn of it then.
 async fn catch_up(context: &mut SearchContext) -> bool {
     let finished = context.snapshot;
     (context.times, context.snapshot, context.arrived_after) = (TimeRange::ALL, None, finished);
-    let first = read_page(context, None, Order::Oldest, Some(1), 1).await;
-    let is_caught_up = first.is_ok_and(|(rows, _)| rows.num_rows() == 0);
+    let half_of_rest = context.deadline.saturating_duration_since(Instant::now()) / 2;
+    let look = read_page(context, None, Order::Oldest, Some(1), 1);
+    let first = timeout(half_of_rest, look).await;
+    let is_caught_up = matches!(first, Ok(Ok((rows, _))) if rows.num_rows() == 0);
     context.snapshot = finished.max(context.snapshot.filter(|_| is_caught_up));
     is_caught_up
 }

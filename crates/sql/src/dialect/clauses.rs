@@ -9,7 +9,7 @@ use datafusion::{
     common::{DataFusionError, Result},
     execution::SessionState,
     sql::sqlparser::ast::{
-        DataType, DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
+        DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
         GroupByExpr, NamedWindowExpr, Query, Select, SelectItem, Statement, TableFactor, Visit,
         Visitor, WindowType, visit_expressions,
     },
@@ -64,29 +64,20 @@ fn check_counted_rows(select: &Select) -> Flow {
     })
 }
 
-/// PostgreSQL pads a `CHAR(n)` with spaces, and cuts `INTERVAL '1.5' HOUR` down to an hour.
-fn check_type(expr: &Expr) -> Flow {
+/// PostgreSQL cuts `INTERVAL '1.5' HOUR` down to an hour.
+fn check_interval(expr: &Expr) -> Flow {
     use DateTimeField::{Day, Hour, Minute, Month, Year};
-    let data_type = match expr {
-        Expr::Cast { data_type, .. } => data_type,
-        Expr::TypedString(typed) => &typed.data_type,
-        Expr::Interval(interval) => {
-            let has_fraction = |text: &str| text.trim_end_matches(['0', '.', ' ']).contains('.');
-            return refuse(
-                matches!(
-                    interval.leading_field,
-                    Some(Year | Month | Day | Hour | Minute)
-                ) && text_of(&interval.value).is_some_and(has_fraction),
-                "an interval with a fraction and its unit outside the quotes",
-                "write INTERVAL '1.5 hours'",
-            );
-        }
-        _ => return Flow::Continue(()),
+    let Expr::Interval(interval) = expr else {
+        return Flow::Continue(());
     };
+    let has_fraction = |text: &str| text.trim_end_matches(['0', '.', ' ']).contains('.');
     refuse(
-        matches!(data_type, DataType::Char(_) | DataType::Character(_)),
-        "the type CHAR, which is padded with spaces,",
-        "use TEXT or VARCHAR(n), and rpad to pad it",
+        matches!(
+            interval.leading_field,
+            Some(Year | Month | Day | Hour | Minute)
+        ) && text_of(&interval.value).is_some_and(has_fraction),
+        "an interval with a fraction and its unit outside the quotes",
+        "write INTERVAL '1.5 hours'",
     )
 }
 
@@ -234,7 +225,7 @@ impl Visitor for Clauses<'_> {
             "SIMILAR TO",
             "use LIKE, or ~ with a regular expression",
         )?;
-        check_type(expr)?;
+        check_interval(expr)?;
         let Expr::Function(call) = expr else {
             return Flow::Continue(());
         };

@@ -317,7 +317,9 @@ fn restate_cast(cast: &mut Expr) {
         DataType::Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..)) => {
             *data_type = DataType::DoublePrecision;
         }
-        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. })) => {
+        DataType::Char(None) => length_max = Some(1),
+        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::Char(Some(CharacterLength::IntegerLength { length, .. })) => {
             length_max = Some(length);
         }
         DataType::Timestamp(..) => {

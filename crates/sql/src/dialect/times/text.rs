@@ -228,7 +228,9 @@ fn with_offset(text: &str) -> Option<String> {
     let text = text.trim();
     let time = text.trim_end_matches(|it: char| it.is_ascii_alphabetic());
     let (name, time) = (&text[time.len()..], time.trim_end());
-    let is_after_time = time.contains(':') && time.ends_with(|it: char| it.is_ascii_digit());
+    // `EST5EDT` is a region.
+    let (_, seconds) = time.rsplit_once(':')?;
+    let is_after_time = seconds.bytes().all(|it| it.is_ascii_digit() || it == b'.');
     let hours = (name.len() > 1 && is_after_time).then(|| zones::hours_of(name))??;
     Some(format!("{time}{hours:+03}:00"))
 }

@@ -191,3 +191,9 @@ async fn known_issue_a_draw_within_two_correlated_subqueries_is_refused() {
 async fn known_issue_a_test_with_a_subquery_does_not_guard_another() {
     run("unguarded_subquery").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_the_type_char_is_not_padded() {
+    run("padding").await;
+}
