@@ -15,7 +15,7 @@ So the reader was as far behind as its paging had taken, and was told that it co
 
 ## Fix
 After the last of several pages, the node looks for one matching row between that snapshot and the newest. If there is none, the answer and its cursor move to the newest.
-If there is one, or the look fails, the answer says `behind: true`. A reader whose pages take longer than the lifetime still gets a 410, as promised.
+If there is one, or the look fails or takes half of the time left, the answer says `behind: true`. A reader whose pages take longer than the lifetime still gets a 410, as promised.
 
 The fault checker judged a tail whenever `behind` was false. It now does so whenever a snapshot's pages end, which are the same occasions as before.
 
@@ -23,4 +23,6 @@ The fault checker judged a tail whenever `behind` was false. It now does so when
 One more scan, for a single row, at the end of each run of pages. A tail whose rows fit one answer pays nothing. No format or protocol changed.
 
 ## Review
-None yet. The fault run that first showed it was not repeated.
+A second engineer tailed in pages of one or two rows for 20 s under writes. 646a48f said `behind: false` 17 times while an acknowledged row waited, and this build never. Both gave every row once.
+Reading found that a slow look could use up the request's deadline, and so cost it a page that was ready. The look now gets half of the time left; no test shows that.
+The checker is as strict: a tail's cursor has a `.` exactly when `behind` used to be true. The fault run that first showed the bug was not repeated.

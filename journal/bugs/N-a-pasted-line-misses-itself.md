@@ -36,3 +36,6 @@ A second engineer compared searches on 646a48f and this build, and found three n
 `PID:"5"`, `PID:*` and a column's filter such as `name:db:get` are only fields again, and so can be counted from summaries. The web UI quotes the value of a name in capitals.
 Of the 1,499 lines, 11 now miss their row. Each ends in what reads as a filter, `(in:0 out:1)`, and has a hint that finds it.
 The tests of pasted lines and of spaces failed on 646a48f.
+
+A third engineer checked those changes with 184 pairs of a search and its negation. All were opposites, but for `----` and two words that read as several terms, such as `-{"user":"bob"}`: the `-` negates the first term alone, as on 646a48f. Put those in brackets.
+Of 19 pasted lines, the two that begin with a column's filter, such as `host:db:5432 is down again today`, miss their row, as they did on 646a48f.

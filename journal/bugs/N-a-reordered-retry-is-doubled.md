@@ -26,3 +26,6 @@ None.
 
 ## Still open
 Logs without a `log.record.uid` are stored twice if they are sent again with other neighbours in their block, as when something reorders or samples them between the tries. Give each log a uid before that stage.
+
+## Review
+A second engineer read the test and saw it fail as expected.

@@ -75,3 +75,4 @@ The proofs hold, and the changed test is stricter. Their price is real: a short 
 A fourth engineer found no safe cure for that. `scp` truncates the file and writes the same bytes, as the job does, so whatever spares the copy loses the job's second `backup failed`. That loss was the worse bug, and the choice stays. But the double was silent, and the command now says so.
 There were also 90 histories of three generations, with banners of 255 to 1,100 lines and loads that end at and around the further hashes. None doubled a line or lost one beyond a banner. Five lost a banner, each with a message, where 646a48f lost one silently in 26; in all of them the earlier file had been deleted.
 With an upgrade after the first generation, the same 26 lost no more than with 646a48f alone, and 9 others doubled up to 10 lines.
+A fifth read the change that adds the message, and found that it chooses the same note as before. The message came for a touched file, and not for one that was unchanged, had grown or had other lines.

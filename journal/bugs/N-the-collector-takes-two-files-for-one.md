@@ -28,3 +28,4 @@ A second engineer found a setting left to try, `on_truncate`. Files with a banne
 Files of 3 to 2,000 lines that were read with 646a48f's settings, and then with these, lost and doubled nothing.
 
 A third engineer found that `on_truncate` had caused a bug. With 700 files between two that began alike, the two shared a position, and the shorter passed for truncated at every poll: 14,910 rows were doubled in 15 s, without end. With the higher `max_concurrent_files` none was, among 700 or 3,000 files, and one of the two is left unread, as among few.
+A fourth read that change, found no fault, and did not run the Collector.
