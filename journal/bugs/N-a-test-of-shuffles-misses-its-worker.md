@@ -13,6 +13,9 @@ Those times were measured in a run that passed. The failed run left no record of
 ## Fix
 The test was wrong, and not the server. It now looks every 5 ms, on a thread of its own, and its statement takes two thirds more CPU. The signals, when they are due, and every assertion are unchanged.
 
+It failed once more, with "SIGKILL cut nothing short", and that time the logs told why. The first node was busy and had passed the statement on. Its peer saw the shuffle fail and ran it again, but the test read only the first node's counter.
+It now reads every node's, and demands that their sum has risen since just before the statement.
+
 ## Cost
 None.
 

@@ -3,11 +3,12 @@
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus};
-use std::sync::{LazyLock, mpsc};
+use std::sync::mpsc;
 
 use nix::sched::{CpuSet, sched_setaffinity};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use parking_lot::Mutex;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Usage {
@@ -144,11 +145,14 @@ impl Drop for Process {
 }
 
 /// The "parent" whose death kills a child is the thread that forked it, and the caller's thread may
-/// end at any time.
+/// end at any time. Forking a large process can take a second, so no caller waits for another's:
+/// that would keep a killed node down for longer than its test means to.
 fn spawn_from_lasting_thread(command: Command) -> io::Result<Child> {
     type Job = (Command, mpsc::Sender<io::Result<Child>>);
-    static SPAWNER: LazyLock<mpsc::SyncSender<Job>> = LazyLock::new(|| {
-        let (sender, jobs) = mpsc::sync_channel::<Job>(0);
+    static IDLE: Mutex<Vec<mpsc::Sender<Job>>> = Mutex::new(Vec::new());
+    let idle = IDLE.lock().pop();
+    let spawner = idle.unwrap_or_else(|| {
+        let (sender, jobs) = mpsc::channel::<Job>();
         std::thread::spawn(|| {
             jobs.into_iter()
                 .for_each(|(mut command, reply)| drop(reply.send(command.spawn())))
@@ -156,13 +160,43 @@ fn spawn_from_lasting_thread(command: Command) -> io::Result<Child> {
         sender
     });
     let (reply, child) = mpsc::channel();
-    SPAWNER.send((command, reply)).ok();
-    child.recv().map_err(io::Error::other)?
+    spawner.send((command, reply)).ok();
+    let child = child.recv().map_err(io::Error::other)?;
+    IDLE.lock().push(spawner);
+    child
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+    use std::os::unix::net::UnixStream;
+    use std::time::Duration;
+
     use super::*;
+
+    #[test]
+    fn a_child_that_is_slow_to_start_holds_up_no_other() {
+        let (mut ours, theirs) = UnixStream::pair().unwrap();
+        let wait = move || {
+            (&theirs).write_all(b".")?;
+            (&theirs).read_exact(&mut [0])
+        };
+        let mut slow = Command::new("true");
+        #[expect(unsafe_code, reason = "the child has to stall before it runs")]
+        // SAFETY: `wait` makes two system calls, and neither allocates nor locks.
+        unsafe {
+            slow.pre_exec(wait);
+        }
+        let slow = std::thread::spawn(|| Process::spawn(slow, &[]));
+        ours.read_exact(&mut [0]).unwrap();
+
+        let (sender, started) = mpsc::channel();
+        std::thread::spawn(move || sender.send(Process::spawn(Command::new("true"), &[]).is_ok()));
+        let started = started.recv_timeout(Duration::from_secs(60));
+        ours.write_all(b".").unwrap();
+        slow.join().unwrap().unwrap();
+        assert_eq!(started, Ok(true));
+    }
 
     #[test]
     fn a_child_outlives_its_thread_but_not_its_handle() {
@@ -172,7 +206,7 @@ mod tests {
             .join()
             .unwrap()
             .unwrap();
-        std::thread::sleep(std::time::Duration::from_millis(100));
+        std::thread::sleep(Duration::from_millis(100));
         assert_eq!(process.exit_status(), None);
         let pid = process.pid().unwrap();
         assert!(Usage::of(pid).unwrap().rss_bytes > 0);

@@ -18,6 +18,7 @@ use crate::records::{CENSUS, census_of, now, numbered};
 /// Too many for DataFusion to send one side of a join to every node.
 const ROWS: u64 = 160_000;
 const ANSWERED: &str = r#"stratum_sql_shuffles_total{outcome="answered"}"#;
+const FAILED: &str = r#"stratum_sql_shuffles_total{outcome="failed"}"#;
 /// Each of three nodes computes for some seconds, after the first shuffle and before the second.
 const SLOW: &str =
     "SELECT count(*), count(DISTINCT a.body) FROM logs a JOIN logs b ON a.body = b.body
@@ -97,6 +98,7 @@ async fn an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses() {
             &bed.cluster.nodes[1],
         );
         let node = Pid::from_raw(victim.pid().unwrap() as i32);
+        let failed_before = metric(&bed, FAILED).await;
         // On a thread of its own, since a worker with eight cores is soon done.
         let harm = tokio::task::spawn_blocking(move || {
             let worker = next_busy_worker_of(node);
@@ -110,9 +112,12 @@ async fn an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses() {
             "{signal}"
         );
         assert_eq!(bed.rows(CENSUS).await, census_of(ROWS));
-        let metrics = bed.client(0).metrics().await.unwrap();
+        // A busy node passes a statement on, and the failure is then counted by its peer.
+        if is_for_node {
+            kill(node, Signal::SIGCONT).unwrap();
+        }
         assert!(
-            metrics.contains(r#"shuffles_total{outcome="failed"}"#),
+            metric(&bed, FAILED).await > failed_before,
             "{signal} cut nothing short"
         );
     };
