@@ -153,3 +153,4 @@ Each bug's file has the rest.
 | If a store was off or is new, and its leader's clock is behind, expired records are dropped later, and a request with a record just beyond the retention gets a 503, until that clock is set. The heartbeat gains a field | [one clock](bugs/N-a-clock-that-is-wrong-for-two-graces.md) |
 | `INTERVAL '1.5' HOUR`, with a fraction, is refused | [quoted values](bugs/N-sql-misreads-quoted-values.md) |
 | A tail makes one more scan after the last of several pages | [paged tails](bugs/N-a-paged-tail-seems-caught-up.md) |
+| A catalog that lacks only its last commit is refused, and not mended, as soon as a later upload of that node exists. It used to be only from the next heartbeat on. After a backup of all but `data/` that lacks several commits, `stratum recover` asks for `--keep-all` | [file names](bugs/N-file-names-lag-behind-commits.md) |

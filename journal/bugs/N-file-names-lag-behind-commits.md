@@ -1,7 +1,7 @@
 # N: A backup of all but `data/` is served without the newer records
 
-- **State:** open
-- **Test:** `accidents::salvage::known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served`
+- **State:** partly fixed
+- **Test:** `catalog::tests::a_file_is_named_by_the_version_of_its_nodes_last_commit`, `catalog::tests::a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone`; open: `accidents::salvage::known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served`
 
 ## How it showed
 In the check from outside, seeds 58032, 58126 and 58132. `catalog/`, `cluster/`, `watermark/` and `commits/` were put back from a copy that lacked the last 1 to 20 commits, and `data/` stayed as it was.
@@ -12,17 +12,41 @@ The node started, and answered without those records. Their files became unknown
 The names of the data files were then the only trace of a later version. A name held the version of its node's last heartbeat, so twenty files that were committed within a second all had the copy's version.
 
 ## Fix
-One was tried, and is not in the code. A node remembered the newest version that applied one of its own operations, and named objects by that. Copies that lacked 2, 5 and 20 commits were then refused.
-But the simulation of recoveries failed on 2 of its 40 seeds, with `was written without asking`. Its ingesters record the heartbeat's version as that of their question, which was now lower than their files' names. Real ones record the name's.
-So the fault is probably the simulation's, but that was not shown.
+A node also remembers the newest version that applied one of its own operations, and names objects by that if it is higher (`Contact::version` in `catalog/src/node/link.rs`).
+It counts only while heartbeats come from the same leader and no call has failed since the last. So a node that outlives a restore goes back to the heartbeat's version, which the leader checks against its history.
+
+The simulation's ingesters recorded the heartbeat's version as that of their question about ids, where real ones record the version in the file's name (`ingest/src/flush.rs`).
+The two were always equal before this fix. With it, the simulated one can be the lower, which is the only way for a recovery to doubt such a file as `written without asking`: it weighs only files whose names are at or above the floor. They now record the name's too.
+A first attempt failed 2 of 40 seeds with that doubt. It was not reproduced on this code: 440 seeds passed with the old line, and 240 with the new.
+
+## Cost
+A lock is taken once more for each operation. No request or format changes.
+A catalog that lacks only its last commit is refused, and not mended from `commits/`, if a later upload has that version in its name. That was so before, but only from the next heartbeat on.
+With such a backup, `stratum recover` now sees that `commits/` is old, and asks for `--keep-all`. With that, copies that lacked 2, 5 and 20 commits had every record once.
 
 ## Still open
-Such a copy is served if no newer file's name has a later version: if it lacks a single commit, or only those of about a second. Their files are deleted after the grace.
-For a single commit no fix is possible. The bucket is the same, object for object, as if the copy were current and that ingester had died before its commit, which happens at any crash and must not stop a start.
-After putting back anything but the whole store, run `stratum recover` before any node starts. It keeps those files, as it did in all five such stores of seed 58132.
+Such a copy is still served if no newer file's name has a later version: if it lacks a single commit, or only commits whose files were named before their node had heard of any of them, as when several are in flight at once. Their files are deleted after the grace.
+No name can cure that. The bucket is the same, object for object, as if the copy were current and those ingesters had died before their commits, which happens at any crash and must not stop a start.
+After putting back anything but the whole store, run `stratum recover` before any node starts. It keeps those files, and asks for `--keep-all` if their names show that `commits/` is old.
 Once nodes have served the copy and saved a checkpoint, a plain recovery passes over them. Within the grace, stop every node, move `checkpoints/`, `spare/` and `unlisted/` away, and run `stratum recover --keep-all`, which may double other records.
 
 ## Review
 A second engineer checked the argument for a single commit, which holds: the node's replica is the only other trace, and need not survive.
 The advice was to recover at any time within the grace, and that was wrong. On real nodes that had served such a copy until their first checkpoint, `stratum recover` exited with 0 and lacked 50 of 1,250 logs (seed 59310).
 With the checkpoints removed, `--keep-all` then had each once. `unlisted/` should go too, since those files are marked by then, and would give way to equal rows.
+
+For the fix, a second engineer went through every use of the version in a name (`began`). A leader tells an outcome only once its version is durable, copied and published, with its ids. So the new name is one that a prompt heartbeat would have given.
+
+| Use | What it needs | Why that holds |
+|---|---|---|
+| The commit floor, the collector, kept outcomes, markers of abandoned files | Whatever may be deleted or forgotten is refused | Both sides compare the same number with the same floor |
+| The refusal of a version that the leader has not reached | Every later leader has it | It is durable |
+| `asked_after`, in a recovery | The leader that was asked knew every id up to it | The name is chosen before the question, and only a valid leader answers |
+| The order of merges and flushes, in a recovery | A file's version is below that of its commit, and so below its merge's | The leader refuses any other. The node's own snapshot plays no part |
+| Setting aside a marked file | It is no later than the list of live files | It is marked only below the floor. A later version could only keep more |
+| Noticing a recovery between two tries | The recovery skips ahead of the first try's name | It starts from the highest name in the bucket |
+| Refusing an old catalog | The version was acknowledged in this history | See below |
+| The compactor's order of work, and its suspects | Nothing for correctness | |
+
+The review found two holes in the first attempt, by reading. It went by the epoch that wrote the newest version, which a new leader need not change at once. And it kept the version while no leader answered, when a request without ids is still uploaded.
+Either could have put a version from before a restore into a name in the restored store, which would then refuse to start. Hence the two conditions above.

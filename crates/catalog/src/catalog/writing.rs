@@ -12,7 +12,7 @@ use stratum_model::{Entry, Kind, ObjectName, Rederiving, Tenant, Version};
 use super::handle::Catalog;
 use crate::{
     error::{CatalogError, Result},
-    node::Link,
+    node::{Contact, Link},
     protocol::{Change, Operation, OperationId, Outcome, Reply, Request},
 };
 
@@ -200,8 +200,11 @@ impl Catalog {
 
     fn new_id(&self) -> Result<OperationId> {
         self.link.check_unobstructed()?;
+        // Heartbeats may be seconds apart. A file's name is the last trace of the commits before it,
+        // should all else be put back from a backup.
+        let heard = self.latest()?.heartbeat.version;
         Ok(OperationId {
-            began: self.latest()?.heartbeat.version,
+            began: self.link.contact.read(Contact::version).unwrap_or(heard),
             unique: self.link.around.host.random(),
         })
     }
@@ -225,6 +228,7 @@ impl Catalog {
                 change: change.clone(),
                 is_first_attempt,
             }));
+            let term = self.latest().map(|it| it.heartbeat.term);
             match self.link.call(&request, ATTEMPT_TIMEOUT).await {
                 Ok(Reply::Outcome(Outcome::Forgotten)) if is_first_attempt => {
                     return Ok(Outcome::BelowFloor);
@@ -234,7 +238,12 @@ impl Catalog {
                         "the outcome of an earlier attempt is no longer known",
                     ));
                 }
-                Ok(Reply::Outcome(outcome)) => return Ok(outcome),
+                Ok(Reply::Outcome(outcome)) => {
+                    if let (Outcome::Applied(version), Ok(term)) = (&outcome, term) {
+                        (self.link.contact).update(|it| it.note_applied(*version, term));
+                    }
+                    return Ok(outcome);
+                }
                 Ok(_) => return Err(Link::misunderstood()),
                 Err(error) if host.since(began) >= DEADLINE || self.stop.is_cancelled() => {
                     return Err(error);

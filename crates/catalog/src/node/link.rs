@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use stratum_model::Version;
 use stratum_net::Peers;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -64,6 +65,9 @@ pub struct Contact {
     pub company: Option<Instant>,
     /// What this node last read from the ledger itself, for want of a leader.
     pub leaderless: Option<Heard>,
+    /// The newest version that applied an operation of this node's, with the term of the heartbeat
+    /// that it had then.
+    applied: Option<(Version, u64)>,
 }
 
 impl Contact {
@@ -71,6 +75,24 @@ impl Contact {
     pub fn newest(&self) -> Option<Heard> {
         let both = self.latest.into_iter().chain(self.leaderless);
         both.max_by_key(|heard| heard.answered)
+    }
+
+    /// The newest version that this node knows to be durable. A restored store may lack what was
+    /// applied, and a restore makes calls fail until a heartbeat brings another term. So either of
+    /// those leaves only the heartbeat's version, which each call has the leader check.
+    pub fn version(&self) -> Option<Version> {
+        let heartbeat = self.newest()?.heartbeat;
+        let applied = self.applied.filter(|_| self.failing_since.is_none());
+        let applied = applied.filter(|(_, term)| *term == heartbeat.term);
+        applied.map(|it| it.0).max(Some(heartbeat.version))
+    }
+
+    /// `term` is that of the newest heartbeat before the operation was sent.
+    pub fn note_applied(&mut self, version: Version, term: u64) {
+        if self.newest().is_some_and(|it| it.heartbeat.term == term) {
+            let version = self.version().map_or(version, |it| it.max(version));
+            self.applied = Some((version, term));
+        }
     }
 
     /// Whether this node has had a current list of the files.

@@ -68,7 +68,8 @@ impl Worker {
             let (mut known, mut asked_after) = (Known::default(), None);
             if always_asks || was_refused || universe.chance(0.5) {
                 let ids = select(&requests, &known.stored).ids;
-                asked_after = self.catalog.version();
+                // A real ingester records the version in the name, which it chose just now.
+                asked_after = (name.as_ref().map(|it| it.began)).or(self.catalog.version());
                 known = self
                     .catalog
                     .hold(holder, ids, Duration::from_secs(4))
