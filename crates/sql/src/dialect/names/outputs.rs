@@ -112,12 +112,17 @@ impl Resolver<'_> {
         self.resolve(&mut select.selection)?;
         self.resolve(&mut select.named_window)?;
         self.resolve(&mut select.distribute_by)?;
+        let has_subquery = items.iter().any(|it| {
+            matches!(it, SelectItem::UnnamedExpr(expr) if matches!(within_parentheses(expr), Expr::Subquery(_)))
+        });
         let mut outputs = Vec::new();
         for item in items {
             match item {
-                SelectItem::UnnamedExpr(expr) => outputs.push(self.output(expr, None)?),
+                SelectItem::UnnamedExpr(expr) => {
+                    outputs.push(self.output(expr, None, has_subquery)?)
+                }
                 SelectItem::ExprWithAlias { expr, alias } => {
-                    outputs.push(self.output(expr, Some(normalized(&alias)))?);
+                    outputs.push(self.output(expr, Some(normalized(&alias)), has_subquery)?);
                 }
                 // The planner refuses it.
                 other => select.projection.push(other),
@@ -230,7 +235,12 @@ impl Resolver<'_> {
         self.scopes.last_mut().expect("a query is being resolved")
     }
 
-    fn output(&mut self, mut expr: Expr, mut alias: Option<String>) -> Result<Output> {
+    fn output(
+        &mut self,
+        mut expr: Expr,
+        mut alias: Option<String>,
+        has_subquery: bool,
+    ) -> Result<Output> {
         let is_subquery = matches!(within_parentheses(&expr), Expr::Subquery(_));
         let written = (is_subquery && alias.is_none()).then(|| expr.to_string());
         let (own_name, implied) = (column_name(&expr), implied_name(&expr));
@@ -240,7 +250,8 @@ impl Resolver<'_> {
                 .cloned()
                 .unwrap_or_else(|| SelectItem::UnnamedExpr(expr.clone()))
         };
-        let called_after = alias.is_none().then(first);
+        // Only a subquery is compared with it, and to copy a deep expression can overflow the stack.
+        let called_after = (has_subquery && alias.is_none()).then(first);
         self.resolve(&mut expr)?;
         let column = self.scope().column(&expr);
         let name = match (&alias, &own_name) {
