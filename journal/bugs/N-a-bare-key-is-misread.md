@@ -74,3 +74,5 @@ Planning was timed once each on an overloaded machine, with a deadline of 6 s. N
 The generator is right to leave out constant keys. PostgreSQL 15.18 gives two rows for `SELECT 1 + 0, count(*) ... GROUP BY ROLLUP (1 + 0)`, with 1 and NULL. With `DISTINCT ON` that key it gives one, but two if the groups come from a subquery with `OFFSET 0`. We give two.
 
 Of 5,000 statements of `postgres_names.py` from seed 34000000, two were wrong for [another reason](N-except-keeps-the-left-type.md), 42 were refused by name and three failed with a "Schema error".
+
+The resolver copied every output, which overflowed the stack on a sum of very many terms and failed `sql_that_planning_cannot_survive_ends_alone`. It now copies one only beside a subquery, the only case in which the copy is used. A third engineer read that change, and the widening of `EXCEPT`.

@@ -1,7 +1,7 @@
 # N: A name inside a sort key is taken for an output, though an input has that name
 
-- **State:** fixed
-- **Test:** `sql::scripts::sort_names`, `sql::ambiguous_names_agree_with_postgresql`
+- **State:** partly fixed
+- **Test:** `sql::scripts::sort_names`, `sql::ambiguous_names_agree_with_postgresql`; open: `sql::scripts::known_issue_a_guess_at_one_sort_key_changes_another_querys`
 
 ## How it showed
 In the reviews of [bare keys](N-a-bare-key-is-misread.md). In `SELECT k AS x FROM t ORDER BY x + 0`, the second `x` means the column of `t`, but the rows were sorted by the output.
@@ -27,7 +27,7 @@ That of [bare keys](N-a-bare-key-is-misread.md#cost). `EXPLAIN` shows a renamed 
 `(SELECT ... LIMIT 3) ORDER BY x` now sorts before it limits, as in PostgreSQL. To limit first, put the query in a `FROM`.
 
 ## Still open
-A statement that needs the third try, which PostgreSQL refuses, has outputs before inputs in the sort keys of all its ungrouped queries, as at 646a48f. The comparisons with PostgreSQL are under [bare keys](N-a-bare-key-is-misread.md#checks).
+A statement that needs the third try, which PostgreSQL refuses, has outputs before inputs in the sort keys of all its ungrouped queries, as at 646a48f. So one such key can change the rows of another query in the statement. No fix has been tried: the third try could be confined to one query at a time. The comparisons with PostgreSQL are under [bare keys](N-a-bare-key-is-misread.md#checks).
 
 ## Review
 A second engineer found three faults, and fixed them. Those fixes have not been reviewed.

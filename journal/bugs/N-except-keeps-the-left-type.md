@@ -1,7 +1,7 @@
 # N: `EXCEPT` and `INTERSECT` keep the type of their left side
 
-- **State:** fixed
-- **Test:** `sql::scripts::keys`
+- **State:** partly fixed
+- **Test:** `sql::scripts::keys`; open: `sql::scripts::known_issue_except_leaves_a_date_a_date_beside_a_timestamp`
 
 ## How it showed
 Seeds 34003095 and 34003201 of `postgres_names.py`. `SELECT k / 2 FROM (SELECT 3 AS k EXCEPT SELECT 1.5::float) AS t` gave 1, where PostgreSQL gives 1.5. Commit 646a48f gives 1 too.

@@ -50,3 +50,5 @@ For the fix, a second engineer went through every use of the version in a name (
 
 The review found two holes in the first attempt, by reading. It went by the epoch that wrote the newest version, which a new leader need not change at once. And it kept the version while no leader answered, when a request without ids is still uploaded.
 Either could have put a version from before a restore into a name in the restored store, which would then refuse to start. Hence the two conditions above.
+
+Another engineer read the two conditions in `Contact::version`, and the change to the simulation, and found no fault. A simulated ingester now records its question by the version in its file's name, as a real one does, and the check that uses it is unchanged.

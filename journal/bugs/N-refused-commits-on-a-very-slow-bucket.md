@@ -86,3 +86,6 @@ Real nodes of this release and of 646a48f, each way round, and of 62a37f9, were 
 At first, any leader skipped the list of unknown objects if it found neither such an object nor a marker. But derived objects have no markers, nor do the files that 62a37f9 had listed. Their names would have stayed in the list,
 and an object that was put back could have been deleted without its grace. `simulation::scenarios::a_new_leader_forgets_an_unknown_object_that_is_gone` holds that the list is cleared.
 The three random stories passed 200 new seeds each.
+
+Another engineer checked the replacement of the first test. The old one was wrong: its ingester spends a round trip on a batch of retries whatever the catalog does, and nothing bounds how many come in a row. The new one allows a single file more time than the old did, by those round trips.
+It makes up for that with its mean and its checks of every flush. One planted bug that the old test caught, refusals that are written again, is now caught only by `refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket`.

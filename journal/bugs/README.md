@@ -94,29 +94,36 @@ The table names one test for each, and its file has the rest. A test named `know
 | [U08](U08-parse-and-relations-are-cut-unsaid.md) | `parse` reads only 64 KiB, and no answer says how far relations reach | fixed | `search_corners::parse_reads_the_whole_of_a_long_line` |
 | [U09](U09-unexplained-runs.md) | Results that the journal never explained | partly fixed | `accidents::power_cut::what_was_acknowledged_had_been_synced` |
 | [U10](U10-admitted-limits-of-leadership.md) | Limits of leadership that the documents admit | partly fixed | `simulation::two_leaders::known_issue_two_leaders_can_write_while_the_bucket_ignores_conditions` |
-| [U11](U11-floods-and-unfinished-bodies.md) | Many attribute keys, gzip bombs and an unfinished Flight body | partly fixed | `api::tests::a_flight_call_whose_body_never_ends_is_refused` |
+| [U11](U11-floods-and-unfinished-bodies.md) | Many attribute keys, gzip bombs and an unfinished Flight body | partly fixed | `catalog::tests::known_issue_one_tenants_ids_can_fill_the_leaders_room` |
 | [U12](U12-zstd-bombs-and-forged-addresses.md) | zstd bombs take a small node past its memory; forged `X-Forwarded-For` | fixed | `otlp::compression::tests::a_large_window_is_charged` |
-| [N](N-a-bare-key-is-misread.md) | A bare key of `USING` is taken from an outer query, or has no type | partly fixed | `sql::scripts::known_issue_a_star_does_not_put_the_keys_of_using_first` |
+| [N](N-a-bare-key-is-misread.md) | A bare key of `USING` is taken from an outer query, or has no type | fixed | `sql::scripts::joins` |
+| [N](N-a-clock-that-is-wrong-for-two-graces.md) | A bucket's clock that is ahead for two graces drops records | fixed | `accidents::clock::the_buckets_clock_alone_loses_no_record_however_long_it_is_ahead` |
 | [N](N-a-duration-with-its-unit-is-not-compared.md) | `took>1s` finds nothing where the value is `3s` | fixed | `search_corners::a_value_with_its_own_unit_is_compared_and_sorted_as_a_length_of_time` |
 | [N](N-a-filter-tests-a-namesake.md) | A filter above a join tests the other table's column of the same name | fixed | `sql::scripts::optimizer` |
+| [N](N-a-floats-last-bit-shows.md) | SQL's functions of floats and casts of text are off on everyday values | fixed | `sql::scripts::functions` |
 | [N](N-a-flush-lost-with-the-commits.md) | `recover` exits with 0 though a flushed file is lost, if `commits/` is lost too | fixed | `accidents::salvage::a_flush_that_is_lost_with_the_copies_of_commits_is_not_passed_over` |
-| [N](N-a-frozen-leader-confirms-an-old-snapshot.md) | A leader that was frozen with all its clocks confirms an old snapshot | partly fixed | `known_issue_a_frozen_node_that_wakes_without_the_bucket_passes_the_stale_limit` |
+| [N](N-a-frozen-leader-confirms-an-old-snapshot.md) | A leader that was frozen with all its clocks confirms an old snapshot | partly fixed | `known_issue_a_frozen_node_that_wakes_cut_off_from_everything_passes_the_stale_limit` |
 | [N](N-a-frozen-node-stamps-logs-early.md) | A node that was frozen with all its clocks stamps its first logs early | fixed | `ingest::tests::what_was_decoded_by_a_frozen_clock_is_refused_and_spares_the_rest_of_its_batch` |
 | [N](N-a-guard-does-not-guard.md) | `FILTER` and `CASE` do not keep a cast from the rows that they rule out | fixed | `sql::scripts::functions` |
 | [N](N-a-half-written-line-is-doubled.md) | `stratum ingest` stores half a line, and later the whole of it | partly fixed | `cli::files::known_issue_half_a_line_whose_writer_cannot_be_seen_is_stored_too` |
 | [N](N-a-killed-recovery-leaves-a-manifest.md) | A recovery that follows a killed one says that two stores were mixed | fixed | `simulation::recoveries::a_recovery_adopts_the_manifest_that_a_killed_one_had_sent` |
+| [N](N-a-leader-that-stays-ahead-rejects-records.md) | A leader whose clock stays ahead rejects records after the bucket's is set right | partly fixed | `known_issue_a_leader_that_stays_ahead_rejects_records_after_the_buckets_clock_is_set_right` |
 | [N](N-a-leaderless-node-gives-an-unknown-snapshot.md) | A node without a leader gives a snapshot that the leader calls unknown | fixed | `simulation::sickness::a_node_without_a_leader_gives_no_snapshot_that_the_leader_calls_unknown` |
-| [N](N-a-line-that-the-collector-reads-again.md) | A line that the recommended Collector reads again after a kill is stored twice | partly fixed | `go::collector::known_issue_a_line_without_a_date_that_is_read_again_is_doubled` |
+| [N](N-a-line-that-the-collector-reads-again.md) | A line that the recommended Collector reads again after a kill is stored twice | partly fixed | `go::collector::known_issue_lines_without_fine_times_that_are_read_again_are_doubled` |
+| [N](N-a-long-phrase-misses-its-rows.md) | A phrase of over 64 bytes can miss the rows that have it | fixed | `search_corners::a_long_phrase_is_found_wherever_it_starts` |
 | [N](N-a-long-subquery-loses-its-order.md) | A sorted subquery of more than one batch loses its order | fixed | `sql::spills::a_long_subquery_keeps_its_order_under_a_filter` |
 | [N](N-a-name-from-pm2-is-another-file.md) | `stratum ingest` stores a file again once pm2 has rotated it | fixed | `ingest::rotation::tests::only_what_rotation_adds_is_taken_off` |
+| [N](N-a-paged-tail-seems-caught-up.md) | A tail's last page says that it has caught up, while rows wait and its snapshot expires | fixed | `the_last_page_of_a_tail_is_behind_or_else_of_the_newest_snapshot` |
+| [N](N-a-pasted-line-misses-itself.md) | A pasted line misses itself, and a comparison with spaces finds nothing | fixed | `search_corners::a_pasted_line_finds_itself` |
 | [N](N-a-query-waits-for-a-flood.md) | A query that connects as a flood begins is answered up to 3 s after its timeout | open | `lobby::tests::known_issue_a_client_that_connects_as_a_flood_begins_waits_past_a_short_timeout` |
 | [N](N-a-refused-write-is-committed-later.md) | A write that got its 503 is committed by a leader that comes later | fixed | `ingest::tests::rows_without_an_identity_are_not_committed_by_a_leader_that_comes_after_their_refusal` |
+| [N](N-a-reordered-retry-is-doubled.md) | Logs without a uid are doubled if a retry reorders or thins them | open | `known_issue_a_retry_whose_logs_are_reordered_or_thinned_is_doubled` |
 | [N](N-a-retry-to-the-collector-is-doubled.md) | Logs that a program sends to the recommended Collector twice are stored twice | partly fixed | `go::collector::known_issue_a_batch_with_coarse_times_that_is_sent_to_the_collector_twice_is_doubled` |
 | [N](N-a-second-attempt-names-no-damaged-file.md) | `recover --keep-all`, run again after a kill, lists a damaged file and does not name it | fixed | `simulation::recoveries::a_second_attempt_names_the_damaged_files_that_the_first_listed` |
 | [N](N-a-slow-bucket-moves-the-lead.md) | A bucket that takes a second for everyone makes the leader resign | fixed | `simulation::sickness::reads_that_take_about_as_long_as_their_timeout_move_no_lead` |
 | [N](N-a-slowed-leader-keeps-lapsing.md) | A leader whose bucket suddenly slows down keeps lapsing | fixed | `simulation::sickness::a_leader_whose_bucket_slows_down_at_once_does_not_keep_lapsing` |
 | [N](N-a-sort-by-time-of-day-is-left-out.md) | A sort by the time of day is left out | fixed | `sql::scripts::functions` |
-| [N](N-a-sort-key-takes-an-output-for-an-input.md) | A name inside a sort key is taken for an output, though an input has that name | partly fixed | `sql::scripts::known_issue_an_output_hides_an_input_that_the_text_does_not_name` |
+| [N](N-a-sort-key-takes-an-output-for-an-input.md) | A name inside a sort key is taken for an output, though an input has that name | partly fixed | `sql::scripts::known_issue_a_guess_at_one_sort_key_changes_another_querys` |
 | [N](N-a-stalled-catalog-blames-the-quota.md) | Writes are refused for the bucket's quota when only the catalog has stalled | fixed | `simulation::sickness::a_catalog_that_fails_by_itself_is_not_blamed_on_the_quota` |
 | [N](N-a-stalled-export-is-refused-late.md) | An export whose body stalls is refused after 70 s, not 60 | fixed | `tests::an_export_that_stalls_or_trickles_is_refused_after_a_minute` |
 | [N](N-a-subquery-is-drawn-twice.md) | `NOT IN`, `coalesce` and others work a varying value out twice | fixed | `sql::scripts::samples` |
@@ -124,37 +131,46 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-test-of-shuffles-misses-its-worker.md) | A test of shuffles now and then signals a worker that has already done its part | fixed | `sql::shuffles::an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses` |
 | [N](N-acks-fall-under-overload.md) | Under fivefold overload, acks fall to 54 to 76% of their peak | fixed | `index::tests::commits_are_not_refused_while_segments_are_merged` |
 | [N](N-advice-to-add-a-limit.md) | A search with a `limit` is told to add a LIMIT | fixed | `tests::bounds::the_advice_for_groups_that_are_too_large_works` |
-| [N](N-an-old-backup-is-taken-for-another-store.md) | After a recovery that lost nearly everything, a backup of `catalog/` is refused with advice that does not help | open | none |
+| [N](N-an-old-backup-is-taken-for-another-store.md) | After a recovery that lost nearly everything, a backup of `catalog/` is refused with advice that does not help | fixed | `accidents::salvage::a_catalog_from_before_the_identity_was_lost_is_refused_with_its_cure` |
+| [N](N-an-old-checkpoint-hides-a-recovered-file.md) | A checkpoint from before a recovery hides the files that the recovery listed | fixed | `catalog::recovering::tests::a_checkpoint_from_before_a_recovery_hides_no_file_that_it_listed` |
 | [N](N-an-order-is-taken-for-an-argument.md) | An aggregate takes the keys of its `ORDER BY` for arguments | fixed | `sql::scripts::functions` |
 | [N](N-an-unanswered-probe-waits-a-period.md) | A leader acknowledges for 13 s after conditional PUTs have stopped | fixed | `simulation::suspension::a_probe_of_the_conditions_that_had_no_answer_is_soon_sent_again` |
-| [N](N-an-upload-outlives-its-retry.md) | Without checkpoints, a recovery doubles an upload that has outlived its retry | partly fixed | `known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_and_commits` |
+| [N](N-an-unknown-enum-name-is-dropped.md) | A status, kind or severity with an unknown name is dropped unsaid | fixed | `otlp::tests::an_unknown_name_of_an_enum_is_named_in_the_warning` |
+| [N](N-an-upload-outlives-its-retry.md) | Without checkpoints, a recovery doubles an upload that has outlived its retry | partly fixed | `known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_commits_and_ids` |
 | [N](N-array-agg-takes-quadratic-time.md) | A large `array_agg` runs out of time, not memory, and a test fails now and then | fixed | `tests::hostile::memory::a_large_constant_that_is_copied_for_every_row_ends_alone` |
 | [N](N-block-without-identity-is-doubled.md) | A block without an identity is doubled if its 200 is lost | open | `known_issue_a_block_without_an_identity_is_doubled_if_its_ack_is_lost` |
+| [N](N-char-is-not-padded.md) | A cast to `CHAR(n)` cuts a text, but does not pad it | open | `sql::scripts::known_issue_the_type_char_is_not_padded` |
 | [N](N-checks-of-simulated-recoveries.md) | Three checks of the simulated recoveries asked for what no recovery can know | fixed | `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost` |
 | [N](N-copies-of-commits-pile-up.md) | Copies of commits that cannot be deleted make every takeover slower | fixed | `simulation::scenarios::copies_of_commits_that_could_not_be_deleted_do_not_slow_a_takeover` |
 | [N](N-deposed-leaders-copy.md) | A deposed leader's copy of a commit outlasts the true one | fixed | `simulation::scenarios::a_deposed_leaders_copy_of_a_commit_is_never_the_only_one_left` |
 | [N](N-distinct-counts-are-refused-by-chance.md) | Large distinct counts are refused or answered by chance | fixed | `tests::reruns::distinct_counts_that_are_too_large_for_the_node_take_the_frugal_plan` |
 | [N](N-distinct-is-ignored.md) | Some aggregates ignore `DISTINCT` | fixed | `sql::scripts::functions` |
 | [N](N-endpoint-pointed-at-a-copy.md) | A running node whose endpoint is pointed at a copy destroys records of the original | partly fixed | `known_issue_a_leader_does_not_notice_an_exact_copy` |
-| [N](N-equal-openings-of-a-file.md) | `stratum ingest` stores once the lines with which two generations of a file begin alike | partly fixed | `cli::files::known_issue_a_file_that_is_overwritten_with_equal_bytes_is_taken_for_a_copy` |
+| [N](N-equal-openings-of-a-file.md) | `stratum ingest` stores once the lines with which two generations of a file begin alike | partly fixed | `cli::files::known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again` |
 | [N](N-equal-outer-rows-share-a-subquery.md) | Equal outer rows share one result of a correlated subquery | fixed | `sql::scripts::correlated` |
 | [N](N-equal-scalar-subqueries.md) | Scalar subqueries that differ only in their filters give one value | fixed | `sql::scripts::subqueries` |
-| [N](N-flight-has-a-deadline-for-each-call.md) | A statement over Flight SQL can outlast the limit on a query's time | open | none |
+| [N](N-except-keeps-the-left-type.md) | `EXCEPT` and `INTERSECT` keep the type of their left side | partly fixed | `sql::scripts::known_issue_except_leaves_a_date_a_date_beside_a_timestamp` |
+| [N](N-file-names-lag-behind-commits.md) | A backup of all but `data/` is served without the newer records | partly fixed | `accidents::salvage::known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served` |
+| [N](N-flight-has-a-deadline-for-each-call.md) | A statement over Flight SQL can outlast the limit on a query's time | fixed | `flight::session::tests::the_calls_for_one_statement_share_its_deadline` |
 | [N](N-floats-and-lists-as-keys.md) | Equal floats are different keys, and lists sort wrongly | fixed | `sql::scripts::keys` |
 | [N](N-functions-at-the-edges.md) | Functions and casts differ from PostgreSQL on edge values | fixed | `sql::scripts::functions` |
 | [N](N-ids-are-lost-with-the-checkpoints.md) | After a recovery without checkpoints, retries of merged records are doubled | fixed | `without_faults_ids_are_archived_before_their_files_are_deleted` |
+| [N](N-ingest-ignores-a-stated-zone.md) | `stratum ingest` ignores the zone or the half of the day that a line states | partly fixed | `cli::files::known_issue_a_line_whose_zone_was_misread_is_stored_again_without_the_notes` |
 | [N](N-keep-all-doubles-records.md) | `recover --keep-all` keeps some records twice | partly fixed | `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows` |
 | [N](N-large-queries-are-refused.md) | Large queries are refused where they could wait, and get 200 or 400 by chance | fixed | `tests::reruns` |
+| [N](N-logfmt-takes-a-urls-parameter.md) | `parse logfmt` takes a URL's parameter for the line's own pair | fixed | `tests::logfmt` |
+| [N](N-long-spans-share-a-bucket.md) | `bucket(duration)` puts every span of over two hours at 7,000 s | fixed | `search_corners::a_span_of_a_day_has_its_own_bucket` |
+| [N](N-no-room-to-spill-is-final.md) | A query that finds too little room to spill is told never to try again | fixed | `worker::serve::run::tests::a_statement_that_finds_no_room_to_spill_may_be_tried_again` |
 | [N](N-random-uids-without-a-time.md) | Logs with random uids and no stated time slow writes down as they accumulate | partly fixed | `known_issue_random_uids_cost_more_reads_once_their_filters_outgrow_the_cache` |
-| [N](N-rare-statements-fail-unnamed.md) | A few valid statements fail in DataFusion's words | partly fixed | `sql::scripts::known_issue_a_key_of_rollup_cannot_start_with_a_parenthesis` |
+| [N](N-rare-statements-fail-unnamed.md) | A few valid statements fail in DataFusion's words | partly fixed | `sql::scripts::known_issue_a_test_with_a_subquery_does_not_guard_another` |
 | [N](N-recover-brings-back-an-old-horizon.md) | A second `recover --keep-all` drops records by the horizon of a catalog lost earlier | fixed | `simulation::recoveries::a_checkpoint_from_before_an_earlier_recovery_drops_no_row` |
 | [N](N-recover-doubles-across-the-upgrade.md) | `recover` doubles a request that was retried across the upgrade from e3ae1b8 | partly fixed | `known_issue_an_upload_of_e3ae1b8_whose_retry_was_cut_is_doubled_without_commits` |
 | [N](N-recover-forgets-a-try-in-the-same-file.md) | After `recover`, a retry doubles a record if two tries of its request were flushed together | fixed | `file_ids::tests::two_tries_in_one_file_have_the_receipts_that_their_commit_stored` |
 | [N](N-recover-forgets-part-of-a-receipt.md) | After `recover`, a retry doubles a record that only one of two tries accepted | fixed | `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost` |
-| [N](N-recover-keeps-a-refused-upload.md) | A recovery doubles a log without an identity whose first try was uploaded and refused | open | `rebuild::tests::known_issue_a_refused_try_without_an_identity_is_kept_beside_its_retry` |
+| [N](N-recover-keeps-a-refused-upload.md) | A recovery doubles a log without an identity whose first try was uploaded and refused | partly fixed | `rebuild::tests::known_issue_a_killed_ingesters_upload_without_an_identity_is_kept_beside_its_retry` |
 | [N](N-recovered-log-expires-early.md) | A recovered log without a time may expire early | fixed | `rebuild::tests::of_two_tries_the_one_that_was_committed_is_kept` |
-| [N](N-refused-commits-on-a-very-slow-bucket.md) | On a very slow bucket, repeated batches hold up a new file for over 12 s | open | `simulation::sickness::known_issue_refused_commits_hold_up_a_new_file_on_a_very_slow_bucket` |
-| [N](N-rejected-by-an-old-retention.md) | An ingester that was paused rejects records by a retention that has since been raised | open | `retention::known_issue_an_ingester_that_was_paused_rejects_by_the_old_retention` |
+| [N](N-refused-commits-on-a-very-slow-bucket.md) | On a very slow bucket, repeated batches hold up a new file for over 12 s | fixed | `simulation::sickness::refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket` |
+| [N](N-rejected-by-an-old-retention.md) | An ingester that was paused rejects records by a retention that has since been raised | fixed | `retention::an_ingester_that_was_paused_rejects_nothing_by_the_old_retention` |
 | [N](N-retention-exits-with-1.md) | `stratum retention` exits with 1 whatever went wrong | fixed | `cli::a_key_is_taken_from_its_flag_or_the_environment` |
 | [N](N-retry-cut-across-the-upgrade.md) | A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled | fixed | `a_retry_that_is_regrouped_across_the_upgrade_from_e3ae1b8_is_stored_once` |
 | [N](N-right-answers-became-refusals.md) | SQL that e3ae1b8 answered rightly was refused | partly fixed | `sql::scripts::known_issue_a_draw_within_two_correlated_subqueries_is_refused` |
@@ -162,10 +178,13 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-slow-reads-stop-commits.md) | A bucket whose reads take four seconds takes no more writes | fixed | `sickness::a_bucket_whose_reads_take_four_seconds_still_takes_writes` |
 | [N](N-slow-refused-body-is-reset.md) | A refused export whose body takes over 10 s gets a reset, not its 429 | fixed | `discard::tests::a_slow_body_is_read_to_its_end_unless_it_stalls` |
 | [N](N-small-cut-piece-is-doubled.md) | A cut piece that is too small to have an identity is doubled | open | `known_issue_a_cut_piece_without_an_identity_is_doubled` |
-| [N](N-small-node-answers-fewer.md) | An overloaded node of 1 GiB fails more queries than it did at e3ae1b8 | partly fixed | `tests::memory::a_count_over_many_services_leaves_others_room_to_read_ahead` |
-| [N](N-smallest-node-passes-its-memory.md) | A node of 128 MiB with every role passes its memory while it merges | partly fixed | `known_issue_the_smallest_node_with_every_role_passes_its_memory` |
-| [N](N-the-catalogs-compactor-panics-after-a-restore.md) | The catalog's compactor panics if an old `catalog/` is restored under running nodes | open | none |
+| [N](N-small-node-answers-fewer.md) | An overloaded node of 1 GiB fails more queries than it did at e3ae1b8 | fixed | `tests::memory::a_count_over_many_services_leaves_others_room_to_read_ahead` |
+| [N](N-smallest-node-passes-its-memory.md) | A node of 128 MiB with every role passes its memory while it merges | partly fixed | `memory::known_issue_the_smallest_node_with_every_role_passes_its_memory` |
+| [N](N-sql-misreads-quoted-values.md) | SQL misreads some quoted values, and refuses everyday ones | fixed | `sql::scripts::quoted_values` |
+| [N](N-tests-queue-to-start-their-nodes.md) | Tests wait for each other to start a node, so a fault lasts longer than it should | fixed | `process::tests::a_child_that_is_slow_to_start_holds_up_no_other` |
+| [N](N-the-catalogs-compactor-panics-after-a-restore.md) | The catalog's compactor panics if an old `catalog/` is restored under running nodes | fixed | `system::slate::tests::an_old_copy_that_is_put_back_under_an_open_ledger_causes_no_panic` |
+| [N](N-the-collector-takes-two-files-for-one.md) | The recommended Collector takes files that begin alike for one | partly fixed | `go::collector::known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read` |
 | [N](N-the-description-needs-no-key.md) | `/api/v1/openapi.json` needs no key | fixed | `access::keys::every_route_needs_a_key_with_its_scope` |
 | [N](N-the-list-of-id-segments-grows.md) | The list of id segments grows with every record that is kept | fixed | `the_manifest_grows_far_slower_than_the_ids` |
-| [N](N-too-old-while-the-clock-is-behind.md) | While the bucket's clock is behind, a log that is beyond the retention is stored | open | `accidents::clock::known_issue_a_log_that_is_too_old_is_stored_while_the_clock_is_behind` |
+| [N](N-too-old-while-the-clock-is-behind.md) | While the bucket's clock is behind, a log that is beyond the retention is stored | fixed | `accidents::clock::a_log_that_is_too_old_is_rejected_while_the_clock_is_behind` |
 | [N](N-two-tests-fail-by-chance.md) | Two end-to-end tests fail by chance | fixed | `retries::regrouped_and_cut_retries_are_stored_once_on_any_node` |

@@ -1,6 +1,6 @@
 # U09: Results that the journal never explained
 
-- **State:** not reproduced
+- **State:** partly fixed; what remains was not reproduced
 - **Test:** `accidents::power_cut::what_was_acknowledged_had_been_synced`. The leads that were reproduced broke no promise of the server's, so they have none
 
 ## How it showed

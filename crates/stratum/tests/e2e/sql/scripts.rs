@@ -197,3 +197,15 @@ async fn known_issue_a_test_with_a_subquery_does_not_guard_another() {
 async fn known_issue_the_type_char_is_not_padded() {
     run("padding").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_except_leaves_a_date_a_date_beside_a_timestamp() {
+    run("except_of_dates").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_a_guess_at_one_sort_key_changes_another_querys() {
+    run("guessed_sort_key").await;
+}
