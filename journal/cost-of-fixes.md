@@ -132,7 +132,7 @@ Each bug's file has the rest.
 | Decoding and encoding run at niceness 5, so other programs outrank them. While a node refuses most writes, an ack is up to half a second later | [overload](bugs/N-acks-fall-under-overload.md) |
 | A large query waits and runs again in place of a quick 429, and so more of them end in a 504. A search for a slow pattern gets a 429 while 256 others run | [large queries](bugs/N-large-queries-are-refused.md), M05 |
 | A few more rare forms of SQL are refused by name, and subqueries with `random()` are not shuffled | [bare keys](bugs/N-a-bare-key-is-misread.md), [subqueries](bugs/N-equal-outer-rows-share-a-subquery.md) |
-| A subquery in `FROM` is planned more than once, and a chain of 200 `WITH` queries takes 3.8 s where it took 0.7 (one run each). A statement that fails is planned three times. `*` puts the keys of `USING` first, and `(SELECT ... LIMIT n) ORDER BY x` sorts before it limits | [bare keys](bugs/N-a-bare-key-is-misread.md), [sort keys](bugs/N-a-sort-key-takes-an-output-for-an-input.md) |
+| A subquery in `FROM` is planned more than once, and a chain of 200 `WITH` queries takes 3.8 s where it took 0.7 (one run each). A statement that fails is planned three times, and up to 16 more if the third succeeds. `*` puts the keys of `USING` first, and `(SELECT ... LIMIT n) ORDER BY x` sorts before it limits | [bare keys](bugs/N-a-bare-key-is-misread.md), [sort keys](bugs/N-a-sort-key-takes-an-output-for-an-input.md) |
 | Operations say whether they are a first attempt, in calls and in `commits/`. Earlier releases skip that | [refusals](bugs/N-refused-commits-on-a-very-slow-bucket.md) |
 | The leader takes in one call at a time whose ids fill over a third of its room for them: 700,000 ids on the smallest. Another is told to come back | [U11](bugs/U11-floods-and-unfinished-bodies.md) |
 | The OpenAPI description needs a key, if the node has any | [OpenAPI](bugs/N-the-description-needs-no-key.md) |

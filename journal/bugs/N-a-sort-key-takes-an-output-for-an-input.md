@@ -1,7 +1,7 @@
 # N: A name inside a sort key is taken for an output, though an input has that name
 
-- **State:** partly fixed
-- **Test:** `sql::scripts::sort_names`, `sql::ambiguous_names_agree_with_postgresql`; open: `sql::scripts::known_issue_a_guess_at_one_sort_key_changes_another_querys`
+- **State:** fixed
+- **Test:** `sql::scripts::sort_names`, `sql::ambiguous_names_agree_with_postgresql`, `sql::scripts::guessed_sort_key`
 
 ## How it showed
 In the reviews of [bare keys](N-a-bare-key-is-misread.md). In `SELECT k AS x FROM t ORDER BY x + 0`, the second `x` means the column of `t`, but the rows were sorted by the output.
@@ -21,13 +21,13 @@ An `ORDER BY` after parentheses is moved inside them, as PostgreSQL does. An inp
 
 A statement that fails in this way is planned once more. A name then means an output where the input is ambiguous or has been grouped away, and so never within an aggregate or a key of `GROUP BY`.
 So `SELECT sum(n) AS n ... HAVING n > 1` is answered, though PostgreSQL refuses it. A third try lets the sort keys of ungrouped rows mean outputs too, for `SELECT length(x) AS x ... ORDER BY -x`.
+That try used to apply to every query of the statement, and so changed the rows of an inner query that was valid. Now, once it has succeeded, the guess is taken back from one query after another, and stays only where the statement cannot be planned without it.
+The comparisons with PostgreSQL are under [bare keys](N-a-bare-key-is-misread.md#checks).
 
 ## Cost
 That of [bare keys](N-a-bare-key-is-misread.md#cost). `EXPLAIN` shows a renamed output as `time ⟨output⟩`.
 `(SELECT ... LIMIT 3) ORDER BY x` now sorts before it limits, as in PostgreSQL. To limit first, put the query in a `FROM`.
-
-## Still open
-A statement that needs the third try, which PostgreSQL refuses, has outputs before inputs in the sort keys of all its ungrouped queries, as at 646a48f. So one such key can change the rows of another query in the statement. No fix has been tried: the third try could be confined to one query at a time. The comparisons with PostgreSQL are under [bare keys](N-a-bare-key-is-misread.md#checks).
+A statement that needs the third try is planned once more for each ungrouped query that sorts by an expression. Only the first 16 of those may guess: if a later one needs to, the statement gets its original 400.
 
 ## Review
 A second engineer found three faults, and fixed them. Those fixes have not been reviewed.
@@ -38,3 +38,5 @@ A second engineer found three faults, and fixed them. Those fixes have not been 
 - An output that the statement itself called `"tokens (output)"` came back as `tokens`, as at 646a48f. The mark is now `⟨output⟩`.
 
 To check the second try, 1,500 statements of `postgres_names.py` from seed 33000000 were each given an unused `WITH` query that forces it. Before the fix, 11 were wrong and 38 failed. Now none is wrong, and 16 fail.
+
+Confining the third try has not been reviewed.

@@ -28,7 +28,7 @@ pub async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
     let mut statement = parsed(sql)?;
     dialect::check_clauses(query_of(&mut statement)?, state)?;
     let plan = match as_planned(state, statement, Guess::Never).await {
-        Ok(plan) => plan,
+        Ok((plan, _)) => plan,
         // PostgreSQL would refuse it too, but DataFusion may know what is meant: an output inside an
         // expression of `ORDER BY`, or a column that `GROUP BY` determines and does not name.
         Err(error) => {
@@ -38,11 +38,7 @@ pub async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
             let lenient = SessionStateBuilder::from(state.clone())
                 .with_relation_planners(vec![Arc::new(relations)])
                 .build();
-            let mut plan = as_planned(&lenient, parsed(sql)?, Guess::IfNoInput).await;
-            if plan.is_err() {
-                plan = as_planned(&lenient, parsed(sql)?, Guess::Always).await;
-            }
-            plan.map_err(|_| error)?
+            guessed(&lenient, sql).await.map_err(|_| error)?
         }
     };
     let read_only = SQLOptions::new()
@@ -51,6 +47,22 @@ pub async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
         .with_allow_statements(false);
     read_only.verify_plan(&plan).map_err(|_| not_a_read())?;
     Ok(dialect::correct(plan)?)
+}
+
+/// A query sorts by outputs in place of inputs only if the statement cannot be planned otherwise.
+async fn guessed(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
+    if let Ok((plan, _)) = as_planned(state, parsed(sql)?, Guess::IfNoInput).await {
+        return Ok(plan);
+    }
+    let mut queries = u16::MAX;
+    let (mut plan, in_doubt) = as_planned(state, parsed(sql)?, Guess::AlsoIn(queries)).await?;
+    for at in 0..in_doubt.min(u16::BITS) {
+        let fewer = queries & !(1 << at);
+        if let Ok((stricter, _)) = as_planned(state, parsed(sql)?, Guess::AlsoIn(fewer)).await {
+            (plan, queries) = (stricter, fewer);
+        }
+    }
+    Ok(plan)
 }
 
 fn parsed(sql: &str) -> Result<Statement> {
@@ -66,16 +78,17 @@ fn parsed(sql: &str) -> Result<Statement> {
     Ok(statement)
 }
 
+/// Also returns how many queries [`Guess::AlsoIn`] could change.
 async fn as_planned(
     state: &SessionState,
     mut statement: Statement,
     guess: Guess,
-) -> Result<LogicalPlan> {
+) -> Result<(LogicalPlan, u32)> {
     let tables = dialect::Tables::of(&statement, state).await?;
     let query = query_of(&mut statement)?;
-    dialect::resolve_names(query, &tables, guess)?;
+    let in_doubt = dialect::resolve_names(query, &tables, guess)?;
     dialect::restate(query);
-    Ok(state.statement_to_plan(statement).await?)
+    Ok((state.statement_to_plan(statement).await?, in_doubt))
 }
 
 fn query_of(statement: &mut Statement) -> Result<&mut ast::Statement> {

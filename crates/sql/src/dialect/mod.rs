@@ -124,7 +124,8 @@ pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = names::reveal(plan)?.transform_up_with_subqueries(subqueries::supply_sort_keys)?;
     let names = &AliasGenerator::new();
     let plan = with_queries::share(plan.data, names)?;
-    let plan = plan.transform_up_with_subqueries(|node| {
+    let plan = plan.transform_up_with_subqueries(set_operations::keep_types_of_recursion)?;
+    let plan = plan.data.transform_up_with_subqueries(|node| {
         distinct_on::by_row_number(node, names)?
             .transform_data(|node| ordered_input::inherit(node, names))?
             .transform_data(|node| set_operations::correct(node, names))

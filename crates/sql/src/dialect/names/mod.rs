@@ -45,23 +45,27 @@ pub(crate) enum Guess {
     Never,
     /// Where the input is ambiguous or has been grouped away, so that PostgreSQL would refuse it.
     IfNoInput,
-    /// In the sort keys of ungrouped rows too, for an input of the wrong type.
-    Always,
+    /// In the sort keys of some ungrouped queries too, for an input of the wrong type. There is a bit for
+    /// each query that this could change, in the order in which they are resolved.
+    AlsoIn(u16),
 }
 
+/// Returns how many queries [`Guess::AlsoIn`] could change.
 pub(crate) fn resolve_names(
     statement: &mut Statement,
     tables: &Tables,
     guess: Guess,
-) -> Result<()> {
+) -> Result<u32> {
     let mut resolver = Resolver {
         tables,
         guess,
         with_queries: Vec::new(),
         scopes: Vec::new(),
         aliases_made: 0,
+        queries_in_doubt: 0,
     };
-    resolver.resolve(statement)
+    resolver.resolve(statement)?;
+    Ok(resolver.queries_in_doubt)
 }
 
 struct Resolver<'a> {
@@ -72,6 +76,7 @@ struct Resolver<'a> {
     /// From the outermost query's to the innermost's.
     scopes: Vec<Scope>,
     aliases_made: usize,
+    queries_in_doubt: u32,
 }
 
 impl Resolver<'_> {

@@ -187,7 +187,9 @@ impl Resolver<'_> {
         self.resolve(&mut select.having)?;
         let merges_rows = is_grouped || is_distinct || outputs.iter().any(has_aggregate);
         let mut guesses = self.guesses(&outputs, |_| true);
-        if !merges_rows && self.guess == Guess::IfNoInput {
+        let is_expression = |it: &&mut Expr| position(it, &outputs).is_none();
+        let is_in_doubt = !merges_rows && order.iter().chain(&distinct).any(is_expression);
+        if is_in_doubt && !self.next_query_sorts_by_outputs() {
             guesses.retain(|it| self.scope().find(&it.0).is_err());
         }
         self.scope_mut().guesses = guesses;
@@ -225,6 +227,12 @@ impl Resolver<'_> {
                 None => SelectItem::UnnamedExpr(it.expr),
             }));
         Ok(hides)
+    }
+
+    fn next_query_sorts_by_outputs(&mut self) -> bool {
+        let bit = 1u16.checked_shl(self.queries_in_doubt).unwrap_or(0);
+        self.queries_in_doubt += 1;
+        matches!(self.guess, Guess::AlsoIn(queries) if queries & bit != 0)
     }
 
     fn scope(&self) -> &Scope {

@@ -153,9 +153,11 @@ scripts!(
     attributes,
     clauses,
     correlated,
+    except_of_dates,
     expressions,
     functions,
     guarded_subquery,
+    guessed_sort_key,
     ids,
     joins,
     json,
@@ -200,12 +202,6 @@ async fn known_issue_the_type_char_is_not_padded() {
 
 #[tokio::test]
 #[should_panic(expected = "query result mismatch")]
-async fn known_issue_except_leaves_a_date_a_date_beside_a_timestamp() {
-    run("except_of_dates").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_a_guess_at_one_sort_key_changes_another_querys() {
-    run("guessed_sort_key").await;
+async fn known_issue_except_at_the_start_of_a_recursion_leaves_a_date_a_date() {
+    run("recursion_from_except").await;
 }
