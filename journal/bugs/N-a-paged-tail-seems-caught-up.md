@@ -26,3 +26,6 @@ One more scan, for a single row, at the end of each run of pages. A tail whose r
 A second engineer tailed in pages of one or two rows for 20 s under writes. 646a48f said `behind: false` 17 times while an acknowledged row waited, and this build never. Both gave every row once.
 Reading found that a slow look could use up the request's deadline, and so cost it a page that was ready. The look now gets half of the time left; no test shows that.
 The checker is as strict: a tail's cursor has a `.` exactly when `behind` used to be true. The fault run that first showed the bug was not repeated.
+
+Another engineer read the look's timeout, and found no fault. A scan sets the snapshot only once it has answered, and a look that is cut short leaves the cursor on the finished snapshot with `behind: true`, so no row is skipped.
+The next request makes no such look, and has its whole deadline for the same rows. The timeout still has no test.

@@ -22,6 +22,10 @@ None.
 ## Review
 A second engineer read the change, and found the cause plausible and the new test as strict. The race is narrowed and not closed: the test can still fail falsely, but never pass falsely.
 
+Another read the change to the counters, and found the test as strict. The answer and the census are checked as before, while the node is still paused. It is resumed only afterwards, so that its counter can be read.
+A failure must now be new, where one from the setup used to do. A failure on any node counts, but the test sends only the statement and the census in between. It passed in the one run of this review.
+If the statement is passed on to the very node that is then paused, no node need count a failed shuffle. By reading, the test could then fail falsely; that was not seen.
+
 ## A timeout on a starved machine
 The test later failed once with its client's timeout, at a load of about 230. No hang was found, and nothing was changed.
 

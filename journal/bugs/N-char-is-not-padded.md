@@ -18,3 +18,6 @@ None.
 
 ## Still open
 `CAST(x AS CHAR(n))` acts as `VARCHAR(n)`: a shorter text is not padded with spaces, and trailing spaces count in comparisons and `length`. Use `rpad` to pad, and `rtrim` to compare.
+
+## Review
+A second engineer read the cast, which cuts `CHAR(n)` as it does `VARCHAR(n)`. The spelling `CHARACTER(n)` gets DataFusion's 400, "Unsupported SQL type".

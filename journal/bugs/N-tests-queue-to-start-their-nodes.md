@@ -16,3 +16,9 @@ The fault was the test rig's. Each start now takes a thread that is idle, or mak
 
 ## Cost
 None.
+
+## Review
+A second engineer read the change, and found the pool sound. No thread of it ends, since its sender is always held by a caller or by the list, so no child is killed by its parent thread's death.
+A thread serves one caller at a time, the lock is not held across a fork, and a failed start returns its thread too. There are never more threads than there were starts at once.
+No fault test's assertions changed. Killed nodes now come back sooner on a busy machine, as the tests meant them to.
+A child that is forked beside another holds copies of that one's pipes until its own `exec`, so a start can still be held up by another for that long. The failed run was not repeated for this review.

@@ -205,3 +205,9 @@ async fn known_issue_the_type_char_is_not_padded() {
 async fn known_issue_except_at_the_start_of_a_recursion_leaves_a_date_a_date() {
     run("recursion_from_except").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_cet_has_a_summer_time_after_a_time_without_colons() {
+    run("time_without_colons").await;
+}
