@@ -34,4 +34,6 @@ Sampled every 5 s, that worker always had a runnable thread, and got about 0.5% 
 Within 15 s of the loops' end every statement was in a later attempt. No deadline had passed: the statement asks for 300 s, and the test's client waits for 120.
 On one node beside such loops, three statements with a timeout of 5 s each got their 504 within 5.1 s.
 
-So the test needs its workers to get some of the processor, and can fail on a machine that other work has filled.
+The same timeout then came in a run of the whole suite, with a recording and a build beside it. Its logs showed no cause, and the test's other two clusters had finished.
+The test was wrong to depend on how much of the processor the other tests leave to a process of the lowest priority. Its rows are now written through a fourth node, so that none of the three that share the statement ingests.
+The statement, the signals, when they are due, the 120 s and every assertion are unchanged. Workers beside writes are still killed and paused by the checker's runs in `faults::`.

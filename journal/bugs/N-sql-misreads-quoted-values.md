@@ -1,7 +1,7 @@
 # N: SQL misreads some quoted values, and refuses everyday ones
 
-- **State:** partly fixed
-- **Test:** `sql::scripts::quoted_values`, `sql::scripts::clauses`; open: `sql::scripts::known_issue_cet_has_a_summer_time_after_a_time_without_colons`
+- **State:** fixed
+- **Test:** `sql::scripts::quoted_values`, `sql::scripts::clauses`, `sql::scripts::time_without_colons`
 
 ## How it showed
 | | gave | PostgreSQL 15 gives | now |
@@ -24,13 +24,11 @@ Whoever writes `INTERVAL '1.5' HOUR` hardly means an hour, so it is refused with
 ## Cost
 Statements with such an interval, which were answered otherwise than by PostgreSQL, get a 400. `nullif` of an interval or a boolean and a quoted literal still needs a cast.
 
-## Still open
-After a time without colons, `CET` is still a region: `TIMESTAMPTZ '2027-07-01 120000 CET'` gives 10:00 UTC, and not 11:00. Write `12:00:00`, or an offset.
-`with_offset` finds the time by its last colon. It could test all that follows the date instead; that has not been tried.
-
 ## Review
 The first fix refused two things that 646a48f answered rightly: a time in the region `EST5EDT`, whose end it took for an abbreviation, and `CAST(trace_id AS CHAR(8))`. Both are answered again, and [`CHAR`'s padding](N-char-is-not-padded.md) is left open.
 A second engineer then put 35 statements to 646a48f and to this build. None that was answered is now refused, and only those with `CET` changed their answer.
 `coalesce` of a text column and a time, which PostgreSQL refuses, now reads the text as a time, and fails if it is none.
 
 Another engineer checked the repair for `EST5EDT`. `CET` is one offset after a fraction, without seconds and in lower case, and `PST8PDT`, `Europe/Paris` and `Etc/UTC` stay regions. That review found the case which is still open.
+
+After a time without colons, as in `'2027-07-01 120000 CET'`, the abbreviation was still taken for a region. `with_offset` now tests all that follows the date. `time_without_colons` was seen to fail before that.

@@ -123,7 +123,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-slow-bucket-moves-the-lead.md) | A bucket that takes a second for everyone makes the leader resign | fixed | `simulation::sickness::reads_that_take_about_as_long_as_their_timeout_move_no_lead` |
 | [N](N-a-slowed-leader-keeps-lapsing.md) | A leader whose bucket suddenly slows down keeps lapsing | fixed | `simulation::sickness::a_leader_whose_bucket_slows_down_at_once_does_not_keep_lapsing` |
 | [N](N-a-sort-by-time-of-day-is-left-out.md) | A sort by the time of day is left out | fixed | `sql::scripts::functions` |
-| [N](N-a-sort-key-takes-an-output-for-an-input.md) | A name inside a sort key is taken for an output, though an input has that name | partly fixed | `sql::scripts::known_issue_a_guess_at_one_sort_key_changes_another_querys` |
+| [N](N-a-sort-key-takes-an-output-for-an-input.md) | A name inside a sort key is taken for an output, though an input has that name | fixed | `sql::scripts::sort_names` |
 | [N](N-a-stalled-catalog-blames-the-quota.md) | Writes are refused for the bucket's quota when only the catalog has stalled | fixed | `simulation::sickness::a_catalog_that_fails_by_itself_is_not_blamed_on_the_quota` |
 | [N](N-a-stalled-export-is-refused-late.md) | An export whose body stalls is refused after 70 s, not 60 | fixed | `tests::an_export_that_stalls_or_trickles_is_refused_after_a_minute` |
 | [N](N-a-subquery-is-drawn-twice.md) | `NOT IN`, `coalesce` and others work a varying value out twice | fixed | `sql::scripts::samples` |
@@ -149,7 +149,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-equal-openings-of-a-file.md) | `stratum ingest` stores once the lines with which two generations of a file begin alike | partly fixed | `cli::files::known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again` |
 | [N](N-equal-outer-rows-share-a-subquery.md) | Equal outer rows share one result of a correlated subquery | fixed | `sql::scripts::correlated` |
 | [N](N-equal-scalar-subqueries.md) | Scalar subqueries that differ only in their filters give one value | fixed | `sql::scripts::subqueries` |
-| [N](N-except-keeps-the-left-type.md) | `EXCEPT` and `INTERSECT` keep the type of their left side | partly fixed | `sql::scripts::known_issue_except_leaves_a_date_a_date_beside_a_timestamp` |
+| [N](N-except-keeps-the-left-type.md) | `EXCEPT` and `INTERSECT` keep the type of their left side | partly fixed | `sql::scripts::known_issue_except_at_the_start_of_a_recursion_leaves_a_date_a_date` |
 | [N](N-file-names-lag-behind-commits.md) | A backup of all but `data/` is served without the newer records | partly fixed | `accidents::salvage::known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served` |
 | [N](N-flight-has-a-deadline-for-each-call.md) | A statement over Flight SQL can outlast the limit on a query's time | fixed | `flight::session::tests::the_calls_for_one_statement_share_its_deadline` |
 | [N](N-floats-and-lists-as-keys.md) | Equal floats are different keys, and lists sort wrongly | fixed | `sql::scripts::keys` |

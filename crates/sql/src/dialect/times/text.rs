@@ -229,8 +229,9 @@ fn with_offset(text: &str) -> Option<String> {
     let time = text.trim_end_matches(|it: char| it.is_ascii_alphabetic());
     let (name, time) = (&text[time.len()..], time.trim_end());
     // `EST5EDT` is a region.
-    let (_, seconds) = time.rsplit_once(':')?;
-    let is_after_time = seconds.bytes().all(|it| it.is_ascii_digit() || it == b'.');
+    let after_date = time.get("2027-01-02 ".len()..)?;
+    let is_of_time = |it: char| it.is_ascii_digit() || matches!(it, ':' | '.');
+    let is_after_time = after_date.chars().all(is_of_time);
     let hours = (name.len() > 1 && is_after_time).then(|| zones::hours_of(name))??;
     Some(format!("{time}{hours:+03}:00"))
 }

@@ -207,7 +207,6 @@ async fn known_issue_except_at_the_start_of_a_recursion_leaves_a_date_a_date() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_cet_has_a_summer_time_after_a_time_without_colons() {
+async fn time_without_colons() {
     run("time_without_colons").await;
 }

@@ -26,12 +26,14 @@ const SLOW: &str =
 
 /// Three nodes that shuffle all that they can, once they know of each other.
 async fn cluster() -> Bed {
-    let roles = ["ingest,query,catalog", "query", "query"];
+    cluster_of(["ingest,query,catalog", "query", "query"]).await
+}
+
+async fn cluster_of<const N: usize>(roles: [&'static str; N]) -> Bed {
     Bed::start(roles.map(|roles| node(roles).flag("shuffle-above", 0))).await
 }
 
-async fn with_rows() -> Bed {
-    let bed = cluster().await;
+async fn with_rows(bed: Bed) -> Bed {
     for start in (0..ROWS).step_by(20_000) {
         bed.store(&numbered(now(), start..start + 20_000)).await;
     }
@@ -58,7 +60,7 @@ async fn random_queries_agree_with_postgresql_when_they_are_shuffled() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_node_reads_a_slice_and_the_answer_says_so() {
-    let bed = with_rows().await;
+    let bed = with_rows(cluster().await).await;
     let before = metric(&bed, ANSWERED).await;
     let grouped = "SELECT count(*), sum(n) FROM (SELECT body, count(*) n FROM logs GROUP BY 1)";
     let answer = bed.client(0).sql(grouped).await.unwrap();
@@ -89,7 +91,8 @@ async fn every_node_reads_a_slice_and_the_answer_says_so() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses() {
     let check = async |(signal, is_for_node): (Signal, bool)| {
-        let bed = with_rows().await;
+        // Beside writes a worker has the lowest priority, and the other tests would starve it.
+        let bed = with_rows(cluster_of(["query,catalog", "query", "query", "ingest"]).await).await;
         let (slow, victim) = (
             Query {
                 timeout_ms: Some(300_000),
