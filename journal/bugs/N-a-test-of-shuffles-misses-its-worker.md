@@ -35,5 +35,9 @@ Within 15 s of the loops' end every statement was in a later attempt. No deadlin
 On one node beside such loops, three statements with a timeout of 5 s each got their 504 within 5.1 s.
 
 The same timeout then came in a run of the whole suite, with a recording and a build beside it. Its logs showed no cause, and the test's other two clusters had finished.
-The test was wrong to depend on how much of the processor the other tests leave to a process of the lowest priority. Its rows are now written through a fourth node, so that none of the three that share the statement ingests.
-The statement, the signals, when they are due, the 120 s and every assertion are unchanged. Workers beside writes are still killed and paused by the checker's runs in `faults::`.
+Either of two causes fits, and neither is proved.
+- Starvation, as above. The rows are now written through a fourth node, so the workers run at niceness 9 and not 19. The statement, the signals, when they are due, the 120 s and every assertion are unchanged,
+  and another engineer found the test as strict. Workers beside writes are now paused by `sql::workers` and by the checker's scenario `shuffles`, which `make test` does not run.
+- The statement was passed on to the node that was then paused. That engineer found that [nothing noticed this](N-a-query-waits-for-a-paused-peer.md), which is fixed.
+
+The test can still fail falsely if the statement is passed on to the node whose *worker* it pauses. That worker then leads the statement, and a paused one is only killed at its deadline.

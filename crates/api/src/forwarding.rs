@@ -5,7 +5,7 @@
 //! peer, at once or while the query is stuck here, the request goes there whole, with what its key
 //! was granted, and the reply is streamed back. A query changes nothing, so it may start twice.
 //!
-//! A peer never passes it on again. If the peer fails to answer, the query runs here after all.
+//! A peer never passes it on again. If the peer fails to answer, or falls silent, the query runs here after all.
 //! Wherever it starts again, the time that it has spent is taken off its timeout.
 
 use std::time::Duration;
@@ -28,7 +28,7 @@ use serde::Deserialize;
 use stratum_catalog::Catalog;
 use stratum_model::Tenant;
 use stratum_wire::message;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tower::ServiceExt;
 
 use crate::{
@@ -43,6 +43,10 @@ use crate::{
 };
 
 const PATH: &str = "/peer/forward/v1";
+/// No route serves it. Any reply, which is a 404, shows that the peer is running.
+const PING_PATH: &str = "/peer/ping";
+const PING_PERIOD: Duration = Duration::from_secs(1);
+const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// The largest body of a query, and then some.
 const REQUEST_BYTES_MAX: usize = 4 << 20;
 
@@ -141,13 +145,32 @@ pub async fn pass_on_if_outdone(
     let spent = started.elapsed();
     // A peer that gets a tail at once knows better than a sick node which version is now.
     let body = if has_run { with_start.clone() } else { body };
-    let there = forward(catalog, &peer.address, &head, body, spent);
+    let there = async {
+        tokio::select! {
+            biased;
+            response = forward(catalog, &peer.address, &head, body, spent) => response,
+            () = until_silent(catalog, &peer.address) => None,
+        }
+    };
     match timeout(time.saturating_sub(spent) + PEER_GRACE, there).await {
         Ok(Some(response)) => response,
         Ok(None) | Err(_) => {
             SPENT
                 .scope(started.elapsed(), async { here(with_start).await })
                 .await
+        }
+    }
+}
+
+/// A peer that is paused or cut off keeps its connections open, so only asking tells it from one that
+/// is still at work. One that has closed its port may be finishing its queries, and is left to.
+async fn until_silent(catalog: &Catalog, peer: &str) {
+    let mut heard = Instant::now();
+    while heard.elapsed() < SILENCE_MAX {
+        sleep(PING_PERIOD).await;
+        let ping = catalog.peers().post(peer, PING_PATH).timeout(SILENCE_MAX);
+        if !ping.send().await.is_err_and(|error| error.is_timeout()) {
+            heard = Instant::now();
         }
     }
 }

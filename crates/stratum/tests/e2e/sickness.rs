@@ -1,7 +1,11 @@
 //! Nodes and buckets that are half dead. How soon each is noticed is the simulation's and the
 //! checker's business.
 
-use stratum_lab::s3::{Family, Faults, Outage};
+use serde_json::{Value, json};
+use stratum_lab::{
+    client::Query,
+    s3::{Family, Faults, Outage},
+};
 
 use crate::balancer::Balancer;
 use crate::bed::{Bed, eventually, forgetful_node, metric, node, status_of};
@@ -26,9 +30,8 @@ async fn until_refused(bed: &Bed, words: &str) {
     eventually(words, write, says).await.unwrap_err();
 }
 
-#[tokio::test]
-async fn a_node_that_loses_the_bucket_passes_its_queries_on_and_is_not_ready() {
-    let mut bed = Bed::start([node("ingest,query,catalog")]).await;
+/// Adds a query node that reaches the bucket through a link of its own.
+async fn add_node_behind_link(bed: &mut Bed) -> Balancer {
     let bucket = bed
         .endpoint()
         .trim_start_matches("http://")
@@ -38,11 +41,41 @@ async fn a_node_that_loses_the_bucket_passes_its_queries_on_and_is_not_ready() {
     let behind_link = node("query").env("AWS_ENDPOINT_URL", format!("http://{}", link.address));
     bed.cluster.add(behind_link).unwrap();
     bed.cluster.start_stopped().await.unwrap();
+    link
+}
+
+#[tokio::test]
+async fn a_query_that_was_passed_to_a_paused_peer_is_taken_back() {
+    let mut bed = Bed::start([node("ingest,catalog"), node("query")]).await;
+    let link = add_node_behind_link(&mut bed).await;
+    bed.store(&numbered(now(), 0..10)).await;
+    link.lose_replies();
+    let passed_on = async || {
+        bed.client(2).sql(CENSUS).await.ok();
+        metric(&bed, "stratum_queries_forwarded_total").await
+    };
+    eventually("a query is passed on", passed_on, |count| *count > 0).await;
+
+    bed.cluster.nodes[1].pause();
+    // The verdict outlasts this by some rounds.
+    link.heal();
+    let query = Query {
+        timeout_ms: Some(100_000),
+        ..Query::new("SELECT 1")
+    };
+    let answer = bed.client(2).query(&query).await.unwrap();
+    assert_eq!(Value::from(answer.rows), json!([[1]]));
+}
+
+#[tokio::test]
+async fn a_node_that_loses_the_bucket_passes_its_queries_on_and_is_not_ready() {
+    let mut bed = Bed::start([node("ingest,query,catalog")]).await;
+    let link = add_node_behind_link(&mut bed).await;
     bed.store(&numbered(now(), 0..10)).await;
 
     link.lose_replies();
     let answer = bed.client(1).sql(CENSUS).await.unwrap();
-    assert_eq!(serde_json::Value::from(answer.rows), census_of(10));
+    assert_eq!(Value::from(answer.rows), census_of(10));
     assert!(metric(&bed, "stratum_queries_forwarded_total").await > 0);
     let is_ready = async || bed.client(1).is_ready().await;
     eventually("it is not ready", is_ready, |is_ready| !is_ready).await;
