@@ -2,7 +2,7 @@
 
 Commit 5ad1ec0 has nearly all the fixes of [the bugs](bugs/) that were found since e3ae1b8. **They make writes dearer, and queries a little slower.** A live record takes 24% more CPU, the median ack is
 about a quarter later, and the nodes send a quarter to a third more PUTs. The median everyday query takes 30 to 40 ms longer. `stratum ingest` takes 85% longer. No checked answer was wrong, and none was stale.
-On one shared core, the peak rate is a third lower, and [the rate under overload](bugs/N-acks-fall-under-overload.md) about half. Commits after 5ad1ec0 were not timed.
+On one shared core, the peak rate is a third lower, and [the rate under overload](bugs/N-acks-fall-under-overload.md) about half. The commits from there to 646a48f were not timed. [The fixes since](#the-fixes-since-646a48f) cost little more.
 
 Commit ddcfe70, with only the first fixes, was measured in the same way. Its CPU for a record (+21%), its PUTs and its bill were about the same, its median acks 20 ms sooner, and its median queries as fast as e3ae1b8's.
 Its `stratum ingest` took 136% longer, on a different file, and its node of 1 GiB failed 4 to 17 scans.
@@ -99,6 +99,62 @@ No run was profiled, and no fix was timed alone. The causes named here are what 
 - **Space.** The benchmark counts the files that the catalog lists, and not the ids of records, which add [about 42 bytes a record](record-ids.md#what-it-costs) with their filters (computed). Without them a record of `dense` takes the same 50.6 bytes. The 15% less under ingest, in two runs of three, is unexplained, and should not be counted as a gain: the stores were small and minutes old.
 
 Larger stores, longer runs, dashboards and failovers were not timed.
+
+## The fixes since 646a48f
+
+646a48f was timed against the fixes up to [the naming of files by their last commit](bugs/N-file-names-lag-behind-commits.md). These resolve the names of every SQL statement, and change the search parser,
+a check in indexing and the leader's intake of commits. They also read a clock for each request. **CPU a record, PUTs and the latency of queries are about the same. Acks may be a little later.**
+On `dense` and in `acks`, the median ack is 10 to 12 ms later and the p99 7 to 14% longer. Under ingest and on `thin` they are no later. The cause was not looked for. In the runs of `bench`, no checked answer was wrong or stale, and no query failed.
+
+The method is the one above, three runs each, with the newer `stratum-lab`. The runs are shorter and the stores smaller, so the two tables cannot be compared. The node of 1 GiB and `stratum ingest` were not timed.
+
+    taskset -c 0-9 stratum-lab bench --preset ingest --records 3M --span 1h --rate 250k --cores 6 \
+        --duration 50s --settle-max 12s
+    taskset -c 10-19 stratum-lab bench --benchmark dense --records 5M --span 7m --rate 25k --cores 6 \
+        --duration 50s --timeout 15s --alone 0 --check-each 2 --settle-max 12s
+    taskset -c 20-27 stratum-lab bench --records 2M --span 1h --everyday --dashboards 0 --rate 25k --cores 5 \
+        --duration 50s --timeout 15s --check-each 2 --settle-max 12s
+    taskset -c 28-31 stratum-lab acks --warm-up 15s --duration 50s
+
+| | 646a48f | with the fixes | change |
+|---|--:|--:|--:|
+| **Ingest, 250,000 records/s** | | | |
+| µs of CPU a live record, with compaction | 15.0 (14.6–15.8) | 14.6 (14.6–14.9) |  |
+| ack p50, ms | 531 (521–531) | 524 (520–527) |  |
+| ack p99, ms | 947 (929–951) | 919 (901–951) | −3% |
+| PUTs | 2,515 (2,459–2,543) | 2,487 (2,486–2,535) |  |
+| largest node, MB | 1,542 (1,458–1,853) | 1,730 (1,724–1,772) |  |
+| **Searches: `dense`, 200 people, 25,000 records/s** | | | |
+| one term: p50, ms | 195 (194–198) | 196 (190–198) |  |
+| one term: p99, ms | 465 (406–505) | 447 (417–520) |  |
+| one service: p50, ms | 185 (182–191) | 190 (186–197) |  |
+| one service: p99, ms | 396 (384–467) | 440 (418–510) |  |
+| rows: p50, ms | 274 (273–282) | 276 (265–276) |  |
+| rows: p99, ms | 580 (579–707) | 611 (571–619) |  |
+| needles: p50, ms | 199 (192–202) | 202 (188–204) |  |
+| needles: p99, ms | 577 (542–619) | 545 (510–598) |  |
+| ack p50, ms | 333 (331–336) | 345 (337–346) | **+4%** |
+| ack p99, ms | 648 (646–657) | 694 (690–775) | **+7%** |
+| PUTs | 1,873 (1,849–1,876) | 1,815 (1,807–1,888) | −3% |
+| nodes' cores in use | 3.05 (2.98–3.08) | 2.99 (2.73–3.05) |  |
+| **SQL: `thin`, 200 people, 25,000 records/s** | | | |
+| errors by service: p50, ms | 104 (101–107) | 103 (100–109) |  |
+| newest lines: p50, ms | 127 (127–129) | 125 (121–127) | −2% |
+| histogram: p50, ms | 137 (130–138) | 139 (133–147) | +1% |
+| word: p50, ms | 152 (152–163) | 163 (154–163) |  |
+| id: p50, ms | 224 (215–228) | 217 (217–227) |  |
+| lines around: p50, ms | 161 (158–161) | 168 (160–169) | +4% |
+| p99 of the slowest kind in SQL, ms | 440 (410–444) | 425 (416–427) |  |
+| ack p50, ms | 540 (521–546) | 538 (524–544) |  |
+| ack p99, ms | 904 (815–929) | 904 (902–961) |  |
+| PUTs | 1,942 (1,921–1,984) | 1,916 (1,894–1,919) | **−1%** |
+| nodes' cores in use | 1.17 (1.14–1.18) | 1.15 (1.13–1.18) |  |
+| **`acks`, 10 requests/s** | | | |
+| ack p50, ms | 289 (273–296) | 299 (299–301) | **+3%** |
+| ack p99, ms | 601 (562–620) | 683 (557–691) | +14% |
+| dollars a month for requests | 398 (392–418) | 411 (407–411) |  |
+
+The median of each of `thin`'s eight other kinds is within 4 ms of 646a48f's, or lower. In the first run of 646a48f, the virtual machine's cores waited 20 s in all for the host's, and in the others under 7 s. That run has the highest CPU a record.
 
 ## Formats, replies and availability
 
