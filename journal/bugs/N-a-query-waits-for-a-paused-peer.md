@@ -15,3 +15,8 @@ Earlier releases answer the ping too, since any reply will do. A reply that has 
 
 ## Cost
 One small call a second for each query that was passed on and takes longer than that. A peer that answers nothing for 5 s loses the query to a node that may do worse.
+As after a peer's death, the query is not offered to a second peer. A node that is still without its bucket then fails it.
+
+## Review
+The test was seen to fail without the fix, with a 504 at its deadline. It can pass without showing anything if the verdict is withdrawn before its query, but not fail falsely.
+A second engineer read the change, and found no way for it to take a query from a healthy peer or to break a tail. At first only a ping that timed out counted as silence, which missed a peer whose address is unreachable. Any failure now does.

@@ -163,13 +163,13 @@ pub async fn pass_on_if_outdone(
 }
 
 /// A peer that is paused or cut off keeps its connections open, so only asking tells it from one that
-/// is still at work. One that has closed its port may be finishing its queries, and is left to.
+/// is still at work.
 async fn until_silent(catalog: &Catalog, peer: &str) {
     let mut heard = Instant::now();
     while heard.elapsed() < SILENCE_MAX {
         sleep(PING_PERIOD).await;
         let ping = catalog.peers().post(peer, PING_PATH).timeout(SILENCE_MAX);
-        if !ping.send().await.is_err_and(|error| error.is_timeout()) {
+        if ping.send().await.is_ok() {
             heard = Instant::now();
         }
     }
