@@ -77,7 +77,7 @@ The first seven use the recorder, at 4,000 records a second but for `usual`. The
 | collector, dated | The real Collector with `deploy/collector.yaml`, over gRPC and HTTP, while it and the nodes are killed; the same on dated lines |
 | files, names | `stratum ingest` of rotating files and a pipe, and `search --follow`, under faults; 22 ways to name a rotated file |
 | runbook, folder, doors | The runbook's procedures; a folder that fills and moves; keys, limits, refusals, Jaeger and DuckDB |
-| frozen, stamps | Queries, and logs without a time, that wait in the sockets of a frozen node |
+| frozen, stamps, woken | Queries, and logs without a time, that wait in the sockets of a frozen node; the same with wrong clocks |
 | upgraded, orphans | Recoveries beside an upload that was never committed, of an older build or of this one |
 | too old | A log beyond the retention, while the bucket's clock is behind |
 | raised, flight | A retention raised while an ingester is paused; a Flight SQL statement that waits in two of its calls |
@@ -202,6 +202,33 @@ The new scripts had mistakes of their own, mended for the later seeds. `recoveri
 and stopped at a refused query. `hogs` called a query that had hardly run a broken promise, and now says that nothing was shown. `sickness` now loads the throttled bucket with searches, not SQL. The cap on a run was 30 minutes for 58100, 58200 and 58215.
 A second engineer has not checked these changes.
 
+## Runs on a35a660
+No seed was run twice, and every run finished. The load average was 18 to 110. The two known doublings are left out.
+**Only the accident of finding 31 lost an acknowledged record,** and no run of the recorder doubled any other. Finding 34 is new; the rest were known.
+
+| set | seed (records acknowledged): what broke |
+| --- | --- |
+| usual | 60014 (17.6M): held |
+| recover, hostile, upgrade | 60000 (1.3M), 60002 (0.7M), 60003 (0.6M): held |
+| rolling | 60004 (0.5M), from 646a48f: held |
+| mixed | 60015 (1.0M): held, but vacuous: no short retention in a checkpoint |
+| leader | 60001 (0.8M): **34** |
+| woken | 60033, 60133: **34**. This script was written to narrow that finding, and has more cases in the second seed. As a control, 646a48f showed it too (60233) |
+| collector, dated | 60005, 60006, 60016: **17**, for a single log |
+| files, runbook, folder, doors, frozen, names | 60007 to 60011, 60013: held |
+| upgraded | From e3ae1b8 and 646a48f (60012), and from e3ae1b8 and 62a37f9 (60112): held |
+| takeovers, moved, stamps, values, hogs, steps, lapsed | 60018 to 60020, 60027 to 60029, 60031: held |
+| orphans, too old, raised, flight | 60021 to 60024: held. They had shown 16 and 30, 23, 24 and 25 |
+| deadlines | 60017: **15** |
+| recoveries | 60025, 60125: 5 of 56 recoveries doubled requests, as in **16** and **29**: four of them 1 to 3, and one 344. All five had lost the checkpoints, with `unlisted/` or `commits/`, and exited with 3 |
+| remerged | 60030: **29**, only with `unlisted/` lost too: 4,000 of 10,400 lines were doubled |
+| older | 60032: **31**, only for a copy that lacks a single commit. Those that lacked 2, 5 or 20 were refused |
+| sickness | 60026: a lost data file stayed lost, as the guarantees say. Finding 32 is gone |
+
+| | what happened on a35a660 |
+| --: | --- |
+| 34 | A leader whose wall clock was set back just as it was frozen [gave three answers that were 67 s old](bugs/N-a-clock-set-back-at-a-freeze.md), where the limit was 8 s. They were marked stale. Its peers were up, which the fix of 33 relies on |
+
 ## Findings since 62a37f9
 17 to 22 were known before a run met them. Each file says what is still open.
 
@@ -263,7 +290,7 @@ All 99 were run on 21305df: 98 held, and that one did not get through its set-up
 The project's own checker was run on 85d7cb6 for overload alone, and [failed on all five seeds](bugs/N-acks-fall-under-overload.md). That file has the later runs, which pass, and [lab-runs.md](lab-runs.md) the other scenarios.
 
 ## What the runs do not show
-- **Any commit after 646a48f,** but for the two runs near 728466b.
+- **Any commit after a35a660.**
 - The brief's scale, tail latency over 20,000 reads, the leader's memory over time, and answers from samples.
 - Scale or age: they last minutes, with lifetimes cut to seconds and at most 27 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
 - A rare race. Most sets ran once on each build, and one run can miss a bug: seed 52500 missed finding 10, and the set `recover` missed finding 16.
