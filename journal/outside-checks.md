@@ -287,6 +287,8 @@ On ab81014 the eight that list `data/` were run here. Seven held, one of them on
 under `data/` (finding 26). It held on 5c287dd, and a copy that counts only Parquet files held on ab81014. On 8b51689 it holds again, unchanged.
 All 99 were run on 21305df: 98 held, and that one did not get through its set-up. On 8b51689, with the markers moved, the 28 of group L were run, and all held.
 
+On a35a660 all 99 held, unchanged. They were first started outside the checkout by mistake: 95 held, three did not start, and L12, which reads `deploy/alerts.yaml`, reported its bug. Those four held when started from the checkout, as they ask.
+
 The project's own checker was run on 85d7cb6 for overload alone, and [failed on all five seeds](bugs/N-acks-fall-under-overload.md). That file has the later runs, which pass, and [lab-runs.md](lab-runs.md) the other scenarios.
 
 ## What the runs do not show

@@ -97,6 +97,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [U11](U11-floods-and-unfinished-bodies.md) | Many attribute keys, gzip bombs and an unfinished Flight body | partly fixed | `catalog::tests::known_issue_one_tenants_ids_can_fill_the_leaders_room` |
 | [U12](U12-zstd-bombs-and-forged-addresses.md) | zstd bombs take a small node past its memory; forged `X-Forwarded-For` | fixed | `otlp::compression::tests::a_large_window_is_charged` |
 | [N](N-a-bare-key-is-misread.md) | A bare key of `USING` is taken from an outer query, or has no type | fixed | `sql::scripts::joins` |
+| [N](N-a-clock-set-back-at-a-freeze.md) | A leader whose clock is set back as it is frozen gives answers older than the stale limit | open | none |
 | [N](N-a-clock-that-is-wrong-for-two-graces.md) | A bucket's clock that is ahead for two graces drops records | fixed | `accidents::clock::the_buckets_clock_alone_loses_no_record_however_long_it_is_ahead` |
 | [N](N-a-duration-with-its-unit-is-not-compared.md) | `took>1s` finds nothing where the value is `3s` | fixed | `search_corners::a_value_with_its_own_unit_is_compared_and_sorted_as_a_length_of_time` |
 | [N](N-a-filter-tests-a-namesake.md) | A filter above a join tests the other table's column of the same name | fixed | `sql::scripts::optimizer` |
