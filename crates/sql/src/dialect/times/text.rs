@@ -233,7 +233,9 @@ fn with_offset(text: &str) -> Option<String> {
     let is_of_time = |it: char| it.is_ascii_digit() || matches!(it, ':' | '.');
     let is_after_time = after_date.chars().all(is_of_time);
     let hours = (name.len() > 1 && is_after_time).then(|| zones::hours_of(name))??;
-    Some(format!("{time}{hours:+03}:00"))
+    // Arrow reads `120000` only if no digit follows closely.
+    let gap = if after_date.contains(':') { "" } else { " " };
+    Some(format!("{time}{gap}{hours:+03}:00"))
 }
 
 /// If it lacks them: `2027-01-02 03:04`, perhaps with a zone.
