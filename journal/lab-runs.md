@@ -5,7 +5,8 @@ Every run of `stratum-lab check` since the fixes in [bugs/](bugs/README.md) bega
 ## Commit 646a48f, and two builds after it
 
 **Of 32 runs with 1,310 faults, one failed: it found [a 400 that should have been a 429](bugs/N-no-room-to-spill-is-final.md), which is fixed.** No record was lost or doubled, no answer was wrong, and no node passed `--memory`.
-Each run was made once, and none was stopped. They had ten cores to themselves, while builds kept the machine's other 22 busy. No soak was run.
+Each run was made once, and none was stopped. They had ten cores to themselves, while builds kept the machine's other 22 busy. No soak was among them.
+One was run afterwards on 08b5599, with seed 63001, and **failed** [`LevelMemory`](bugs/N-the-leader-grows-in-a-soak.md).
 
 | seed | flags | faults | acked records | answers | result |
 |---|---|--:|--:|--:|---|

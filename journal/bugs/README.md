@@ -187,6 +187,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-the-catalogs-compactor-panics-after-a-restore.md) | The catalog's compactor panics if an old `catalog/` is restored under running nodes | fixed | `system::slate::tests::an_old_copy_that_is_put_back_under_an_open_ledger_causes_no_panic` |
 | [N](N-the-collector-takes-two-files-for-one.md) | The recommended Collector takes files that begin alike for one | partly fixed | `go::collector::known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read` |
 | [N](N-the-description-needs-no-key.md) | `/api/v1/openapi.json` needs no key | fixed | `access::keys::every_route_needs_a_key_with_its_scope` |
+| [N](N-the-leader-grows-in-a-soak.md) | The leader's memory does not level off within an hour's soak | open | none |
 | [N](N-the-list-of-id-segments-grows.md) | The list of id segments grows with every record that is kept | fixed | `the_manifest_grows_far_slower_than_the_ids` |
 | [N](N-too-old-while-the-clock-is-behind.md) | While the bucket's clock is behind, a log that is beyond the retention is stored | fixed | `accidents::clock::a_log_that_is_too_old_is_rejected_while_the_clock_is_behind` |
 | [N](N-two-tests-fail-by-chance.md) | Two end-to-end tests fail by chance | fixed | `retries::regrouped_and_cut_retries_are_stored_once_on_any_node` |
