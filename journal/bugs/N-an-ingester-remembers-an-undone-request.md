@@ -1,0 +1,25 @@
+# N: An ingester that outlives a restore acknowledges a resent request, and does not store it
+
+- **State:** open
+- **Test:** none in this repository yet. The set `restored` of [the checks from outside](../outside-checks.md#runs-on-3207f60) shows it
+
+## How it showed
+In seed 61040 of the check from outside, on 3207f60. The whole store was put back from a backup while an ingest-only node ran on, which [the guarantees](../../docs/guarantees.md#no-accident-destroys-data) allow.
+The 25 requests that the restore had undone were then sent to that node again, as one would to fill the gap. Each got a plain 200, and none of their 250 lines was stored, with or without a key or a uid.
+
+A small case has a leader, an ingester and one log with a uid. The ingester acknowledges it, the leader is killed, and after one of these it is sent again:
+
+| what undoes the request | the ingester | 3207f60 | e3ae1b8 |
+|---|---|---|---|
+| a restore of the whole store | runs on | 200, **not stored** | the same |
+| the same | runs on, and first makes another write under the new leader | 200, **not stored** | the same |
+| the same, then `stratum recover` | runs on, and logs that the store was restored or recovered | 200, **not stored** | the same, without that line |
+| its file and the catalog are lost, then `recover --keep-all` | the same | 200, **not stored** | has no such flag |
+| a restore of the whole store | is restarted | stored | stored |
+
+## Cause
+From outside: the ingester remembers the requests that it has acknowledged, and answers a repeat from that memory, whichever history the store now has.
+After a plain restore it logs nothing, so it may not even know.
+
+## Still open
+All of it. Stop every node, ingesters too, before a restore or a recovery.
