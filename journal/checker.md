@@ -147,7 +147,7 @@ A wide join's answer has a line for each batch of logs. At most three batches of
 The limit for level memory, 5% of `--memory`, was fixed before the last soak began, but after reading the two old ones in [faults.md](faults.md). They were
 called "not flat" there, and grew by about 60 MiB over that span (computed from their tenths), so both would fail.
 
-**Runs while it was written,** at a load average of 40 to 100. `z` is the server before this round's changes.
+**Runs while it was written,** at a load average of 40 to 100. `z` is the server before the changes above.
 
 | server | seeds | faults | acked records | result |
 | --- | --- | --- | --- | --- |

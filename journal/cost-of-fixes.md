@@ -1,5 +1,7 @@
 # What the bug fixes cost
 
+[One table](#every-cost-and-change) has every cost in speed, space and availability, and each format and reply that changed. The measurements come first.
+
 Commit 5ad1ec0 has nearly all the fixes of [the bugs](bugs/) that were found since e3ae1b8. **They make writes dearer, and queries a little slower.** A live record takes 24% more CPU, the median ack is
 about a quarter later, and the nodes send a quarter to a third more PUTs. The median everyday query takes 30 to 40 ms longer. `stratum ingest` takes 85% longer. No checked answer was wrong, and none was stale.
 On one shared core, the peak rate is a third lower, and [the rate under overload](bugs/N-acks-fall-under-overload.md) about half. The commits from there to 646a48f were not timed. [The fixes since](#the-fixes-since-646a48f) cost little more.
@@ -156,12 +158,21 @@ The method is the one above, three runs each, with the newer `stratum-lab`. The 
 
 The median of each of `thin`'s eight other kinds is within 4 ms of 646a48f's, or lower. In the first run of 646a48f, the virtual machine's cores waited 20 s in all for the host's, and in the others under 7 s. That run has the highest CPU a record.
 
-## Formats, replies and availability
+## Every cost and change
 
 Each bug's file has the rest.
 
 | what changed | bugs |
 |---|---|
+| **Speed, space and money,** of 5ad1ec0 against e3ae1b8, as [measured above](#results) | |
+| A live record takes 24% more CPU. On one shared core the peak rate is a third lower, and the rate under overload about half | mostly [the ids of records](record-ids.md), [overload](bugs/N-acks-fall-under-overload.md) |
+| The median ack is about a quarter later. The fixes since 646a48f add up to 12 ms | L08, L09 |
+| The median everyday query takes 30 to 40 ms longer, and its p99 6 to 10% | [frozen leaders](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md) |
+| `stratum ingest` takes 85% longer | E03 |
+| The nodes send a quarter to a third more PUTs. A store of 100 GB a day costs about $420 a month, where it cost $330 | L09, E09 |
+| Ids add about 42 stored bytes a record (computed), which is as much again as the data. At 35 TB a day they are [45% of the bill](../docs/sizing.md#a-month-projected) | [the ids of records](record-ids.md#what-it-costs) |
+| The largest node holds 300 to 500 MB more. The compactor of an overloaded node of 1 GiB leaves a quarter more files | [small nodes](bugs/N-small-node-answers-fewer.md) |
+| **Formats, replies and availability** | |
 | **There is no rolling upgrade from e3ae1b8, and no way back.** The calls to the catalog and the segments of ids have new versions. A store that e3ae1b8 wrote is read as it is | L01, E11 |
 | After that upgrade, searches for words and ids scan older data until its indexes and summaries are derived again | W14 |
 | The bucket has `commits/`, `spare/` and `id-copies/`, and after a recovery `damaged/` and a new path under `catalog/`. Entries, footers and lineages gain fields | L03, L07, L09, L20, E09, M01 |

@@ -293,7 +293,7 @@ The project's own checker was run on 85d7cb6 for overload alone, and [failed on 
 
 ## What the runs do not show
 - **Any commit after a35a660.**
-- The brief's scale, tail latency over 20,000 reads, the leader's memory over time, and answers from samples.
+- The intended scale, tail latency over 20,000 reads, the leader's memory over time, and answers from samples.
 - Scale or age: they last minutes, with lifetimes cut to seconds and at most 27 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
 - A rare race. Most sets ran once on each build, and one run can miss a bug: seed 52500 missed finding 10, and the set `recover` missed finding 16.
 - Times on a quiet machine, or throughput under overload. A time limit is judged with 1 or 2 s of slack, and the recorder judges most only when a fault strikes alone.

@@ -16,7 +16,7 @@ struct Cli {
 /// Each command's flags and work live in the library module of the same name.
 #[derive(Subcommand)]
 enum Command {
-    /// Run a cluster with 14 days of made-up logs and traces, and more arriving.
+    /// Run a cluster with three days of made-up logs and traces, and more arriving.
     Demo(stratum_lab::demo::Args),
     /// Serve an S3-compatible bucket with cloud-like latency and injected faults.
     S3(stratum_lab::s3::Args),
