@@ -291,6 +291,21 @@ On a35a660 all 99 held, unchanged. They were first started outside the checkout 
 
 The project's own checker was run on 85d7cb6 for overload alone, and [failed on all five seeds](bugs/N-acks-fall-under-overload.md). That file has the later runs, which pass, and [lab-runs.md](lab-runs.md) the other scenarios.
 
+## As a new user
+On 3207f60, from a fresh clone whose dependencies were already compiled. `make demo` printed its link after 50 s, once built. In Chromium, "Find the cause" offered both spikes, and named release 2.4.1 of `payments` for the first.
+`stratum suspects` named that too, and `ledger-db` for the second.
+
+| followed as written | outcome |
+|---|---|
+| The README's commands; most of [cli.md](../docs/cli.md), with exit codes 0 to 5; the examples of Flight SQL, DuckDB and a node's own traces | worked |
+| [The guide](../docs/guide.md), on the stand-in for S3: keys, TLS, two nodes, the Collector, `verify`, the rules of the alerts | worked. The steps for AWS, Docker and Kubernetes were not run |
+| [The runbook](../docs/runbook.md), on a folder: an older, absent or damaged catalog; `--keep-all`; a lost manifest; two stores in one place; a moved folder; a mistaken retention; lost indexes; a damaged data file; a new secret | each ended with every record once |
+| The catalog's tables cut short | [the node never said so](bugs/N-a-short-table-is-taken-for-an-outage.md) |
+| Flags, routes, metrics, alerts and quoted messages, against the program; every link; every test that a bug's file names | one message was misquoted |
+
+The documents were also wrong in these ways, and have been corrected. [The projected bill](../docs/sizing.md#a-month-projected) left out the space for ids, which nearly doubles it at full rate. The runbook said that retries double nothing,
+and did not explain the alert for records that equal stored ones. The guarantees said that a catalog always gets its last commit back. `verify`, `recover` and `retention` leave an empty folder behind if `--store` is mistyped, which was not changed.
+
 ## What the runs do not show
 - **Any commit after a35a660.**
 - The intended scale, tail latency over 20,000 reads, the leader's memory over time, and answers from samples.

@@ -23,3 +23,7 @@ It needs both clocks to have been ahead for a whole grace, or since the store wa
 No rule can both spare those records and reject an old one while the bucket's clock is behind. Take a store on one node. In one run all is right until the bucket's clock goes back by 40 days, and a log of 40 days ago arrives.
 In the other, both clocks are 40 days ahead from the start until the bucket's is set right, and a current log arrives. Every reading of every clock and the log's time are the same in both.
 The other fix was kept because the first run needs one wrong clock for a moment, and in the second no rejection begins that was not under way.
+
+## Review
+Another engineer sent logs of five ages to an ingester under seven mixes of wrong clocks, on real nodes. With the leader 40 or 400 days ahead and the bucket set right, an ingester whose clock was right or behind gave a 503 for each log within the retention.
+With only the bucket behind, or an ingester too, those logs were stored, and were there once the clocks were right. The open case shows in proportion: with an ingester 5 days ahead as well, a log of 29 days was rejected.

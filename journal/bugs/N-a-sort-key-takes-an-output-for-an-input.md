@@ -30,7 +30,7 @@ That of [bare keys](N-a-bare-key-is-misread.md#cost). `EXPLAIN` shows a renamed 
 A statement that needs the third try is planned once more for each ungrouped query that sorts by an expression. Only the first 16 of those may guess: if a later one needs to, the statement gets its original 400.
 
 ## Review
-A second engineer found three faults, and fixed them. Those fixes have not been reviewed.
+A second engineer found three faults, and fixed them.
 
 - **Wrong answers that 646a48f did not give.** The second try took every name in `HAVING` for an output. In `SELECT upper(service) AS service, sum(n) AS n ... GROUP BY service HAVING service = 'a' ORDER BY -n`, no row passed.
   `HAVING sum(n) > 0` became a sum of sums, and was refused. The second try now guesses only as described above.
@@ -39,4 +39,5 @@ A second engineer found three faults, and fixed them. Those fixes have not been 
 
 To check the second try, 1,500 statements of `postgres_names.py` from seed 33000000 were each given an unused `WITH` query that forces it. Before the fix, 11 were wrong and 38 failed. Now none is wrong, and 16 fail.
 
-Confining the third try has not been reviewed.
+A third engineer checked those fixes, and the confining of the third try, with a generator of their own. Its 1,500 statements give outputs the names of inputs, beside `HAVING`, `ROLLUP`, `DISTINCT ON` and subqueries, and two in three force the second or the third try.
+Of the 1,136 that PostgreSQL answers, 1,114 have the same rows, and 22 get a 400. The five of those that were looked at have `DISTINCT ON`: three in a statement that forces the third try, and two with `ROLLUP` and a subquery in `HAVING`.

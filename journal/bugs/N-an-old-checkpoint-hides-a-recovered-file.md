@@ -26,4 +26,6 @@ Such a recovery reads every data file, and may double what any recovery without 
 If a recovery by 646a48f was killed just before its checkpoint, this build does without the checkpoint too, and may need `--keep-all`.
 
 ## Review
-None yet.
+A second engineer could not break it on real nodes. 16 stores were each written to, sent retries and recovered five times. Each time `catalog/` was lost with a random mix of other folders. In 54 of the 80 an older copy of the checkpoints was put back,
+and in 29 a first attempt was sent SIGKILL. No record was lost, and none was doubled with an exit of 0. Nine recoveries doubled some and exited with 3, and each of those [had lost `unlisted/` too](N-an-upload-outlives-its-retry.md#still-open).
+No upload was deliberately left uncommitted, so those runs need not have met the case above.

@@ -89,3 +89,6 @@ The three random stories passed 200 new seeds each.
 
 Another engineer checked the replacement of the first test. The old one was wrong: its ingester spends a round trip on a batch of retries whatever the catalog does, and nothing bounds how many come in a row. The new one allows a single file more time than the old did, by those round trips.
 It makes up for that with its mean and its checks of every flush. One planted bug that the old test caught, refusals that are written again, is now caught only by `refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket`.
+
+A further engineer tried the list of unknown objects on a real node, with a grace of 30 s. An object that was removed while no node ran was forgotten, and had a whole grace when it was put back, through a kill of the node. It had one again after `stratum recover`.
+One that the leader itself has deleted stays in the list until the next sweep. If it is put back before then, it gets no second grace, so copy it elsewhere.

@@ -31,4 +31,5 @@ A second engineer then put 35 statements to 646a48f and to this build. None that
 
 Another engineer checked the repair for `EST5EDT`. `CET` is one offset after a fraction, without seconds and in lower case, and `PST8PDT`, `Europe/Paris` and `Etc/UTC` stay regions. That review found the case which is still open.
 
-After a time without colons, as in `'2027-07-01 120000 CET'`, the abbreviation was still taken for a region. `with_offset` now tests all that follows the date. `time_without_colons` was seen to fail before that. It failed after it too, since Arrow needs a space between such a time and its offset. That space is unreviewed.
+After a time without colons, as in `'2027-07-01 120000 CET'`, the abbreviation was still taken for a region. `with_offset` now tests all that follows the date. `time_without_colons` was seen to fail before that. It failed after it too, since Arrow needs a space between such a time and its offset. A further engineer compared 780 spellings of a time and its zone with PostgreSQL as literals, and a third of them as values and as dates. No answer differed.
+231 of the 780 get a 400 though PostgreSQL reads them, such as `120000+02` and `12:00:00 Z`, which e3ae1b8 refused too.

@@ -34,6 +34,8 @@ The leader's growth after floods was seen once, and has not been seen again. So 
 
 Leave a node's container room above `--memory`.
 
+A leader of 256 MiB or less reaches about 310 MiB when larger nodes send it exports of 900,000 records. Give it 512 MiB, or as much as the ingesters.
+
 The leader does not know whose ids a call has. So a tenant whose look-ups are slow can fill that room against another whose batches are as large, though never against one whose batches count for under half as much.
 
 ## Review
@@ -44,3 +46,6 @@ Beside five commits a second of 50,000, 150,000, 300,000 and 600,000 ids each, w
 The floods, the keys and the bombs were not run again.
 
 A fourth found that two huge calls fitted only because each counted as exactly a third, and made that one byte more. Sharing the room among tenants needs a tenant in each call, and was not attempted. Both tests run on a paused clock, and gave the same result in 15 runs on a busy machine.
+
+A fifth tried that on real nodes: three ingesters each sent four exports of 900,000 logs, half of them retries, to a leader with no other role. Each log was stored once, and small writes beside them waited 2.1 s at most.
+But one such call is itself too large for a small leader. With a `--memory` of 128, 256 and 512 MiB it peaked at 305, 308 and 326 MiB, and 646a48f at 368 of 128. The slowest export needed 137 s, with its retries, on a busy machine. So it did on 646a48f.
