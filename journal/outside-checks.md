@@ -299,7 +299,8 @@ On 3207f60, from a fresh clone whose dependencies were already compiled. `make d
 |---|---|
 | The README's commands; most of [cli.md](../docs/cli.md), with exit codes 0 to 5; the examples of Flight SQL, DuckDB and a node's own traces | worked |
 | [The guide](../docs/guide.md), on the stand-in for S3: keys, TLS, two nodes, the Collector, `verify`, the rules of the alerts | worked. The steps for AWS, Docker and Kubernetes were not run |
-| [The runbook](../docs/runbook.md), on a folder: an older, absent or damaged catalog; `--keep-all`; a lost manifest; two stores in one place; a moved folder; a mistaken retention; lost indexes; a damaged data file; a new secret | each ended with every record once |
+| [The runbook](../docs/runbook.md), on a folder: an older, absent or damaged catalog; `--keep-all`; a lost manifest; a moved folder; a mistaken retention; lost indexes; a damaged data file; a new secret | each ended with every record once. Two stores in one place were refused, with its message |
+| The set `runbook` on S3, which also has a full bucket and a whole restore, seed 64701 | held |
 | The catalog's tables cut short | [the node never said so](bugs/N-a-short-table-is-taken-for-an-outage.md) |
 | Flags, routes, metrics, alerts and quoted messages, against the program; every link; every test that a bug's file names | one message was misquoted |
 

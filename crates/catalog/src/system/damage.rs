@@ -37,6 +37,10 @@ impl Damage {
             // It has no other way to say that a manifest, or the compactor's state, does not decode.
             ErrorKind::Internal => error.to_string().contains("CallbackError"),
             ErrorKind::Invalid => error.to_string().contains("invalid compaction"),
+            // A table that was cut short. The client reports a read past its end like an outage.
+            ErrorKind::Unavailable => ["status code: 416", "Requested range was invalid"]
+                .iter()
+                .any(|sign| error.to_string().contains(sign)),
             _ => false,
         }
     }
@@ -71,6 +75,11 @@ impl Damage {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use object_store::local::LocalFileSystem;
+    use slatedb::{Db, Settings};
+
     use super::*;
 
     /// Each opening meets damage (`d`), an outage (`o`) or nothing (`-`). One that is refused is `!`.
@@ -91,5 +100,36 @@ mod tests {
         check("oooooooo");
         check("ddd-ddd-");
         check("dddd!d!d!-ddd-");
+    }
+
+    #[tokio::test]
+    async fn a_table_that_is_cut_short_is_not_taken_for_an_outage() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Arc::new(LocalFileSystem::new_with_prefix(dir.path()).unwrap());
+        let open = || {
+            let settings = Settings {
+                compactor_options: None,
+                object_store_max_retries: Some(0),
+                ..Settings::default()
+            };
+            Db::builder("db", folder.clone())
+                .with_settings(settings)
+                .build()
+        };
+        let db = open().await.unwrap();
+        db.put("key", "value").await.unwrap();
+        db.close().await.unwrap();
+        for table in std::fs::read_dir(dir.path().join("db/compacted")).unwrap() {
+            std::fs::write(table.unwrap().path(), "").unwrap();
+        }
+        let read = async { open().await?.get("key").await };
+        let error = read.await.unwrap_err();
+        assert!(Damage::is_shown_by(&error), "{error}");
+
+        for (status, is_damage) in [("416 Range Not Satisfiable", true), ("503", false)] {
+            let from_s3 = format!("Server returned non-2xx status code: {status}");
+            let error = slatedb::Error::unavailable(from_s3);
+            assert_eq!(Damage::is_shown_by(&error), is_damage);
+        }
     }
 }
