@@ -13,6 +13,7 @@ SlateDB knows from its manifest where a table's index lies. If the object ends b
 ## Fix
 That error now counts as damage (`catalog/src/system/damage.rs`), so after four such openings the node says so and names the cure. Like two other kinds, it is known only by its text.
 The test reads a real table in a folder, and was seen to fail without the fix. For S3 it has only the text of the reply.
+The case that showed the bug was run again on real nodes, on a folder and on S3. Each exited with 1 within about a minute, and named `stratum recover`.
 
 ## Cost
 None.
