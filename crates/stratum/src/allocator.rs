@@ -5,8 +5,11 @@
 //! the nearer a node is to `--memory`, the sooner the allocator is told to give them back.
 //!
 //! By itself it returns only huge pages that are wholly free. The scraps between what lives on stay
-//! resident, and each burst of queries leaves more of them, so a node that is short of room sweeps
-//! those up too. If it is still nearly full, the governor stops its largest query.
+//! resident, and each burst of queries leaves more of them, so a node that is short of room gives
+//! those back too. If it is still nearly full, the governor stops its largest query.
+//!
+//! No sweep reaches the room inside a page that still has a live block. That room is only of use
+//! if whichever thread allocates next can have it, so threads share their pages.
 
 use std::{
     io,
@@ -16,7 +19,10 @@ use std::{
 
 use mimalloc::{
     MiMalloc, option_get, option_set,
-    sys::{mi_option_arena_purge_min_size, mi_option_purge_delay},
+    sys::{
+        mi_option_arena_purge_min_size, mi_option_generic_collect, mi_option_page_full_retain,
+        mi_option_page_max_reclaim, mi_option_purge_delay,
+    },
 };
 use stratum_memory::{Governor, Metered, SMALL_PROCESS_BYTES};
 
@@ -45,6 +51,8 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(5);
 const SWEEP_PERIOD_WHEN_FULL: Duration = Duration::from_millis(100);
 /// The allocator's own unit.
 const SCRAP_KIBIBYTES: i64 = 64;
+/// Of a thread's allocations that miss the fast path. It is the least that the allocator honours.
+const TIDY_PERIOD_ALLOCATIONS: i64 = 1000;
 
 /// How long freed pages are kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,11 +83,13 @@ pub fn keep_under(memory_bytes: u64) -> io::Result<Arc<Governor>> {
     if memory_bytes <= SMALL_PROCESS_BYTES as u64 {
         machine::forgo_huge_pages();
     }
+    share_pages();
     let resident_bytes = || Some(machine::resident_bytes()? as usize);
     let governor = Governor::new(memory_bytes as usize, resident_bytes);
     let watched = governor.clone();
     let watch = move || {
         let usual_delay = option_get(mi_option_purge_delay);
+        let usual_size = option_get(mi_option_arena_purge_min_size);
         let (mut keep, mut held_until, mut swept) = (Keep::AsUsual, Instant::now(), Instant::now());
         loop {
             let resident_bytes = machine::resident_bytes();
@@ -92,13 +102,14 @@ pub fn keep_under(memory_bytes: u64) -> io::Result<Arc<Governor>> {
             let must_collect = wanted != keep && (wanted == Keep::Never || keep == Keep::Long);
             if !is_held {
                 keep = wanted;
-                let delay = match keep {
-                    Keep::Long => LONG_MILLIS,
-                    Keep::AsUsual => usual_delay,
-                    Keep::Briefly => BRIEFLY_MILLIS,
-                    Keep::Never => 0,
+                let (delay, size) = match keep {
+                    Keep::Long => (LONG_MILLIS, usual_size),
+                    Keep::AsUsual => (usual_delay, usual_size),
+                    Keep::Briefly => (BRIEFLY_MILLIS, SCRAP_KIBIBYTES),
+                    Keep::Never => (0, SCRAP_KIBIBYTES),
                 };
                 option_set(mi_option_purge_delay, delay);
+                option_set(mi_option_arena_purge_min_size, size);
             }
             if must_collect {
                 mimalloc::collect(true);
@@ -111,7 +122,7 @@ pub fn keep_under(memory_bytes: u64) -> io::Result<Arc<Governor>> {
                 false => SWEEP_PERIOD,
             };
             if matches!(keep, Keep::Briefly | Keep::Never) && swept.elapsed() > period {
-                sweep();
+                mimalloc::collect(true);
                 swept = Instant::now();
             }
             std::thread::sleep(LOOK_PERIOD);
@@ -123,15 +134,25 @@ pub fn keep_under(memory_bytes: u64) -> io::Result<Arc<Governor>> {
         .map(|_| governor)
 }
 
-fn sweep() {
-    let usual_size = option_get(mi_option_arena_purge_min_size);
-    option_set(mi_option_arena_purge_min_size, SCRAP_KIBIBYTES);
-    mimalloc::collect(true);
-    option_set(mi_option_arena_purge_min_size, usual_size);
+/// By default a thread that frees a block in a page that it once filled takes that page back, for
+/// itself alone. One cached block then keeps the page there, so each thread comes to hold the pages of
+/// its own busiest moment, and the node the sum of those. Here a page that has been full is left to
+/// all threads, and each looks sooner for pages of its own that others have emptied.
+///
+/// It must come before the threads start.
+fn share_pages() {
+    option_set(mi_option_page_max_reclaim, 0);
+    option_set(mi_option_page_full_retain, 0);
+    option_set(mi_option_generic_collect, TIDY_PERIOD_ALLOCATIONS);
 }
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        collections::HashSet,
+        sync::{Barrier, Mutex},
+    };
+
     use super::{Keep::*, *};
 
     #[test]
@@ -149,18 +170,41 @@ mod tests {
         );
     }
 
+    /// Eight threads have a burst each, in turn. A cache keeps one block in sixteen.
+    #[test]
+    fn the_room_that_one_thread_has_freed_is_used_by_the_next() {
+        const BLOCK_BYTES: usize = 20_000;
+        const BURST_BLOCKS: usize = 800;
+        share_pages();
+        let (turn, all_done) = (Mutex::new(HashSet::new()), Barrier::new(8));
+        let burst = || {
+            let mut touched = turn.lock().unwrap();
+            let blocks = Vec::from_iter((0..BURST_BLOCKS).map(|_| vec![1_u8; BLOCK_BYTES]));
+            touched.extend(blocks.iter().map(|block| block.as_ptr().addr()));
+            let cached = Vec::from_iter(blocks.into_iter().step_by(16));
+            drop(touched);
+            // A thread that ends gives up its pages anyway.
+            all_done.wait();
+            drop(cached);
+        };
+        std::thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(burst))));
+        let places = turn.into_inner().unwrap().len();
+        assert!(places < 3 * BURST_BLOCKS, "blocks lay in {places} places");
+    }
+
     #[cfg(target_os = "linux")]
     #[test]
     fn what_is_freed_between_what_lives_on_is_given_back() {
         // Each is too large to share one of the allocator's pages, and too small to fill a huge
         // page.
         let mut blocks: Vec<_> = (0..400).map(|_| vec![1_u8; 700 << 10]).collect();
+        option_set(mi_option_arena_purge_min_size, SCRAP_KIBIBYTES);
         let before = machine::resident_bytes().unwrap();
         blocks
             .iter_mut()
             .step_by(2)
             .for_each(|block| *block = Vec::new());
-        sweep();
+        mimalloc::collect(true);
         let freed_mib = before.saturating_sub(machine::resident_bytes().unwrap()) >> 20;
         assert!(freed_mib > 100, "{freed_mib} MiB of 137");
     }
