@@ -221,3 +221,5 @@ Each bug's file has the rest.
 | `INTERVAL '1.5' HOUR`, with a fraction, is refused | [quoted values](bugs/N-sql-misreads-quoted-values.md) |
 | A tail makes one more scan after the last of several pages | [paged tails](bugs/N-a-paged-tail-seems-caught-up.md) |
 | A catalog that lacks only its last commit is refused, and not mended, as soon as a later upload of that node exists. It used to be only from the next heartbeat on. After a backup of all but `data/` that lacks several commits, `stratum recover` asks for `--keep-all` | [file names](bugs/N-file-names-lag-behind-commits.md) |
+| `CHAR(n)` is padded in answers. A few uses of it that were answered, some of them rightly, are refused by name | [padding](bugs/N-char-is-not-padded.md) |
+| Each `UNION`, `EXCEPT`, `INTERSECT` and first term of a recursion is planned once more, to learn its types | [set operations](bugs/N-except-keeps-the-left-type.md) |

@@ -1,23 +1,31 @@
 # N: A cast to `CHAR(n)` cuts a text, but does not pad it
 
-- **State:** open
-- **Test:** `sql::scripts::known_issue_the_type_char_is_not_padded`
+- **State:** fixed
+- **Test:** `sql::scripts::padding`, which was seen to fail with 3207f60
 
 ## How it showed
-`CAST('a' AS CHAR(3))` gives `a`. PostgreSQL 15 gives `a` and two spaces, and ignores a `CHAR`'s trailing spaces in `=`, `length` and `||`.
+`CAST('a' AS CHAR(3))` gave `a`. PostgreSQL 15 gives `a` and two spaces, and ignores a `CHAR`'s trailing spaces in `=`, `length` and `||`.
 
 ## Cause
-DataFusion has no padded type, so `CHAR(n)` is read as `VARCHAR(n)`.
+DataFusion has no padded type, so `CHAR(n)` was read as `VARCHAR(n)`.
 
 ## Fix
-A refusal of the type was tried and undone: `CAST(trace_id AS CHAR(8))` and `CAST(level AS CHAR)` are answered rightly, and only the rows show whether a text is too short.
-Padding alone was not built, since it would make `CAST(level AS CHAR(8)) = 'INFO'` false, which is now rightly true. A cure needs a type of its own, carried through subqueries and grouping.
+PostgreSQL shows the spaces only in the answer, to `LIKE` and `~`, and to `concat`, `concat_ws`, `octet_length` and `array_to_string`. Everywhere else it ignores or drops them.
+So the cast now gives the value without trailing spaces, and `sql::dialect::padding` pads it in those places. It finds them by following each `CHAR` through the first plan: subqueries, joins, groups, windows, lists and recursions.
+A quoted literal that is compared with a `CHAR` is trimmed. `CHARACTER(n)` and `CHAR(n) '...'` are the same type, and `CHARACTER VARYING(n)` is `VARCHAR(n)`.
+
+Two simpler cures were turned down. A refusal of the type would also refuse `CAST(trace_id AS CHAR(8))`, which was right. Padding alone would make `CAST(level AS CHAR(8)) = 'INFO'` false.
 
 ## Cost
-None.
+These are refused by name, with the advice to cast to `TEXT`. The first two fail only when such a row is met.
 
-## Still open
-`CAST(x AS CHAR(n))` acts as `VARCHAR(n)`: a shorter text is not padded with spaces, and trailing spaces count in comparisons and `length`. Use `rpad` to pad, and `rtrim` to compare.
+- Any other text that ends in a space and meets a `CHAR`. PostgreSQL counts that space in a `TEXT` and not in a `VARCHAR`, which the plan does not tell apart.
+- A `CHAR` that needs padding, if `CASE`, `coalesce`, `UNION` or the like mixes it with other texts and the statement shows such a mixture. Each row would need its own width.
+- A `CHAR` in a struct or a map, a cast to a list of `CHAR` or `VARCHAR(n)`, and `CHAR '...'` without a length.
+- A recursion that starts a column with a `CHAR` and goes on with another type, which PostgreSQL refuses too.
+
+A statement without `CHAR` is searched for one once while it is planned.
 
 ## Review
-A second engineer read the cast, which cuts `CHAR(n)` as it does `VARCHAR(n)`. The spelling `CHARACTER(n)` gets DataFusion's 400, "Unsupported SQL type".
+None yet. The author put 4,000 random statements to PostgreSQL 15, which nest `CHAR`, `VARCHAR` and `TEXT` in the constructs above. None was answered wrongly, and 2,827 agreed.
+The generator seeks out mixtures and trailing spaces, so 1,171 were refused by name. Two were [a syntax error](N-rare-statements-fail-unnamed.md).

@@ -1,7 +1,7 @@
 # N: A few valid statements fail in DataFusion's words
 
 - **State:** partly fixed
-- **Test:** `sql::scripts::outer_items`, `sql::scripts::rollup_keys`, `sql::scripts::joins`, `sql::scripts::keys`, `sql::scripts::rollup_parentheses`, `sql::scripts::guarded_subquery`, `sql::scripts::sorted_aggregate`; open: `sql::scripts::known_issue_a_test_with_a_subquery_does_not_guard_another`
+- **Test:** `sql::scripts::outer_items`, `sql::scripts::rollup_keys`, `sql::scripts::joins`, `sql::scripts::keys`, `sql::scripts::rollup_parentheses`, `sql::scripts::guarded_subquery`, `sql::scripts::sorted_aggregate`, `sql::scripts::set_types`; open: `sql::scripts::known_issue_a_test_with_a_subquery_and_a_division_does_not_guard_another`
 
 ## How it showed
 Of 50,200 random queries, 7 got a 400 that does not name the construct. Statements written by hand found more.
@@ -28,22 +28,32 @@ Four more were fixed later:
 | A correlated subquery was worked out for the rows that `CASE` keeps from it too, and could divide by zero | For those rows, an outer value that it divides by or casts from text is made NULL (`sql::dialect::guards`) |
 | Seeds 12045430, 15030212 and 15030252: DataFusion did not recognise the computed `ORDER BY` of a grouped `string_agg` in the sort below it | When such a plan fails, the key is worked out in a projection first (`cautious_rules`) |
 
+And four after those, each with a test that was seen to fail with 3207f60:
+
+| | fix |
+|---|---|
+| A test of `CASE` that has a subquery or `random()` did not guard a correlated subquery | The test is first worked out as a column, which the guard reads |
+| A key of `ROLLUP` or `CUBE` that is a subquery was a syntax error | It gets one more pair of parentheses too |
+| Seed 32031638 of `postgres_random.py`: a `string_agg` that is ordered by its own computed argument | The argument reads the projected key too |
+| Seed 20439 of `postgres_names.py`: a set operation whose first query has two outputs of one name, such as `a.x` and `d.x` | The second is called `x:1` |
+
 ## Cost
-None.
+A plan in which DataFusion does not recognise its own sort is now refused by name. The differential scripts count it among the refusals, and no longer as a failure.
 
 ## Still open
 Each is a 400.
 
 | | instead |
 |---|---|
-| A test of `CASE` that has a subquery or `random()` does not guard a correlated subquery, since it would have to be worked out twice | Divide by `nullif(k, 0)` |
-| A key of `ROLLUP` or `CUBE` that is a subquery is a syntax error | Put it in one more pair of parentheses |
-| Seed 31011061 of `differential.py`, as at 646a48f: in the plan for little memory, the input of a merge join is not sorted as DataFusion's check requires | None is known |
-| Seed 32031638 of `postgres_random.py`: a `string_agg` without groups, ordered by a cast of a comparison of intervals, fails that check too | Work the key out in a subquery |
-| A set operation whose first query has two outputs of one name, such as `a.x` and `d.x` (seed 20439 of `postgres_names.py`). About one in 1,000 of that script's statements fail with a "Schema error", and not all were traced | Give each output its own alias |
+| A test of `CASE` that has a subquery or `random()` does not guard a correlated subquery if the test can itself fail, by a division or a cast from text. Nor does it within another correlated subquery or a recursion. The error is "Divide by zero", or that of the cast | Divide by `nullif(k, 0)`, or use `TRY_CAST` |
+| Seed 31011061 of `differential.py`: in the plan for little memory, the input of a merge join is not sorted as DataFusion's check requires. It is refused by name | Read fewer rows, so that the usual plan fits |
+| `x IN ((SELECT ...), y)` is a syntax error, since the parser takes the first item for the whole list | Put another item first |
+| Two outputs without an alias that differ only in a cast, as in `SELECT 1::int, 1::float` | Give each an alias, as the error says |
+
+About one in 1,000 statements of `postgres_names.py` used to fail with a "Schema error", and not all were traced. Of 4,000 from seed 41,000,000 none does, but nor does any with 3207f60.
 
 ## Review
 A second engineer fixed the first row of the causes. A third reran the seeds, and fixed the other rows. A fourth put eight statements of those rows' kinds to PostgreSQL.
 Seven agreed, and one with the same key twice in a `ROLLUP` was refused by name, as before.
 A fifth put some 35 guarded subqueries and keys in parentheses to PostgreSQL or to 646a48f, and found no wrong answer. `CASE WHEN k <> 0 AND 4 / k > 1` divides by zero as it did, since `AND` guards nothing.
-The fix for a sorted `string_agg` was not attacked, and seed 32031638 shows a form that it misses.
+The fix for a sorted `string_agg` was not attacked, and seed 32031638 showed a form that it missed. The last four fixes have had no review.

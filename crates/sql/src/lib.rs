@@ -162,7 +162,8 @@ impl Planner {
                 state = SessionStateBuilder::from(state)
                     .with_optimizer_rules(dialect::cautious_rules())
                     .build();
-                self.prepare(&mut state, &host, &plan).await?
+                let retried = self.prepare(&mut state, &host, &plan).await;
+                retried.map_err(dialect::name_lost_order)?
             }
         };
         Ok(Plan { physical, state })

@@ -257,7 +257,7 @@ pub(super) fn round_float_columns(plan: LogicalPlan) -> Result<Transformed<Logic
 }
 
 /// Whether `expr`, which is one of `plan`'s, reads a column that comes of a cast to a float.
-fn has_float_column(expr: &Expr, plan: &LogicalPlan) -> bool {
+pub(super) fn has_float_column(expr: &Expr, plan: &LogicalPlan) -> bool {
     let comes_of_cast = |column: &Column, rows: &LogicalPlan| {
         let at = rows.schema().maybe_index_of_column(column)?;
         let source = match rows {

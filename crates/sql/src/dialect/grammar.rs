@@ -18,7 +18,7 @@ pub(crate) struct Grammar;
 
 impl Grammar {
     /// In `ROLLUP ((a + 1) * 2)`, the parser would take `(a + 1)` for a list of keys. So a key that starts
-    /// with a parenthesis, and goes on after it, is put in one more.
+    /// with a parenthesis, and goes on after it or is a subquery, is put in one more.
     pub fn tokens(&self, sql: &str) -> datafusion::common::Result<Vec<TokenWithSpan>> {
         #[derive(Clone, Copy, PartialEq)]
         enum Within {
@@ -42,7 +42,9 @@ impl Grammar {
                 continue;
             }
             let ends_key = matches!(next.token, Token::Comma | Token::RParen);
-            if let (Some(Within::Start(at)), false) = (closed.take(), ends_key) {
+            if let Some(Within::Start(at)) = closed.take()
+                && (!ends_key || starts_a_query(&all[at + 1..]))
+            {
                 all.insert(at, TokenWithSpan::wrap(Token::LParen));
                 open.push(Within::Added);
                 last = None;
@@ -73,6 +75,12 @@ impl Grammar {
         }
         Ok(all)
     }
+}
+
+fn starts_a_query(tokens: &[TokenWithSpan]) -> bool {
+    let mut tokens = tokens.iter().map(|it| &it.token);
+    matches!(tokens.find(|it| !matches!(it, Token::Whitespace(_))),
+        Some(Token::Word(word)) if matches!(word.keyword, Keyword::SELECT | Keyword::WITH))
 }
 
 macro_rules! as_in_generic {

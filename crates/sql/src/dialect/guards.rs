@@ -62,45 +62,68 @@ fn may_fail(expr: &Expr, schema: &DFSchema) -> bool {
     matches!(expr.exists(is_one), Ok(true))
 }
 
-/// In a subquery that is a result of `CASE`, an outer value that is divided by, or cast from text, is
-/// made NULL for the rows that do not reach it. `schema` is that of the outer rows.
-pub(super) fn guard_subqueries(expr: Expr, schema: &DFSchema) -> Result<Expr> {
-    let guard_results = |node: Expr| {
-        let Expr::Case(mut case) = node else {
-            return Ok(Transformed::no(node));
-        };
-        let tests = Vec::from_iter(case.when_then_expr.iter().map(|it| it.0.clone()));
-        let results = case.when_then_expr.iter_mut().map(|it| &mut it.1);
-        for (at, result) in results.chain(&mut case.else_expr).enumerate() {
-            if !has_subquery(result) {
-                continue;
-            }
-            let branches = tests.iter().take(at + 1).enumerate();
-            let is_reached = Expr::Case(Case::new(
-                case.expr.clone(),
-                Vec::from_iter(branches.map(|(it, test)| (test.clone(), lit(it == at).into()))),
-                Some(lit(at == tests.len()).into()),
-            ));
-            if !is_reached.is_volatile() && !has_subquery(&is_reached) {
-                let guard = is_reached.transform_up(|it| as_outer(it, schema))?.data;
-                let guarded = std::mem::take(&mut **result).transform_up(|it| within(it, &guard));
-                **result = guarded?.data;
+/// A guard repeats the tests of its `CASE`, which one with a subquery or `random()` cannot bear. So if
+/// `expr` is a `CASE` that needs a guard, `as_column` works such a test out beforehand, for all rows.
+pub(super) fn with_plain_tests(
+    mut expr: Expr,
+    schema: &DFSchema,
+    mut as_column: impl FnMut(Expr) -> Result<Expr>,
+) -> Result<Expr> {
+    let Expr::Case(case) = &mut expr else {
+        return Ok(expr);
+    };
+    let needs_guard =
+        |it: &Expr| Ok(is_subquery(it) && within(it.clone(), &lit(true))?.transformed);
+    let is_risky = |it: &Expr| matches!(it.exists(needs_guard), Ok(true));
+    let results = case.when_then_expr.iter().map(|it| &it.1);
+    if results.chain(&case.else_expr).any(|it| is_risky(it)) {
+        let tests = case.when_then_expr.iter_mut().map(|it| &mut it.0);
+        for test in case.expr.iter_mut().chain(tests) {
+            if (test.is_volatile() || has_subquery(test)) && !may_fail(test, schema) {
+                **test = as_column(std::mem::take(&mut **test))?;
             }
         }
-        Ok(Transformed::yes(Expr::Case(case)))
+    }
+    Ok(expr)
+}
+
+/// If `expr` is a `CASE` with a subquery in a result, an outer value which that divides by, or casts from
+/// text, is made NULL for the rows that do not reach it. `schema` is that of the outer rows.
+pub(super) fn guard_subqueries(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let Expr::Case(mut case) = expr else {
+        return Ok(expr);
     };
-    Ok(expr.transform_down(guard_results)?.data)
+    let tests = Vec::from_iter(case.when_then_expr.iter().map(|it| it.0.clone()));
+    let results = case.when_then_expr.iter_mut().map(|it| &mut it.1);
+    for (at, result) in results.chain(&mut case.else_expr).enumerate() {
+        if !has_subquery(result) {
+            continue;
+        }
+        let branches = tests.iter().take(at + 1).enumerate();
+        let is_reached = Expr::Case(Case::new(
+            case.expr.clone(),
+            Vec::from_iter(branches.map(|(it, test)| (test.clone(), lit(it == at).into()))),
+            Some(lit(at == tests.len()).into()),
+        ));
+        if !is_reached.is_volatile() && !has_subquery(&is_reached) {
+            let guard = is_reached.transform_up(|it| as_outer(it, schema))?.data;
+            let guarded = std::mem::take(&mut **result).transform_up(|it| within(it, &guard));
+            **result = guarded?.data;
+        }
+    }
+    Ok(Expr::Case(case))
+}
+
+fn is_subquery(expr: &Expr) -> bool {
+    use Expr::{Exists, InSubquery, ScalarSubquery, SetComparison};
+    matches!(
+        expr,
+        ScalarSubquery(_) | Exists(_) | InSubquery(_) | SetComparison(_)
+    )
 }
 
 fn has_subquery(expr: &Expr) -> bool {
-    use Expr::{Exists, InSubquery, ScalarSubquery, SetComparison};
-    let is_one = |it: &Expr| {
-        Ok(matches!(
-            it,
-            ScalarSubquery(_) | Exists(_) | InSubquery(_) | SetComparison(_)
-        ))
-    };
-    matches!(expr.exists(is_one), Ok(true))
+    matches!(expr.exists(|it| Ok(is_subquery(it))), Ok(true))
 }
 
 fn as_outer(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {

@@ -10,7 +10,7 @@
 //! | `names` | keeps both columns of a key of `USING`, and takes an output for the input of its name | we resolve such names ourselves |
 //! | `joins` | takes `count(t.*)` for `count(*)` | it counts a column |
 //! | `keys` | compares intervals and floats by their bits | by their values |
-//! | `set_operations` | plans `EXCEPT ALL` and `INTERSECT ALL` without counting copies, and with the left's types | copies are numbered, and numbers widened |
+//! | `set_operations` | plans `EXCEPT ALL` and `INTERSECT ALL` without counting copies, and with the left's types | copies are numbered, and the left is cast |
 //! | `simplifier` | applies identities of two-valued logic | it cannot see the operands |
 //! | `overflow` | lets integers wrap around | they are checked |
 //! | `table_arguments` | folds them unchecked | what could overflow is refused |
@@ -21,6 +21,7 @@
 //! | `equivalences` | leaves out sorts of columns that were constant before an outer join | it is made to forget them |
 //! | `times` | has Arrow's intervals, zones and formats | PostgreSQL's |
 //! | `casts` | has Arrow's casts | PostgreSQL's |
+//! | `padding` | takes `CHAR(n)` for any text | it is carried without trailing spaces, and padded where they show |
 //! | `quoted_arguments` | has no type for `coalesce(time, '2026-08-01')` | the text takes the other's |
 //! | `cast_names` | takes a cast for its operand, since they have one name | the name shows the cast |
 //! | `dependencies` | believes a key unique after its rows were repeated | it is made to forget that |
@@ -73,6 +74,7 @@ mod opaque;
 mod operators;
 mod ordered_input;
 mod overflow;
+mod padding;
 mod percentiles;
 mod quoted_arguments;
 mod recursion;
@@ -121,11 +123,11 @@ pub(super) use self::{
 /// Corrects a plan as it comes from the SQL planner, before its types are coerced.
 pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
     recursion::check(&plan)?;
-    let plan = names::reveal(plan)?.transform_up_with_subqueries(subqueries::supply_sort_keys)?;
+    let plan = padding::correct(names::reveal(plan)?)?;
+    let plan = plan.transform_up_with_subqueries(subqueries::supply_sort_keys)?;
     let names = &AliasGenerator::new();
     let plan = with_queries::share(plan.data, names)?;
-    let plan = plan.transform_up_with_subqueries(set_operations::keep_types_of_recursion)?;
-    let plan = plan.data.transform_up_with_subqueries(|node| {
+    let plan = plan.transform_up_with_subqueries(|node| {
         distinct_on::by_row_number(node, names)?
             .transform_data(|node| ordered_input::inherit(node, names))?
             .transform_data(|node| set_operations::correct(node, names))
@@ -160,6 +162,19 @@ pub(super) fn check_decorrelated(plan: &LogicalPlan) -> Result<()> {
     plan.apply_with_subqueries(check).map(drop)
 }
 
+/// For a plan that has failed twice: names the fault, if DataFusion did not recognise a sort that it had made.
+pub(super) fn name_lost_order(error: QueryError) -> QueryError {
+    let construct = "this use of a computed key in a join or an aggregate that must sort by it";
+    let advice = "work the key out in a subquery, or read fewer rows so that a join need not sort";
+    match error
+        .to_string()
+        .contains("does not satisfy order requirements")
+    {
+        true => unsupported(construct, advice).into(),
+        false => error,
+    }
+}
+
 /// Those that the corrections leave in a plan.
 pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
     use self::{opaque::Opaque, overflow::Checked};
@@ -183,6 +198,9 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         floats::TRUNCATE,
         keys::FLOAT_KEY,
         keys::NESTED_KEY,
+        padding::IF_FULL,
+        padding::IF_TRIMMED,
+        padding::PADDED,
         regexes::MATCH,
         regexes::REPLACE,
         subqueries::ONLY_ROW,
@@ -206,6 +224,7 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
 pub(super) fn named_functions() -> impl Iterator<Item = ScalarUDF> {
     [
         cast_names::NamedCast.into(),
+        padding::AS_CHAR.into(),
         times::fields::DatePart.into(),
         times::fields::MakeTime.into(),
         times::intervals::JUSTIFY_HOURS.into(),

@@ -204,14 +204,15 @@ impl OptimizerRule for ProjectOrderKeys {
         let mut name_keys = |mut node: Expr| {
             if let Expr::AggregateFunction(call) = &mut node {
                 let all = call.params.order_by.iter_mut().map(|it| &mut it.expr);
-                // Some aggregates take their order from an argument that is the key.
-                for key in
-                    all.filter(|it| it.try_as_col().is_none() && !call.params.args.contains(it))
-                {
+                for key in all.filter(|it| it.try_as_col().is_none()) {
                     let at = keys.iter().position(|it| it.0 == *key).unwrap_or_else(|| {
                         keys.push((key.clone(), config.alias_generator().next("__order")));
                         keys.len() - 1
                     });
+                    // Some aggregates take their order from an argument that is the key.
+                    for argument in call.params.args.iter_mut().take(1).filter(|it| *it == key) {
+                        *argument = ident(&keys[at].1);
+                    }
                     *key = ident(&keys[at].1);
                 }
             }

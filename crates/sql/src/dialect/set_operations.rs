@@ -1,7 +1,7 @@
 //! `EXCEPT` and `INTERSECT`.
 //!
 //! DataFusion plans them as an anti join and a semi join on all columns. Those keep the left's types, so
-//! we cast a number or a date to the wider type of the two. They also keep every copy of a
+//! `names::set_types` casts the left to the [`common_types`]. They also keep every copy of a
 //! row or none. For `ALL` we number the copies of each row on both sides, and join on that number as well:
 //! the third copy on the left then has a partner only if the right has three.
 
@@ -9,83 +9,43 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::{
-    common::{
-        NullEquality, Result,
-        alias::AliasGenerator,
-        tree_node::{Transformed, TreeNode, TreeNodeRecursion},
-    },
+    common::{NullEquality, Result, alias::AliasGenerator, tree_node::Transformed},
     config::ConfigOptions,
     functions_window::expr_fn::row_number,
     logical_expr::{
-        Distinct, Expr, ExprFunctionExt, Join, JoinType, LogicalPlan, LogicalPlanBuilder, cast,
-        ident, type_coercion::binary::type_union_coercion,
+        Distinct, Expr, ExprFunctionExt, Join, JoinType, LogicalPlan, LogicalPlanBuilder, ident,
+        type_coercion::binary::type_union_coercion,
     },
     optimizer::{AnalyzerRule, analyzer::type_coercion::TypeCoercion},
 };
 
-use super::correlation::columns_of;
+use super::{correlation::columns_of, typed::before_coercion, unsupported};
 
 pub(super) fn correct(
     plan: LogicalPlan,
     names: &AliasGenerator,
 ) -> Result<Transformed<LogicalPlan>> {
-    let wider = as_set_operation(&plan).and_then(wider_types);
-    let counted = count_copies(plan, names)?;
-    let Some(wider) = wider.filter(|it| it.iter().any(Option::is_some)) else {
-        return Ok(counted);
-    };
-    cast_columns(counted.data, wider).map(Transformed::yes)
-}
-
-/// A recursion reads its last round in the types that it was planned with. So its terms get casts to
-/// those, which undo what [`correct`] widens within them. This must run first.
-pub(super) fn keep_types_of_recursion(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let mut wider = Vec::new();
-    if matches!(plan, LogicalPlan::RecursiveQuery(_)) {
-        plan.apply_with_subqueries(|node| {
-            let types = as_set_operation(node).and_then(wider_types);
-            wider.extend(types.into_iter().flatten().flatten());
-            Ok(TreeNodeRecursion::Continue)
-        })?;
+    // The sides could not be planned on their own, and so the left was not cast.
+    if let Some(join) = as_set_operation(&plan)
+        && let left = types_of(&join.left)
+        && common_types(&left, &types_of(&join.right)) != left
+    {
+        let construct = "EXCEPT or INTERSECT of different types in this place";
+        return Err(unsupported(construct, "cast both sides to one type"));
     }
-    // It is better refused than made to drop fractions.
-    if wider.is_empty() || wider.iter().any(|it| it.is_floating() || it.is_decimal()) {
-        return Ok(Transformed::no(plan));
-    }
-    let is_narrow = |it: &DataType| is_date(it) || it.is_integer() && *it != DataType::Int64;
-    plan.map_children(|term| {
-        let Some(types) = types_of(&term) else {
-            return Ok(Transformed::no(term));
-        };
-        let narrow = types.into_iter().map(|it| Some(it).filter(is_narrow));
-        cast_columns(term, narrow.collect()).map(Transformed::yes)
-    })
+    count_copies(plan, names)
 }
 
-fn cast_columns(plan: LogicalPlan, types: Vec<Option<DataType>>) -> Result<LogicalPlan> {
-    let columns = plan.schema().columns().into_iter().zip(types);
-    let outputs = columns.map(|(column, to)| match to {
-        Some(to) => {
-            cast(Expr::from(column.clone()), to).alias_qualified(column.relation, column.name)
-        }
-        None => Expr::from(column),
-    });
-    LogicalPlanBuilder::from(plan).project(outputs)?.build()
-}
-
-/// A union has its true types only once they are coerced.
-fn types_of(plan: &LogicalPlan) -> Option<Vec<DataType>> {
-    let typed = TypeCoercion::new().analyze(plan.clone(), &ConfigOptions::default());
-    let fields = typed.ok()?.schema().fields().clone();
-    Some(fields.iter().map(|it| it.data_type().clone()).collect())
-}
-
-fn is_date(it: &DataType) -> bool {
-    matches!(it, DataType::Date32 | DataType::Date64)
+/// A union or a `CASE` has its true type only once it is coerced.
+pub(super) fn types_of(plan: &LogicalPlan) -> Vec<DataType> {
+    let typed = (plan.clone().transform_up_with_subqueries(before_coercion))
+        .and_then(|it| TypeCoercion::new().analyze(it.data, &ConfigOptions::default()));
+    let fields = typed.as_ref().unwrap_or(plan).schema().fields();
+    fields.iter().map(|it| it.data_type().clone()).collect()
 }
 
 /// The SQL planner makes such joins only for set operations.
-fn as_set_operation(plan: &LogicalPlan) -> Option<&Join> {
+pub(super) fn as_set_operation(plan: &LogicalPlan) -> Option<&Join> {
     match plan {
         LogicalPlan::Join(join)
             if join.null_equality == NullEquality::NullEqualsNull
@@ -97,21 +57,31 @@ fn as_set_operation(plan: &LogicalPlan) -> Option<&Join> {
     }
 }
 
-/// For each column, the type of a union, if the right has a wider number, or a timestamp beside a date.
-fn wider_types(join: &Join) -> Option<Vec<Option<DataType>>> {
-    let (left, right) = (types_of(&join.left)?, types_of(&join.right)?);
-    Some(Vec::from_iter(left.iter().zip(&right).map(
-        |(one, other)| {
-            if other.is_floating() && (one.is_integer() || one.is_decimal()) {
-                return Some(DataType::Float64);
-            }
-            let common = type_union_coercion(one, other).filter(|it| it != one)?;
-            // Two integers must not become a decimal, as `BIGINT` does beside its unsigned kind.
-            let is_wider = one.is_integer() && (other.is_decimal() || common.is_integer())
-                || is_date(one) && matches!(other, DataType::Timestamp(..));
-            is_wider.then_some(common)
-        },
-    )))
+/// The left's types, but for those that the right has a wider kind of.
+pub(super) fn common_types(left: &[DataType], right: &[DataType]) -> Vec<DataType> {
+    let common = |(one, other)| wider(one, other).unwrap_or_else(|| DataType::clone(one));
+    left.iter().zip(right).map(common).collect()
+}
+
+fn wider(one: &DataType, other: &DataType) -> Option<DataType> {
+    use DataType::{Date32, Date64, Decimal128, Float32, Float64, List, Null, Timestamp};
+    match (one, other) {
+        (Null, _) | (Float32, Float64) | (Date32 | Date64, Timestamp(..)) => Some(other.clone()),
+        (Timestamp(unit, None), Timestamp(_, zone)) => Some(Timestamp(*unit, zone.clone())),
+        // A quoted literal is read as the other side's type.
+        (_, Decimal128(..)) if one.is_string() => Some(Decimal128(38, 10)),
+        (_, Date32 | Timestamp(..)) if one.is_string() => Some(other.clone()),
+        _ if one.is_string() && other.is_numeric() => Some(other.clone()),
+        (List(one), List(other)) => {
+            wider(one.data_type(), other.data_type()).map(|it| DataType::new_list(it, true))
+        }
+        _ if other.is_floating() && (one.is_integer() || one.is_decimal()) => Some(other.clone()),
+        // Two integers must not become a decimal, as `BIGINT` does beside its unsigned kind.
+        _ if one.is_integer() => {
+            type_union_coercion(one, other).filter(|it| other.is_decimal() || it.is_integer())
+        }
+        _ => None,
+    }
 }
 
 fn count_copies(plan: LogicalPlan, names: &AliasGenerator) -> Result<Transformed<LogicalPlan>> {

@@ -42,9 +42,10 @@ use super::{
     },
     domain,
     function::Function,
-    guards::guard_subqueries,
+    guards::{guard_subqueries, with_plain_tests},
     opaque::Opaque,
     ordered_input::with_keys,
+    recursion::reads_last_round,
     simplifier::rewrite_keeping_names,
     unsupported,
     with_queries::settled,
@@ -451,8 +452,24 @@ impl<'a> Outer<'a> {
 
     /// An expression without subqueries that has the same value.
     fn value(&mut self, expr: Expr) -> Result<Expr> {
-        let expr = guard_subqueries(expr, self.rows.schema())?;
-        let rewritten = expr.transform_down(|node| {
+        let guarded = expr.transform_down(|node| {
+            let schema = self.rows.schema().clone();
+            let node = with_plain_tests(node, &schema, |test| {
+                // A domain could not be taken from such rows.
+                if test.contains_outer()
+                    || is_correlated(&self.rows)
+                    || self.rows.exists(|it| Ok(reads_last_round(it)))?
+                {
+                    return Ok(test);
+                }
+                let test = self.value(test)?;
+                // A later domain needs the new column.
+                self.source = None;
+                self.compute(test)
+            })?;
+            guard_subqueries(node, self.rows.schema()).map(Transformed::yes)
+        });
+        let rewritten = guarded?.data.transform_down(|node| {
             let value = match (Quantified::of(&node), node) {
                 (Some(test), _) => {
                     let negated = test.negated;
@@ -474,6 +491,16 @@ impl<'a> Outer<'a> {
             Ok(Transformed::new(value, true, TreeNodeRecursion::Jump))
         });
         Ok(rewritten?.data)
+    }
+
+    /// Works `expr` out once for each row, and returns the column that has it.
+    fn compute(&mut self, expr: Expr) -> Result<Expr> {
+        let name = self.names.next("__operand");
+        let mut columns = columns_of(&self.rows);
+        columns.push(expr.alias(&name));
+        let rows = LogicalPlanBuilder::from(self.rows.clone()).project(columns)?;
+        self.rows = rows.build()?;
+        Ok(ident(name))
     }
 
     /// The subquery as a table of a new name, whose `outputs` are called `v0`, `v1` and so on.
@@ -537,11 +564,7 @@ impl<'a> Outer<'a> {
         let mut operand = self.value(operand)?;
         // In a join's condition it would be drawn again for each pair of rows.
         if operand.is_volatile() {
-            let name = self.names.next("__operand");
-            let mut columns = columns_of(&self.rows);
-            columns.push(std::mem::replace(&mut operand, ident(&name)).alias(name));
-            let rows = LogicalPlanBuilder::from(self.rows.clone()).project(columns)?;
-            self.rows = rows.build()?;
+            operand = self.compute(operand)?;
         }
         let mut values = self.decorrelate(&subquery)?;
         if with_unknown {

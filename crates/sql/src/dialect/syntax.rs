@@ -11,6 +11,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::{
     cast_names::NAMED_CAST,
+    padding::AS_CHAR,
     rows,
     times::{templates, text},
 };
@@ -143,6 +144,10 @@ fn restate_top(expr: &mut Expr) {
             *expr = call("timezone", [take(time_zone), take(timestamp)]);
         }
         Expr::Cast { .. } => restate_cast(expr),
+        Expr::TypedString(typed) if has_length(&typed.data_type) => {
+            *expr = cast(Expr::Value(typed.value.clone()), typed.data_type.clone());
+            restate_cast(expr);
+        }
         Expr::TypedString(typed) => {
             if let (DataType::Timestamp(..), Value::SingleQuotedString(written)) =
                 (&typed.data_type, &mut typed.value.value)
@@ -172,6 +177,12 @@ fn restate_top(expr: &mut Expr) {
         } if let Some(opposite) = opposite(compare_op) => match &mut **right {
             Expr::Subquery(_) => {}
             Expr::Array(list) if *compare_op == BinaryOperator::Eq && !list.elem.is_empty() => {
+                // The items of a list are `TEXT`, so a trailing space counts even beside a `CHAR`.
+                for item in &mut list.elem {
+                    if text_of(item).is_some_and(|it| it.ends_with(' ')) {
+                        *item = cast(take(item), DataType::Text);
+                    }
+                }
                 *expr = Expr::InList {
                     expr: take(left).into(),
                     list: std::mem::take(&mut list.elem),
@@ -312,15 +323,25 @@ fn restate_cast(cast: &mut Expr) {
     else {
         return;
     };
-    let (mut length_max, is_named) = (None, names_a_column(expr));
+    let count = |length| match length {
+        Some(CharacterLength::IntegerLength { length, .. }) => Some(length),
+        _ => None,
+    };
+    let (mut cut, is_named) = (None, names_a_column(expr));
     match *data_type {
         DataType::Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..)) => {
             *data_type = DataType::DoublePrecision;
         }
-        DataType::Char(None) => length_max = Some(1),
-        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::Char(Some(CharacterLength::IntegerLength { length, .. })) => {
-            length_max = Some(length);
+        DataType::Char(length) | DataType::Character(length) => {
+            (cut, *data_type) = (
+                Some((AS_CHAR.name, count(length).unwrap_or(1))),
+                DataType::Text,
+            );
+        }
+        DataType::Varchar(length)
+        | DataType::CharacterVarying(length)
+        | DataType::CharVarying(length) => {
+            (cut, *data_type) = (count(length).map(|it| ("left", it)), DataType::Text);
         }
         DataType::Timestamp(..) => {
             edit_text(expr, |it| text::for_arrow(it).unwrap_or(it.to_owned()));
@@ -330,9 +351,22 @@ fn restate_cast(cast: &mut Expr) {
     if is_named {
         *cast = call(NAMED_CAST, [take(cast)]);
     }
-    if let Some(length) = length_max {
-        *cast = call("left", [take(cast), number(length)]);
+    if let Some((function, length)) = cut {
+        *cast = call(function, [take(cast), number(length)]);
     }
+}
+
+/// Whether it is a type of texts that cuts them.
+pub(super) fn has_length(data_type: &DataType) -> bool {
+    use DataType::{Char, CharVarying, Character, CharacterVarying, Varchar};
+    matches!(
+        data_type,
+        Char(Some(_))
+            | Character(Some(_))
+            | Varchar(Some(_))
+            | CharVarying(Some(_))
+            | CharacterVarying(Some(_))
+    )
 }
 
 fn names_a_column(expr: &Expr) -> bool {
@@ -363,7 +397,7 @@ fn signed(count: Expr) -> Expr {
     cast(count, DataType::BigInt(None))
 }
 
-fn cast(value: Expr, data_type: DataType) -> Expr {
+pub(super) fn cast(value: Expr, data_type: DataType) -> Expr {
     Expr::Cast {
         kind: CastKind::Cast,
         expr: value.into(),

@@ -7,6 +7,7 @@
 //! 2. `USING` and `NATURAL` become `ON`, and each key becomes one column of the `scope` (`from`).
 //! 3. `*` becomes a list of columns, and a bare key becomes the expression that it stands for.
 //! 4. An output that has an input's name goes by another until its query is planned (`outputs`).
+//! 5. A set operation gets casts to the common types of its sides (`set_types`).
 //!
 //! A subquery in `FROM` is therefore planned once more for each `FROM` that it lies within.
 //! `postgres_names.py` checks the result against PostgreSQL.
@@ -15,6 +16,7 @@ mod from;
 mod outputs;
 mod probe;
 mod scope;
+mod set_types;
 
 use std::ops::ControlFlow;
 
@@ -114,6 +116,13 @@ impl Resolver<'_> {
             _ => Vec::new(),
         };
         keys.iter_mut().for_each(|key| uncover(key));
+        let is_union = matches!(
+            *query.body,
+            SetExpr::SetOperation {
+                op: SetOperator::Union,
+                ..
+            }
+        );
         let mut hides = match &mut *query.body {
             SetExpr::Select(select) => self.select(select, keys)?,
             body if keys.is_empty() => self.body(body)?,
@@ -123,6 +132,9 @@ impl Resolver<'_> {
                 false
             }
         };
+        if is_union {
+            self.settle_union(&mut query.body);
+        }
         self.resolve(&mut query.limit_clause)?;
         if !query.pipe_operators.is_empty() {
             let mut pipes = std::mem::take(&mut query.pipe_operators);
@@ -153,9 +165,16 @@ impl Resolver<'_> {
                 self.revealed_body(left)?;
                 self.revealed_body(right).map(|()| false)
             }
-            SetExpr::SetOperation { left, right, .. } => {
+            SetExpr::SetOperation {
+                op, left, right, ..
+            } => {
                 let hides = self.body(left)?;
-                self.body(right).map(|_| hides)
+                outputs::name_columns_apart(left);
+                self.body(right)?;
+                if *op != SetOperator::Union {
+                    self.widen_left(body);
+                }
+                Ok(hides)
             }
             other => self.resolve(other).map(|()| false),
         }
@@ -194,6 +213,7 @@ impl Resolver<'_> {
                     return Err(unsupported("LIMIT or OFFSET on a recursive query", advice));
                 }
                 self.body(left)?;
+                self.settle_first_term(left);
                 let start = self.plan_with_query(&cte.alias, query_of((**left).clone()), false)?;
                 self.with_queries.push((name.clone(), start));
                 self.body(right)?;

@@ -471,6 +471,33 @@ fn name_apart(outputs: &mut [Output]) {
     }
 }
 
+/// The outputs of a set operation lose their tables. So in its first query, the second of `a.x` and `b.x`
+/// gets a number too.
+pub(super) fn name_columns_apart(mut body: &mut SetExpr) {
+    while let SetExpr::Query(inner) = body {
+        body = &mut inner.body;
+    }
+    let SetExpr::Select(select) = body else {
+        return;
+    };
+    let name_of = |item: &SelectItem| match item {
+        SelectItem::UnnamedExpr(expr) => column_name(expr),
+        SelectItem::ExprWithAlias { alias, .. } => Some(normalized(alias)),
+        _ => None,
+    };
+    let mut taken = select.projection.iter().filter_map(name_of).collect();
+    let mut shown = HashSet::new();
+    for item in &mut select.projection {
+        if let Some(name) = name_of(item)
+            && !shown.insert(name.clone())
+            && let SelectItem::UnnamedExpr(expr) = item
+        {
+            let (expr, alias) = (expr.clone(), ident(&unused(&name, &mut taken)));
+            *item = SelectItem::ExprWithAlias { expr, alias };
+        }
+    }
+}
+
 /// `name`, with a number after it if it is taken.
 pub(super) fn unused(name: &str, taken: &mut HashSet<String>) -> String {
     let numbered = (1..).map(|number| format!("{name}:{number}"));

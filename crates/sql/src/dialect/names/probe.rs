@@ -73,7 +73,7 @@ impl Resolver<'_> {
         self.plan(reader)
     }
 
-    fn plan(&self, query: Query) -> Result<LogicalPlan> {
+    pub(super) fn plan(&self, query: Query) -> Result<LogicalPlan> {
         let mut context = PlannerContext::new();
         for (name, plan) in &self.with_queries {
             context.insert_cte(name, plan.clone());

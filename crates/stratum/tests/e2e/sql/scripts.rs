@@ -168,12 +168,15 @@ scripts!(
     optimizer,
     outer_items,
     overflow,
+    padding,
     quoted_values,
+    recursion_from_except,
     refusals,
     regrouping,
     rollup_keys,
     rollup_parentheses,
     samples,
+    set_types,
     sort_names,
     sorted_aggregate,
     statistics,
@@ -190,20 +193,8 @@ async fn known_issue_a_draw_within_two_correlated_subqueries_is_refused() {
 
 #[tokio::test]
 #[should_panic(expected = "Divide by zero")]
-async fn known_issue_a_test_with_a_subquery_does_not_guard_another() {
+async fn known_issue_a_test_with_a_subquery_and_a_division_does_not_guard_another() {
     run("unguarded_subquery").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_the_type_char_is_not_padded() {
-    run("padding").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_except_at_the_start_of_a_recursion_leaves_a_date_a_date() {
-    run("recursion_from_except").await;
 }
 
 #[tokio::test]

@@ -1,0 +1,122 @@
+//! Puts casts into a statement where the planner would be mistaken about the types of a set operation.
+//!
+//! It gives `UNION` the types of its left side until the whole plan is coerced, and `EXCEPT` and
+//! `INTERSECT` for good. Operators above them, and the work table of a recursion, would be planned for
+//! those. So the operation is first planned on its own. If that fails, the statement is left as it is.
+
+use std::collections::HashSet;
+
+use arrow::datatypes::DataType;
+use datafusion::{
+    common::DFSchema,
+    sql::sqlparser::ast::{
+        self, Expr, SelectItem, SetExpr, TableAliasColumnDef, TimezoneInfo, Value,
+    },
+};
+
+use super::{
+    Resolver, no_rows,
+    outputs::unused,
+    probe::{alias, all_of, query_of, subquery},
+    scope::ident,
+};
+use crate::dialect::{
+    casts::has_float_column,
+    set_operations::{as_set_operation, common_types, types_of},
+    syntax::{call, cast},
+};
+
+impl Resolver<'_> {
+    /// Casts the left side of an `EXCEPT` or `INTERSECT` to the common types of both sides.
+    #[inline(never)]
+    pub(super) fn widen_left(&self, operation: &mut SetExpr) {
+        let Ok(plan) = self.plan(query_of(operation.clone())) else {
+            return;
+        };
+        let (Some(join), SetExpr::SetOperation { left, .. }) = (as_set_operation(&plan), operation)
+        else {
+            return;
+        };
+        let types = common_types(&types_of(&join.left), &types_of(&join.right));
+        if differ_beyond_text(plan.schema(), &types) {
+            let others = join.right.schema().columns();
+            // A column that was cast to a float is rounded to even.
+            let is_float = |at: usize| has_float_column(&others[at].clone().into(), &plan);
+            cast_outputs(left, plan.schema(), &types, is_float);
+        }
+    }
+
+    /// Casts the outputs of a `UNION` to the types that they will have once they are coerced.
+    #[inline(never)]
+    pub(super) fn settle_union(&self, union: &mut SetExpr) {
+        if let Ok(plan) = self.plan(query_of(union.clone()))
+            && let types = types_of(&plan)
+            && differ_beyond_text(plan.schema(), &types)
+        {
+            cast_outputs(union, plan.schema(), &types, |_| false);
+        }
+    }
+
+    /// The same for the first term of a recursion, whose work table must have its very types.
+    #[inline(never)]
+    pub(super) fn settle_first_term(&self, term: &mut SetExpr) {
+        if let Ok(plan) = self.plan(query_of(term.clone()))
+            && let types = types_of(&plan)
+            && !(plan.schema().fields().iter().map(|it| it.data_type())).eq(&types)
+        {
+            cast_outputs(term, plan.schema(), &types, |_| false);
+        }
+    }
+}
+
+fn differ_beyond_text(planned: &DFSchema, types: &[DataType]) -> bool {
+    let planned = planned.fields().iter().map(|it| it.data_type());
+    (planned.zip(types)).any(|(from, to)| from != to && !(from.is_string() && to.is_string()))
+}
+
+/// Makes `body` into `SELECT cast(c0) AS name, ... FROM (body) AS q (c0, ...)`.
+fn cast_outputs(
+    body: &mut SetExpr,
+    planned: &DFSchema,
+    types: &[DataType],
+    is_written_as_float: impl Fn(usize) -> bool,
+) {
+    let (mut table, mut outputs, mut taken) = (alias("q"), Vec::new(), HashSet::new());
+    for (at, (field, to)) in planned.fields().iter().zip(types).enumerate() {
+        // No output can have this name, so none is taken for an input.
+        let name = format!("⟨column {at}⟩");
+        let column = Expr::Identifier(ident(&name));
+        let expr = match to {
+            _ if to == field.data_type() => column,
+            DataType::Float64 if is_written_as_float(at) => {
+                cast(column, ast::DataType::DoublePrecision)
+            }
+            // Only a cast that is written reads PostgreSQL's forms of dates and times.
+            DataType::Date32 => cast(column, ast::DataType::Date),
+            DataType::Timestamp(_, zone) if field.data_type().is_string() => {
+                let zone = zone
+                    .as_ref()
+                    .map_or(TimezoneInfo::None, |_| TimezoneInfo::Tz);
+                cast(column, ast::DataType::Timestamp(None, zone))
+            }
+            _ => {
+                let to = Expr::value(Value::SingleQuotedString(to.to_string()));
+                call("arrow_cast", [column, to])
+            }
+        };
+        let alias = ident(&unused(field.name(), &mut taken));
+        outputs.push(SelectItem::ExprWithAlias { expr, alias });
+        table.columns.push(TableAliasColumnDef {
+            name: ident(&name),
+            data_type: None,
+        });
+    }
+    let mut rows = subquery(query_of(std::mem::replace(body, no_rows())));
+    if let ast::TableFactor::Derived { alias, .. } = &mut rows {
+        *alias = Some(table);
+    }
+    *body = all_of(rows);
+    if let SetExpr::Select(select) = body {
+        select.projection = outputs;
+    }
+}
