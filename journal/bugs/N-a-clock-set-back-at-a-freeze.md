@@ -1,7 +1,7 @@
 # N: A leader whose clock is set back as it is frozen gives answers older than the stale limit
 
-- **State:** open
-- **Test:** none in this repository yet. The set `woken` of [the checks from outside](../outside-checks.md#runs-on-a35a660) shows it
+- **State:** fixed for a node's own clock; partly fixed for the bucket's
+- **Test:** `simulation::suspension::a_step_of_its_own_clock_hides_no_freeze` and `a_step_back_of_the_buckets_clock_hides_no_freeze`, and the set `woken` of [the checks from outside](../outside-checks.md#runs-on-a35a660); open: `known_issue_the_buckets_clock_hides_a_freeze_during_which_nobody_led`
 
 ## How it showed
 In seed 60001 of the check from outside, on a35a660. The leader's wall clock was 42 days ahead for 12 s. It was set right, and at once the node was frozen with all its clocks for 67 s. It woke half a second before its link to the bucket.
@@ -20,7 +20,25 @@ A small case has two nodes, a freeze of about 25 s, and four counts that wait in
 In half of them the bucket's clock was 400 days ahead at the waking, as in seed 60001. One of the four failures was without that. On 646a48f the middle row failed 2 times of 6 (seed 60233), so it is not new in a35a660.
 
 ## Cause
-Not known: whoever found it has not read the code. It depends on timing. The bucket's first reply comes just as the half second ends for which a stale answer waits for a date.
+The step forward did it, and not the step back. A node takes any gain of its wall clock for a suspension. When the bucket's date later gains on the monotonic clock, it takes those suspensions off that gain, so as not to count them twice (`catalog/src/freezes.rs`).
+The date that it measures from can be a minute old. So 42 days of "suspension", from before the last heartbeat, explained the whole freeze that came after it, and the heartbeat seemed a second old. When the bucket stayed silent for longer, a peer's date saved the case.
+
+The simulation showed a second way. A freeze was seen only by the bucket's dates, so setting the bucket's clock back, during the freeze or in the minute before it, hid as much of it.
+
+## Fix
+- The time for which a node's monotonic clock may have stood still is now never less than the dates alone show. No step of its own wall clock can shorten it.
+- The lease carries a stopwatch, which runs on its holder's monotonic clock and is handed on at a takeover (`catalog/src/running_time.rs`). Heartbeats state its reading too.
+  The read of the lease before a stale answer compares the two, and rules that answer out if they are more than `--stale-limit` apart. That rests on no wall clock. It decides nothing about who leads.
+
+Each of the two tests was seen to fail with its half of the fix switched off. `woken` failed in one run of one with both halves off. It held in two runs with only the first on, and in two with both: 16 clusters a run.
+
+## Cost
+No more requests. The lease and the heartbeat each gain a field, which earlier releases ignore. Under a leader of an earlier release only the dates count.
+After a real suspension, a reply to a request that left before the first date arrived is distrusted, as after a freeze. By the code that can cost one more read of the lease, or one more heartbeat.
 
 ## Still open
-All of it: no fix has been tried. Have the hypervisor set the guest's clock when it resumes it, and slew a clock that is wrong rather than step it. Flight SQL is never stale, and other clients can discard answers that say `"stale": true`.
+The stopwatch stands still while nobody renews the lease, loses a second or two at a takeover, and is not read if the bucket is silent. If a node is frozen with all its clocks *and* the bucket's clock is set back, a stale answer can pass the limit by the time that it missed.
+
+No fix is possible that keeps stale answers when no peer is left. In one run a follower misses a commit, the leader dies, and a query comes. In another the follower is also frozen for an hour before the query, while the bucket's clock goes back by an hour.
+Its memory, its clocks, the lease and the date are the same in both, and a stale answer is promised in the first. A peer that ran throughout could tell them apart, but peers are asked only when the bucket is slow, and only for the date.
+Have the hypervisor set the guest's clock when it resumes it. Flight SQL is never stale, and other clients can discard answers that say `"stale": true`.

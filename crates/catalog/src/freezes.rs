@@ -25,7 +25,10 @@ const DATE_LIFETIME: Duration = Duration::from_mins(1);
 pub struct Freezes {
     /// The date that lagged least, and when it arrived.
     best: Mutex<Option<(Nanos, Instant)>>,
-    noticed: Mutex<Gaps>,
+    /// What the dates have gained on the monotonic clock, and the part of that which the wall clock
+    /// does not account for.
+    gained: Mutex<Gaps>,
+    unexplained: Mutex<Gaps>,
 }
 
 impl Freezes {
@@ -41,8 +44,10 @@ impl Freezes {
         let gain = Duration::from_nanos(gain.max(0).unsigned_abs());
         let frozen = gain.saturating_sub(slept_since(arrived));
         // A monotonic clock may run a little slow.
-        if frozen > GAIN_MIN + elapsed / 16 {
-            self.noticed.lock().add(now, frozen);
+        for (gaps, length) in [(&self.gained, gain), (&self.unexplained, frozen)] {
+            if length > GAIN_MIN + elapsed / 16 {
+                gaps.lock().add(now, length);
+            }
         }
     }
 
@@ -51,9 +56,14 @@ impl Freezes {
         *self.best.lock() = Some((date, asked));
     }
 
-    /// It may be far too much.
-    pub fn since(&self, earlier: Instant) -> Duration {
-        self.noticed.lock().since(earlier)
+    /// For how long the monotonic clock may have stood still since `earlier`, if the wall clock says
+    /// that it `slept` since then.
+    ///
+    /// A gain may have been put down to a sleep that came before `earlier`, and was only a step of the
+    /// wall clock. So the answer is never less than the dates alone would give.
+    pub fn since(&self, earlier: Instant, slept: Duration) -> Duration {
+        let unexplained = self.unexplained.lock().since(earlier);
+        (slept.saturating_add(unexplained)).max(self.gained.lock().since(earlier))
     }
 
     /// The bucket's time by the dates of its replies, if they have any.

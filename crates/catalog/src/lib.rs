@@ -25,6 +25,7 @@
 //! | `state` | the catalog at one version, as plain data |
 //! | `protocol` | what nodes say to the leader |
 //! | `freezes` | notices that this machine's clocks have all stood still |
+//! | `running_time` | a stopwatch in the lease, which no step of a clock moves |
 //! | `world` | all that the catalog needs from outside, as traits |
 //! | `identity` | tells one store from two in the same place |
 //! | `rebuild` | checkpoints, and which files are live if the ledger is lost |
@@ -46,6 +47,7 @@ mod leader;
 mod node;
 mod protocol;
 mod rebuild;
+mod running_time;
 mod settings;
 #[cfg(test)]
 mod simulation;

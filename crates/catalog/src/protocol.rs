@@ -201,6 +201,8 @@ pub struct Heartbeat {
     pub term: u64,
     /// The bucket's time by the dates of its replies, or 0. See `freezes`.
     pub date: Nanos,
+    /// The lease's running time, or zero. See `running_time`.
+    pub running: Duration,
 }
 // Field 8 said whether single records got ids.
 message!(Heartbeat {
@@ -226,6 +228,7 @@ message!(Heartbeat {
     51 date,
     70 outvoting,
     71 disputing,
+    90 running,
 });
 
 #[derive(Clone, Debug)]

@@ -38,7 +38,7 @@ pub trait Host: Send + Sync {
     /// For how long the monotonic clock may have stood still since `earlier`. That may be far too
     /// much.
     fn suspended_since(&self, earlier: Instant) -> Duration {
-        (self.slept_since(earlier)).saturating_add(self.freezes().since(earlier))
+        self.freezes().since(earlier, self.slept_since(earlier))
     }
 
     /// At least this long has passed, which is what a wait needs to know.

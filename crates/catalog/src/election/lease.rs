@@ -1,6 +1,6 @@
 //! A lease: one object, replaced by conditional PUTs, that names the leader.
 //!
-//! It holds no times. The holder keeps asking the bucket whether it still has it (`renewal`), and
+//! No time in it decides who leads. The holder keeps asking the bucket whether it still has it (`renewal`), and
 //! counts on each yes for `validity` from *before* it asked. So a rival may take it at any moment,
 //! in two steps. It writes itself in as the successor, which ends the holder's yeses, and opens the
 //! ledger. A little more than that *after* its write, it writes itself in as the leader, and only then answers.
@@ -35,6 +35,7 @@ use super::{
 use crate::{
     error::{CatalogError, Result},
     leader::{Confirmation, Leadership, Surroundings},
+    running_time::RunningTime,
     world::{Condition, Tag, within},
 };
 
@@ -79,6 +80,9 @@ pub(super) struct Content {
     is_slow: bool,
     #[serde(default)]
     validity_ms: Option<u64>,
+    /// See [`RunningTime`]. Earlier releases wrote none.
+    #[serde(default)]
+    running_ms: u64,
 }
 
 impl Content {
@@ -132,14 +136,13 @@ fn note_date(Surroundings { host, bucket, .. }: &Surroundings) {
     }
 }
 
-/// Reads the lease only for the date of the reply, which shows whether this machine has been frozen.
-/// False if there was none.
-pub async fn look_for_freeze(around: &Surroundings) -> bool {
-    let has_replied = around.bucket.read(PATH).await.is_ok();
-    if has_replied {
-        note_date(around);
-    }
-    has_replied
+/// Reads the lease for the date of the reply, which shows whether this machine has been frozen.
+/// Returns its [`RunningTime`], which is zero if it states none, or `None` if there was no reply.
+pub async fn look_for_freeze(around: &Surroundings) -> Option<Duration> {
+    let found = around.bucket.read(PATH).await.ok()?;
+    note_date(around);
+    let content = found.and_then(|(bytes, _)| serde_json::from_slice::<Content>(&bytes).ok());
+    Some(Duration::from_millis(content.map_or(0, |it| it.running_ms)))
 }
 
 /// The same read, from which nothing is concluded.
@@ -170,6 +173,8 @@ pub struct Lease {
     /// When this node created the store, if it did.
     created_store: Option<Instant>,
     version: Version,
+    /// Carried on from the last that this node saw another write.
+    running: RunningTime,
     probed: Option<(Result<()>, Instant)>,
 }
 
@@ -177,6 +182,10 @@ impl Lease {
     pub fn new(around: Surroundings) -> Self {
         Self {
             holder: around.host.random(),
+            running: RunningTime {
+                reading: Duration::ZERO,
+                at: around.host.now(),
+            },
             created_store: around.is_new_store.then(|| around.host.now()),
             around,
             serial: 0,
@@ -193,7 +202,14 @@ impl Lease {
             return Ok(None);
         };
         if self.seen.as_ref().is_none_or(|(seen, _)| *seen != tag) {
-            self.seen = Some((tag, self.around.host.now()));
+            let (reading, at) = (
+                Duration::from_millis(content.running_ms),
+                self.around.host.now(),
+            );
+            self.seen = Some((tag, at));
+            if content.holder != self.holder {
+                self.running = RunningTime { reading, at };
+            }
         }
         self.version = self.version.max(Version(content.version));
         Ok(Some(content))
@@ -214,6 +230,7 @@ impl Lease {
             successor: None,
             is_slow: false,
             validity_ms: None,
+            running_ms: self.running.read(self.around.host.now()).as_millis() as u64,
         };
         let tag = self.seen.as_ref().map(|(tag, _)| tag.clone());
         (content, tag.map_or(Condition::Absent, Condition::Unchanged))
@@ -314,6 +331,7 @@ impl Lease {
             demands: 0,
         };
         let mut leadership = Leadership::new(host, self.holder, self.version);
+        leadership.running = Some(self.running);
         leadership.opens += predecessor.unwrap_or_default() / 2;
         self.confirm().await?;
         leadership.confirm(confirmation);

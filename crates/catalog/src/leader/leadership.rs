@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     error::{CatalogError, Result},
+    running_time::RunningTime,
     watched::Watched,
     world::{Host, Permit},
 };
@@ -59,6 +60,8 @@ pub struct Leadership {
     /// stopped writing, which matters only if the bucket begins to ignore conditions just now.
     pub opens: Instant,
     won: Instant,
+    /// `None` under a lock.
+    pub running: Option<RunningTime>,
     /// Under a lock, whether that is this node's at this moment. Once false, it stays so.
     pub holds_lock: Box<dyn Fn() -> bool + Send + Sync>,
     /// `None` under a lock, which cannot lapse.
@@ -83,6 +86,7 @@ impl Leadership {
         Self {
             opens: host.now(),
             won: host.now(),
+            running: None,
             needs_reading: Notify::new(),
             demands: AtomicU64::new(0),
             counted: Mutex::new((Duration::ZERO, host.now())),

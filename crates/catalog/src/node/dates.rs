@@ -3,7 +3,8 @@
 //!
 //! Before a stale answer the node *looks*: it reads the lease for the `Date` of the reply, which
 //! `freezes` compares with the date in the leader's last heartbeat. If the bucket is slow, it also asks a
-//! few peers for the date.
+//! few peers for the date. The bucket's clock may have been set back, so the node compares the lease's
+//! running time with the heartbeat's as well.
 //!
 //! The leader may reach another of the bucket's servers, with another clock. So while a follower is in
 //! touch it measures how far its own server leads, which would otherwise pass for a freeze.
@@ -24,7 +25,7 @@ use super::{
 };
 use crate::{
     election::{look_for_freeze, read_date},
-    protocol::{Reply, Request},
+    protocol::{Heartbeat, Reply, Request},
     watched::Watched,
 };
 
@@ -101,9 +102,13 @@ async fn serve_looks(link: &Link) {
     });
     let look = |turn: u64| async move {
         let bucket = async {
-            if !look_for_freeze(&link.around).await {
-                std::future::pending::<()>().await;
-            }
+            let Some(running) = look_for_freeze(&link.around).await else {
+                return std::future::pending().await;
+            };
+            let limit = link.around.settings.stale_limit;
+            rule_out(link, |it| {
+                !it.running.is_zero() && running.saturating_sub(it.running) > limit
+            });
             served.update(|served| *served = turn.max(*served));
         };
         let both = async {
@@ -123,17 +128,21 @@ async fn ask_peers(link: &Link) {
     let limit = nanos(link.around.settings.stale_limit).saturating_add(ROUNDING);
     let ask = |peer| async move {
         if let Some(Reply::Date(date)) = link.ask(&peer, Request::Date, LOOK_TIMEOUT).await {
-            link.contact.update(|contact| {
-                let is_too_old = |it: &Heard| {
-                    it.heartbeat.date != 0 && date.saturating_sub(it.heartbeat.date) > limit
-                };
-                if let Some(heard) = contact.confirmed.filter(is_too_old) {
-                    contact.too_old = Some(heard.asked);
-                }
+            rule_out(link, |it| {
+                it.date != 0 && date.saturating_sub(it.date) > limit
             });
         }
     };
     join_all(link.some_peers(PEERS_ASKED, |_| true).into_iter().map(ask)).await;
+}
+
+/// Rules out stale answers, if the heartbeat that they would rest on `is_too_old`.
+fn rule_out(link: &Link, is_too_old: impl Fn(&Heartbeat) -> bool) {
+    link.contact.update(|contact| {
+        if let Some(heard) = contact.confirmed.filter(|it| is_too_old(&it.heartbeat)) {
+            contact.too_old = Some(heard.asked);
+        }
+    });
 }
 
 /// Under each new leader, and again after each period.

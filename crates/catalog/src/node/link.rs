@@ -57,7 +57,7 @@ pub struct Contact {
     pub latest: Option<Heard>,
     /// The latest heartbeat whose version the replica had reached.
     pub confirmed: Option<Heard>,
-    /// When a heartbeat was asked for that a peer's date has shown to be past the stale limit.
+    /// When a heartbeat was asked for that a peer or the lease has shown to be past the stale limit.
     pub too_old: Option<Instant>,
     /// When a call first failed, if one has since the last heartbeat.
     pub failing_since: Option<Instant>,

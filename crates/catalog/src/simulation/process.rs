@@ -86,6 +86,14 @@ impl Process {
         self.life.lock().wall_clock_shift = shift;
     }
 
+    /// As [`Process::set_wall_clock`], and a step forward passes for a suspension.
+    pub fn step_wall_clock(&self, shift: Nanos) {
+        let (now, mut life) = (self.now(), self.life.lock());
+        let step = shift - std::mem::replace(&mut life.wall_clock_shift, shift);
+        let length = u64::try_from(step).map(Duration::from_nanos);
+        life.suspensions.extend(length.map(|length| (now, length)));
+    }
+
     /// Its monotonic clock stood still, but it can tell.
     pub fn wake_from_suspension(&self) {
         let length = (self.life.lock().pause.as_ref()).map(|(since, _)| since.elapsed());

@@ -513,6 +513,81 @@ fn a_node_that_was_frozen_while_its_calls_were_failing_keeps_the_stale_limit() {
     });
 }
 
+/// Freezes `node` for over a minute, and queries it several times as it wakes. The oracle judges the
+/// answers.
+async fn query_as_it_wakes(cluster: &Cluster, node: usize, meanwhile: impl FnOnce()) {
+    let (universe, frozen) = (&cluster.universe, cluster.member(node));
+    frozen.process.pause();
+    if node != LEADER {
+        cluster.member(LEADER).process.kill();
+    }
+    cluster.expect_service(INGEST, seconds(12)).await;
+    sleep(seconds(10)).await;
+    meanwhile();
+    sleep(seconds(60)).await;
+    // Or it might catch up before it could give a stale answer.
+    if universe.chance(0.5) {
+        universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(node));
+    }
+    frozen.process.resume(true);
+    let query = async |tenths: u32| {
+        sleep(Duration::from_millis(100) * tenths).await;
+        frozen.worker.query().await.ok();
+    };
+    futures::future::join_all((0..20).map(query)).await;
+}
+
+/// The step forward passes for a suspension, which must not be taken to explain the freeze.
+#[test]
+fn a_step_of_its_own_clock_hides_no_freeze() {
+    check(100, |cluster| async move {
+        let universe = &cluster.universe;
+        let node = universe.pick(&[LEADER, QUERY]).unwrap();
+        let process = cluster.member(node).process;
+        let shift = universe.pick(&[42 * DAY, 60 * SECOND, -42 * DAY]).unwrap();
+        process.step_wall_clock(shift);
+        sleep(universe.millis(2000..12_000)).await;
+        process.step_wall_clock(universe.pick(&[0, shift]).unwrap());
+        // The lease's running time then stops, and only the dates can tell.
+        let end_successor = || cluster.member(STANDBY).process.kill();
+        query_as_it_wakes(&cluster, node, end_successor).await;
+    });
+}
+
+#[test]
+fn a_step_back_of_the_buckets_clock_hides_no_freeze() {
+    check(100, |cluster| async move {
+        let universe = &cluster.universe;
+        let node = universe.pick(&[LEADER, QUERY]).unwrap();
+        let shift = universe.pick(&[-40 * DAY, -70 * SECOND]).unwrap();
+        let step = || universe.stored.lock().clock_shift = shift;
+        if universe.chance(0.5) {
+            step();
+            sleep(universe.millis(0..50_000)).await;
+        }
+        query_as_it_wakes(&cluster, node, step).await;
+    });
+}
+
+/// The lease and the date are what they would be if the leader had died a moment ago.
+#[test]
+#[should_panic(expected = "stale: true, misses")]
+fn known_issue_the_buckets_clock_hides_a_freeze_during_which_nobody_led() {
+    check(5, |cluster| async move {
+        let frozen = cluster.member(QUERY);
+        cluster.member(STANDBY).process.kill();
+        frozen.process.pause();
+        sleep(seconds(1)).await;
+        cluster.expect_service(INGEST, seconds(12)).await;
+        cluster.member(LEADER).process.kill();
+        sleep(seconds(70)).await;
+        cluster.member(INGEST).process.kill();
+        cluster.universe.stored.lock().clock_shift = -70 * SECOND;
+        frozen.process.resume(true);
+        frozen.worker.query().await.ok();
+    });
+}
+
 /// Nothing tells it from a node that has only just been cut off, whose stale answer is promised.
 #[test]
 #[should_panic(expected = "stale: true, misses")]
