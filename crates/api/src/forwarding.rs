@@ -5,10 +5,11 @@
 //! peer, at once or while the query is stuck here, the request goes there whole, with what its key
 //! was granted, and the reply is streamed back. A query changes nothing, so it may start twice.
 //!
-//! A peer never passes it on again. If the peer fails to answer, or falls silent, the query runs here after all.
+//! A peer never passes it on again. If the peer fails to answer, or falls silent, the query goes to another
+//! that is better off, or runs here after all. A reply that has begun can only break off.
 //! Wherever it starts again, the time that it has spent is taken off its timeout.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use axum::{
     Router,
@@ -27,6 +28,7 @@ use http::{
 use serde::Deserialize;
 use stratum_catalog::Catalog;
 use stratum_model::Tenant;
+use stratum_net::Peers;
 use stratum_wire::message;
 use tokio::time::{Instant, sleep, timeout};
 use tower::ServiceExt;
@@ -47,6 +49,8 @@ const PATH: &str = "/peer/forward/v1";
 const PING_PATH: &str = "/peer/ping";
 const PING_PERIOD: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// A query that so many peers could not answer stays here.
+const PEERS_TRIED_MAX: usize = 3;
 /// The largest body of a query, and then some.
 const REQUEST_BYTES_MAX: usize = 4 << 20;
 
@@ -135,40 +139,56 @@ pub async fn pass_on_if_outdone(
         here(with_start.clone()).await
     };
     // A tail is slow because it waits for rows.
-    let peer = tokio::select! {
+    let mut tried = Vec::new();
+    let mut peer = tokio::select! {
         biased;
-        peer = catalog.until_outdone(!is_tail, |peer| peer.roles.iter().any(|role| role == "query")) => peer,
+        peer = better_peer(catalog, !is_tail, &tried) => peer,
         response = answer_here => return response,
     };
-    metrics::counter!("stratum_queries_forwarded_total").increment(1);
     let time = time_allowed(&node, &body, is_tail);
-    let spent = started.elapsed();
     // A peer that gets a tail at once knows better than a sick node which version is now.
-    let body = if has_run { with_start.clone() } else { body };
-    let there = async {
-        tokio::select! {
+    let mut body = if has_run { with_start.clone() } else { body };
+    let peers = catalog.peers();
+    loop {
+        metrics::counter!("stratum_queries_forwarded_total").increment(1);
+        let spent = started.elapsed();
+        let there = async {
+            tokio::select! {
+                biased;
+                response = forward(catalog, &peer, &head, body, spent) => response,
+                () = until_silent(&peers, &peer) => None,
+            }
+        };
+        if let Ok(Some(response)) = timeout(time.saturating_sub(spent) + PEER_GRACE, there).await {
+            return response;
+        }
+        tried.push(peer);
+        body = with_start.clone();
+        let may_go_on = tried.len() < PEERS_TRIED_MAX && started.elapsed() < time;
+        let answer_here = SPENT.scope(started.elapsed(), async { here(body.clone()).await });
+        peer = tokio::select! {
             biased;
-            response = forward(catalog, &peer.address, &head, body, spent) => response,
-            () = until_silent(catalog, &peer.address) => None,
-        }
-    };
-    match timeout(time.saturating_sub(spent) + PEER_GRACE, there).await {
-        Ok(Some(response)) => response,
-        Ok(None) | Err(_) => {
-            SPENT
-                .scope(started.elapsed(), async { here(with_start).await })
-                .await
-        }
+            peer = better_peer(catalog, !is_tail, &tried), if may_go_on => peer,
+            response = answer_here => return response,
+        };
     }
+}
+
+/// The address of a query node that is better off than this one, and has not been `tried`.
+async fn better_peer(catalog: &Catalog, is_timed: bool, tried: &[String]) -> String {
+    let peer = catalog.until_outdone(is_timed, |peer| {
+        peer.roles.iter().any(|role| role == "query") && !tried.contains(&peer.address)
+    });
+    peer.await.address
 }
 
 /// A peer that is paused or cut off keeps its connections open, so only asking tells it from one that
 /// is still at work.
-async fn until_silent(catalog: &Catalog, peer: &str) {
+async fn until_silent(peers: &Peers, peer: &str) {
     let mut heard = Instant::now();
     while heard.elapsed() < SILENCE_MAX {
         sleep(PING_PERIOD).await;
-        let ping = catalog.peers().post(peer, PING_PATH).timeout(SILENCE_MAX);
+        let ping = peers.post(peer, PING_PATH).timeout(SILENCE_MAX);
         if ping.send().await.is_ok() {
             heard = Instant::now();
         }
@@ -217,8 +237,14 @@ async fn forward(
     for of_this_hop in [CONNECTION, TRANSFER_ENCODING] {
         headers.remove(of_this_hop);
     }
-    let chunks = stream::unfold(reply, async |mut reply| {
-        Some((reply.chunk().await.transpose()?, reply))
+    let source = (reply, catalog.peers(), peer.to_owned());
+    let chunks = stream::try_unfold(source, async |(mut reply, peers, peer)| {
+        let chunk = tokio::select! {
+            biased;
+            chunk = reply.chunk() => chunk.map_err(io::Error::other)?,
+            () = until_silent(&peers, &peer) => return Err(io::Error::other("the peer has fallen silent")),
+        };
+        Ok(chunk.map(|chunk| (chunk, (reply, peers, peer))))
     });
     Some((status, headers, Body::from_stream(chunks)).into_response())
 }

@@ -1,6 +1,7 @@
 //! Nodes and buckets that are half dead. How soon each is noticed is the simulation's and the
 //! checker's business.
 
+use futures::future::join_all;
 use serde_json::{Value, json};
 use stratum_lab::{
     client::Query,
@@ -44,17 +45,42 @@ async fn add_node_behind_link(bed: &mut Bed) -> Balancer {
     link
 }
 
+async fn until_it_passes_queries_on(bed: &Bed, node: usize) {
+    let passed_on = async || {
+        bed.client(node).sql(CENSUS).await.ok();
+        metric(bed, "stratum_queries_forwarded_total").await
+    };
+    eventually("a query is passed on", passed_on, |count| *count > 0).await;
+}
+
+#[tokio::test]
+async fn a_reply_breaks_off_if_the_peer_that_was_sending_it_is_paused() {
+    let mut bed = Bed::start([node("ingest,catalog"), node("query")]).await;
+    let link = add_node_behind_link(&mut bed).await;
+    bed.store(&numbered(now(), 0..10)).await;
+    link.lose_replies();
+    until_it_passes_queries_on(&bed, 2).await;
+
+    // It is larger than the buffers on its way.
+    let sql = "SELECT repeat(CAST(value AS VARCHAR), 1000) FROM range(8000)";
+    let request = bed.client(2).post("/api/v1/sql");
+    let request = request.json(&json!({ "sql": sql, "timeout_ms": 100_000 }));
+    let reply = request.send().await.unwrap();
+    assert_eq!(reply.status(), 200);
+    bed.cluster.nodes[1].pause();
+    match reply.bytes().await {
+        Ok(whole) => drop(serde_json::from_slice::<Value>(&whole).unwrap()),
+        Err(error) => assert!(!error.is_timeout(), "the client was left waiting"),
+    }
+}
+
 #[tokio::test]
 async fn a_query_that_was_passed_to_a_paused_peer_is_taken_back() {
     let mut bed = Bed::start([node("ingest,catalog"), node("query")]).await;
     let link = add_node_behind_link(&mut bed).await;
     bed.store(&numbered(now(), 0..10)).await;
     link.lose_replies();
-    let passed_on = async || {
-        bed.client(2).sql(CENSUS).await.ok();
-        metric(&bed, "stratum_queries_forwarded_total").await
-    };
-    eventually("a query is passed on", passed_on, |count| *count > 0).await;
+    until_it_passes_queries_on(&bed, 2).await;
 
     bed.cluster.nodes[1].pause();
     // The verdict outlasts this by some rounds.
@@ -65,6 +91,25 @@ async fn a_query_that_was_passed_to_a_paused_peer_is_taken_back() {
     };
     let answer = bed.client(2).query(&query).await.unwrap();
     assert_eq!(Value::from(answer.rows), json!([[1]]));
+}
+
+#[tokio::test]
+async fn a_query_that_is_taken_back_goes_to_another_peer() {
+    let mut bed = Bed::start([node("ingest,catalog"), node("query"), node("query")]).await;
+    let link = add_node_behind_link(&mut bed).await;
+    bed.store(&numbered(now(), 0..10)).await;
+    link.lose_replies();
+    until_it_passes_queries_on(&bed, 3).await;
+
+    // Each query picks one of the two at random.
+    bed.cluster.nodes[1].pause();
+    let query = Query {
+        timeout_ms: Some(100_000),
+        ..Query::new(CENSUS)
+    };
+    for answer in join_all((0..8).map(|_| bed.client(3).query(&query))).await {
+        assert_eq!(Value::from(answer.unwrap().rows), census_of(10));
+    }
 }
 
 #[tokio::test]
