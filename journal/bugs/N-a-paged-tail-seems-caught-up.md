@@ -1,7 +1,7 @@
 # N: A tail's last page says that it has caught up, while rows wait and its snapshot expires
 
 - **State:** fixed
-- **Test:** `the_last_page_of_a_tail_is_behind_or_else_of_the_newest_snapshot`
+- **Test:** `the_last_page_of_a_tail_is_behind_or_else_of_the_newest_snapshot` and `a_tail_gets_its_last_page_though_the_look_beyond_it_hangs`
 
 ## How it showed
 In a fault run on 646a48f, with a snapshot lifetime of 15 s, a tail got a 410 only 10.5 s after an answer with `behind: false`.
@@ -24,8 +24,8 @@ One more scan, for a single row, at the end of each run of pages. A tail whose r
 
 ## Review
 A second engineer tailed in pages of one or two rows for 20 s under writes. 646a48f said `behind: false` 17 times while an acknowledged row waited, and this build never. Both gave every row once.
-Reading found that a slow look could use up the request's deadline, and so cost it a page that was ready. The look now gets half of the time left; no test shows that.
+Reading found that a slow look could use up the request's deadline, and so cost it a page that was ready. The look now gets half of the time left.
 The checker is as strict: a tail's cursor has a `.` exactly when `behind` used to be true. The fault run that first showed the bug was not repeated.
 
 Another engineer read the look's timeout, and found no fault. A scan sets the snapshot only once it has answered, and a look that is cut short leaves the cursor on the finished snapshot with `behind: true`, so no row is skipped.
-The next request makes no such look, and has its whole deadline for the same rows. The timeout still has no test.
+The next request makes no such look, and has its whole deadline for the same rows. Its test was seen to fail, with a 504, when the look was given more than the time left.

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 
 use futures::{StreamExt, future::pending, stream};
 use itertools::Itertools;
+use stratum_store::faulty::Fault;
 
 use super::*;
 
@@ -98,6 +99,35 @@ async fn the_last_page_of_a_tail_is_behind_or_else_of_the_newest_snapshot() {
             usize::from(is_behind)
         );
     }
+}
+
+#[tokio::test]
+async fn a_tail_gets_its_last_page_though_the_look_beyond_it_hangs() {
+    let bucket = Arc::new(FaultyStore::default());
+    let objects = Store::from_object_store(bucket.clone());
+    let node = ready_node_on(objects.clone()).await;
+    let files = async || objects.list(Kind::Data).try_collect::<Vec<_>>().await;
+    let before = store(&node, &["wanted 1".into(), "wanted 2".into()]).await;
+    let mut request =
+        json!({ "query": "wanted", "after": before, "limit": 1, "wait_ms": 0, "timeout_ms": 1000 });
+    let mut page = async || {
+        // So that no real delay can use up the request's time.
+        tokio::time::pause();
+        let (status, page) = post(&node, "search/tail", request.clone()).await;
+        tokio::time::resume();
+        assert_eq!(status, 200, "{page}");
+        request["cursor"] = page["next"].clone();
+        (page["rows"][0]["body"].clone(), page["behind"] == true)
+    };
+    let (first, old) = (page().await, files().await.unwrap());
+    store(&node, &["wanted 3".into()]).await;
+    let mut new = files().await.unwrap();
+    new.retain(|file| !old.contains(file));
+    bucket.fail_under(Some((new[0].to_string().leak(), Fault::Hang)));
+    let last = page().await;
+    assert!(last.1 && last.0.is_string() && last.0 != first.0);
+    bucket.fail_under(None);
+    assert_eq!(page().await, (json!("wanted 3"), false));
 }
 
 #[tokio::test]
