@@ -223,3 +223,6 @@ Each bug's file has the rest.
 | A catalog that lacks only its last commit is refused, and not mended, as soon as a later upload of that node exists. It used to be only from the next heartbeat on. After a backup of all but `data/` that lacks several commits, `stratum recover` asks for `--keep-all` | [file names](bugs/N-file-names-lag-behind-commits.md) |
 | `CHAR(n)` is padded in answers. A few uses of it that were answered, some of them rightly, are refused by name | [padding](bugs/N-char-is-not-padded.md) |
 | Each `UNION`, `EXCEPT`, `INTERSECT` and first term of a recursion is planned once more, to learn its types | [set operations](bugs/N-except-keeps-the-left-type.md) |
+| The lease and the heartbeat gain a field, a running time. Earlier releases ignore it | [a clock's step at a freeze](bugs/N-a-clock-set-back-at-a-freeze.md) |
+| A query that a peer fails to answer is offered to up to two more. A reply breaks off if its peer is silent for 5 s | [paused peers](bugs/N-a-query-waits-for-a-paused-peer.md) |
+| An SQL worker that a signal has paused for about 5 s is killed | [paused workers](bugs/N-a-paused-worker-holds-its-statement.md) |

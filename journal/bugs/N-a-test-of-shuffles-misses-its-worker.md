@@ -40,4 +40,9 @@ Either of two causes fits, and neither is proved.
   and another engineer found the test as strict. Workers beside writes are now paused by `sql::workers` and by the checker's scenario `shuffles`, which `make test` does not run.
 - The statement was passed on to the node that was then paused. That engineer found that [nothing noticed this](N-a-query-waits-for-a-paused-peer.md), which is fixed.
 
-The test can still fail falsely if the statement is passed on to the node whose *worker* it pauses. That worker then leads the statement, and a paused one is only killed at its deadline.
+## When the statement is passed on
+Reading found two more ways to fail. Neither was caught in this test, since a node passes a statement on only when its reads of the bucket happen to be slow.
+- The statement goes to the node whose *worker* is then paused. That worker leads it, and [nothing noticed its pause](N-a-paused-worker-holds-its-statement.md). The server was at fault, and is fixed.
+- Passing the statement on, or taking it back from the paused node, drops the attempt that was harmed before it can fail. The answer is right, and no failure is counted. There the test was wrong.
+  If no shuffle failed *and* a query was passed on, it now plays another round on a new cluster, up to four in all. Each round checks the answer and the census, and one must count a failed shuffle, as before.
+  A round in which nothing failed and nothing was passed on still fails the test at once.

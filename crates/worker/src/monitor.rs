@@ -2,7 +2,8 @@
 //!
 //! The kernel limits each worker, but those limits add up to far more than there is, since few
 //! workers come near theirs. So a thread reads every process's size a hundred times a second, and
-//! when the workers have more than the node leaves, kills the largest. It also reaps the dead.
+//! when the workers have more than the node leaves, kills the largest. It also reaps the dead, and kills
+//! a worker that a signal has paused, so that its statement starts again.
 //!
 //! Sizes come from `/proc`. Where there is none, nothing is killed.
 
@@ -21,6 +22,10 @@ use nix::unistd::{SysconfVar, sysconf};
 use parking_lot::Mutex;
 
 const PERIOD: Duration = Duration::from_millis(10);
+/// About once a second.
+const LOOKS_PER_PAUSE_CHECK: usize = 100;
+/// In a row. They are counted and not timed, since the node may have been paused with its workers.
+const PAUSE_CHECKS_MAX: usize = 5;
 /// Of the node's memory, for growth between two looks.
 const FREE_PERCENT: usize = 15;
 /// However large the node itself has grown, a few small statements can run.
@@ -46,6 +51,8 @@ pub(crate) struct Process {
     bytes: AtomicUsize,
     verdict: OnceLock<Verdict>,
     is_killed: AtomicBool,
+    /// How many checks in a row have found it paused.
+    pauses: AtomicUsize,
 }
 
 /// Why the monitor killed a worker.
@@ -66,7 +73,13 @@ impl Monitor {
         });
         let weak: Weak<Shared> = Arc::downgrade(&shared);
         let watch = move || {
-            while weak.upgrade().map(|shared| shared.look()).is_some() {
+            for turn in (0..LOOKS_PER_PAUSE_CHECK).cycle() {
+                let Some(shared) = weak.upgrade() else { break };
+                shared.look();
+                if turn == 0 {
+                    shared.kill_the_paused();
+                }
+                drop(shared);
                 std::thread::sleep(PERIOD);
             }
         };
@@ -86,6 +99,7 @@ impl Monitor {
             bytes: 0.into(),
             verdict: OnceLock::new(),
             is_killed: false.into(),
+            pauses: 0.into(),
         });
         self.0.processes.lock().push(process.clone());
         process
@@ -109,6 +123,18 @@ impl Monitor {
 impl Shared {
     fn budget(&self) -> usize {
         budget(self.memory_bytes, self.node.read().resident).min(self.budget_bytes_max)
+    }
+
+    fn kill_the_paused(&self) {
+        let processes = self.processes.lock().clone();
+        for process in processes {
+            if !process.is_paused() {
+                process.pauses.store(0, Relaxed);
+            } else if process.pauses.fetch_add(1, Relaxed) + 1 == PAUSE_CHECKS_MAX {
+                tracing::warn!(process.pid, "killing an SQL worker that has been paused");
+                process.kill();
+            }
+        }
     }
 
     fn look(&self) {
@@ -222,10 +248,21 @@ impl Process {
         self.verdict.get().copied()
     }
 
+    /// The fields of its `stat` that follow its name. `None` off Linux.
+    fn stat(&self) -> Option<String> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
+        Some(stat.rsplit_once(") ")?.1.to_owned())
+    }
+
+    /// By a signal, and not by a debugger.
+    fn is_paused(&self) -> bool {
+        self.stat().is_some_and(|stat| stat.starts_with('T'))
+    }
+
     /// Of all its threads. `None` off Linux.
     pub fn cpu_time(&self) -> Option<Duration> {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
-        let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        let stat = self.stat()?;
+        let user_and_system = stat.split_whitespace().skip(11).take(2);
         Some(
             TICK * user_and_system
                 .filter_map(|ticks| ticks.parse::<u32>().ok())

@@ -19,6 +19,7 @@ use crate::records::{CENSUS, census_of, now, numbered};
 const ROWS: u64 = 160_000;
 const ANSWERED: &str = r#"stratum_sql_shuffles_total{outcome="answered"}"#;
 const FAILED: &str = r#"stratum_sql_shuffles_total{outcome="failed"}"#;
+const PASSED_ON: &str = "stratum_queries_forwarded_total";
 /// Each of three nodes computes for some seconds, after the first shuffle and before the second.
 const SLOW: &str =
     "SELECT count(*), count(DISTINCT a.body) FROM logs a JOIN logs b ON a.body = b.body
@@ -90,7 +91,8 @@ async fn every_node_reads_a_slice_and_the_answer_says_so() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses() {
-    let check = async |(signal, is_for_node): (Signal, bool)| {
+    // Checks the answer, and returns whether a shuffle was seen to fail.
+    let harm_one = async |signal: Signal, is_for_node: bool| {
         // Beside writes a worker has the lowest priority, and the other tests would starve it.
         let bed = with_rows(cluster_of(["query,catalog", "query", "query", "ingest"]).await).await;
         let (slow, victim) = (
@@ -101,7 +103,8 @@ async fn an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses() {
             &bed.cluster.nodes[1],
         );
         let node = Pid::from_raw(victim.pid().unwrap() as i32);
-        let failed_before = metric(&bed, FAILED).await;
+        let (failed_before, passed_on_before) =
+            (metric(&bed, FAILED).await, metric(&bed, PASSED_ON).await);
         // On a thread of its own, since a worker with eight cores is soon done.
         let harm = tokio::task::spawn_blocking(move || {
             let worker = next_busy_worker_of(node);
@@ -119,10 +122,20 @@ async fn an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses() {
         if is_for_node {
             kill(node, Signal::SIGCONT).unwrap();
         }
-        assert!(
-            metric(&bed, FAILED).await > failed_before,
-            "{signal} cut nothing short"
-        );
+        let has_failed = metric(&bed, FAILED).await > failed_before;
+        let was_passed_on = metric(&bed, PASSED_ON).await > passed_on_before;
+        assert!(has_failed || was_passed_on, "{signal} cut nothing short");
+        has_failed
+    };
+    // Passing a statement on, or taking it back, drops the attempt that was harmed before it can fail.
+    // Such a round proves too little, and another must.
+    let check = async |(signal, is_for_node): (Signal, bool)| {
+        for _ in 0..4 {
+            if harm_one(signal, is_for_node).await {
+                return;
+            }
+        }
+        panic!("{signal} cut nothing short in any round");
     };
     let harms = [
         (Signal::SIGKILL, false),

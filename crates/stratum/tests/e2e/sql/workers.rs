@@ -140,6 +140,25 @@ async fn a_worker_has_no_credentials_and_ends_at_the_deadline_or_with_its_node()
 }
 
 #[tokio::test]
+async fn a_statement_whose_worker_is_paused_starts_again() {
+    let bed = Bed::single().await;
+    let endless = Query {
+        timeout_ms: Some(300_000),
+        ..Query::new(ENDLESS)
+    };
+    let restart = async {
+        let first = busy_worker(&bed, None).await;
+        kill(first, Signal::SIGSTOP).unwrap();
+        busy_worker(&bed, Some(first)).await;
+        assert!(!is_running(&first));
+    };
+    tokio::select! {
+        outcome = bed.client(0).query(&endless) => panic!("it ended with {}", status_of(outcome)),
+        () = restart => {}
+    }
+}
+
+#[tokio::test]
 async fn an_answer_is_whole_or_an_error_while_workers_are_killed_and_paused() {
     const ROWS: u64 = 300_000;
     let bed = Bed::single().await;
