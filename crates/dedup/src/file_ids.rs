@@ -10,7 +10,7 @@
 //! commit, a pair counts only within a run of pairs that has an identity.
 //!
 //! Under the id of a request or a block, places count the refused records too, since two tries of
-//! it may have had different ones refused.
+//! it may have had different ones refused. Under the id of a sorted block, a row's place is its rank.
 //!
 //! A legacy file has other ids for the same records. So a newer file also keeps the legacy ids that
 //! its ingester asked about, and holds its rows under those too. They only ever make repeats of a
@@ -60,8 +60,10 @@ struct RequestIds {
     accepted: Option<(Nanos, Nanos)>,
     /// What `ids` would be in a legacy file, as far as they were worked out. No commit stores them.
     legacy_ids: Parts,
+    /// As in [`Identity::ranks`].
+    ranks: Vec<u32>,
 }
-message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids });
+message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks });
 
 /// A request's parts, after its own id as if that were a block's. Their groups are not kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,31 +81,44 @@ struct PartColumns {
     /// 0 for a named record, 1 for a pair, and for a block 2 more than its `refused_before`. Legacy
     /// files have none: each of their ids stood by itself, as that of a named record does.
     shapes: Vec<u32>,
+    /// The id of each [`Shape::Sorted`], after the position of its block in the columns above. It is
+    /// not in those, since earlier releases would take its rows to be in order.
+    sorted: Vec<(usize, Id)>,
 }
-message!(PartColumns { 1 kinds, 2 steps, 3 upper_hashes, 4 lower_hashes, 5 shapes });
+message!(PartColumns { 1 kinds, 2 steps, 3 upper_hashes, 4 lower_hashes, 5 shapes, 6 sorted });
 
 impl Parts {
     fn to_columns(&self) -> PartColumns {
         let (mut steps, mut before) = (Vec::with_capacity(3 * self.0.len()), [0; 3]);
-        for Part { id, rows, .. } in &self.0 {
+        let (mut shapes, mut sorted) = (Vec::with_capacity(self.0.len()), Vec::new());
+        for Part {
+            id, rows, shape, ..
+        } in &self.0
+        {
+            shapes.push(match shape {
+                Shape::Named => 0,
+                Shape::Pair => 1,
+                Shape::Block { refused_before } => 2 + refused_before,
+                Shape::Sorted => {
+                    sorted.push((shapes.len() - 1, *id));
+                    continue;
+                }
+            });
             let numbers = [id.time, rows.start.into(), rows.end.into()];
             for (number, before) in numbers.into_iter().zip(before) {
                 steps.push(number.wrapping_sub(before));
             }
             before = numbers;
         }
-        let shape = |part: &Part| match part.shape {
-            Shape::Named => 0,
-            Shape::Pair => 1,
-            Shape::Block { refused_before } => 2 + refused_before,
-        };
-        let [upper_hashes, lower_hashes] = split_hashes(self.0.iter().map(|part| part.id.hash));
+        let parts = self.0.iter().filter(|part| part.shape != Shape::Sorted);
+        let [upper_hashes, lower_hashes] = split_hashes(parts.clone().map(|part| part.id.hash));
         PartColumns {
-            kinds: self.0.iter().map(|part| part.kind).collect(),
+            kinds: parts.map(|part| part.kind).collect(),
             steps,
             upper_hashes,
             lower_hashes,
-            shapes: self.0.iter().map(shape).collect(),
+            shapes,
+            sorted,
         }
     }
 
@@ -115,8 +130,9 @@ impl Parts {
         let hashes = join_hashes(&columns.upper_hashes, &columns.lower_hashes);
         let shapes = columns.shapes.into_iter().chain(repeat(0));
         let (mut parts, mut numbers) = (Vec::new(), [0i64; 3]);
-        for (kind, steps, hash, shape) in
-            izip!(columns.kinds, columns.steps.chunks(3), hashes, shapes)
+        let mut sorted = columns.sorted.into_iter().peekable();
+        for (position, kind, steps, hash, shape) in
+            izip!(0.., columns.kinds, columns.steps.chunks(3), hashes, shapes)
         {
             numbers = [0, 1, 2].map(|at| numbers[at].wrapping_add(steps[at]));
             let [time, start, end] = numbers;
@@ -127,13 +143,16 @@ impl Parts {
                     refused_before: shape.saturating_sub(2),
                 },
             };
-            parts.push(Part {
+            let part = |id, shape| Part {
                 kind,
-                id: Id { time, hash },
+                id,
                 shape,
                 group: 0,
                 rows: start as u32..end as u32,
-            });
+            };
+            parts.push(part(Id { time, hash }, shape));
+            let sorted = sorted.next_if(|it| it.0 == position);
+            parts.extend(sorted.map(|(_, id)| part(id, Shape::Sorted)));
         }
         Ok(Self(parts))
     }
@@ -215,6 +234,7 @@ impl FileIds {
                 accepted: (!request.refused.is_empty())
                     .then(|| request.accepted.clone().into_inner()),
                 legacy_ids: Parts(legacy.into_iter().map(whole).chain(legacy_parts).collect()),
+                ranks: request.ranks.clone(),
             }
         };
         let requests = izip!(requests, &selection.kept_rows, &selection.equal_rows);
@@ -326,8 +346,11 @@ impl FileIds {
                 part.rows.start <= part.rows.end
                     && part.rows.end <= request.rows
                     && (has_details || !needs_details(part))
+                    && (part.shape != Shape::Sorted || part.range().end <= request.ranks.len())
             };
+            let records = request.rows as usize + request.refused.len();
             let is_sound = [0, request.rows as usize].contains(&request.kept.len())
+                && request.ranks.iter().all(|&rank| (rank as usize) < records)
                 && request.all_ids().all(is_sound);
             let left_out = request.kept.iter().filter(|is_kept| !**is_kept).count();
             is_sound.then(|| u64::from(request.rows) - left_out as u64)
@@ -371,6 +394,7 @@ impl RequestIds {
         let refused_up_to = |row| self.refused.partition_point(|&it| it as usize <= row);
         (start..end).map(move |row| {
             let refused = match shape {
+                Shape::Sorted => return (row, self.ranks[row] as usize),
                 Shape::Named | Shape::Pair => 0,
                 Shape::Block { .. } if part.kind == IdKind::Request => refused_up_to(row),
                 Shape::Block { refused_before } => {
@@ -531,6 +555,87 @@ mod tests {
     }
 
     #[test]
+    fn a_repeat_is_known_in_a_block_that_is_reordered() {
+        let orders = [
+            "a@1001 b@1002 c@1003",
+            "c@1003 b@1002 a@1001",
+            "b@1002 a@1001 c@1003",
+        ];
+        for pair in orders.iter().permutations(2) {
+            check(&[(pair[0], ""), (pair[1], "")], &["+++", "---"]);
+        }
+        // The first file lacks two rows, which only the second has.
+        let (first, second) = (
+            "x@1 | c@1003 d@1004 a@1001 b@1002",
+            "d@1004 b@1002 c@1003 a@1001",
+        );
+        check(&[(first, "c@1003 d@1004"), (second, "")], &["+++", "+-+-"]);
+        let (first, second) = (
+            "c@1003 !a@1001 d@1004 b@1002",
+            "b@1002 d@1004! a@1001 c@1003",
+        );
+        check(&[(first, ""), (second, "")], &["+++", "-+-"]);
+    }
+
+    /// Each try is shuffled, has other records refused, and may know of the one before it.
+    #[test]
+    fn whatever_the_order_of_its_tries_a_recovery_keeps_each_record_of_a_block_once() {
+        let records = [("a", 1001), ("b", 1002), ("c", 1002), ("d", 1003)];
+        let orders = records.iter().permutations(records.len());
+        let tries = orders.cartesian_product([1001..=1003, 1002..=1003, 1001..=1002]);
+        let tries = tries.map(|(order, accepted)| {
+            let text = order.iter().map(|(body, time)| match time {
+                _ if time < accepted.start() => format!("!{body}@{time}"),
+                _ if time > accepted.end() => format!("{body}@{time}!"),
+                _ => format!("{body}@{time}"),
+            });
+            let rows = order.iter().filter(|it| accepted.contains(&it.1));
+            let rows = rows.map(|it| it.0).collect_vec();
+            (identity(&{ text }.join(" ")), rows)
+        });
+        let tries = tries.collect_vec();
+        for (first, second, knows) in itertools::iproduct!(&tries, &tries, [false, true]) {
+            let (mut stored, mut files, mut rows) = (Ids::default(), Vec::new(), Vec::new());
+            for (request, bodies) in [first, second] {
+                let selection = Selection::of(&[request], &stored);
+                let file = FileIds::of(&[request], &selection, None);
+                let kept = (0..bodies.len()).filter(|&row| file.requests[0].is_kept(row));
+                rows.push(kept.map(|row| bodies[row]).collect_vec());
+                assert!(file.fits(rows[files.len()].len() as u64));
+                files.push(file);
+                if knows {
+                    stored = Ids::clone(&selection.ids);
+                }
+            }
+            let sent = first.1.iter().chain(&second.1).copied().sorted().dedup();
+            let sent = sent.collect_vec();
+            if knows {
+                assert_eq!(rows.concat().into_iter().sorted().collect_vec(), sent);
+            }
+            for order in [[0, 1], [1, 0]] {
+                let mut held = HeldRows::of_ids_in(&files, Nanos::MIN);
+                let rows = order.map(|at| std::iter::zip(&rows[at], held.add(&files[at])));
+                let kept = rows.into_iter().flatten().filter(|it| !it.1);
+                assert_eq!(kept.map(|it| *it.0).sorted().collect_vec(), sent);
+            }
+        }
+    }
+
+    #[test]
+    fn a_file_whose_ranks_are_damaged_does_not_fit() {
+        let requests = [&identity("c@1003 b@1002 a@1001")];
+        let mut file = FileIds::of(&requests, &Selection::of(&requests, &Ids::default()), None);
+        for (ranks, fits) in [
+            (&[2, 1, 0][..], true),
+            (&[2, 1], false),
+            (&[3, 1, 0], false),
+        ] {
+            file.requests[0].ranks = ranks.to_vec();
+            assert_eq!(file.fits(3), fits);
+        }
+    }
+
+    #[test]
     fn neighbours_without_an_identity_are_no_repeats() {
         let (first, second) = ("a@1000 b@2000 x@1", "a@1000 b@2000 y@1");
         check(&[(first, ""), (second, first)], &["+++", "+++"]);
@@ -572,7 +677,13 @@ mod tests {
     #[test]
     fn two_tries_in_one_file_have_the_receipts_that_their_commit_stored() {
         let tries = ["!a@1 b@2 c@3", "a@1 b@2 c@3!", "!a@1 b@2 c@3!"].map(identity);
-        for requests in tries.iter().permutations(2) {
+        let reordered = [
+            "!a@1001 b@1002 c@1003",
+            "c@1003! b@1002 a@1001",
+            "b@1002 !a@1001 c@1003",
+        ]
+        .map(identity);
+        for requests in tries.iter().chain(&reordered).permutations(2) {
             let selection = Selection::of(&requests, &Ids::default());
             let ids = FileIds::of(&requests, &selection, None).to_ids();
             assert_eq!(ids, *selection.ids);

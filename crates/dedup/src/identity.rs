@@ -8,6 +8,9 @@
 //! 4. So that the pieces of such a block are known if it is cut, each pair of neighbours in it has
 //!    an id too. One log out of a larger block never has, since threads that log one line do get
 //!    the same nanosecond.
+//! 5. So that it is known if its records come in another order, a block that is out of order also
+//!    has the id that it would have if it were sorted by time. It has that only if a match would be
+//!    certain (`evidence`), since replicas log the same lines in different orders.
 //!
 //! A record or a pair that occurs again in its block gets another id each time. So a stored one
 //! cancels only one of them, and a line that is meant twice is kept twice.
@@ -55,6 +58,9 @@ pub struct Identity {
     /// For each record that was too old or too new, the rows before it. Another try of the request
     /// may have a row for it.
     pub(crate) refused: Vec<u32>,
+    /// For each row under a [`Shape::Sorted`], its place in the sorted block, where refused records
+    /// count too. It ends with the last such row.
+    pub(crate) ranks: Vec<u32>,
     pub(crate) too_old: u32,
     /// The times between those of the records that were too old and too new.
     pub(crate) accepted: RangeInclusive<Nanos>,
@@ -85,6 +91,8 @@ pub enum Shape {
         /// How many of its records come before its first row, and were refused.
         refused_before: u32,
     },
+    /// The block of the part before it, with its records sorted. It proves as much as a block.
+    Sorted,
 }
 
 impl Part {
@@ -124,6 +132,7 @@ impl Identity {
             + capacity_bytes(&self.legacy_parts)
             + capacity_bytes(&self.rows)
             + capacity_bytes(&self.refused)
+            + capacity_bytes(&self.ranks)
     }
 }
 
@@ -149,6 +158,43 @@ struct Block {
     service: Option<u128>,
     resource: Option<u128>,
     scope: Option<u128>,
+}
+
+impl Block {
+    /// Of the records at these places, in this order.
+    fn hash(&self, hasher: &mut Hasher, places: impl Iterator<Item = usize>) -> u128 {
+        // A log with a uid may have an observed time that its own hash leaves out. It counts here,
+        // since a receipt for the block goes by the times of the rows.
+        let words = places.flat_map(|at| {
+            let record = &self.records[at];
+            let time = sent_time(&self.rows[at]).filter(|_| !record.has_time);
+            std::iter::once(record.hash).chain(time.map(|time| time as u128))
+        });
+        hasher.combine(Tag::Block, words)
+    }
+
+    /// Its hash once it is sorted, and the place that each accepted record then has. `None` if it
+    /// is sorted as it is, as most are.
+    fn sorted(&self, hasher: &mut Hasher) -> Option<(u128, Vec<u32>)> {
+        let key = |at: u32| {
+            let (row, record) = (&self.rows[at as usize], &self.records[at as usize]);
+            (sent_time(row), record.hash, at)
+        };
+        let places = 0..self.rows.len() as u32;
+        if places.clone().is_sorted_by_key(key) {
+            return None;
+        }
+        let mut order = Vec::from_iter(places);
+        order.sort_unstable_by_key(|&at| key(at));
+        let mut ranks = vec![0; order.len()];
+        for (rank, &at) in (0..).zip(&order) {
+            ranks[at as usize] = rank;
+        }
+        let mut records = self.records.iter();
+        ranks.retain(|_| records.next().is_some_and(|it| it.is_accepted));
+        let hash = self.hash(hasher, order.into_iter().map(|at| at as usize));
+        Some((hash, ranks))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -181,6 +227,7 @@ impl IdentityBuilder {
                 has_idempotency_key: idempotency_key.is_some(),
                 rows: Vec::new(),
                 refused: Vec::new(),
+                ranks: Vec::new(),
                 too_old: 0,
                 accepted: Nanos::MIN..=Nanos::MAX,
             },
@@ -343,17 +390,12 @@ impl IdentityBuilder {
     }
 
     fn add_block(&mut self, block: &mut Block) -> Result<(), TooManyIds> {
-        // A log with a uid may have an observed time that its own hash leaves out. It counts here,
-        // since a receipt for the block goes by the times of the rows.
-        let sent_time = |row: &Row| (!row.is_stamped).then_some(row.time);
-        let words = std::iter::zip(&block.rows, &block.records).flat_map(|(row, record)| {
-            let time = sent_time(row).filter(|_| !record.has_time);
-            std::iter::once(record.hash).chain(time.map(|time| time as u128))
-        });
-        let hash = self.hasher.combine(Tag::Block, words);
+        let hash = block.hash(&mut self.hasher, 0..block.rows.len());
         let newest = block.rows.iter().filter_map(sent_time).max();
         let block_has_identity = has_identity(&block.rows);
         let all_name_themselves = block.rows.iter().all(|row| row.names_itself);
+        let is_known_in_any_order = !all_name_themselves && is_certain(&block.rows);
+        let sorted = is_known_in_any_order.then(|| block.sorted(&mut self.hasher));
         self.block_hashes.push(hash);
         self.newest = self.newest.max(newest);
         self.has_block_with_identity |= block_has_identity;
@@ -373,14 +415,21 @@ impl IdentityBuilder {
         if !block_has_identity || rows.is_empty() {
             return Ok(());
         }
+        let part = |hash: u128, shape| Part {
+            kind: IdKind::Block,
+            id: id(IdKind::Block, newest, hash as u64, hash),
+            shape,
+            group,
+            rows: rows.clone(),
+        };
+        let Identity { parts, ranks, .. } = &mut self.identity;
         if !all_name_themselves {
-            self.identity.parts.push(Part {
-                kind: IdKind::Block,
-                id: id(IdKind::Block, newest, hash as u64, hash),
-                shape: Shape::Block { refused_before },
-                group,
-                rows: rows.clone(),
-            });
+            parts.push(part(hash, Shape::Block { refused_before }));
+        }
+        if let Some((hash, own_ranks)) = sorted.flatten() {
+            parts.push(part(hash, Shape::Sorted));
+            ranks.resize(rows.start as usize, 0);
+            ranks.extend(own_ranks);
         }
         self.add_records(&block.records, rows.start, group)
     }
@@ -452,6 +501,10 @@ impl IdentityBuilder {
         }
         Ok(())
     }
+}
+
+fn sent_time(row: &Row) -> Option<Nanos> {
+    (!row.is_stamped).then_some(row.time)
 }
 
 fn id(kind: IdKind, newest: Option<Nanos>, neighbourhood: u64, hash: u128) -> Id {

@@ -209,7 +209,7 @@ impl Batch<'_> {
         let mut known_pairs = Vec::new();
         for part in &request.parts {
             let widen = |receipt| match part.shape {
-                Shape::Block { .. } => widen(receipt, &rows[part.range()]),
+                Shape::Block { .. } | Shape::Sorted => widen(receipt, &rows[part.range()]),
                 Shape::Named | Shape::Pair => receipt,
             };
             let known = self.meet(part.kind, part.item(rows), (number, part.group), widen);
@@ -217,14 +217,16 @@ impl Batch<'_> {
                 (None, _) => {}
                 (Some(_), Shape::Named) => leave_out(part.range(), None),
                 (Some(_), Shape::Pair) => known_pairs.push(part.range()),
-                (Some((_, receipt)), Shape::Block { .. }) => leave_out(part.range(), receipt),
+                (Some((_, receipt)), Shape::Block { .. } | Shape::Sorted) => {
+                    leave_out(part.range(), receipt)
+                }
             }
         }
         let is_stored = |part: &&Part| self.stored[part.kind].contains(part.id);
         for part in request.legacy_parts.iter().filter(is_stored) {
             match part.shape {
                 Shape::Pair => known_pairs.push(part.range()),
-                Shape::Named | Shape::Block { .. } => leave_out(part.range(), None),
+                Shape::Named | Shape::Block { .. } | Shape::Sorted => leave_out(part.range(), None),
             }
         }
         known_pairs.sort_by_key(|pair| pair.start);

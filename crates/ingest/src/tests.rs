@@ -476,21 +476,33 @@ async fn known_issue_a_cut_piece_without_an_identity_is_doubled() {
     assert_eq!(cluster.stored().await.1, 3, "each line is stored once");
 }
 
-/// Logs without a uid are known by their neighbours, and these come again with others.
-#[tokio::test]
-#[should_panic(expected = "each line is stored once")]
-async fn known_issue_a_retry_whose_logs_are_reordered_or_thinned_is_doubled() {
+/// Sends 40 logs with times in nanoseconds, and then each of the `retries`, which lists some of them
+/// by number. Returns how many rows are stored.
+async fn rows_after_retries(retries: &[Vec<i64>]) -> u64 {
     let cluster = Cluster::new().await;
     let start = cluster.now / 1_000_000 * 1_000_000;
-    let times = Vec::from_iter((1..=40).map(|it| start + it * 10_007));
-    let reversed = Vec::from_iter(times.iter().rev().copied());
-    let thinned = Vec::from_iter(times.iter().step_by(2).copied());
-    for attempt in [times, reversed, thinned] {
-        write(&cluster.ingester(Duration::ZERO), "paid", &attempt)
-            .await
-            .unwrap();
+    for attempt in [Vec::from_iter(0..40)].iter().chain(retries) {
+        let times = Vec::from_iter(attempt.iter().map(|it| start + (it + 1) * 10_007));
+        let ingester = cluster.ingester(Duration::ZERO);
+        let ack = write(&ingester, "paid", &times).await.unwrap();
+        assert_eq!(ack.rejections(), Default::default());
     }
-    assert_eq!(cluster.stored().await.1, 40, "each line is stored once");
+    cluster.stored().await.1
+}
+
+#[tokio::test]
+async fn a_retry_whose_logs_are_reordered_is_stored_once() {
+    let reversed = (0..40).rev().collect();
+    let shuffled = (0..40).map(|it| it * 7 % 40).collect();
+    assert_eq!(rows_after_retries(&[reversed, shuffled]).await, 40);
+}
+
+/// A part of a block is known by its neighbours, and these logs come again with others.
+#[tokio::test]
+#[should_panic(expected = "each line is stored once")]
+async fn known_issue_a_retry_whose_logs_are_thinned_is_doubled() {
+    let rows = rows_after_retries(&[(0..40).step_by(2).collect()]).await;
+    assert_eq!(rows, 40, "each line is stored once");
 }
 
 #[tokio::test(start_paused = true)]

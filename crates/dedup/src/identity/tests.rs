@@ -117,6 +117,19 @@ fn within_a_block_only_named_records_and_pairs_have_ids() {
     check("a@1000 uid@1000", &[(0, 2), (1, 2)]);
 }
 
+/// So a block that an earlier release stored in order is known too, and costs no more ids.
+#[test]
+fn only_a_block_that_is_out_of_order_has_a_second_id_which_is_that_of_the_sorted_block() {
+    let block_ids = |request| {
+        let parts = identity(request).parts.into_iter();
+        Vec::from_iter(parts.filter(|it| it.kind == IdKind::Block).map(|it| it.id))
+    };
+    let sorted = block_ids("a@1001 a@1001 b@1002 c@1003");
+    assert_eq!(sorted.len(), 1);
+    assert_eq!(block_ids("c@1003 a@1001 b@1002 a@1001")[1..], sorted);
+    assert_eq!(block_ids("span@1003 span@1002 span@1001"), []);
+}
+
 #[test]
 fn a_request_has_an_id_for_a_key_or_for_any_one_block() {
     let check = |identity: Identity, doubtful_rows| {

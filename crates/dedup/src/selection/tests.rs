@@ -125,6 +125,47 @@ fn a_piece_with_coarse_or_equal_times_is_known_if_it_has_an_identity_by_itself()
 }
 
 #[test]
+fn a_block_with_certain_times_is_known_in_any_order() {
+    let records = ["a@1001", "b@1002", "c@1002", "d@1003", "e@0"];
+    let orders = records.iter().permutations(records.len());
+    let orders = orders.map(|order| order.iter().join(" ")).collect_vec();
+    for (first, second) in orders.iter().step_by(7).cartesian_product(&orders) {
+        check(
+            &[first, &format!("x@1000 | {second}")],
+            &["+++++", "+-----"],
+        );
+    }
+    check(
+        &["a@0 uid@0 b@0 c@0", "c@0 b@0 a@0 uid@0"],
+        &["++++", "----"],
+    );
+}
+
+#[test]
+fn a_reordered_block_is_kept_if_chance_could_explain_it_or_any_record_differs() {
+    check(&["a@1001 b@1001", "b@1001 a@1001"], &["++", "++"]);
+    let all = "+".repeat(20);
+    let (up, down) = (
+        lines(MILLISECOND, MILLISECOND, 20),
+        lines(20 * MILLISECOND, -MILLISECOND, 20),
+    );
+    check(&[&up, &down], &[&all, &all]);
+    let stored = "a@1001 a@1001 b@1002 c@1003";
+    for other in ["c@1003 b@1002 b@1002 a@1001", "c@1003 a@1001 d@1002 a@1001"] {
+        check(&[stored, other], &["++++", "++++"]);
+    }
+}
+
+/// Two workers read a clock that advances every 4 ms, and log one line. The busier one logs it at
+/// every tick, so each line of the other equals a stored one, as in a retry that was thinned.
+#[test]
+fn lines_that_are_all_scattered_over_a_stored_block_may_be_new() {
+    let tick = 4 * MILLISECOND + 13;
+    let (busy, quiet) = (lines(123_457, tick, 60), lines(123_457, 3 * tick, 20));
+    check(&[&busy, &quiet], &[&"+".repeat(60), &"+".repeat(20)]);
+}
+
+#[test]
 fn a_stored_record_cancels_only_one_of_those_that_equal_it() {
     check(
         &["span@1", "span@1 span@1", "span@1 span@1 span@1"],
