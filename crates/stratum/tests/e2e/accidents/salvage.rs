@@ -448,6 +448,28 @@ async fn a_damaged_object_of_the_catalog_is_named_with_its_cure() {
 }
 
 #[tokio::test]
+async fn a_reordered_retry_is_known_by_the_ids_that_a_recovery_rebuilds() {
+    let start = now();
+    let shuffled = |step: u64| {
+        let numbers = (0..40).map(|it| it * step % 40);
+        logs_of(
+            "shop",
+            numbers.map(|it| log(start + it * 10_007, &it.to_string())),
+        )
+    };
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    bed.store(&shuffled(7)).await;
+    stop(&mut bed).await;
+    let store = copy_of(&bed, "").await;
+
+    let mut bed = holding(&without(&store, &["catalog/", "ids/", "id-copies/"])).await;
+    recover(&bed).await;
+    bed.cluster.start_stopped().await.unwrap();
+    bed.store(&shuffled(11)).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(40));
+}
+
+#[tokio::test]
 async fn a_manifest_that_is_damaged_or_foreign_stops_a_recovery_before_it_changes_anything() {
     let mut bed = Bed::start([node(UNMERGING)]).await;
     store_batch(&bed, 0).await;
