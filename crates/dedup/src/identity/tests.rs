@@ -103,7 +103,7 @@ fn a_block_has_ids_only_if_an_equal_one_could_hardly_be_new() {
 fn within_a_block_only_named_records_and_pairs_have_ids() {
     let check = |request, expected: &[_]| {
         let parts = identity(request).parts.into_iter();
-        let within = parts.filter(|part| !matches!(part.shape, Shape::Block { .. }));
+        let within = parts.filter(|part| matches!(part.shape, Shape::Named | Shape::Pair));
         let rows = Vec::from_iter(within.map(|part| (part.rows.start, part.rows.end)));
         assert_eq!(rows, expected, "{request}")
     };

@@ -165,6 +165,19 @@ fn lines_that_are_all_scattered_over_a_stored_block_may_be_new() {
     check(&[&busy, &quiet], &[&"+".repeat(60), &"+".repeat(20)]);
 }
 
+/// Here both workers log at every tick for a while, so the second's block is a piece of the first's.
+#[test]
+#[should_panic(expected = "each line is stored or counted as rejected")]
+fn known_issue_equal_lines_of_two_workers_on_a_cached_clock_are_left_out_in_silence() {
+    let workers = [60, 20].map(|count| identity(&lines(123_457, 4 * MILLISECOND + 13, count)));
+    let second = &store(&mut Ids::default(), &workers)[1];
+    assert_ne!(
+        *second,
+        "-".repeat(20),
+        "each line is stored or counted as rejected"
+    );
+}
+
 #[test]
 fn a_stored_record_cancels_only_one_of_those_that_equal_it() {
     check(
