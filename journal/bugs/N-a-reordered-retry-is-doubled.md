@@ -23,7 +23,7 @@ A recovery compares files by the place of each row under an id. So a file's line
 With the second id switched off, the two tests above that are in `dedup` failed. The one in `ingest` is the old known issue less its thinned retry; neither it nor the end-to-end test was run so.
 
 By hand, nodes of 3207f60 and e3ae1b8 each stored a sorted and a shuffled block, and were upgraded. Unchanged and cut retries were known, and so was a reordered one of 3207f60's sorted block.
-A recovery without `catalog/` and `ids/` kept once a block that had been uploaded in two orders, a third order was known afterwards, and `verify` passed. A new ingester knew reordered retries under a leader of 3207f60.
+A recovery without `catalog/` and `ids/` kept once a block that had been uploaded in two orders, a third order was known afterwards, and `verify` passed. A new ingester knew reordered retries under a leader of 3207f60, and that release recovered its files.
 
 **For a thinned block, an id for each log was built and thrown away, since it loses records.** It had the strictest rule that would do: a block was left out only if its times were certain and *every* log of it was stored.
 That cured the thinned retry. Then two processes noted the time by `CLOCK_REALTIME_COARSE` for 10 s, one about every millisecond and one every 50 ms, and `dedup` was given those times as one line of one resource, in a block each second.
