@@ -229,6 +229,43 @@ No seed was run twice, and every run finished. The load average was 18 to 110. T
 | --: | --- |
 | 34 | A leader whose wall clock was set back just as it was frozen [gave three answers that were 67 s old](bugs/N-a-clock-set-back-at-a-freeze.md), where the limit was 8 s. They were marked stale. Its peers were up, which the fix of 33 relies on |
 
+## Runs on 3207f60
+No seed was run twice. The load average was 20 to 175, and these runs shared eight cores. The machine's disk was full for a moment, which spoilt the records of two runs. The two known doublings are left out.
+Findings 35 to 37 are new. **Only 36 and the accident of finding 31 lost an acknowledged record.**
+
+Four sets were added, for what the recorder barely touches. Tenants share one retention, so there is none of a tenant's own to check.
+
+| set | what it does |
+| --- | --- |
+| tenants | Five tenants use the same trace ids, span ids, uids and keys, while nodes fail, the retention is shortened and raised, and records come of age. Each answer of Jaeger's API, the pages, the tail, the counts and Flight SQL is compared with what that tenant sent. Cursors and tickets are passed to other tenants, a key moves between tenants under open connections, and one tenant is at its limits |
+| edges | Exact bounds and odd text in Jaeger's searches; long and equal rows in pages and tails; tenants with like names; a Flight SQL stream whose node, peer, worker or bucket fails part way |
+| cursors | Cursors, snapshots' numbers and `search --follow` outlive five kinds of recovery, and a restore of the whole store |
+| restored | An ingester and a query node outlive a restore, and what it undid is sent again |
+
+| set | seed (records acknowledged): what broke |
+| --- | --- |
+| usual | 61014 (11.6M): failed on one count of rejected records, by [the judge's mistake of seed 31004](#changes-to-the-judge), which the unchanged recorder still has. With that one correction the same record held. Vacuous for a full bucket's times |
+| recover, leader, hostile, upgrade | 61000 (1.3M), 61001 (0.8M), 61002 (0.9M), 61003 (0.6M): held |
+| rolling | 61004: spoilt by the full disk, and not judged. 61104 (0.6M), from 62a37f9: one trace took 2.4 s, before the upgrade began; vacuous for merges of summaries |
+| mixed | 61015 (0.9M): **27**. The refusal now says what to do, but the recorder does not do it, so the nodes stayed down and nothing was counted at the end. Until then nothing was lost or doubled, and no answer was wrong. 61115: spoilt by the full disk, and not judged. 61815 had not ended when this was written |
+| tenants | 61134 (89,000), 61039 (471,000), and 61038 (49,000) with recoveries: held. 61035 failed by two mistakes of the new script: it left out a service's calls to itself, which Jaeger 1.75 counts, and allowed no 400 for another tenant's cursor. Those two corrections have had no review. With requests dropped from its model on purpose (61335), every comparison of rows failed |
+| edges | 61037: held. So did 61137, in which an error on closing a statement no longer excuses a short stream |
+| cursors | 61036, 61136, 61636, each with more cases: **35**. As a control, e3ae1b8 showed it too (61236) |
+| restored | 61040: **36** |
+| recoveries | 61025: **37**. And 1 of 28 recoveries doubled 2 requests, as in **16**, having lost the checkpoints and `unlisted/` |
+| orphans | 61021: **16**, with the checkpoints and `commits/` lost. That case had held in 60021 |
+| older | 61032: **31**, only for a copy that lacks a single commit |
+| collector, dated | 61005, 61006, 61016: **17**, for a single log. In 61016 the killed Collector also [read 100 lines again](bugs/N-a-line-that-the-collector-reads-again.md), whose times were whole seconds |
+| deadlines, sickness | 61017: **15**. 61026: a lost data file stayed lost |
+| hogs | 61028: endless statements got 503s, not 429 or 504, at about the time of the full disk; their text was not kept. 61128 held. In both, hanging up was not shown in every case, since the query hardly ran |
+| the other scripts | 61007 to 61013, 61018 to 61020, 61022 to 61024, 61027, 61029 to 61031, 61033: held. So `woken` and `remerged` missed 34 and 29 this time |
+
+| | what happened on 3207f60 | on a working build with fixes for 35 and 36 |
+| --: | --- | --- |
+| 35 | [A restored store used its snapshots' numbers again](bugs/N-a-restore-reuses-snapshot-numbers.md): a tail skipped 140 of 400 new lines in silence, and pages mixed two histories | Cursors and `--follow` are refused; a bare `snapshot` or `after` is not (61536, 61736). `tenants` held (61534) |
+| 36 | [An ingester that outlived a restore acknowledged resent requests without storing them](bugs/N-an-ingester-remembers-an-undone-request.md): 250 of 250 lines. It still left one out ten minutes later | gone (61540) |
+| 37 | [27 retries were doubled](bugs/N-both-copies-of-ids-are-lost.md) after the two copies of the ids were lost in turn. Seen once | not run |
+
 ## Findings since 62a37f9
 17 to 22 were known before a run met them. Each file says what is still open.
 
@@ -308,7 +345,7 @@ The documents were also wrong in these ways, and have been corrected. [The proje
 and did not explain the alert for records that equal stored ones. The guarantees said that a catalog always gets its last commit back. `verify`, `recover` and `retention` leave an empty folder behind if `--store` is mistyped, which was not changed.
 
 ## What the runs do not show
-- **Any commit after a35a660.**
+- **Any commit after 3207f60,** but for the three sets that ran on a working build.
 - The intended scale, tail latency over 20,000 reads, the leader's memory over time, and answers from samples.
 - Scale or age: they last minutes, with lifetimes cut to seconds and at most 27 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
 - A rare race. Most sets ran once on each build, and one run can miss a bug: seed 52500 missed finding 10, and the set `recover` missed finding 16.
