@@ -39,3 +39,4 @@ The tests of pasted lines and of spaces failed on 646a48f.
 
 A third engineer checked those changes with 184 pairs of a search and its negation. All were opposites, but for `----` and two words that read as several terms, such as `-{"user":"bob"}`: the `-` negates the first term alone, as on 646a48f. Put those in brackets.
 Of 19 pasted lines, the two that begin with a column's filter, such as `host:db:5432 is down again today`, miss their row, as they did on 646a48f.
+Both were fixed later: [the ends of a line](N-a-pasted-lines-ends-are-filters.md), and [negations](N-a-negation-takes-half-a-word.md).

@@ -81,7 +81,15 @@ impl<'a> Compiler<'a> {
 /// Nobody who pastes `shard=3` knows whether it was ever made an attribute, so it finds both.
 fn field_or_text(names: &Names, name: &str, term: &Term) -> Result<Predicate> {
     let field = names.field(name);
-    let as_field = match condition(names.signal, field, term) {
+    let mut as_field = condition(names.signal, field, term);
+    if let Some(unquoted) = term.unquoted() {
+        let unquoted = condition(names.signal, field, &unquoted);
+        as_field = match (as_field, unquoted) {
+            (Ok(typed), Ok(unquoted)) => Ok(Predicate::any([unquoted, typed])),
+            (typed, unquoted) => unquoted.or(typed),
+        };
+    }
+    let as_field = match as_field {
         // A span's duration that lacks its unit is surely a slip.
         Err(_) if term.is_tentative && field != Field::Column(Fixed::Duration) => Predicate::FALSE,
         outcome => outcome?,
@@ -231,26 +239,14 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
                 nanos.into(),
             ))
         }
-        Field::Column(Fixed::Level) => {
-            let level = Level::from_text(&term.value);
-            let level = level
-                .ok_or_else(|| wrong("the levels are trace, debug, info, warn, error and fatal"))?;
-            let levels = Level::ALL.iter().filter(|&&other| {
-                term.comparison
-                    .typed()
-                    .holds((other as u8).cmp(&(level as u8)))
-            });
-            Ok(
-                match &levels
-                    .map(|level| Literal::from(level.name()))
-                    .collect_vec()[..]
-                {
-                    [] => Predicate::FALSE,
-                    [only] => Predicate::equals(Fixed::Level, only.clone()),
-                    levels => Predicate::In(Fixed::Level.into(), levels.to_vec()),
-                },
-            )
-        }
+        Field::Column(Fixed::Level) => Ok(match &levels(term)?[..] {
+            [] => Predicate::FALSE,
+            [only] => Predicate::equals(Fixed::Level, *only),
+            levels => Predicate::In(
+                Fixed::Level.into(),
+                levels.iter().map(|&it| it.into()).collect(),
+            ),
+        }),
         Field::Column(column) if !is_match => Err(wrong(&format!(
             "{} is text, and has no order: use a colon",
             column.name()
@@ -297,6 +293,23 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
             Ok(Predicate::any([as_text].into_iter().chain(as_length)))
         }
     }
+}
+
+/// The names of the levels that a term such as `level>=warn` means.
+pub(crate) fn levels(term: &Term) -> Result<Vec<&'static str>> {
+    let message = "the levels are trace, debug, info, warn, error and fatal";
+    let level =
+        Level::from_text(&term.value).ok_or_else(|| Mistake::new(term.at.clone(), message))?;
+    let is_meant = |&&other: &&Level| {
+        term.comparison
+            .typed()
+            .holds((other as u8).cmp(&(level as u8)))
+    };
+    Ok(Level::ALL
+        .iter()
+        .filter(is_meant)
+        .map(|it| it.name())
+        .collect())
 }
 
 fn one_of(

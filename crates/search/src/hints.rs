@@ -58,11 +58,11 @@ pub(crate) fn guesses(
     let (terms, mut found) = (filter.terms(), Vec::new());
     let keyword = |term: &&Term| {
         let is_word = term.form == Form::Word && (term.field.is_none() || term.name_at.is_none());
-        let is_it = |it: &&str| is_word && it.eq_ignore_ascii_case(&term.value);
-        Some((
-            term.at.clone(),
-            ["AND", "OR", "NOT"].into_iter().find(is_it)?,
-        ))
+        let is_it = |&(word, sign): &(&str, &str)| {
+            is_word && (word.eq_ignore_ascii_case(&term.value) || sign == term.value)
+        };
+        let spellings = [("AND", "&&"), ("OR", "||"), ("NOT", "!")];
+        Some((term.at.clone(), spellings.into_iter().find(is_it)?.0))
     };
     let keywords: Vec<_> = terms.iter().filter_map(keyword).collect();
     if let Some((at, capitals)) = keywords.first() {
@@ -97,7 +97,8 @@ pub(crate) fn guesses(
                 }),
             );
         }
-        if term.form == Form::Word && term.pasted.is_none() && term.comparison == Comparison::Is {
+        let finds_text = term.pasted.is_some() && !matches!(field, Field::Column(_));
+        if term.form == Form::Word && !finds_text && term.comparison == Comparison::Is {
             let whole = typed(term.whole());
             let reason =
                 format!("`{whole}` was read as a field and its value. In quotes it is text.");
@@ -155,7 +156,8 @@ pub(crate) fn guesses(
             &[(term.at.clone(), &format!("*{}*", term.value))],
         ));
     }
-    if let Query::All(parts) = filter {
+    let parts = filter.typed_parts();
+    if parts.len() > 1 {
         for part in parts {
             if let Query::Term(term) = part {
                 let reason = format!(

@@ -24,7 +24,7 @@ mod tally;
 mod tests;
 mod time;
 
-pub use cursor::{Cursor, LastRow, Order, TailCursor};
+pub use cursor::{Cursor, LastRow, NotACursor, Order, TailCursor};
 pub use field::Source;
 pub use hints::{Guess, Vocabulary};
 pub use mistake::Mistake;

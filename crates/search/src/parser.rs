@@ -11,6 +11,7 @@
 //! People paste from their logs, so what looks like a URL, a path or `std::io` is a word.
 
 mod ambiguous;
+mod foreign;
 mod lines;
 mod spaced;
 mod steps;
@@ -44,6 +45,7 @@ pub(crate) fn parse(text: &str) -> Result<Statement> {
         terms: 0,
         regexes: &RegexBudget::default(),
         is_after_stats: false,
+        joined_end: None,
     };
     let filter = match parser.skip_spaces().is_none() || parser.sees_pipe() {
         true => Query::All(Vec::new()),
@@ -109,6 +111,8 @@ struct Parser<'a> {
     regexes: &'a RegexBudget,
     /// A name may then be a measure's, with brackets.
     is_after_stats: bool,
+    /// Where the last negation ended that took several terms as one word.
+    joined_end: Option<usize>,
 }
 
 impl Parser<'_> {
@@ -136,12 +140,7 @@ impl Parser<'_> {
             self.take_keyword("AND");
             parts.push(self.part(scope)?);
         }
-        let mut parts = self.with_pasted_line(parts, scope);
-        Ok(if parts.len() == 1 {
-            parts.remove(0)
-        } else {
-            Query::All(parts)
-        })
+        self.all_of(parts, scope)
     }
 
     fn unary(&mut self, scope: Scope) -> Result<Query> {
@@ -184,6 +183,8 @@ impl Parser<'_> {
                 return Ok(condition);
             }
             self.at = start;
+        } else if let Some(bound) = self.bound_in_brackets(scope)? {
+            return Ok(bound);
         }
         self.operand(scope)
     }
@@ -255,6 +256,9 @@ impl Parser<'_> {
         }
         let is_assignment = !has_colon && !is_negated && comparison == Some(Comparison::Is);
         let is_plain_colon = has_colon && !is_negated && comparison.is_none();
+        if is_plain_colon {
+            self.refuse_range(&String::from_iter(&self.text[name_at.clone()]))?;
+        }
         let is_bracketed = self.sees("(");
         let comparison = comparison.unwrap_or(Comparison::Is);
         let mut query = self.operand(Scope {
@@ -297,6 +301,7 @@ impl Parser<'_> {
         } else if let Some(pattern) = self.regex_term(scope)? {
             (Form::Regex, pattern)
         } else {
+            self.at += self.length_in_other_quotes().unwrap_or(0);
             while self.peek(0).is_some_and(|next| !ends_word(next)) && !self.sees_pipe() {
                 self.at += 1;
             }

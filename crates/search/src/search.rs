@@ -1,7 +1,7 @@
 //! A compiled query, and the request for each question about the rows that match it.
 
 use itertools::Itertools;
-use stratum_model::{Signal, TimeRange, TraceId};
+use stratum_model::{Level, Signal, TimeRange, TraceId};
 use stratum_patterns::LINE_BREAK;
 use stratum_plan::{
     AttributeMap, Column, Extraction, Fixed, Literal, Measure, Output, Pattern, Predicate, Scalar,
@@ -410,16 +410,25 @@ fn sort_keys(value: &Scalar, descends: bool) -> Vec<(Scalar, bool)> {
     }
     let is_there = |value: &Scalar| Scalar::Test(Predicate::Exists(value.clone()).into());
     let forms = sorted_forms(value).into_iter();
+    if value.is(Fixed::Level) {
+        let forms = forms.map(|form| (form, descends));
+        return [(is_there(value), true)].into_iter().chain(forms).collect();
+    }
     forms
         .flat_map(|form| [(is_there(&form), true), (form, descends)])
         .collect()
 }
 
 /// An attribute is text, so it is sorted as a number first: 9 before 10. Then come the integers that
-/// are too large for floats to tell apart, and lengths of time: 900ms before 3s.
+/// are too large for floats to tell apart, and lengths of time: 900ms before 3s. Levels go by severity.
 fn sorted_forms(value: &Scalar) -> Vec<Scalar> {
     let of = || Box::new(value.clone());
     match value.as_column() {
+        Some(Column::Fixed(Fixed::Level)) => {
+            let is =
+                |level: &Level| Scalar::Test(Predicate::equals(Fixed::Level, level.name()).into());
+            Level::ALL.iter().rev().map(is).collect()
+        }
         Some(Column::Fixed(_)) => vec![value.clone()],
         _ => vec![
             Scalar::Number(of()),

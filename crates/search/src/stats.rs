@@ -9,7 +9,7 @@ mod sql;
 use std::{cmp::Ordering, sync::Arc};
 
 use itertools::Itertools;
-use stratum_model::{Nanos, SECOND};
+use stratum_model::{Level, Nanos, SECOND};
 use stratum_plan::{
     CompiledRegex, Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey,
 };
@@ -234,7 +234,11 @@ impl Stats {
         let sort = |rows: &mut Vec<usize>, order: &[SortKey]| {
             rows.sort_by(|&a, &b| {
                 let by = |key: &SortKey| {
-                    columns[key.column][a].order(&columns[key.column][b], key.descending)
+                    let [a, b] = [a, b].map(|row| &columns[key.column][row]);
+                    match self.is_level(key.column) {
+                        true => a.severity().order(&b.severity(), key.descending),
+                        false => a.order(b, key.descending),
+                    }
                 };
                 order
                     .iter()
@@ -256,6 +260,10 @@ impl Stats {
             }
         }
         rows
+    }
+
+    fn is_level(&self, column: usize) -> bool {
+        matches!(self.keys.get(column), Some(Key::Value(value)) if value.is(Fixed::Level))
     }
 
     /// By time if the groups have one, and the largest first measure first.
@@ -289,6 +297,20 @@ impl Stats {
             Query::All(parts) => Test::All(each(parts)?),
             Query::Any(parts) => Test::Any(each(parts)?),
             Query::Not(part) => Test::Not(self.test(part, step)?.into()),
+            Query::Term(term) if term.unquoted().is_some() && term.field.is_some() => {
+                let unquoted = term.unquoted().expect("it was just seen");
+                let unquoted = self.test(&Query::Term(unquoted), step)?;
+                let literal = Query::Term(Term {
+                    form: Form::Quoted,
+                    ..term.clone()
+                });
+                Test::Any(
+                    [unquoted]
+                        .into_iter()
+                        .chain(self.test(&literal, step))
+                        .collect(),
+                )
+            }
             Query::Term(
                 term @ Term {
                     field: Some(name), ..
@@ -298,6 +320,13 @@ impl Stats {
                     text: name.clone(),
                     at: term.whole(),
                 })?;
+                if self.is_level(column)
+                    && let Ok(levels) = compile::levels(term)
+                {
+                    let (any, at) = (format!("^({})$", levels.join("|")), term.at.clone());
+                    let regex = compile::compile_regex(&any, at, &Default::default())?;
+                    return Ok(Test::Text(column, regex));
+                }
                 let length = quantity::duration(&term.value);
                 let in_unit = length
                     .zip(self.units[column])
@@ -465,6 +494,12 @@ impl Cell<'_> {
             Self::Integer(number) => Some(number.into()),
             Self::Float(number) => Some(number.into()),
         }
+    }
+
+    /// Of a level.
+    fn severity(&self) -> Self {
+        let level = Level::from_text(self.as_stored().2);
+        level.map_or(Self::Null, |it| Self::Integer(it as i64))
     }
 
     /// Of a key: texts by their bytes, and NULL last.

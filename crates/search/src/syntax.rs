@@ -25,6 +25,20 @@ impl Query {
             Self::Related(..) => Vec::new(),
         }
     }
+
+    /// The parts that were typed one after another, without a pasted line's reading as text.
+    pub fn typed_parts(&self) -> Vec<&Self> {
+        match self {
+            Self::All(parts) => parts.iter().flat_map(Self::typed_parts).collect(),
+            Self::Any(readings) => match &readings[..] {
+                [typed, Self::Term(line)] if line.field.is_none() && line.pasted.is_some() => {
+                    typed.typed_parts()
+                }
+                _ => vec![self],
+            },
+            _ => vec![self],
+        }
+    }
 }
 
 /// A whole text: a filter, and the steps after it.
@@ -111,9 +125,33 @@ impl Term {
         }
     }
 
+    /// Of a word in single or typographic quotes, the same without them. Those may also be part of
+    /// a stored value, so both are looked for.
+    pub fn unquoted(&self) -> Option<Self> {
+        let mut characters = self.value.chars();
+        let closing = closing_quote(characters.next()?)?;
+        let value = characters.as_str().strip_suffix(closing)?;
+        (self.form == Form::Word && value.chars().next().and_then(closing_quote).is_none()).then(
+            || Self {
+                value: value.to_owned(),
+                ..self.clone()
+            },
+        )
+    }
+
     /// Where it is, with its field.
     pub fn whole(&self) -> Range<usize> {
         self.name_at.as_ref().unwrap_or(&self.at).start..self.at.end
+    }
+}
+
+/// Of the quotes that SQL uses, and that chat programs make of plain ones.
+pub(crate) fn closing_quote(opening: char) -> Option<char> {
+    match opening {
+        '\'' => Some('\''),
+        '‘' => Some('’'),
+        '“' => Some('”'),
+        _ => None,
     }
 }
 

@@ -182,6 +182,24 @@ fn mistakes_in_steps() {
 }
 
 #[test]
+fn what_would_be_misread_from_other_languages_is_refused() {
+    check_mistake(Logs, "code:«[500 TO 599]»", "code>=500 code<=599");
+    check_mistake(Logs, "(a -code:«{500 TO *]»)", "comparisons: code>500");
+    check_mistake(Logs, "level:error «!timeout»", "write -timeout");
+    check_mistake(Logs, "| stats count(«level:error»)", "filter first");
+    check_mistake(Logs, "| stats count(«code>=500»)", "filter first");
+    check_mistake(Logs, "| stats sum(«bytes/1024»)", "use SQL");
+    check_mistake(Logs, "| stats count() by «code>=500»", "in quotes");
+    for query in [
+        "if (!user) return",
+        "color: red !important;",
+        r#"| stats count(*), count("a:b"), max(k8s.io/n) by aws:region | sort -count(*)"#,
+    ] {
+        assert!(Search::compile(Logs, query).is_ok(), "{query}");
+    }
+}
+
+#[test]
 fn what_has_two_readings_is_told_by_its_surroundings() {
     let same = |query: &str, plain: &str| {
         check(
@@ -305,6 +323,8 @@ fn guesses_at_what_was_meant() {
         );
     };
     check("a and b or c", "a AND b OR c");
+    check("a && b || c", "a AND b OR c");
+    check("host=db-1", r#""host=db-1""#);
     check("é servcie:cart", "é service:cart");
     check("route:/pay", "http.route:/pay");
     check("service:checkout", "service:checkout-api");

@@ -7,18 +7,20 @@
 //!
 //! The text keeps the punctuation at its ends. Or else `-INFO started` would find `INFO started`.
 //!
-//! Terms such as `service:cart` at either end of the run are not part of the line.
+//! A term such as `level:error` at either end of the run may be a filter or a part of the line, so
+//! the text is looked for both with those and without. `service:cart` is always a filter: rows are
+//! stored by service, and the other reading would have every service scanned.
 
 use std::ops::Range;
 
-use super::{Parser, Scope, is_plain_name};
+use super::{Parser, Scope, foreign::refuse_negation_by_mark, is_plain_name};
 use crate::{
     field::is_column,
     mistake::Result,
-    syntax::{Form, Query, Term},
+    syntax::{Comparison, Form, Query, Term},
 };
 
-/// More words than people type.
+/// More words, or pairs such as `a=1`, than people type.
 const PROSE_WORDS_MIN: usize = 4;
 /// As in the frame of a stack, `Cart.java:42`.
 #[rustfmt::skip]
@@ -35,6 +37,8 @@ const LOGGED_KEYS: [&str; 7] = [
 pub(super) struct Part {
     query: Query,
     at: Range<usize>,
+    /// It negates a word that reads as several terms.
+    is_joined: bool,
 }
 
 impl Parser<'_> {
@@ -45,40 +49,122 @@ impl Parser<'_> {
         Ok(Part {
             query,
             at: start..self.at,
+            is_joined: self.joined_end == Some(self.at),
         })
     }
 
     /// What follows a `-` or a `NOT`. It is read as it would be alone, so that the two are opposites.
+    /// That is the whole of a word such as `add(Cart.java:42)`, or of `{"user": "bob"}`.
     pub(super) fn negated(&mut self, scope: Scope) -> Result<Query> {
-        let part = self.part(scope)?;
-        let query = self.with_pasted_line(vec![part], scope).remove(0);
-        Ok(Query::Not(query.into()))
-    }
-
-    /// The parts' queries, with those of a pasted line as one.
-    pub(super) fn with_pasted_line(&self, parts: Vec<Part>, scope: Scope) -> Vec<Query> {
-        let line = (self.pasted_line(&parts))
-            .filter(|_| scope.field.is_none() && !self.is_after_stats)
-            .map(|it| (parts[it.start].at.start..parts[it.end - 1].at.end, it));
-        let mut queries = Vec::from_iter(parts.into_iter().map(|it| it.query));
-        if let Some((at, line)) = line {
-            let as_query = Query::All(queries.drain(line.clone()).collect());
-            let typed = String::from_iter(&self.text[at.clone()]);
-            let as_text = Term {
-                pasted: Some(typed.clone()),
-                ..Term::text(typed, at)
-            };
-            queries.insert(line.start, Query::Any(vec![as_query, Query::Term(as_text)]));
+        self.skip_spaces();
+        let object_end = self.at + self.object_length().unwrap_or(0);
+        let mut parts = vec![self.part(scope)?];
+        let may_go_on = self.text[parts[0].at.start] != '('
+            && matches!(&parts[0].query, Query::Term(term) if match &term.field {
+                Some(name) => scope.field.is_none() && !is_column(name),
+                None => term.form == Form::Word,
+            });
+        while may_go_on && self.word_goes_on(object_end) {
+            parts.push(self.part(scope)?);
+            self.joined_end = Some(self.at);
         }
-        queries
+        Ok(Query::Not(self.all_of(parts, scope)?.into()))
     }
 
-    /// Which of the parts are a line that might not match itself.
+    /// Of what is in the braces or square brackets that open here, with those.
+    fn object_length(&self) -> Option<usize> {
+        self.peek(0).filter(|it| ['{', '['].contains(it))?;
+        let (mut rest, mut depth) = (Parser { ..*self }, 0);
+        loop {
+            match rest.peek(0)? {
+                '"' => {
+                    rest.quoted().ok()?;
+                    continue;
+                }
+                '{' | '[' => depth += 1,
+                '}' | ']' => depth -= 1,
+                _ => {}
+            }
+            rest.at += 1;
+            if depth == 0 {
+                return Some(rest.at - self.at);
+            }
+        }
+    }
+
+    /// Whether another term touches the last, or starts before `object_end`.
+    fn word_goes_on(&self, object_end: usize) -> bool {
+        let mut rest = Parser { ..*self };
+        rest.skip_spaces().is_some_and(|next| next != ')')
+            && (rest.at == self.at || rest.at < object_end)
+            && !rest.sees_keyword("OR")
+            && !rest.sees_keyword("AND")
+            && !rest.sees_pipe()
+    }
+
+    /// All the parts must hold, unless those of a pasted line are there as text.
+    pub(super) fn all_of(&self, mut parts: Vec<Part>, scope: Scope) -> Result<Query> {
+        let may_be_line = scope.field.is_none() && !self.is_after_stats;
+        if let Some(mut line) = self.pasted_line(&parts).filter(|_| may_be_line) {
+            if !parts[line.clone()].iter().all(|it| is_free(&it.query)) {
+                self.or_as_text(&mut parts, line.clone());
+                line.end = line.start + 1;
+            }
+            let may_be_end = |it: &&Part| self.may_end_a_line(&it.query);
+            let before = parts[..line.start].iter().rev().take_while(may_be_end);
+            let after = parts[line.end..].iter().take_while(may_be_end);
+            let with_ends = line.start - before.count()..line.end + after.count();
+            if with_ends != line {
+                self.or_as_text(&mut parts, with_ends);
+            }
+        } else if scope.depth == 0 {
+            (parts.iter()).try_for_each(|it| refuse_negation_by_mark(&it.query))?;
+        }
+        Ok(match parts.len() {
+            1 => parts.remove(0).query,
+            _ => Query::All(parts.into_iter().map(|it| it.query).collect()),
+        })
+    }
+
+    /// Makes one part of these, which also finds them as text.
+    fn or_as_text(&self, parts: &mut Vec<Part>, line: Range<usize>) {
+        let at = parts[line.start].at.start..parts[line.end - 1].at.end;
+        let as_query = Query::All(parts.drain(line.clone()).map(|it| it.query).collect());
+        let typed = String::from_iter(&self.text[at.clone()]);
+        let as_text = Term {
+            pasted: Some(typed.clone()),
+            ..Term::text(typed, at.clone())
+        };
+        let part = Part {
+            query: Query::Any(vec![as_query, Query::Term(as_text)]),
+            at,
+            is_joined: false,
+        };
+        parts.insert(line.start, part);
+    }
+
+    /// As `retries:3` and `(in:0 out:1)` do. Quotes and wildcards ask for only the field.
+    fn may_end_a_line(&self, query: &Query) -> bool {
+        match query {
+            Query::All(parts) => parts.iter().all(|it| self.may_end_a_line(it)),
+            Query::Term(term) => {
+                self.separator(term) == Some(':')
+                    && term.field.as_deref() != Some("service")
+                    && term.comparison == Comparison::Is
+                    && term.form == Form::Word
+                    && !term.value.contains('*')
+            }
+            _ => false,
+        }
+    }
+
+    /// Which of the parts look like a pasted line.
     fn pasted_line(&self, parts: &[Part]) -> Option<Range<usize>> {
-        let touch = |pair: &[Part]| pair[0].at.end == pair[1].at.start;
+        let touch =
+            |pair: &[Part]| matches!(self.text[pair[0].at.end..pair[1].at.start], [] | ['\t']);
         let is_marked = |&at: &usize| {
             let near = &parts[at.saturating_sub(1)..parts.len().min(at + 2)];
-            near.windows(2).any(touch) || self.has_mark(&parts[at])
+            near.windows(2).any(touch) || parts[at].is_joined || self.has_mark(&parts[at])
         };
         let may_be_text = |at: &usize| is_marked(at) || self.is_word_or_pair(&parts[*at].query);
         let mut candidates = (0..parts.len()).filter(may_be_text);
@@ -86,11 +172,11 @@ impl Parser<'_> {
         let line = first..candidates.next_back().unwrap_or(first) + 1;
 
         let queries = || parts[line.clone()].iter().map(|it| &it.query);
-        let words = queries().filter(|it| is_free(it)).count();
+        let words = queries().filter(|it| matches!(it, Query::Term(_)) && self.is_word_or_pair(it));
         let looks_pasted = line.clone().any(|at| is_marked(&at))
-            || words >= PROSE_WORDS_MIN
-            || words > 0 && queries().any(negates_a_code);
-        (looks_pasted && words < line.len()).then_some(line)
+            || words.count() >= PROSE_WORDS_MIN
+            || queries().any(is_free) && queries().any(negates_a_code);
+        looks_pasted.then_some(line)
     }
 
     /// Negated or not.

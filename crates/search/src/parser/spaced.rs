@@ -11,7 +11,7 @@ use crate::{
     syntax::{Comparison, Form, Query, Term},
 };
 
-const OPERATORS: [(&str, Comparison); 7] = [
+pub(super) const OPERATORS: [(&str, Comparison); 7] = [
     ("<=", Comparison::AtMost),
     (">=", Comparison::AtLeast),
     ("<", Comparison::Below),

@@ -13,6 +13,7 @@
 use super::{Parser, Scope};
 use crate::{
     mistake::{Mistake, Result},
+    quantity,
     syntax::{Call, Name, Step, StepKind},
 };
 
@@ -187,6 +188,11 @@ impl Parser<'_> {
         };
         if self.at == start {
             return Err(self.expected("a name"));
+        } else if self.text[start] != '"'
+            && is_expression(&text, self.text[..start].ends_with(&['(']))
+        {
+            let message = "a step takes a field's name, not a condition or a sum: filter first, or use SQL. If this is a name, put it in quotes";
+            return Err(Mistake::new(start..self.at, message));
         }
         Ok(Name {
             text,
@@ -209,4 +215,12 @@ impl Parser<'_> {
             .count();
         Mistake::new(self.at..self.at + length, format!("expected {what}"))
     }
+}
+
+/// Taken for a name that no row has, `level:error` would be counted as 0, and `bytes/1024` summed
+/// as NULL. Keys do have colons and slashes, as in `aws:region` and `k8s.io/name`.
+fn is_expression(name: &str, is_argument: bool) -> bool {
+    let divisor = name.rsplit_once('/').map(|it| it.1);
+    name.contains(['<', '>', '=', '*', '+'])
+        || is_argument && (name.contains(':') || divisor.and_then(quantity::number).is_some())
 }

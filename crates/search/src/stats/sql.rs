@@ -3,6 +3,7 @@
 //! Invariant: it gives the rows of [`Stats::finish`], in their order.
 
 use itertools::Itertools;
+use stratum_model::Level;
 use stratum_plan::{Literal, Measure, Scalar, SortKey};
 
 use super::{GroupStep, Stats, Test};
@@ -14,6 +15,7 @@ struct Named {
     name: String,
     is_text: bool,
     is_time: bool,
+    is_level: bool,
 }
 
 /// One `SELECT` from the groups.
@@ -46,6 +48,7 @@ impl Stats {
                 },
                 is_text: data_type.is_string(),
                 is_time: data_type.is_temporal(),
+                is_level: self.is_level(column),
             }
         }));
         let values = values
@@ -108,6 +111,11 @@ impl Named {
     /// As `Cell::order` has it.
     fn sorted(&self, descending: bool) -> String {
         let name = &self.name;
+        if self.is_level {
+            let direction = if descending { " DESC" } else { "" };
+            let is = |level: &Level| format!("{name} = '{}'{direction} NULLS LAST", level.name());
+            return Level::ALL.iter().rev().map(is).join(", ");
+        }
         let forms = [
             format!("as_number({name})"),
             format!("TRY_CAST({name} AS BIGINT)"),

@@ -100,6 +100,121 @@ async fn what_looks_pasted_still_negates_and_filters() {
     }
 }
 
+#[tokio::test]
+async fn a_pasted_line_finds_itself_though_its_ends_read_as_filters() {
+    let lines = [
+        "level:error the disk is nearly full",
+        "host:db:5432 is down again today",
+        "gave up on the upstream after retries:3",
+        "closed, with no traffic (in:0 out:1)",
+        "service=api method=GET path=/x status=200",
+        "host:10.0.0.1\tuser:frank\tstatus:200",
+    ];
+    let bed = bed_with(&lines.map(|it| (it, "", ""))).await;
+    for line in lines {
+        check_bodies(&bed, line, &[line]).await;
+        check_bodies(&bed, &format!("service:app {line} -host:a"), &[line]).await;
+        check_bodies(&bed, &format!("service:other {line}"), &[]).await;
+        check_bodies(&bed, &format!("level:warn {line}"), &[]).await;
+        check_bodies(&bed, &format!("{line} zone:eu"), &[]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_negation_takes_the_whole_word_or_object() {
+    let (bob, spaced) = (r#"{"user":"bob"}"#, r#"{"user": "eve", "ids": [1, 2]}"#);
+    let (frame, other) = ("at Cart.add(Cart.java:42)", "at Cart.add(Cart.java:7)");
+    let dashed = "ran with -Dlog(debug) on";
+    let lines = [bob, spaced, frame, other, dashed];
+    let bed = bed_with(&lines.map(|it| (it, "", ""))).await;
+    for (query, left_out) in [
+        (bob, bob),
+        (spaced, spaced),
+        ("Cart.add(Cart.java:42)", frame),
+    ] {
+        let rest = Vec::from_iter(lines.into_iter().filter(|it| *it != left_out));
+        check_bodies(&bed, query, &[left_out]).await;
+        check_bodies(&bed, &format!("-{query}"), &rest).await;
+        check_bodies(&bed, &format!("NOT {query} service:app"), &rest).await;
+    }
+    check_bodies(&bed, &format!("-{bob} user"), &[spaced]).await;
+    check_bodies(&bed, dashed, &[dashed]).await;
+}
+
+#[tokio::test]
+async fn a_value_may_be_in_single_quotes() {
+    let (one, two, quoted, logged) = ("one", "two", "quoted", "said user='bob smith'");
+    let bed = bed_with(&[
+        (one, "user", "bob"),
+        (two, "user", "bob smith"),
+        (quoted, "user", "'eve'"),
+        (logged, "", ""),
+    ])
+    .await;
+    for (query, expected) in [
+        ("user:'bob'", &[one][..]),
+        ("user:“bob smith”", &[two]),
+        ("user='bob smith'", &[two, logged]),
+        ("user = 'bob'", &[one]),
+        ("user:('bob' OR 'eve')", &[one, quoted]),
+        ("user:'bob*'", &[one, two]),
+        ("service!='app'", &[]),
+        ("-'bob smith'", &[one, two, quoted]),
+        ("'smith bob'", &[]),
+    ] {
+        check_bodies(&bed, query, expected).await;
+    }
+    let query = "| stats count() by user | where user='bob smith'";
+    assert_eq!(table(&bed, "logs", query).await, json!([["bob smith", 1]]));
+}
+
+#[tokio::test]
+async fn a_fields_brackets_may_hold_comparisons() {
+    let bed = bed_with(&["200", "404", "503"].map(|it| (it, "code", it))).await;
+    for (query, expected) in [
+        ("code:(>=400 AND <500)", &["404"][..]),
+        ("code:(200 OR >500)", &["200", "503"]),
+        ("-code:(>=400 <500)", &["200", "503"]),
+    ] {
+        check_bodies(&bed, query, expected).await;
+    }
+}
+
+#[tokio::test]
+async fn levels_are_in_the_order_of_their_severity_in_every_step() {
+    let (bed, time) = (Bed::single().await, now() - MINUTE);
+    let levels = ["warn", "fatal", "", "debug", "error", "info", "trace"];
+    let logs = levels.map(|level| line(time, level, level, &[]));
+    bed.store(&logs_of("app", logs)).await;
+    let rising = json!([
+        ["TRACE"],
+        ["DEBUG"],
+        ["INFO"],
+        ["WARN"],
+        ["ERROR"],
+        ["FATAL"],
+        [null]
+    ]);
+    let worst = json!([["FATAL"], ["ERROR"], ["WARN"]]);
+    for (steps, expected) in [
+        ("sort level", &rising),
+        ("sort -level | limit 3", &worst),
+        ("stats count() by level | sort level", &rising),
+        ("stats count() by level | sort -level | limit 3", &worst),
+        (
+            "stats count() by level | where level>=warn | sort -level",
+            &worst,
+        ),
+        (
+            "stats count() by level | where level:warning",
+            &json!([["WARN"]]),
+        ),
+    ] {
+        let query = format!("| {steps} | fields level");
+        assert_eq!(&table(&bed, "logs", &query).await, expected, "{query}");
+    }
+}
+
 /// One word or another of it lies across its 64th byte, where the search for ids starts anew.
 #[tokio::test]
 async fn a_long_phrase_is_found_wherever_it_starts() {
