@@ -26,4 +26,4 @@ pub use stratum_scan::{
     Batches, Coverage, FairPool, FairSemaphore, Holding, Owner, Pick, QueryError, Stats, bytes_of,
     equal_rows_at_end, row_digest,
 };
-pub use traces::{Trace, TraceSearch};
+pub use traces::{Trace, TraceSearch, shown_service};

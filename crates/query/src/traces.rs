@@ -1,14 +1,14 @@
 //! What Jaeger's API asks: whole traces, searches for them, and the names to search by.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::Arc,
 };
 
 use arrow::array::AsArray;
 use futures::TryStreamExt;
 
-use stratum_model::{Signal, Span, SpanKind, StoredSpan, TimeRange, TraceId};
+use stratum_model::{Signal, Span, SpanKind, StoredSpan, TimeRange, TraceId, UNKNOWN_SERVICE};
 use stratum_plan::{
     AttributeMap, Comparison, Fixed, Output, Predicate, Scalar, ScanRequest, SortKey,
 };
@@ -121,9 +121,7 @@ impl TraceSearch {
             Predicate::Compare(Fixed::Duration.into(), comparison, nanos.into())
         };
         let conditions = [
-            self.service
-                .as_deref()
-                .map(|name| Predicate::equals(Fixed::Service, name)),
+            self.service.as_deref().map(is_of_service),
             self.operation
                 .as_deref()
                 .map(|name| Predicate::equals(Fixed::Name, name)),
@@ -168,16 +166,35 @@ pub(crate) async fn services(session: &Session) -> Result<Vec<String>> {
     let table = session
         .answer(distinct(Predicate::TRUE, &[Fixed::Service]))
         .await?;
-    Ok(texts(&table, 0).map(str::to_owned).collect())
+    let names = BTreeSet::from_iter(texts(&table, 0).map(shown_service));
+    Ok(names.into_iter().map(str::to_owned).collect())
+}
+
+/// What Jaeger's API calls a service. An empty name could not be asked for there: it means any.
+pub fn shown_service(name: &str) -> &str {
+    if name.is_empty() {
+        UNKNOWN_SERVICE
+    } else {
+        name
+    }
+}
+
+fn is_of_service(shown: &str) -> Predicate {
+    match shown {
+        UNKNOWN_SERVICE => Predicate::In(Fixed::Service.into(), vec!["".into(), shown.into()]),
+        _ => Predicate::equals(Fixed::Service, shown),
+    }
 }
 
 pub(crate) async fn operations(
     session: &Session,
     service: &str,
 ) -> Result<Vec<(String, SpanKind)>> {
-    let of_service = Predicate::equals(Fixed::Service, service);
     let table = session
-        .answer(distinct(of_service, &[Fixed::Name, Fixed::Kind]))
+        .answer(distinct(
+            is_of_service(service),
+            &[Fixed::Name, Fixed::Kind],
+        ))
         .await?;
     let kinds = texts(&table, 1).map(|kind| SpanKind::from_name(kind).unwrap_or_default());
     Ok(texts(&table, 0).map(str::to_owned).zip(kinds).collect())

@@ -14,7 +14,9 @@ use arrow::{
 };
 use stratum_model::{Signal, Tenant, TimeRange, Version};
 use stratum_plan::{Fixed, Literal, Output, Predicate, Scalar, ScanRequest};
-use stratum_query::{Answer, Engine, QueryError, QueryOptions, SqlRequest, TIMEOUT_DEFAULT, Table};
+use stratum_query::{
+    Answer, Engine, QueryError, QueryOptions, SqlRequest, TIMEOUT_DEFAULT, Table, shown_service,
+};
 use stratum_search::in_traces;
 use tokio::time::Instant;
 
@@ -85,6 +87,11 @@ impl Sample<'_> {
         };
         if self.windows.is_some() && !orphans.is_empty() {
             self.adopt(&orphans, &mut answer, deadline).await?;
+        }
+        for ((parent, child), calls) in std::mem::take(&mut answer.value) {
+            let shown = [parent, child].map(|it| shown_service(&it).to_owned());
+            let entry = answer.value.entry(shown.into());
+            entry.and_modify(|it| it.add(calls, 1.0)).or_insert(calls);
         }
         Ok(answer)
     }

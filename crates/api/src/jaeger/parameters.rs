@@ -155,7 +155,8 @@ impl Parameters {
         })
     }
 
-    /// From any number of `tag=key:value` and `objects={"key":"value"}`.
+    /// From any number of `tag=key:value` and `objects={"key":"value"}`, and of
+    /// `objects[key]=value`, which is how gRPC's HTTP gateways spell a map.
     fn tags(&self, objects: &'static str) -> Result<Vec<(String, String)>, Failure> {
         let mut tags = Vec::new();
         for tag in self.all("tag") {
@@ -174,6 +175,13 @@ impl Parameters {
             };
             tags.extend(object.into_iter().map(|(key, value)| (key, text(value))));
         }
+        tags.extend(self.0.iter().filter_map(|(name, value)| {
+            let key = name
+                .strip_prefix(objects)?
+                .strip_prefix('[')?
+                .strip_suffix(']')?;
+            Some((key.to_owned(), value.clone()))
+        }));
         if tags.len() > TAGS_MAX {
             return Err(Failure::invalid(format!(
                 "search by at most {TAGS_MAX} tags"
@@ -272,6 +280,14 @@ mod tests {
             tags,
             [("url", "http://a"), ("error", "true"), ("n", "5")].map(|(k, v)| (k.into(), v.into()))
         );
+    }
+
+    #[test]
+    fn a_map_may_be_spelt_key_by_key() {
+        let query = "query.start_time_min=2020-01-01T00:00:00Z&query.start_time_max=2020-01-02T00:00:00Z\
+                     &query.attributes[http.route]=/pay";
+        let tags = Parameters::parse(Some(query)).search_v3().unwrap().tags;
+        assert_eq!(tags, [("http.route".into(), "/pay".into())]);
     }
 
     #[test]

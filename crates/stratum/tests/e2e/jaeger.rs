@@ -228,3 +228,29 @@ async fn a_tag_is_found_whether_it_came_as_a_field_or_as_an_attribute() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_service_with_an_empty_name_is_found_by_the_name_that_its_traces_show() {
+    let (bed, start) = (Bed::single().await, now() - HOUR);
+    let called = Span {
+        parent_span_id: 1_u64.to_be_bytes().into(),
+        ..span(1, 2, "charge", start)
+    };
+    bed.store(&spans_of("shop", [span(1, 1, "pay", start)]))
+        .await;
+    bed.store(&spans_of("", [called])).await;
+    let (client, unknown) = (bed.client(0), "unknown_service");
+    let services = client.services().await.unwrap().body;
+    assert_eq!(services["data"], json!(["shop", unknown]));
+    let operations = client.operations(unknown).await.unwrap().body;
+    assert_eq!(operations["data"], json!(["charge"]));
+    let conditions = [("service", unknown.to_owned())];
+    let found = client.search_traces(&conditions).await.unwrap().body;
+    assert_eq!(found["data"][0]["traceID"], jaeger_id(1));
+    let url = format!("{}/api/dependencies", client.url());
+    let calls: Value = reqwest::get(url).await.unwrap().json().await.unwrap();
+    assert_eq!(
+        calls["data"],
+        json!([{ "parent": "shop", "child": unknown, "callCount": 1 }])
+    );
+}
