@@ -65,4 +65,4 @@ pub use error::{CatalogError, Result};
 pub use protocol::Node;
 pub use rebuild::{Doubt, Lineages, Upload};
 pub use settings::Settings;
-pub use state::{Fingerprint, Snapshot, Totals};
+pub use state::{Fingerprint, Revision, Snapshot, Totals};

@@ -4,6 +4,7 @@
 mod context;
 mod counts;
 mod hints;
+mod history;
 mod patterns;
 mod relations;
 mod rows;

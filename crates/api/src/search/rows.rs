@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{
     context::{Route, SearchContext, unreadable},
+    history,
     relations::RequestOf,
 };
 use crate::{failure::Failure, sql::Cells};
@@ -78,11 +79,7 @@ impl Route for PageRequest {
     const RESOLVES_ITSELF: bool = true;
 
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
-        let cursor = self
-            .cursor
-            .map(|cursor| cursor.parse())
-            .transpose()
-            .map_err(Failure::invalid)?;
+        let (cursor, mut history) = history::read_cursor(self.cursor.as_deref())?;
         if context.search.stats().is_some() {
             return Err(Failure::invalid(
                 "a query with `stats` goes to /api/v1/search/table",
@@ -90,7 +87,10 @@ impl Route for PageRequest {
         }
         let order = self.order.unwrap_or_default();
         let (rows, next) = read_page(&mut context, cursor, order, self.limit, 100).await?;
-        let next = next.map(|next| next.to_string());
+        if cursor.is_some() || next.is_some() {
+            history.check(&context.catalog).await?;
+        }
+        let next = next.map(|next| history.cursor(next));
         context.respond(RowsReply {
             rows: Cells(&StructArray::from(rows)),
             next,
@@ -126,8 +126,9 @@ impl Route for TailRequest {
         }
         let wait_until = context.wait_until;
         let mut changes = context.catalog.changes();
-        let mut cursor = match (self.cursor, self.after) {
-            (Some(cursor), _) => cursor.parse().map_err(Failure::invalid)?,
+        let (cursor, mut history) = history::read_cursor(self.cursor.as_deref())?;
+        let mut cursor = match (cursor, self.after) {
+            (Some(cursor), _) => cursor,
             (None, Some(after)) => TailCursor {
                 after,
                 within: None,
@@ -154,6 +155,7 @@ impl Route for TailRequest {
                 read_page(&mut context, cursor.within, Order::Oldest, self.limit, 1000).await?;
             let is_last_of_pages = cursor.within.is_some() && within.is_none();
             let is_behind = within.is_some() || is_last_of_pages && !catch_up(&mut context).await;
+            history.check(&context.catalog).await?;
             let finished = context.snapshot.filter(|_| within.is_none());
             cursor = TailCursor {
                 after: finished.unwrap_or(cursor.after),
@@ -164,7 +166,7 @@ impl Route for TailRequest {
                 changes.changed().await
             };
             if rows.num_rows() > 0 || !matches!(timeout_at(wait_until, news).await, Ok(Ok(()))) {
-                let (next, behind) = (Some(cursor.to_string()), Some(is_behind));
+                let (next, behind) = (Some(history.cursor(cursor)), Some(is_behind));
                 context.times = TimeRange::ALL;
                 return context.respond(RowsReply {
                     rows: Cells(&StructArray::from(rows)),

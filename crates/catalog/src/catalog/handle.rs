@@ -18,7 +18,7 @@ use crate::{
     leader::Surroundings,
     node::{self, Contact, Heard, Link, Wanted},
     settings::Settings,
-    state::Snapshot,
+    state::{Revision, Snapshot},
     system::{self, ClusterManifest, Process, StoreBucket},
     world::{Bucket, within},
 };
@@ -293,6 +293,23 @@ impl Catalog {
     /// Changes whenever this node learns of a newer version's files.
     pub fn changes(&self) -> watch::Receiver<Version> {
         self.link.around.replica.subscribe()
+    }
+
+    /// The newest revision whose files this node has. A reader that will come back keeps it, and
+    /// passes it as `earlier`. That has [expired](CatalogError::Expired) if the store has been restored
+    /// or recovered since. A node that reads without any leader has no revision, and gives `earlier` back.
+    ///
+    /// Call it after the read: a node that outlives a restore learns of it by reading. The leader is
+    /// asked only if another has led since `earlier`.
+    pub async fn revision_since(&self, earlier: Option<Revision>) -> Result<Option<Revision>> {
+        let own = self.link.around.replica.revision();
+        if let Some((own, earlier)) = own.zip(earlier)
+            && own.epoch != earlier.epoch
+            && !self.link.is_in_history(earlier).await?
+        {
+            return Err(CatalogError::Expired(earlier.version));
+        }
+        Ok(own.or(earlier))
     }
 
     /// The newest version that this node has heard of.

@@ -26,6 +26,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// How long a node that is about to lead keeps a peer's request waiting. That is quicker and
 /// cheaper than its retries.
 const OPENING_HOLD: Duration = Duration::from_secs(2);
+/// A reader waits for this, and may then try again.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(3);
 /// With the silence before it, how long a leader must have stalled to be replaced.
 pub(super) const PING_TIMEOUT: Duration = Duration::from_millis(600);
 
@@ -322,9 +324,27 @@ impl Link {
 
     /// As [`Link::call`], for the one caller that deals with [`Reply::AnotherHistory`].
     pub(super) async fn try_call(&self, request: &Request, timeout: Duration) -> Result<Reply> {
+        self.call_knowing(&[], request, timeout).await
+    }
+
+    /// Whether the leader's history has `revision`, and all that this node knows.
+    pub async fn is_in_history(&self, revision: Revision) -> Result<bool> {
+        let known = [revision];
+        let reply = self.call_knowing(&known, &Request::Heartbeat, HISTORY_TIMEOUT);
+        Ok(!matches!(reply.await?, Reply::AnotherHistory))
+    }
+
+    /// The call builds on `known`, besides this node's own versions.
+    async fn call_knowing(
+        &self,
+        known: &[Revision],
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Reply> {
         let (target, changes) = self.target.read(Clone::clone);
         let standing = self.place.standing();
-        let call = self.envelop(standing, request.clone());
+        let mut call = self.envelop(standing, request.clone());
+        call.known.extend(known);
         let changes_store = matches!(
             request,
             Request::Apply(_) | Request::Hold { .. } | Request::Claim { .. }
@@ -351,7 +371,9 @@ impl Link {
                     }
                     reply => Ok(reply),
                 },
-                Target::Local(leader) => Ok(leader.answer(&[], call.request, async { None }).await),
+                Target::Local(leader) => {
+                    Ok(leader.answer(known, call.request, async { None }).await)
+                }
             }
         };
         let result = tokio::select! {

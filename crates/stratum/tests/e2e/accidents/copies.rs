@@ -1,5 +1,6 @@
 //! Stores are restored, copied and pointed at by hand, and not always rightly.
 
+use serde_json::{Value, json};
 use stratum_lab::cluster::{Cluster, Store};
 
 use super::{
@@ -8,6 +9,7 @@ use super::{
 use crate::bed::{BINARY, Bed, eventually, node, status_of};
 use crate::operation::{starting::check_refusal, verify::verify};
 use crate::records::{CENSUS, census_of, now, numbered};
+use crate::search::{ask, post};
 
 const OLDER: &str = "catalog/ is older than the rest of the store";
 
@@ -53,6 +55,61 @@ async fn an_older_catalog_is_neither_served_nor_collected_from() {
 #[tokio::test]
 async fn an_older_catalog_is_found_out_though_its_lease_was_restored_too() {
     check_older_copy(&["catalog/", "cluster/"]).await;
+}
+
+/// A store that was put back whole to its first 10 rows, and has passed its old version since. With it
+/// come a page and a tail from when it had 30, whose cursors were seen to outlast a plain restart.
+async fn restored_under_readers() -> (Bed, [(&'static str, Value); 2]) {
+    let mut bed = Bed::start([node("ingest,query,catalog")]).await;
+    store_batch(&bed, 0).await;
+    stop(&mut bed).await;
+    let backup = copy_of(&bed, "").await;
+    bed.cluster.start_stopped().await.unwrap();
+    bed.store(&numbered(now(), 10..30)).await;
+    let first = json!({ "limit": 1, "wait_ms": 0 });
+    let readers = [
+        ("", ask(&bed, "", first.clone()).await),
+        ("/tail", ask(&bed, "/tail", first).await),
+    ];
+    stop(&mut bed).await;
+    bed.cluster.start_stopped().await.unwrap();
+    bed.store(&numbered(now(), 30..40)).await;
+    let mut passed = 0;
+    for (route, answer) in &readers {
+        let next = ask(&bed, route, json!({ "cursor": answer["next"] })).await;
+        passed = answer["snapshot"].as_u64().unwrap();
+        assert_ne!(next["rows"], json!([]), "{route}");
+    }
+
+    stop(&mut bed).await;
+    lose_all(&bed, "").await;
+    put_all(&bed, &backup).await;
+    bed.cluster.start_stopped().await.unwrap();
+    for first in (100..).step_by(100) {
+        bed.store(&numbered(now(), first..first + 100)).await;
+        if ask(&bed, "", json!({})).await["snapshot"].as_u64() > Some(passed) {
+            break;
+        }
+    }
+    (bed, readers)
+}
+
+#[tokio::test]
+async fn a_cursor_outlasts_a_restart_but_not_a_restore() {
+    let (bed, readers) = restored_under_readers().await;
+    for (route, answer) in readers {
+        let (status, said) = post(&bed, 0, route, json!({ "cursor": answer["next"] })).await;
+        assert_eq!(status, 410, "{route}: {said}");
+        assert!(said.to_string().contains("has been restored"), "{said}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a snapshot of the old history was answered")]
+async fn known_issue_a_bare_snapshot_number_outlasts_a_restore() {
+    let (bed, [(_, page), _]) = restored_under_readers().await;
+    let (status, _) = post(&bed, 0, "", json!({ "snapshot": page["snapshot"] })).await;
+    assert_ne!(status, 200, "a snapshot of the old history was answered");
 }
 
 /// The copy is of an idle, running store, so the name of the one file that it lacks proves nothing.
