@@ -1,7 +1,7 @@
 # N: An ingester that outlives a restore acknowledges a resent request, and does not store it
 
-- **State:** open
-- **Test:** none in this repository yet. The set `restored` of [the checks from outside](../outside-checks.md#runs-on-3207f60) shows it
+- **State:** fixed
+- **Test:** `accidents::copies::an_ingester_that_outlives_a_restore_stores_an_undone_request_again`, which failed without the fix. The set `restored` of [the checks from outside](../outside-checks.md#runs-on-3207f60) showed it
 
 ## How it showed
 In seed 61040 of the check from outside, on 3207f60. The whole store was put back from a backup while an ingest-only node ran on, which [the guarantees](../../docs/guarantees.md#no-accident-destroys-data) allow.
@@ -18,8 +18,11 @@ A small case has a leader, an ingester and one log with a uid. The ingester ackn
 | a restore of the whole store | is restarted | stored | stored |
 
 ## Cause
-From outside: the ingester remembers the requests that it has acknowledged, and answers a repeat from that memory, whichever history the store now has.
-After a plain restore it logs nothing, so it may not even know.
+To save work, an ingester remembered the last 32,768 requests that it had stored, and answered a repeat from that memory, whichever history the store now had.
+After a plain restore an ingest-only node need not even notice, so it could not have known when to forget them.
 
-## Still open
-All of it. Stop every node, ingesters too, before a restore or a recovery.
+## Fix
+It forgets a request as it answers it (`ingest/src/copies.rs`). A copy that comes while the first is under way still shares its answer. A later one goes to the leader, as it would through any other node.
+
+## Cost
+A retry of an acknowledged request waits for a batch and a call to the leader, and is a 503 while there is no leader. It still uploads nothing.

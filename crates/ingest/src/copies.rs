@@ -1,13 +1,12 @@
-//! The requests that this node holds or has lately stored, so that a copy shares the first one's
-//! answer.
+//! The requests that this node is storing, so that a copy shares the first one's answer.
 //!
 //! Invariant: no two requests with one id and the same rows are on their way to a commit from this node at once.
 //!
-//! Remembering stored ones only saves work: the copy would wait for a batch, and the leader would
-//! then say that it is stored.
+//! A request is forgotten as it is answered. Only the leader can say that it is still stored: the
+//! store may have been restored or recovered since, without this node's knowledge.
 
 use std::{
-    collections::{HashMap, VecDeque, hash_map::Entry},
+    collections::{HashMap, hash_map::Entry},
     sync::{Arc, Weak},
 };
 
@@ -18,23 +17,13 @@ use stratum_model::Rejections;
 
 use crate::{Ack, WriteError, intake::Request};
 
-/// Half a minute of 1,000 requests a second, in which most retries come, for a few megabytes.
-const STORED_MAX: usize = 32 << 10;
-
 type Answer = Result<Ack, WriteError>;
 
 /// Two tries of a request have the same rows only if as many were too old, and as many too new.
 type Key = (Id, Rejections);
 
 #[derive(Default)]
-pub(crate) struct Copies(Mutex<Known>);
-
-#[derive(Default)]
-struct Known {
-    replies: HashMap<Key, (Reply, Weak<Waiters>)>,
-    /// Oldest first.
-    stored: VecDeque<Key>,
-}
+pub(crate) struct Copies(Mutex<HashMap<Key, (Reply, Weak<Waiters>)>>);
 
 type Reply = Shared<oneshot::Receiver<Answer>>;
 
@@ -48,7 +37,7 @@ impl Copies {
         let key = request.identity.request.map(|id| (id, request.rejections));
         let (sender, receiver) = oneshot::channel();
         let (reply, waiters) = (receiver.shared(), Arc::new(Waiters));
-        let first = key.and_then(|key| match self.0.lock().replies.entry(key) {
+        let first = key.and_then(|key| match self.0.lock().entry(key) {
             Entry::Occupied(first) => Some(first.get().clone()),
             Entry::Vacant(place) => {
                 place.insert((reply.clone(), Arc::downgrade(&waiters)));
@@ -77,21 +66,8 @@ impl Copies {
         (answer, Some(promise))
     }
 
-    fn settle(&self, key: Key, stored: bool) {
-        let mut known = self.0.lock();
-        let forgotten = if stored {
-            known.stored.push_back(key);
-            if known.stored.len() > STORED_MAX {
-                known.stored.pop_front()
-            } else {
-                None
-            }
-        } else {
-            Some(key)
-        };
-        if let Some(key) = forgotten {
-            known.replies.remove(&key);
-        }
+    fn forget(&self, key: Key) {
+        self.0.lock().remove(&key);
     }
 }
 
@@ -126,9 +102,9 @@ impl Promise {
     }
 
     pub fn answer(mut self, answer: Answer) {
-        // First, so that a retry which follows a refusal finds the id free.
+        // First, so that a retry which follows the answer finds the id free.
         if let Some(key) = self.key.take() {
-            self.copies.settle(key, answer.is_ok());
+            self.copies.forget(key);
         }
         if let Some(sender) = self.sender.take() {
             // The client may have gone.
@@ -140,7 +116,7 @@ impl Promise {
 impl Drop for Promise {
     fn drop(&mut self) {
         if let Some(key) = self.key {
-            self.copies.settle(key, false);
+            self.copies.forget(key);
         }
     }
 }

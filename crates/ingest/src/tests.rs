@@ -257,7 +257,7 @@ async fn equal_events_are_acknowledged_no_more_often_than_they_are_stored() {
     let ingesters = [(); 2].map(|()| cluster.ingester(Duration::from_millis(20)));
     let times = [cluster.now];
     let mut replies = Vec::new();
-    // Copies that share a flush, meet its hold, or find it stored in the node or in the leader.
+    // Copies that share a flush, meet its hold, or find it stored in the leader.
     for _ in 0..2 {
         let writes = (0..4).map(|sender| write(&ingesters[sender % 2], "card declined", &times));
         replies.extend(join_all(writes).await);

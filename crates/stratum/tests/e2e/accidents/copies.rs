@@ -112,6 +112,25 @@ async fn known_issue_a_bare_snapshot_number_outlasts_a_restore() {
     assert_ne!(status, 200, "a snapshot of the old history was answered");
 }
 
+#[tokio::test]
+async fn an_ingester_that_outlives_a_restore_stores_an_undone_request_again() {
+    let mut bed = Bed::start([node("query,catalog"), node("ingest")]).await;
+    store_batch(&bed, 0).await;
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    let backup = copy_of(&bed, "").await;
+    bed.cluster.start_stopped().await.unwrap();
+    let undone = numbered(now(), 10..20);
+    bed.store(&undone).await;
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    lose_all(&bed, "").await;
+    put_all(&bed, &backup).await;
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(bed.rows(CENSUS).await, census_of(10));
+
+    bed.store(&undone).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(20));
+}
+
 /// The copy is of an idle, running store, so the name of the one file that it lacks proves nothing.
 #[tokio::test]
 async fn an_older_catalog_is_found_out_though_no_lease_and_no_name_is_newer() {
