@@ -17,5 +17,7 @@ Pairs count as words, and a tab between two terms marks a line. `/hints` offers 
 `service:cart` at an end stays a filter, as the documents now say. Rows are stored by service: with the second reading, one such search read 8 row groups of 8 where it had read 1, and it is the commonest search there is.
 A line that begins with another service's name than its own is found in quotes.
 
+Of 900 real lines of many formats, 6 missed their row on 3207f60, and 3 after this. Those had `\"` within quotes, which the parser takes for an escape. Such a line is now looked for as it was typed too. As before, 67 are a 400.
+
 ## Cost
 A pasted line with a filter such as `level:error` or `host:a` beside it reads the text of the rows that the filter would have ruled out. So does a search of four or more words and `key=value` pairs, `service=cart` included.

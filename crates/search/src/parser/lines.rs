@@ -106,7 +106,14 @@ impl Parser<'_> {
     pub(super) fn all_of(&self, mut parts: Vec<Part>, scope: Scope) -> Result<Query> {
         let may_be_line = scope.field.is_none() && !self.is_after_stats;
         if let Some(mut line) = self.pasted_line(&parts).filter(|_| may_be_line) {
-            if !parts[line.clone()].iter().all(|it| is_free(&it.query)) {
+            // Words find themselves, but within quotes `\"` has lost its backslash.
+            let is_as_typed = |it: &Part| {
+                is_free(&it.query)
+                    && !self.text[it.at.clone()]
+                        .windows(2)
+                        .any(|it| matches!(it, ['\\', '"' | '\\']))
+            };
+            if !parts[line.clone()].iter().all(is_as_typed) {
                 self.or_as_text(&mut parts, line.clone());
                 line.end = line.start + 1;
             }
@@ -118,7 +125,8 @@ impl Parser<'_> {
                 self.or_as_text(&mut parts, with_ends);
             }
         } else if scope.depth == 0 {
-            (parts.iter()).try_for_each(|it| refuse_negation_by_mark(&it.query))?;
+            let mut unbracketed = parts.iter().filter(|it| self.text[it.at.start] != '(');
+            unbracketed.try_for_each(|it| refuse_negation_by_mark(&it.query))?;
         }
         Ok(match parts.len() {
             1 => parts.remove(0).query,

@@ -60,6 +60,7 @@ async fn a_pasted_line_finds_itself() {
         "12:00:01 ran ls -la",
         "assertion failed: left != right",
         "level = 3 reached",
+        r#""message": "relation \"weather\" already exists","#,
     ];
     let bed = bed_with(&lines.map(|it| (it, "", ""))).await;
     for line in lines {
