@@ -1,7 +1,7 @@
 # N: `recover --keep-all` keeps some records twice
 
 - **State:** partly fixed
-- **Test:** `accidents::salvage::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has`, `rebuild::tests::a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing`, `an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it`, `no_merge_parts_equal_rows`, `a_file_is_cut_in_far_less_memory_than_its_rows_take`, `two_merges_that_shared_an_input_that_is_still_there_double_nothing`, `a_merge_is_passed_over_if_complete_ones_have_all_its_lost_inputs`, `rebuild::random_tests`; open: `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows`
+- **Test:** `accidents::salvage::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has`, `rebuild::tests::a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing`, `an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it`, `no_merge_parts_equal_rows`, `a_file_is_cut_in_far_less_memory_than_its_rows_take`, `two_merges_that_shared_an_input_that_is_still_there_double_nothing`, `a_merge_is_passed_over_if_complete_ones_have_all_its_lost_inputs`, `a_merge_gives_way_to_one_that_took_all_its_lost_inputs`, `a_merge_that_was_merged_again_doubles_nothing`, `a_damaged_output_that_was_merged_again_replaces_its_inputs`, `rebuild::random_tests`; open: `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows`, `known_issue_a_damaged_file_that_an_incomplete_merge_took_doubles_its_rows`
 
 ## How it showed
 By reading [L03](L03-recover-drops-merged-files.md) and [L07](L07-recover-without-checkpoints-doubles.md), which accept two kinds of double. In both, more than the catalog is lost, and the command exits with 3.
@@ -19,29 +19,45 @@ The simulation's check of rebuilds with a lost input applies these cuts too, and
 
 Two merges may also share only some inputs, since one of them was never committed (`rebuild/merges.rs`).
 
-- **The shared input is sound.** The first merge accounts for it, and its rows are taken out of the outputs of the second. That loses none: an output that has a row equal to one of the input's has the input's own too, and only as many go as the input has.
+- **The shared input is sound.** Both merges' sound inputs stay whole, and their rows are taken out of the outputs, which keep only the rows of lost inputs. That loses none: an output that has a row equal to one of the input's has the input's own too, and only as many go as the input has.
+  Nothing is replaced, so this holds however often the outputs were merged again. A merge whose input came of such a merge, or of an incomplete one, is treated in the same way.
 - **It is lost.** A merge is passed over if each input that it lacks is an input of a complete merge that is kept. That loses none either: the complete merge has every row of those inputs, and the other inputs are kept as for any merge that is passed over.
+- **It is lost, and one other merge took all the inputs that this one lacks.** This one's outputs lose the rows of its sound inputs, and those of the other's outputs. Where the other has a row, it has all such rows of the lost inputs. Where it has not, nothing more is cut.
 
-`rebuild::random_tests` makes random merges of files in which different records have equal rows, loses or damages any of them, and counts that no record of a sound file is lost. None was in 300,000 such buckets. With three files in ten lost, 58,899 of them still have a double, and 71,663 without these two rules.
+A damaged output that a complete merge has taken in no longer makes its own merge incomplete, so its inputs are not kept beside that.
+
+`rebuild::random_tests` makes random merges of files in which different records have equal rows, loses or damages any of them, and counts that no record of a sound file is lost. None was in 600,000 such buckets, nor in 600,000 of `rebuild::chain_tests`.
+The three tests from `a_merge_gives_way_to_one_that_took_all_its_lost_inputs` on were seen to fail with the rules of 3207f60, as was the last case of `a_merge_is_passed_over_if_complete_ones_have_all_its_lost_inputs`, which used to expect the double.
 
 A file of any size is now compared. One of over 8,388,608 rows takes several passes, each for a share of the rows' hashes. The shares are tested on a small file. No file of that size was tried.
 
 ## Cost
 Such a recovery downloads the outputs again for each input whose times they share, and holds up to 100 bytes for each of 8,388,608 rows in memory. For a larger input it does that once for each so many rows. If that input was indexed, its tenant's indexes and rollups are built again.
+Where merges shared an input, it writes their outputs again, which are larger than the inputs.
 A merge must never split equal rows between two outputs.
 
 ## Still open
 The second kind is [a bug of its own](N-an-upload-outlives-its-retry.md).
 
-Of the first kind, two merges that shared an input that is lost are both kept if each lacks another input too, or if neither is complete. Unless one has [a marker](N-an-upload-outlives-its-retry.md), the shared rows are then there twice.
-The open test has both cases. The bucket cannot tell which rows those are. Let one merge have the rows `abc` and the other `bcd`, and let all inputs be gone.
+**No fix exists** for two merges that shared an input that is lost, if each also lacks an input of its own. Unless one has [a marker](N-an-upload-outlives-its-retry.md), the shared rows are there twice.
+The bucket cannot tell which rows those are. Let one merge have the rows `abc` and the other `bcd`, and let all inputs be gone.
 
 1. The inputs were `ab`, `c` and `bd`. There are two records `b`, and one `c`.
 2. They were `ac`, `b` and `cd`. There are two records `c`, and one `b`.
 
 The files are the same, even in the sizes of their inputs, and to drop either row loses a record in one of the two. Only a file that said of each row which input it came from could tell.
 
-That argument does not cover every plan that still has a double. If the shared input is lost and one merge's other inputs are sound, their rows would tell which of its rows are shared. And the outputs of a merge that was merged again are not cut. Neither was tried.
+**The attempt to cure all the rest fell short.** For each row, the most records that the files allow is the solution of an integer program, whose unknowns are the counts in the lost and damaged files. A recovery has only the rules above, each of which subtracts whole files.
+To see what they leave, that program was solved by exhaustive search for the first 20,000 buckets of `rebuild::random_tests`, in which three files in ten are lost:
+
+| plans | 3207f60 | now |
+|---|--:|--:|
+| with a double | 3,994 | 3,286 |
+| with more of some row than any history that fits the files has records | 1,566 | 407 |
+| of those, without a damaged file | 556 | 14 |
+
+Of those 407, the ones that were read have three merges that share lost inputs, or a damaged merged file that was taken by a merge that is incomplete or shares an input. The second open test has such a case.
+The search is exponential in the lost files, and would have to run for each row, so it is no part of the recovery.
 
 ## Review
 A second engineer saw the first two tests fail with the comparison taken out, and checked that no merge parts equal rows. In this build, 62a37f9 and e3ae1b8, compaction cuts only by time, service and retention class, and never by size.
@@ -53,4 +69,5 @@ Its test cuts 300 MB of text within 150 MiB, and fails without that.
 A third engineer read this change, and found no fault: the rows' places among the repeats run on across row groups, also past one that is left out whole. Its tests were not run again for that.
 
 A fourth engineer checked the two rules for merges that shared an input, and the two histories above, and found no fault. `rebuild::chain_tests` runs those rules with checkpoints, markers and the cut files of earlier recoveries, and they lost no record in 60,000 chains.
-The last case of `a_merge_is_passed_over_if_complete_ones_have_all_its_lost_inputs` is one of the doubles that the argument does not cover.
+
+The rules that leave sound inputs whole, let one merge give way to another, and count a damaged output as taken in, came later.

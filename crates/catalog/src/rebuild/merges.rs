@@ -4,21 +4,29 @@
 //! of* the inputs that remain only if the merge is complete: its outputs in the bucket are sound,
 //! and have as many rows as the inputs had. Otherwise both are kept, but for an input that is
 //! damaged: it would only make queries fail. A merge that dropped expired rows looks incomplete too.
+//! A damaged output does not count against its merge if a complete one has taken it in.
 //!
 //! Where both are kept, an input loses the rows that equal one in an output. That is exact: a row's
 //! time, service and severity decide its output. So an output that has one of several equal rows has
 //! them all, of every input. The same goes for the outputs of two tries of a merge.
 //!
-//! Two merges may share an input, since only one of them was committed. If that input is sound, its rows
-//! are taken out of the outputs of the second, which is exact for the same reason. If it is lost, a merge
-//! is passed over if complete ones have each input that it lacks. Otherwise nothing tells the shared rows
-//! from equal rows of the other inputs, and both are kept.
+//! Both ways need each sound input to be in the plan once, whole, and for this merge alone. That is not
+//! so if two merges share it, of which only one was committed, or if it came of a merge that is
+//! incomplete. Such a merge is *tangled*, and is treated the other way round: its sound inputs stay as
+//! they are, and its outputs lose their rows. That is exact for the same reason, and leaves just the rows
+//! of the lost inputs.
+//!
+//! Two merges may also share a lost input. A merge is passed over if complete ones have each input that
+//! it lacks. If one other merge took them all, it gives way to that one's outputs: where they have a row,
+//! they have all such rows of those inputs. Otherwise the shared rows are kept twice, since they may be
+//! equal rows of the other lost inputs.
 //!
 //! Even so there is a doubt. The merge may never have been committed, and the files of the one that
 //! was may have been merged again and deleted, which leaves only a marker to show that the two share
 //! rows (`unlisted`).
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
 };
@@ -33,7 +41,21 @@ struct Merge<'a> {
     /// Sorted.
     inputs: Vec<&'a ObjectName>,
     outputs: Vec<&'a Arc<Entry>>,
+    /// Whether those have as many rows as the inputs had.
+    adds_up: bool,
+    /// Whether they are all sound, too.
     is_complete: bool,
+    /// The sound outputs of the merges that took all its lost inputs, and to which it gives way.
+    rivals: Vec<&'a Arc<Entry>>,
+    /// Whether its outputs give way to its sound inputs, and not those to them.
+    is_tangled: bool,
+}
+
+impl<'a> Merge<'a> {
+    fn sound_outputs(&self, survey: &Survey) -> impl Iterator<Item = &'a Arc<Entry>> {
+        let outputs = self.outputs.iter().copied();
+        outputs.filter(|it| survey.is_sound(&it.object))
+    }
 }
 
 pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: &Survey) {
@@ -43,10 +65,8 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
         .collect();
     // The rows of an input that the checkpoint knows as replaced are in its live files. Those of
     // one that was merged since are in that merge's inputs, which were named before it.
-    let is_unreadable = |input: &ObjectName| {
-        let is_needed = standing.live.contains(input) || standing.is_undecided(input);
-        is_needed && !survey.is_sound(input)
-    };
+    let is_needed = |it: &ObjectName| standing.live.contains(it) || standing.is_undecided(it);
+    let is_unreadable = |input: &ObjectName| is_needed(input) && !survey.is_sound(input);
     let mut redone = HashSet::new();
     let damaged = merged
         .iter()
@@ -74,40 +94,50 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
         (merged.iter().copied()).partition(|it| aside.contains(&it.entry.object));
     spare.retain(|it| it.lineage.inputs.iter().any(is_lost));
 
+    let opened = survey.uploads.iter().map(|it| &it.entry);
+    let sound = opened.filter(|it| is_needed(&it.object) && survey.is_sound(&it.object));
+    let sound: HashMap<_, _> = sound.map(|it| (&it.object, it)).collect();
+    let mut merges = needed(merges(&merged, survey), is_lost);
+    find_rivals(&mut merges, is_lost, survey);
+    find_tangles(&mut merges, &merged, is_lost, |it| sound.contains_key(it));
+
     // Newest first. To replace an input that was itself merged, that merge must be done too.
     let (mut replaced, mut added) = (HashSet::new(), Vec::new());
     let mut overlaps = HashMap::<&ObjectName, Vec<&Arc<Entry>>>::new();
-    let opened = survey
-        .uploads
-        .iter()
-        .map(|it| (&it.entry.object, &it.entry));
-    let sound: HashMap<_, _> = opened.filter(|it| survey.is_sound(it.0)).collect();
-    for merge in needed(merges(&merged, survey), is_lost).iter().rev() {
+    // The files of which a later merge keeps every row. A damaged one is then as good as sound.
+    let mut absorbed = HashSet::<&ObjectName>::new();
+    for merge in merges.iter().rev() {
+        let is_kept = |it: &ObjectName| survey.is_sound(it) || absorbed.contains(it);
+        let is_absorbing = merge.adds_up
+            && !merge.is_tangled
+            && merge.outputs.iter().all(|it| is_kept(&it.object));
+        let is_complete = merge.is_complete || is_absorbing;
         let is_taken = |it: &ObjectName| replaced.contains(it) || overlaps.contains_key(it);
         let is_consumed = merge.outputs.iter().any(|it| is_taken(&it.object));
-        // An output that is merged again will not be cut.
-        let is_shared = |it: &ObjectName| !is_consumed && is_taken(it) && sound.contains_key(it);
-        let (shared, inputs): (Vec<&ObjectName>, Vec<_>) =
-            merge.inputs.iter().copied().partition(|it| is_shared(it));
-        if merge.inputs.iter().any(|it| is_lost(it)) || is_consumed && merge.is_complete {
-            added.extend(merge.outputs.iter().map(|it| Recovered::whole(it, true)));
-            let has_rows = |it: &ObjectName| survey.is_sound(it) || replaced.contains(it);
-            let has_rows = merge.outputs.iter().any(|it| has_rows(&it.object));
-            // One that the checkpoint lists may yet be found elsewhere.
-            let is_useless = |it| has_rows && !survey.is_sound(it) && !standing.live.contains(it);
-            let gone = inputs.iter().copied();
-            replaced.extend(gone.filter(|it| merge.is_complete || is_useless(it)));
-            for (output, input) in merge.outputs.iter().cartesian_product(shared) {
-                (overlaps.entry(&output.object).or_default()).push(sound[input]);
-            }
-            if !merge.is_complete {
-                let mut sound = merge.outputs.clone();
-                sound.retain(|it| survey.is_sound(&it.object));
-                let outputs = sound.iter().enumerate().map(|(at, it)| (&it.object, at));
-                let inputs = inputs.iter().map(|it| (*it, sound.len()));
-                for (file, count) in inputs.chain(outputs).filter(|it| it.1 > 0) {
-                    overlaps.entry(file).or_default().extend(&sound[..count]);
-                }
+        if !(merge.inputs.iter().any(|it| is_lost(it)) || is_consumed && is_complete) {
+            continue;
+        }
+        added.extend(merge.outputs.iter().map(|it| Recovered::whole(it, true)));
+        let (staying, inputs): (Vec<&ObjectName>, Vec<_>) = (merge.inputs.iter().copied())
+            .partition(|it| merge.is_tangled && sound.contains_key(it));
+        let has_rows = |it: &ObjectName| survey.is_sound(it) || replaced.contains(it);
+        let has_rows = merge.outputs.iter().any(|it| has_rows(&it.object));
+        // One that the checkpoint lists may yet be found elsewhere.
+        let is_useless = |it| has_rows && !survey.is_sound(it) && !standing.live.contains(it);
+        let gone = inputs.iter().copied();
+        replaced.extend(gone.filter(|it| is_complete || is_useless(it)));
+        absorbed.extend(inputs.iter().filter(|_| is_absorbing));
+        let stronger = staying.iter().map(|it| sound[it]);
+        let stronger = stronger.chain(merge.rivals.iter().copied());
+        for (output, other) in merge.outputs.iter().cartesian_product(stronger) {
+            overlaps.entry(&output.object).or_default().push(other);
+        }
+        if !is_complete {
+            let sound = merge.sound_outputs(survey).collect_vec();
+            let outputs = sound.iter().enumerate().map(|(at, it)| (&it.object, at));
+            let inputs = inputs.iter().map(|it| (*it, sound.len()));
+            for (file, count) in inputs.chain(outputs).filter(|it| it.1 > 0) {
+                overlaps.entry(file).or_default().extend(&sound[..count]);
             }
         }
     }
@@ -166,6 +196,53 @@ fn needed<'a>(merges: Vec<Merge<'a>>, is_lost: impl Fn(&ObjectName) -> bool) -> 
         .collect()
 }
 
+/// A merge gives way to those that rank before it, so no two give way to each other.
+fn find_rivals(merges: &mut [Merge], is_lost: impl Fn(&ObjectName) -> bool, survey: &Survey) {
+    let lost_of = |it: &Merge| it.inputs.iter().filter(|it| is_lost(it)).count();
+    let rank = |at: &usize| Reverse((lost_of(&merges[*at]), merges[*at].inputs.len()));
+    let mut takers = HashMap::<&ObjectName, Vec<usize>>::new();
+    for at in (0..merges.len()).sorted_by_cached_key(rank) {
+        let mut lost = merges[at].inputs.clone();
+        lost.retain(|it| is_lost(it));
+        let others = lost.first().and_then(|it| takers.get(it));
+        let others = others.into_iter().flatten().map(|it| &merges[*it]);
+        let others = others.filter(|it| lost.iter().all(|file| it.inputs.contains(file)));
+        merges[at].rivals = others.flat_map(|it| it.sound_outputs(survey)).collect();
+        // A file that a recovery has cut has one input, and may have only some of its equal rows.
+        if merges[at].inputs.len() > 1 {
+            (lost.into_iter()).for_each(|it| takers.entry(it).or_default().push(at));
+        }
+    }
+}
+
+/// `merged` has the outputs of the `merges`, and of those that were left out.
+fn find_tangles(
+    merges: &mut [Merge],
+    merged: &[&Upload],
+    is_lost: impl Fn(&ObjectName) -> bool,
+    is_sound: impl Fn(&ObjectName) -> bool,
+) {
+    let consumed: HashSet<_> = merges.iter().flat_map(|it| it.inputs.clone()).collect();
+    let may_be_done = merges.iter().filter(|merge| {
+        merge.inputs.iter().any(|it| is_lost(it))
+            || merge.outputs.iter().any(|it| consumed.contains(&it.object))
+    });
+    let takers = may_be_done.flat_map(|it| it.inputs.clone()).counts();
+    // The files whose rows the plan may have in other files, or only in part.
+    let mut scattered: HashSet<_> = merged.iter().map(|it| &it.entry.object).collect();
+    for merge in merges {
+        let is_shared = |it: &ObjectName| takers.get(it).is_some_and(|count| *count > 1);
+        let mut inputs = merge.inputs.iter().filter(|it| is_sound(it));
+        merge.is_tangled =
+            !merge.rivals.is_empty() || inputs.any(|it| is_shared(it) || scattered.contains(it));
+        if merge.is_complete && !merge.is_tangled {
+            for output in &merge.outputs {
+                scattered.remove(&output.object);
+            }
+        }
+    }
+}
+
 /// Each after those that made its inputs. One whose inputs are all among those of a complete one is
 /// left out.
 fn merges<'a>(merged: &[&'a Upload], survey: &Survey) -> Vec<Merge<'a>> {
@@ -191,12 +268,14 @@ fn merges<'a>(merged: &[&'a Upload], survey: &Survey) -> Vec<Merge<'a>> {
         let mut shapes = outputs
             .iter()
             .map(|it| (it.rows, it.times.hull(), it.services.bounds()));
+        let adds_up = has_all(&outputs) && shapes.all_unique();
         Merge {
-            is_complete: has_all(&outputs)
-                && shapes.all_unique()
-                && outputs.iter().all(|it| survey.is_sound(&it.object)),
+            adds_up,
+            is_complete: adds_up && outputs.iter().all(|it| survey.is_sound(&it.object)),
             inputs,
             outputs,
+            rivals: Vec::new(),
+            is_tangled: false,
         }
     };
     let merges = by_inputs.into_iter().map(merge).collect_vec();

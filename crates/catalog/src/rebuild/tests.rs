@@ -312,7 +312,11 @@ fn rows_kept(bucket: &[&str]) -> String {
     };
     let files = plan_for(None, bucket, |plan| plan.files);
     let kept = files.iter().flat_map(|file| {
-        rows(&file.entry).filter(|row| !file.overlaps.iter().flat_map(rows).contains(row))
+        let mut others = file.overlaps.iter().flat_map(rows).collect_vec();
+        rows(&file.entry).filter(move |row| {
+            let equal = others.iter().position(|it| it == row);
+            equal.map(|at| others.swap_remove(at)).is_none()
+        })
     });
     kept.sorted().collect()
 }
@@ -347,8 +351,40 @@ fn a_merge_is_passed_over_if_complete_ones_have_all_its_lost_inputs() {
     // An incomplete one does not stand in for another.
     assert_eq!(
         rows_kept(&["1:a", "4:abd 1:a 2:bd", "5:bc 2:bd 3:c"]),
-        "abbcd"
+        "abcd"
     );
+}
+
+#[test]
+fn a_merge_gives_way_to_one_that_took_all_its_lost_inputs() {
+    // Each lacks an output, and the second lacks another input too.
+    let (first, second) = ("4:abd 1:a 2:bde", "5:bce 2:bde 3:cf");
+    assert_eq!(rows_kept(&["1:a", first, second]), "abcde");
+    assert_eq!(rows_kept(&["1:a", "3:cf", first, second]), "abcdef");
+    // The other `b` is another record.
+    assert_eq!(
+        rows_kept(&["1:b", "4:bbd 1:b 2:bd", "5:bc 2:bd 3:c"]),
+        "bbcd"
+    );
+}
+
+#[test]
+fn a_merge_that_was_merged_again_doubles_nothing() {
+    // It shared a sound input with a merge that was never committed.
+    let (first, again) = ("4:ab 1:a 2:b", "7:abd 4:ab 6:d");
+    assert_eq!(rows_kept(&["2:b", first, "5:bc 2:b 3:c", again]), "abcd");
+    // It shared a lost one.
+    assert_eq!(rows_kept(&["1:a", first, "5:bc 2:b 3:c", again]), "abcd");
+    // Its other output is lost.
+    let bucket = ["1:a", "2:bc", "4:ab 1:a 2:bc", again];
+    assert_eq!(rows_kept(&bucket), "abcd");
+}
+
+#[test]
+fn a_damaged_output_that_was_merged_again_replaces_its_inputs() {
+    let (damaged, other) = ("!4:ab 1:a 2:bc", "4:c 1:a 2:bc");
+    let bucket = ["1:a", "2:bc", damaged, other, "7:abd 4:ab 6:d"];
+    check(None, &bucket, &["4:c", "7:abd"], false);
 }
 
 /// Two merges took the file that has `b`, each with another file, and all three are lost. Neither has
@@ -363,6 +399,16 @@ fn known_issue_two_merges_that_shared_only_some_inputs_double_their_rows() {
         rows == ["abc", "abc"],
         "the shared input's row is kept twice: {rows:?}"
     );
+}
+
+/// The last merge lacks its output for `e`, so the first one's input stays. The rows of the damaged file
+/// could be worked out from that.
+#[test]
+#[should_panic(expected = "a row is kept twice: aab")]
+fn known_issue_a_damaged_file_that_an_incomplete_merge_took_doubles_its_rows() {
+    let bucket = ["1:a", "2:e", "!4:ae 1:a 2:e", "7:ab 4:ae 6:b"];
+    let rows = rows_kept(&bucket);
+    assert!(rows == "abe", "a row is kept twice: {rows}");
 }
 
 /// The marked files were never committed. The tries that were have been merged again and deleted, and
