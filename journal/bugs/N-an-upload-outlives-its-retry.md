@@ -56,6 +56,8 @@ The other leaves the same objects, but M's row is another record, and U has the 
 | `commits/` is lost too, and no segment from before the last sweep has an id of the row: it has none, `ids/` is lost, or its segment was written or merged during that sweep or since | U's retry came after the last sweep, in a flush that is lost and that nothing names |
 | The retry's rows differ from U's: logs that were stamped on arrival, or records that a Collector changed between tries | The id under `ids/` is that of a retry whose file an earlier recovery had to do without, or of U itself, whose entry a damaged catalog had lost. An id says that a record was stored, and not where |
 
+The number of records in `commits/` does not settle the first case. Let two unmarked uploads have as many rows each, all equal to rows of M, and let one of them be live. Either choice leaves the same objects and the same number.
+
 The first case is met in practice, by whoever loses four folders: in seed 58025 of the check from outside, `catalog/`, `checkpoints/`, `spare/` and `unlisted/` were lost after earlier recoveries, and 7,640 logs became 16,040.
 Every recovery prepares it, for a day, for all the records that had been merged since its checkpoint. Put the newest checkpoint back from a backup, if there is one, before `--keep-all`.
 
