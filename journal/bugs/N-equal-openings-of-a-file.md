@@ -1,7 +1,7 @@
 # N: `stratum ingest` stores once the lines with which two generations of a file begin alike
 
 - **State:** partly fixed
-- **Test:** `cli::files::equal_lines_of_files_with_different_dates_are_each_stored_once`, `the_banner_of_each_generation_is_stored_once_through_rotation_and_compression`, `copies_of_a_growing_file_and_lines_with_equal_times_are_no_new_generation`, `a_generation_that_begins_as_a_deleted_or_overwritten_one_keeps_those_lines`, `files_of_one_name_in_two_folders_keep_their_equal_first_lines_and_a_copy_does_not`, `a_short_file_that_is_overwritten_with_equal_lines_is_new_each_time`, `equal_short_files_are_each_stored_but_not_their_copies_with_times`, `a_short_file_that_is_copied_and_truncated_keeps_the_lines_of_both`, `files_that_part_only_after_many_lines_each_keep_them_all`, `a_long_file_that_is_written_again_is_taken_for_a_copy_and_the_user_is_told`, `a_banner_of_hundreds_of_lines_is_stored_once_for_each_generation`, `a_long_file_that_begins_monotonously_is_not_stored_again_when_it_is_touched`, `a_short_file_that_grows_and_is_rotated_into_a_subfolder_is_the_same_file`, `an_equal_file_with_the_same_time_in_another_folder_is_not_left_out_silently`, `a_short_file_that_is_written_again_is_taken_for_new_and_the_user_is_told`; open: `cli::files::known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again`, `known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to_have_grown`, `known_issue_a_banner_is_stored_again_if_the_notes_are_lost_and_the_order_changes`
+- **Test:** `cli::files::equal_lines_of_files_with_different_dates_are_each_stored_once`, `the_banner_of_each_generation_is_stored_once_through_rotation_and_compression`, `copies_of_a_growing_file_and_lines_with_equal_times_are_no_new_generation`, `a_generation_that_begins_as_a_deleted_or_overwritten_one_keeps_those_lines`, `files_of_one_name_in_two_folders_keep_their_equal_first_lines_and_a_copy_does_not`, `a_short_file_that_is_overwritten_with_equal_lines_is_new_each_time`, `equal_short_files_are_each_stored_but_not_their_copies_with_times`, `a_short_file_that_is_copied_and_truncated_keeps_the_lines_of_both`, `files_that_part_only_after_many_lines_each_keep_them_all`, `a_long_file_that_is_written_again_is_taken_for_a_copy_and_the_user_is_told`, `a_banner_of_hundreds_of_lines_is_stored_once_for_each_generation`, `a_long_file_that_begins_monotonously_is_not_stored_again_when_it_is_touched`, `a_short_file_that_grows_and_is_rotated_into_a_subfolder_is_the_same_file`, `an_equal_file_with_the_same_time_in_another_folder_is_not_left_out_silently`, `a_short_file_that_is_written_again_is_taken_for_new_and_the_user_is_told`, `a_shorter_file_that_parts_from_a_noted_one_near_its_own_end_keeps_its_banner`; open: `cli::files::known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again`, `known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to_have_grown`, `known_issue_a_banner_is_stored_again_if_the_notes_are_lost_and_the_order_changes`
 
 ## How it showed
 `backup-20270101.log` and `backup-20270102.log` each hold `backup failed`, without a time. One line is stored. Before E03's fix each date made another service, so both were, and every file that was rotated with a date was doubled.
@@ -27,6 +27,10 @@ A file that parts from every note of its name is new, and its shared lines get a
 The last row cannot be decided. In one history a job writes `backup failed` to `backup.log` on two nights. In another it does so once, and `scp` fetches that file on two nights. Each run sees the same in both, and one history wants two rows and the other one.
 So a few lines are kept, since a double does less harm than a loss, and many are not left out silently.
 
+A file of over 256 lines that is shorter than the noted one may part from it after the last hash that it reaches. 3207f60 took it for a copy, and left out its banner. It is now compared with the noted file itself, and counts as new unless that is still there and begins with it.
+One that ends within a line is still taken for a copy, since a copy that is being made does so, and would be stored twice as a whole. The last test above fails without this.
+Of 40 random histories of three generations in two folders, with banners of 257 to 1,100 lines, 3207f60 left lines out in 27 and doubled some in 9, and this build in none. The five of the fourth review below are exact too.
+
 No fix exists for a file that is overwritten in place with its lines and more. After `echo ok > f` and a run, `printf 'ok\nok\n' > f` and `echo ok >> f` leave the same inode, birth, times and bytes, and one wants three rows and the other two.
 To warn would be to warn of every file that grows. Nor can a run without notes tell a file that another machine loaded from an equal new one.
 
@@ -36,14 +40,17 @@ To warn would be to warn of every file that grows. Nor can a run without notes t
 Such a file is read again, as far as it agrees, for each earlier generation.
 `stratum ingest` writes to `~/.local/state/stratum` again. A file that is edited within its first 256 lines, or before its first stated time, counts as new from its first line. A file without times is read once more, for its digest.
 One of under 16 different lines is stored again if it is touched or copied without its time.
+So is an older, shorter copy of a file of over 256 lines without times, if it is first loaded after the file itself has been loaded and deleted. The command says so.
 
 ## Still open
 If a file is overwritten in place with the lines that it had and more, and those state no time, `stratum ingest` takes it to have grown, and silently stores only the further lines. So it does if another machine or 646a48f loaded the earlier file, or the notes are lost.
-If it takes a file for a copy on a guess, it says so. It may guess so of a file that is shorter than a deleted one, has its first 256 lines, and parts from it only near its own end; the lines that they share are then left out.
+If it takes a file for a copy on a guess, it says so. Both are the two histories above. It also guesses so of a file that ends within a line, is shorter than a deleted one, has its first 256 lines, and parts from it only near its own end.
+No note of bounded size can tell of every text whether it is the start of a longer one, so a run sees the same there as for a copy that is being made.
+A note of 646a48f has only 256 hashes. So the first file that has those lines is taken for the noted one, and a run sees the same if it is a copy of that.
 Have the job delete or rotate the file first, have its lines state a time, or pipe it.
 
 First lines without a time may also be stored once more than they were written: if the notes are lost or another machine loads the files too, if 646a48f or older loaded files that began alike, if a rotated file is written to late or is compressed without its time.
-Keep `--state-dir`.
+Keep `--state-dir`. Without notes, a run that loads `bank/app.log` sees the same whether `shop/app.log`, with the same banner, was loaded before it or never existed, and the banner needs a mark in only one of the two.
 
 A file of under 16 different lines without times is stored again each time that it is touched or copied without its time, as by a nightly `scp host:app.log . && stratum ingest app.log`, and the command says so. 646a48f stored it once. Copy with `scp -p`, `cp -p` or `rsync -t`.
 

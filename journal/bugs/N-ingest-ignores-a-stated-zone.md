@@ -1,7 +1,7 @@
 # N: `stratum ingest` ignores the zone or the half of the day that a line states
 
 - **State:** partly fixed
-- **Test:** `ingest::text_line::tests::a_stated_zone_and_half_of_the_day_are_obeyed`, `cli::files::lines_that_646a48f_may_have_stored_keep_the_times_that_it_gave_them`; open: `cli::files::known_issue_a_line_whose_zone_was_misread_is_stored_again_without_the_notes`
+- **Test:** `ingest::text_line::tests::a_stated_zone_and_half_of_the_day_are_obeyed`, `cli::files::lines_that_646a48f_may_have_stored_keep_the_times_that_it_gave_them`, `a_line_whose_zone_was_misread_is_not_stored_again_without_the_notes`, `only_the_lines_that_are_stored_with_a_misread_time_keep_it`; open: `cli::files::known_issue_a_misread_line_is_stored_again_without_the_notes_if_the_key_may_not_read`
 
 ## How it showed
 Lines with `11:00:00+02`, `03:00:00 PST` or `11:00:00 PM` were stored hours off, and so were those with `UTC` under `--zone`.
@@ -14,15 +14,23 @@ After a date with its year, `AM` and `PM`, offsets in hours, `GMT+2` and the com
 
 A line's time is part of its identity, so a line that 646a48f misread would be stored again. That build left a note of each file that it loaded, and dated its last run by truncating the notes' lock. In a file with such a note, the lines from before that run are read as it read them, and the command says so. Later lines get the right times.
 
+62a37f9 left no notes, and notes get lost. So the command also asks the store (`cli/src/ingest/misread.rs`). For a request with lines that the older builds read otherwise, one query finds the uids and times of the stored logs at the old times.
+A line that is among them is sent with its old time again, and the server knows it. The command leaves out no line itself. It does not ask about lines from more than a day after this build first loaded a file of that name.
+The third test fails without this. 62a37f9 and 646a48f each loaded 50,000 lines with times in six forms, and this build loaded the file three times without their notes, after it had grown to 60,000. That gave 60,000 rows. After 62a37f9, 3207f60 made 102,857.
+
 ## Cost
-Rows that were stored with a wrong time keep it. So do the lines of up to 10 minutes after the old build's last run, which it may still have read. A new `--state-dir` gives all lines the right times, as for a new store.
+Rows that were stored with a wrong time keep it. So do the lines of up to 10 minutes after the old build's last run, which it may still have read. In a new store, a new `--state-dir` gives all lines the right times.
+Each request with such older lines waits for a query, of up to 20,000 lines' uids. If the node answers no queries, the run waits 20 s once, and warns. The notes have one more file for each name, `first-load`.
 
 ## Still open
-If 62a37f9 loaded a file whose lines state `PM`, `+02` or a zone's name that differs from `--zone`, or if 646a48f did and its notes are gone, loading the file again stores those lines a second time, with the right times. With the notes, so it does for lines whose times lay ahead of the clock, as under a wrong `--zone`, and for all but one of the generations that share a banner of 256 lines or more. Rotate such files before the upgrade, and give the new build only newer ones.
+The store cannot be asked with a key that may only write, or through a node that answers no queries, or none for 20 s. Then, if 62a37f9 loaded a file whose lines state `PM`, `+02` or a zone's name that differs from `--zone`, or if 646a48f did and its notes are gone, loading the file again stores those lines a second time, with the right times.
+With the notes, so it does for lines whose times lay ahead of the clock, and for all but one of the generations that share a banner of 256 lines or more. Give the command a key that may also read, or rotate such files before the upgrade.
 
-Only the store then knows what the old build loaded. `stratum ingest` cannot ask it with a key that may only write, and to leave the time out of a log's identity would change every stored id.
+The command cannot cure that. In one history the old build has loaded the file, and in the other it has not. A run sees the same file, no notes and the same replies in both. It must send the wrong time in the first, and the right one in the second.
+Nor can a node, from what it is sent: a log with a stored uid and another time is another log, as when a program numbers its logs anew at each start. It would take a second time in each log that only this command sends, and a second id to look up in the write path. That was not built.
 
 ## Review
 A second engineer had 646a48f load a file with times in 11 forms, and the first fix load it again after it had grown. Its 1,342 lines gave 2,542 rows. With the use of 646a48f's notes they give 1,342, also under `--zone`, and rotation and compression add no double.
 `UTC +02:00` was read as UTC, and is now read whole.
 A third had 646a48f load 96 lines of two days in two generations, and this build load them twice. `PM`, `PST`, `CST` and `+02` gave no double. `PM` in a local time two hours ahead of `--zone` doubled the last 3 lines, once. A banner of 300 lines doubled one generation's 48, once, since 646a48f kept one note for both. Neither is mended. No line was lost.
+The question to the store came later.

@@ -197,6 +197,7 @@ mod tests {
         let expected = Fields {
             time: Some(Stamp {
                 time: 1_798_776_000_250_000_000,
+                old_time: 1_798_776_000_250_000_000,
                 is_year_guessed: false,
             }),
             level: Some(Level::Error),

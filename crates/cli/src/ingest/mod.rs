@@ -8,11 +8,13 @@
 //! everything again, and the server knows each line by its uid (`uid`).
 //!
 //! Invariant: a line of a file makes the same record in every run, so `request` may use nothing but
-//! the text up to that line, the flags, the file's name and time, and its note.
+//! the text up to that line, the flags, the file's name and time, its note, and the time that an older
+//! build stored it with (`misread`).
 
 mod batches;
 mod generations;
 mod json_line;
+mod misread;
 mod notes;
 mod opening;
 mod request;
@@ -40,6 +42,7 @@ use tokio::{sync::mpsc, task::JoinSet};
 
 use self::{
     generations::{Folders, Neighbours},
+    misread::Misreadings,
     notes::Verdict,
     request::Encoder,
     text_line::Calendar,
@@ -107,8 +110,9 @@ pub async fn run(args: Args) -> Result<()> {
     client.export_logs(compress(&[]), "").await?;
     let mut totals = Totals::default();
     let mut folders = Folders::default();
+    let misreadings = Misreadings::new(client.clone());
     for path in &args.files {
-        let encoder = encoder_for(path, &args, &mut folders);
+        let encoder = encoder_for(path, &args, &mut folders, &misreadings);
         upload(&client, path, encoder, &mut totals).await?;
     }
     let may_be_old = args.files.iter().any(|path| is_named_file(path));
@@ -177,7 +181,12 @@ fn consult_notes(
     Some(verdict)
 }
 
-fn encoder_for(path: &Path, args: &Args, folders: &mut Folders) -> Encoder {
+fn encoder_for(
+    path: &Path,
+    args: &Args,
+    folders: &mut Folders,
+    misreadings: &Misreadings,
+) -> Encoder {
     let name = match path == "-" {
         true => "stdin".into(),
         false => rotation::original_name(path),
@@ -195,15 +204,17 @@ fn encoder_for(path: &Path, args: &Args, folders: &mut Folders) -> Encoder {
             .map(DateTime::<Utc>::from),
         misread_until: None,
     };
-    let uids = is_named_file(path).then(|| {
+    let of_a_file = is_named_file(path).then(|| {
         let mut uids = Uids::new(&name, &service, args.host.as_deref());
         let neighbours = folders.neighbours(path, calendar).unwrap_or_default();
         let verdict = consult_notes(path, args, &uids.owner(), &neighbours, calendar);
         calendar.misread_until = verdict.as_ref().and_then(|it| it.misread_until);
+        let misreadings = misreadings.before(verdict.as_ref().and_then(|it| it.first_load));
         uids.mark(verdict.map_or_else(|| Vec::from_iter(neighbours.shared), |it| it.marks));
-        uids
+        (uids, misreadings)
     });
-    Encoder::new(service, args.host.clone(), calendar, uids)
+    let (uids, misreadings) = of_a_file.unzip();
+    Encoder::new(service, args.host.clone(), calendar, uids, misreadings)
 }
 
 async fn upload(client: &Client, path: &Path, encoder: Encoder, totals: &mut Totals) -> Result<()> {

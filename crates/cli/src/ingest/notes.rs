@@ -7,7 +7,7 @@
 //! 1. Find its note. A file that parts from a note is not that one. If one is the start of the
 //!    other, a time in their shared lines decides, and otherwise `sighting` does. Where that is in
 //!    doubt, a short opening counts as new, since a double does less harm than a loss. A long one
-//!    counts as a copy. The user is told of both.
+//!    counts as a copy, if it is known to be the other's start. The user is told of both.
 //! 2. Choose marks for the lines that the note lacks. A line keeps its mark for good, whatever
 //!    becomes of the files beside it.
 //!
@@ -69,10 +69,13 @@ pub struct Verdict {
     /// So many are taken for new ones, though they might be a copy of stored ones.
     pub repeated_lines: u64,
     pub misread_until: Option<Nanos>,
+    /// When this build first loaded a file of this name with these notes. `None` is now.
+    pub first_load: Option<Nanos>,
 }
 
 /// The file that is being loaded.
 struct Loaded<'a> {
+    path: &'a Path,
     reading: Reading,
     sighting: Sighting,
     dated_name: Option<String>,
@@ -120,6 +123,7 @@ pub fn consult(
 
     let reading = Reading::of(path, calendar, notes.iter().map(|it| &it.opening))?;
     let file = Loaded {
+        path,
         sighting: Sighting::of(path, reading.opening.bytes)?,
         dated_name: generations::dated_name(path).filter(|_| reading.untimed_lines.is_none()),
         reading,
@@ -127,7 +131,12 @@ pub fn consult(
         live_written: read(&live_path),
         old_runs_end: SystemTime::now().min(lock.metadata()?.modified()? + READING_MAX),
     };
-    let verdict = file.add_to(&mut notes);
+    let mut verdict = file.add_to(&mut notes);
+    let first_load_path = folder.join("first-load");
+    verdict.first_load = read(&first_load_path);
+    if verdict.first_load.is_none() {
+        write(&first_load_path, &sighting::nanos(SystemTime::now()))?;
+    }
     write(&notes_path, &notes)?;
     if file.sighting.is_live() {
         write(&live_path, &file.sighting.written)?;
@@ -159,10 +168,11 @@ impl Note {
 impl Loaded<'_> {
     fn add_to(&self, notes: &mut Vec<Note>) -> Verdict {
         let matches = notes.iter().map(|note| self.match_with(note)).enumerate();
-        let (short, matches): (Vec<_>, Vec<_>) = matches
+        let (weak, matches): (Vec<_>, Vec<_>) = matches
             .filter_map(|(index, it)| Some((index, it?)))
-            .partition(|(_, it)| {
-                it.likeness == Likeness::Doubtful && !self.reading.is_long(it.lines)
+            .partition(|(index, it)| {
+                it.likeness == Likeness::Doubtful
+                    && !(self.reading.is_long(it.lines) && self.agrees_to_the_end(&notes[*index]))
             });
         let best = (matches.into_iter())
             // Among guesses, the more text they share the better.
@@ -174,8 +184,7 @@ impl Loaded<'_> {
                     it.written,
                 )
             });
-        let repeated_lines =
-            (short.iter().map(|(_, it)| it.lines).max()).filter(|_| best.is_none());
+        let repeated_lines = (weak.iter().map(|(_, it)| it.lines).max()).filter(|_| best.is_none());
         let mut note = match &best {
             Some((index, _)) => notes.remove(*index),
             None => Note {
@@ -213,7 +222,17 @@ impl Loaded<'_> {
             presumed_lines: guess.map_or(0, |it| it.lines),
             repeated_lines: repeated_lines.unwrap_or(0),
             misread_until,
+            first_load: None,
         }
+    }
+
+    /// As far as the shorter of the two goes. A note cannot tell that of every length, but its file may
+    /// still be there. A copy that is being made is not held to this, or it would be stored again.
+    fn agrees_to_the_end(&self, note: &Note) -> bool {
+        let mut places = (note.sightings.iter()).map(|it| Path::new(&it.folder).join(&it.name));
+        !self.reading.may_part_unseen(&note.opening)
+            || self.reading.ends_within_a_line()
+            || places.any(|it| opening::is_start_of(self.path, &it))
     }
 
     fn lines_shared_with(&self, note: &Note) -> u64 {

@@ -57,6 +57,19 @@ pub fn first_hash(path: &Path) -> io::Result<Option<u32>> {
     Ok(first.map(|piece| hash_of(request::without_break(&piece))))
 }
 
+/// Whether `other` has the lines of `path`, and more.
+pub fn is_start_of(path: &Path, other: &Path) -> bool {
+    let compare = || {
+        let mut others = source::pieces_of(other).ok()?;
+        for piece in source::pieces_of(path).ok()? {
+            let (piece, other) = (piece.ok()?, others.next()?.ok()?);
+            (request::without_break(&piece) == request::without_break(&other)).then_some(())?;
+        }
+        others.next()?.ok()
+    };
+    other.is_file() && compare().is_some()
+}
+
 impl Opening {
     pub fn lines(&self) -> u64 {
         self.lines.max(self.hashes.len() as u64)
@@ -160,6 +173,16 @@ impl Reading {
             true => lines,
             false => lines.min(LINES_MAX as u64),
         }
+    }
+
+    /// Whether it may have parted from `other` after the last milestone that it reaches.
+    pub fn may_part_unseen(&self, other: &Opening) -> bool {
+        self.opening.bytes < other.bytes && self.opening.lines() > LINES_MAX as u64
+    }
+
+    /// As a copy that is still being made nearly always does.
+    pub fn ends_within_a_line(&self) -> bool {
+        self.opening.is_open
     }
 
     /// Whether its first `lines` are too varied to recur by chance.

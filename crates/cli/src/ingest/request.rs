@@ -14,7 +14,8 @@ use stratum_model::Nanos;
 
 use super::{
     json_line::{self, Fields},
-    text_line::{Calendar, Stamp, find_level},
+    misread::{Misread, Misreadings},
+    text_line::{Calendar, find_level},
     uid::{self, Uids},
 };
 
@@ -29,14 +30,40 @@ pub struct Encoder {
     service: String,
     host: Option<String>,
     calendar: Calendar,
-    /// The last time that a line stated, and how many lines have had it since.
-    last_time: Option<(Stamp, Nanos)>,
+    times: Times,
+    /// As 646a48f and older read them.
+    old_times: Times,
     uids: Option<Uids>,
+    misreadings: Option<Misreadings>,
     /// The last piece did not end its line.
     is_within_line: bool,
-    logs: BTreeMap<Origin, Vec<LogRecord>>,
+    /// Each with the time that an older build gave it, if that is another.
+    logs: BTreeMap<Origin, Vec<(LogRecord, Option<Nanos>)>>,
     records: u64,
     bytes: usize,
+}
+
+/// A time, and whether its year is guessed.
+type Time = (Nanos, bool);
+
+/// The last time that a line stated, and how many lines have had it since.
+#[derive(Default)]
+struct Times(Option<(Time, Nanos)>);
+
+impl Times {
+    /// A line without a time, such as a stack frame, has that of the line before. Lines of one time
+    /// go a nanosecond apart, to keep their order. Before any time is stated the server must
+    /// choose: this clock would differ next run.
+    fn next(&mut self, stated: Option<Time>) -> Option<Time> {
+        self.0 = match self.0 {
+            Some((last, repeats)) if stated.is_none_or(|stated| stated == last) => {
+                Some((last, repeats + 1))
+            }
+            _ => stated.map(|stated| (stated, 0)),
+        };
+        let ((time, is_year_guessed), repeats) = self.0?;
+        Some((time.saturating_add(repeats), is_year_guessed))
+    }
 }
 
 impl Encoder {
@@ -45,13 +72,16 @@ impl Encoder {
         host: Option<String>,
         calendar: Calendar,
         uids: Option<Uids>,
+        misreadings: Option<Misreadings>,
     ) -> Self {
         Self {
             service,
             host,
             calendar,
-            last_time: None,
+            times: Times::default(),
+            old_times: Times::default(),
             uids,
+            misreadings,
             is_within_line: false,
             logs: BTreeMap::new(),
             records: 0,
@@ -87,7 +117,9 @@ impl Encoder {
             true => Fields::default(),
             false => json_line::read(&line, calendar).unwrap_or_else(as_text),
         };
-        let time = self.time(fields.time);
+        let time = (self.times).next(fields.time.map(|it| (it.time, it.is_year_guessed)));
+        let old = (self.old_times).next(fields.time.map(|it| (it.old_time, it.is_year_guessed)));
+        let old_time = old.filter(|it| old != time && !it.1).map(|it| it.0);
         let mut origin = (fields.service.take(), fields.host.take());
         let mut log = record(&line, fields);
         if bytes_of(&origin, &log) > RECORD_BYTES_MAX {
@@ -95,10 +127,8 @@ impl Encoder {
         }
         match time {
             // The row gets this time all the same, but it is no part of the log's identity.
-            Some(it) if it.is_year_guessed && uid.is_some() => {
-                log.observed_time_unix_nano = it.time as u64
-            }
-            Some(it) => log.time_unix_nano = it.time as u64,
+            Some((time, true)) if uid.is_some() => log.observed_time_unix_nano = time as u64,
+            Some((time, _)) => log.time_unix_nano = time as u64,
             None => {}
         }
         if !log.attributes.iter().any(|it| it.key == uid::KEY) {
@@ -107,14 +137,28 @@ impl Encoder {
         }
         self.records += 1;
         self.bytes += bytes_of(&origin, &log);
-        self.logs.entry(origin).or_default().push(log);
+        self.logs.entry(origin).or_default().push((log, old_time));
     }
 
     /// Closes the open request.
     pub fn take_request(&mut self) -> Vec<u8> {
-        let by_origin = mem::take(&mut self.logs);
+        let mut by_origin = mem::take(&mut self.logs);
+        if let Some(misreadings) = &self.misreadings {
+            let mut misread = Vec::new();
+            for ((service, _), logs) in &mut by_origin {
+                let service = service.as_ref().unwrap_or(&self.service);
+                misread.extend(logs.iter_mut().filter_map(|(log, old_time)| {
+                    Some(Misread {
+                        service,
+                        log,
+                        old_time: (*old_time)?,
+                    })
+                }));
+            }
+            misreadings.restore(misread);
+        }
         (self.records, self.bytes) = (0, 0);
-        let resource_logs = by_origin.into_iter().map(|((service, host), log_records)| {
+        let resource_logs = by_origin.into_iter().map(|((service, host), logs)| {
             let service = (
                 "service.name",
                 service.unwrap_or_else(|| self.service.clone()),
@@ -132,7 +176,7 @@ impl Encoder {
                     ..Resource::default()
                 }),
                 scope_logs: vec![ScopeLogs {
-                    log_records,
+                    log_records: logs.into_iter().map(|it| it.0).collect(),
                     ..ScopeLogs::default()
                 }],
                 ..ResourceLogs::default()
@@ -142,22 +186,6 @@ impl Encoder {
             resource_logs: resource_logs.collect(),
         }
         .encode_to_vec()
-    }
-
-    /// A line without a time, such as a stack frame, has that of the line before. Lines of one time
-    /// go a nanosecond apart, to keep their order. Before any time is stated the server must
-    /// choose: this clock would differ next run.
-    fn time(&mut self, stated: Option<Stamp>) -> Option<Stamp> {
-        self.last_time = match self.last_time {
-            Some((last, repeats)) if stated.is_none_or(|stated| stated == last) => {
-                Some((last, repeats + 1))
-            }
-            _ => stated.map(|stated| (stated, 0)),
-        };
-        self.last_time.map(|(last, repeats)| Stamp {
-            time: last.time.saturating_add(repeats),
-            ..last
-        })
     }
 }
 

@@ -86,6 +86,8 @@ pub struct Calendar {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Stamp {
     pub time: Nanos,
+    /// As 646a48f and older read it. Mostly the same.
+    pub old_time: Nanos,
     /// Another run may then guess otherwise.
     pub is_year_guessed: bool,
 }
@@ -98,34 +100,39 @@ impl Calendar {
             times.find(|parts| is_header(&head[..parts.get_match().start()]))
         });
         let first = found.min_by_key(|parts| parts.get_match().start());
-        let (time, is_year_guessed) = first
-            .and_then(|parts| Some((self.time_of(&parts)?, parts.name("year").is_none())))
-            .or_else(|| Some((since_epoch(line.split(' ').next()?)?, false)))?;
-        Some(Stamp {
-            time,
-            is_year_guessed,
+        first.and_then(|parts| self.stamp_of(&parts)).or_else(|| {
+            let time = since_epoch(line.split(' ').next()?)?;
+            Some(Stamp {
+                time,
+                old_time: time,
+                is_year_guessed: false,
+            })
         })
     }
 
-    fn time_of(self, parts: &Captures) -> Option<Nanos> {
+    fn stamp_of(self, parts: &Captures) -> Option<Stamp> {
         let [zone, half] = ["zone", "half"].map(|name| parts.name(name).map(|it| it.as_str()));
-        let time = self.assemble(parts, zone, half)?;
-        if self.misread_until.is_none_or(|until| until < time) {
-            return Some(time);
-        }
-        let zone = zone.filter(|it| half.is_none() && zone::was_always_read(it));
-        let misread = self.assemble(parts, zone, None)?;
-        if misread != time {
+        let mut time = self.assemble(parts, zone, half)?;
+        let old_time = match half.is_none() && zone.is_none_or(zone::was_always_read) {
+            true => time,
+            false => self.assemble(parts, None, None).unwrap_or(time),
+        };
+        if old_time != time && self.misread_until.is_some_and(|until| time <= until) {
+            time = old_time;
             static WARNING: Once = Once::new();
             WARNING.call_once(|| {
                 eprintln!(
                     "An older build loaded these files and ignored their zones or PM. Lines from \
                      that time keep its times, so that they are not stored twice. To store them \
-                     with the right ones, as in a new store, give a new --state-dir"
+                     with the right ones in a new store, give a new --state-dir"
                 )
             });
         }
-        Some(misread)
+        Some(Stamp {
+            time,
+            old_time,
+            is_year_guessed: parts.name("year").is_none(),
+        })
     }
 
     fn assemble(self, parts: &Captures, zone: Option<&str>, half: Option<&str>) -> Option<Nanos> {

@@ -17,6 +17,7 @@ use super::generations::SharedOpening;
 
 pub const KEY: &str = "log.record.uid";
 
+pub const PREFIX_LENGTH: usize = 8;
 /// So many lines in a row have the same prefix.
 const LINES_PER_PREFIX: u64 = 1 << 15;
 
@@ -59,7 +60,7 @@ impl Uids {
         let mut hash = self.hasher.update(line).finalize().to_hex();
         self.hasher.update(b"\n");
         if self.lines.is_multiple_of(LINES_PER_PREFIX) {
-            self.prefix = hash[16..24].to_owned();
+            self.prefix = hash[16..][..PREFIX_LENGTH].to_owned();
         }
         if let Some(opening) = (self.openings.iter()).find(|it| it.lines.contains(&self.lines)) {
             hash = blake3::hash(format!("{hash}{}", opening.mark).as_bytes()).to_hex();

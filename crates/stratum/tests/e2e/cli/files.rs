@@ -9,6 +9,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use super::{Shell, gzipped, lines_of};
+use crate::access::KeyFile;
 use crate::bed::{Bed, node};
 use crate::records::{CENSUS, census_of};
 
@@ -341,6 +342,33 @@ async fn a_banner_of_hundreds_of_lines_is_stored_once_for_each_generation() {
     }
 }
 
+/// The notes have a hash of the first 288 lines and of the first 320, and none between.
+#[tokio::test]
+async fn a_shorter_file_that_parts_from_a_noted_one_near_its_own_end_keeps_its_banner() {
+    let (shell, mut rows) = (Shell::new().await, 0);
+    for folder in ["bank", "backup"] {
+        std::fs::create_dir(shell.folder.path().join(folder)).unwrap();
+    }
+    let text = |day, lines| lines_of(0..300) + &format!("day {day}\n").repeat(lines);
+    for (day, file, lines) in [
+        (1, "job.log", 15),
+        (2, "job.log", 10),
+        (3, "bank/job.log", 5),
+    ] {
+        shell.write_on(day, file, text(day, lines));
+        rows += 300 + lines as u64;
+        for _ in 0..2 {
+            assert_eq!(shell.load(&[file]).await, rows, "day {day}");
+        }
+    }
+    // An older copy of a file that is still there, and a copy that is still being made.
+    shell.write_on(4, "backup/job.log", text(2, 7));
+    assert_eq!(shell.load(&["backup/job.log"]).await, rows);
+    shell.remove("job.log");
+    shell.write_on(5, "backup/job.log", text(2, 8).trim_end());
+    assert_eq!(shell.load(&["backup/job.log"]).await, rows);
+}
+
 #[tokio::test]
 async fn a_long_file_that_begins_monotonously_is_not_stored_again_when_it_is_touched() {
     let shell = Shell::new().await;
@@ -379,6 +407,11 @@ async fn after_a_run_of_646a48f() -> Shell {
     let shell = Shell::with_long_retention().await;
     shell.append("app.log", "2025-01-01 01:00:00 up\n");
     shell.load(&["app.log", "--state-dir", "state"]).await;
+    backdate_the_notes(&shell);
+    shell
+}
+
+fn backdate_the_notes(shell: &Shell) {
     let entries = |folder| {
         std::fs::read_dir(folder)
             .unwrap()
@@ -392,7 +425,6 @@ async fn after_a_run_of_646a48f() -> Shell {
         let run: DateTime<Utc> = "2025-01-02T00:00:00Z".parse().unwrap();
         File::open(path).unwrap().set_modified(run.into()).unwrap();
     }
-    shell
 }
 
 #[tokio::test]
@@ -416,13 +448,52 @@ async fn lines_that_646a48f_may_have_stored_keep_the_times_that_it_gave_them() {
 
 /// So it is after 62a37f9, which kept none.
 #[tokio::test]
-#[should_panic(expected = "each line is stored once")]
-async fn known_issue_a_line_whose_zone_was_misread_is_stored_again_without_the_notes() {
+async fn a_line_whose_zone_was_misread_is_not_stored_again_without_the_notes() {
     let shell = after_a_run_of_646a48f().await;
     shell.append("app.log", "2025-01-01 04:00:00+02 up\n");
     shell.load(&["app.log", "--state-dir", "state"]).await;
     let count = shell.load(&["app.log", "--state-dir", "empty"]).await;
     assert_eq!(count, 2, "each line is stored once");
+}
+
+#[tokio::test]
+async fn only_the_lines_that_are_stored_with_a_misread_time_keep_it() {
+    let shell = after_a_run_of_646a48f().await;
+    let json = r#"{"time":"2025-01-01 09:00:00 PM","service":"o'x","log.record.uid":7}"#;
+    let text = "2025-01-01 04:00:00+02 up\n  at main\n2025-01-01 02:00:00 UTC up\n";
+    shell.append("app.log", format!("{text}{json}\n"));
+    shell.load(&["app.log", "--state-dir", "state"]).await;
+    shell.append("app.log", "2025-01-01 08:00:00+02 up\n");
+    for _ in 0..2 {
+        shell.load(&["app.log", "--state-dir", "empty"]).await;
+    }
+    let hours = "SELECT CAST(extract(hour FROM time) AS INT) FROM logs ORDER BY time";
+    assert_eq!(
+        shell.bed.rows(hours).await,
+        json!([[1], [2], [4], [4], [6], [9]])
+    );
+}
+
+/// The command sees the same if the store is empty.
+#[tokio::test]
+#[should_panic(expected = "each line is stored once")]
+async fn known_issue_a_misread_line_is_stored_again_without_the_notes_if_the_key_may_not_read() {
+    let keys = KeyFile::new();
+    let (writer, reader) = (keys.add("acme", "write"), keys.add("acme", "read"));
+    let shell = Shell {
+        bed: Bed::start([keys.node("all").flag("retention", "10y")]).await,
+        folder: TempDir::new().unwrap(),
+    };
+    let load = |state| ["ingest", "app.log", "--key", &writer, "--state-dir", state];
+    shell.append("app.log", "2025-01-01 01:00:00 up\n");
+    shell.piped(&load("state")).await;
+    backdate_the_notes(&shell);
+    shell.append("app.log", "2025-01-01 04:00:00+02 up\n");
+    shell.piped(&load("state")).await;
+    shell.piped(&load("empty")).await;
+    let count = ["sql", "SELECT count(*) FROM logs", "--key", &reader];
+    let count = shell.piped(&count).await;
+    assert_eq!(count.trim(), "2", "each line is stored once");
 }
 
 #[tokio::test]
