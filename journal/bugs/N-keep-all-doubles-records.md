@@ -70,4 +70,4 @@ A third engineer read this change, and found no fault: the rows' places among th
 
 A fourth engineer checked the two rules for merges that shared an input, and the two histories above, and found no fault. `rebuild::chain_tests` runs those rules with checkpoints, markers and the cut files of earlier recoveries, and they lost no record in 60,000 chains.
 
-The rules that leave sound inputs whole, let one merge give way to another, and count a damaged output as taken in, came later.
+The rules that leave sound inputs whole, let one merge give way to another, and count a damaged output as taken in, came later. With them, real nodes lost and doubled nothing in the chains of recoveries of the check from outside (seeds 77301 to 77303). No second engineer has read them yet.
