@@ -247,7 +247,7 @@ Four sets were added, for what the recorder barely touches. Tenants share one re
 | usual | 61014 (11.6M): failed on one count of rejected records, by [the judge's mistake of seed 31004](#changes-to-the-judge), which the unchanged recorder still has. With that one correction the same record held. Vacuous for a full bucket's times |
 | recover, leader, hostile, upgrade | 61000 (1.3M), 61001 (0.8M), 61002 (0.9M), 61003 (0.6M): held |
 | rolling | 61004: spoilt by the full disk, and not judged. 61104 (0.6M), from 62a37f9: one trace took 2.4 s, before the upgrade began; vacuous for merges of summaries |
-| mixed | 61015 (0.9M): **27**. The refusal now says what to do, but the recorder does not do it, so the nodes stayed down and nothing was counted at the end. Until then nothing was lost or doubled, and no answer was wrong. 61115: spoilt by the full disk, and not judged. 61815 had not ended when this was written |
+| mixed | 61015 (0.9M): **27**. The refusal now says what to do, but the recorder does not do it, so the nodes stayed down and nothing was counted at the end. Until then nothing was lost or doubled, and no answer was wrong. 61115: spoilt by the full disk, and not judged. 61815 (0.9M): **27** again. A later recovery ended it, and the last count found nothing lost or doubled. Vacuous for merges of summaries |
 | tenants | 61134 (89,000), 61039 (471,000), and 61038 (49,000) with recoveries: held. 61035 failed by two mistakes of the new script: it left out a service's calls to itself, which Jaeger 1.75 counts, and allowed no 400 for another tenant's cursor. Those two corrections have had no review. With requests dropped from its model on purpose (61335), every comparison of rows failed |
 | edges | 61037: held. So did 61137, in which an error on closing a statement no longer excuses a short stream |
 | cursors | 61036, 61136, 61636, each with more cases: **35**. As a control, e3ae1b8 showed it too (61236) |
