@@ -32,6 +32,8 @@ The leader's growth after floods was seen once, and has not been seen again. So 
 | with the bound | the run that first showed it, ended after 760 s of its 900, by when it had had four floods among its faults | 1,019 | fell |
 | 646a48f | that run to its end, with four floods, on four busy cores | 1,087 | fell to 388 |
 
+[The growth in a soak](N-the-leader-grows-in-a-soak.md) does not explain it: that is 1 to 2 MiB a minute, some hundreds of times slower.
+
 Leave a node's container room above `--memory`.
 
 A leader of 256 MiB or less reaches about 310 MiB when larger nodes send it exports of 900,000 records. Give it 512 MiB, or as much as the ingesters.

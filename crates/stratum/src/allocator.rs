@@ -192,6 +192,23 @@ mod tests {
         assert!(places < 3 * BURST_BLOCKS, "blocks lay in {places} places");
     }
 
+    /// As a store's files are merged, a cache's small entries make way for larger ones.
+    #[test]
+    #[should_panic(expected = "lie in the room that was freed")]
+    fn known_issue_the_room_of_small_blocks_is_not_used_for_larger_ones() {
+        const SMALL_BYTES: usize = 12_000;
+        let small = Vec::from_iter((0..800).map(|_| vec![1_u8; SMALL_BYTES]));
+        let places = Vec::from_iter(small.iter().map(|block| block.as_ptr().addr()));
+        let _cached = Vec::from_iter(small.into_iter().step_by(16));
+        let large = Vec::from_iter((0..100).map(|_| vec![1_u8; 4 * SMALL_BYTES]));
+        let is_in_room = |block: &&Vec<u8>| {
+            let is_near = |place: &usize| place.abs_diff(block.as_ptr().addr()) < SMALL_BYTES;
+            places.iter().any(is_near)
+        };
+        let reused = large.iter().filter(is_in_room).count();
+        assert!(reused >= 90, "{reused} lie in the room that was freed");
+    }
+
     #[cfg(target_os = "linux")]
     #[test]
     fn what_is_freed_between_what_lives_on_is_given_back() {
