@@ -21,11 +21,21 @@ These are refused by name, with the advice to cast to `TEXT`. The first two fail
 
 - Any other text that ends in a space and meets a `CHAR`. PostgreSQL counts that space in a `TEXT` and not in a `VARCHAR`, which the plan does not tell apart.
 - A `CHAR` that needs padding, if `CASE`, `coalesce`, `UNION` or the like mixes it with other texts and the statement shows such a mixture. Each row would need its own width.
-- A `CHAR` in a struct or a map, a cast to a list of `CHAR` or `VARCHAR(n)`, and `CHAR '...'` without a length.
+- A `CHAR` in a struct or a map, and a cast to a list of `CHAR`.
 - A recursion that starts a column with a `CHAR` and goes on with another type, which PostgreSQL refuses too.
 
 A statement without `CHAR` is searched for one once while it is planned.
 
 ## Review
-None yet. The author put 4,000 random statements to PostgreSQL 15, which nest `CHAR`, `VARCHAR` and `TEXT` in the constructs above. None was answered wrongly, and 2,827 agreed.
+The author put 4,000 random statements to PostgreSQL 15, which nest `CHAR`, `VARCHAR` and `TEXT` in the constructs above. None was answered wrongly, and 2,827 agreed.
 The generator seeks out mixtures and trailing spaces, so 1,171 were refused by name. Two were [a syntax error](N-rare-statements-fail-unnamed.md).
+
+A second engineer put some 45 statements, written by hand, to PostgreSQL and to 3207f60. These faults were fixed, each with a case in `padding.slt` that was seen to fail before:
+
+- `SELECT NULL UNION ALL SELECT CAST('a' AS CHAR(3))` was not padded, since the cast that gives a union its types hid the `CHAR`.
+- A list of `CHAR` kept its padding when it was cast to `TEXT[]`.
+- A cast to `VARCHAR(n)[]` was refused, though 3207f60 answered it rightly where no item was too long. Each item is now cut.
+- `CHAR '...'` was refused. It is now as long as the literal.
+
+Of the refusals that are left, 3207f60 answered some rightly, such as `CASE WHEN ... THEN CAST(level AS CHAR) ELSE ' ' END` and a `CHAR(1)` in a struct.
+`SELECT NULL EXCEPT SELECT CAST(...)` counts as a mixture, and so does a union with `ARRAY[NULL]`.

@@ -32,7 +32,7 @@ And four after those, each with a test that was seen to fail with 3207f60:
 
 | | fix |
 |---|---|
-| A test of `CASE` that has a subquery or `random()` did not guard a correlated subquery | The test is first worked out as a column, which the guard reads |
+| A test of `CASE` that has a subquery or `random()` did not guard a correlated subquery | Each subquery and draw in the test is first worked out as a column, which the guard reads |
 | A key of `ROLLUP` or `CUBE` that is a subquery was a syntax error | It gets one more pair of parentheses too |
 | Seed 32031638 of `postgres_random.py`: a `string_agg` that is ordered by its own computed argument | The argument reads the projected key too |
 | Seed 20439 of `postgres_names.py`: a set operation whose first query has two outputs of one name, such as `a.x` and `d.x` | The second is called `x:1` |
@@ -45,10 +45,10 @@ Each is a 400.
 
 | | instead |
 |---|---|
-| A test of `CASE` that has a subquery or `random()` does not guard a correlated subquery if the test can itself fail, by a division or a cast from text. Nor does it within another correlated subquery or a recursion. The error is "Divide by zero", or that of the cast | Divide by `nullif(k, 0)`, or use `TRY_CAST` |
+| A test of `CASE` that has a subquery or `random()` does not guard a correlated subquery if the test can itself fail, by a division or a cast from text. Nor does it within another correlated subquery or a recursion. No test guards a subquery that lies in a later test. The error is "Divide by zero", or that of the cast | Divide by `nullif(k, 0)`, or use `TRY_CAST` |
 | Seed 31011061 of `differential.py`: in the plan for little memory, the input of a merge join is not sorted as DataFusion's check requires. It is refused by name | Read fewer rows, so that the usual plan fits |
 | `x IN ((SELECT ...), y)` is a syntax error, since the parser takes the first item for the whole list | Put another item first |
-| Two outputs without an alias that differ only in a cast, as in `SELECT 1::int, 1::float` | Give each an alias, as the error says |
+| Two outputs without an alias that differ only in a cast, as in `SELECT 1::int, 1::float`. Outside a set operation, two that are the same, as in `SELECT NULL, NULL` | Give each an alias, as the error says |
 
 About one in 1,000 statements of `postgres_names.py` used to fail with a "Schema error", and not all were traced. Of 4,000 from seed 41,000,000 none does, but nor does any with 3207f60.
 
@@ -56,4 +56,9 @@ About one in 1,000 statements of `postgres_names.py` used to fail with a "Schema
 A second engineer fixed the first row of the causes. A third reran the seeds, and fixed the other rows. A fourth put eight statements of those rows' kinds to PostgreSQL.
 Seven agreed, and one with the same key twice in a `ROLLUP` was refused by name, as before.
 A fifth put some 35 guarded subqueries and keys in parentheses to PostgreSQL or to 646a48f, and found no wrong answer. `CASE WHEN k <> 0 AND 4 / k > 1` divides by zero as it did, since `AND` guards nothing.
-The fix for a sorted `string_agg` was not attacked, and seed 32031638 showed a form that it missed. The last four fixes have had no review.
+The fix for a sorted `string_agg` was not attacked, and seed 32031638 showed a form that it missed.
+
+A sixth put some 30 statements to the last four fixes, most of them guarded subqueries. The whole test of a `CASE` had been worked out for every row. So one with a square root, an overflow or a subquery of several rows failed on rows
+that never reach it, where 3207f60 answered. Now only its subqueries and draws are worked out beforehand. A guard also stops at the first test that holds, and that of an inner `CASE` lies within the outer one's.
+The three cases at the end of `guarded_subquery.slt` were seen to fail before.
+Of 600 random statements with nested `CASE`s and subqueries, none that 3207f60 answered is now answered otherwise or refused, and 84 that it did not answer rightly agree with PostgreSQL.

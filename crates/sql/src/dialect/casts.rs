@@ -17,7 +17,7 @@ use datafusion::{
     },
     functions::math::expr_fn::round,
     logical_expr::{
-        BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit,
+        BinaryExpr, Cast, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit,
         utils::merge_schema,
     },
 };
@@ -258,25 +258,32 @@ pub(super) fn round_float_columns(plan: LogicalPlan) -> Result<Transformed<Logic
 
 /// Whether `expr`, which is one of `plan`'s, reads a column that comes of a cast to a float.
 pub(super) fn has_float_column(expr: &Expr, plan: &LogicalPlan) -> bool {
-    let comes_of_cast = |column: &Column, rows: &LogicalPlan| {
-        let at = rows.schema().maybe_index_of_column(column)?;
-        let source = match rows {
-            _ if !rows.schema().field(at).data_type().is_floating() => return None,
-            LogicalPlan::Projection(it) => it.expr[at].clone(),
-            LogicalPlan::Values(it) => it.values.first()?[at].clone(),
-            LogicalPlan::Aggregate(_) => rows.expressions().into_iter().nth(at)?,
-            LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
-                Column::from(rows.inputs()[0].schema().qualified_field(at)).into()
-            }
-            _ => column.clone().into(),
-        };
-        let is_cast =
-            |it: &Expr| Ok(matches!(it, Expr::Cast(it) if it.field.data_type().is_floating()));
-        Some(source.exists(is_cast).ok()? || has_float_column(&source, rows))
+    let is_one = |column: &Column, rows: &LogicalPlan| {
+        (rows.schema().maybe_index_of_column(column)).is_some_and(|at| {
+            rows.schema().field(at).data_type().is_floating() && comes_of_float_cast(rows, at)
+        })
     };
     let mut columns = expr.column_refs().into_iter();
-    columns
-        .any(|column| (plan.inputs().iter()).any(|rows| comes_of_cast(column, rows) == Some(true)))
+    columns.any(|column| plan.inputs().iter().any(|rows| is_one(column, rows)))
+}
+
+/// The same for an output of `rows`. That of a union may not have the type of a float yet.
+pub(super) fn comes_of_float_cast(rows: &LogicalPlan, at: usize) -> bool {
+    let source = match rows {
+        LogicalPlan::Union(_)
+        | LogicalPlan::Distinct(Distinct::All(_))
+        | LogicalPlan::SubqueryAlias(_) => {
+            return rows.inputs().iter().any(|it| comes_of_float_cast(it, at));
+        }
+        _ if !rows.schema().field(at).data_type().is_floating() => None,
+        LogicalPlan::Projection(it) => Some(it.expr[at].clone()),
+        LogicalPlan::Values(it) => it.values.first().map(|it| it[at].clone()),
+        LogicalPlan::Aggregate(_) => rows.expressions().into_iter().nth(at),
+        _ => Some(Column::from(rows.schema().qualified_field(at)).into()),
+    };
+    let is_cast =
+        |it: &Expr| Ok(matches!(it, Expr::Cast(it) if it.field.data_type().is_floating()));
+    source.is_some_and(|it| matches!(it.exists(is_cast), Ok(true)) || has_float_column(&it, rows))
 }
 
 /// A quoted literal has the type of the other results of its `CASE`, if it can be read as that.

@@ -9,15 +9,15 @@ use datafusion::{
     common::{DataFusionError, Result},
     execution::SessionState,
     sql::sqlparser::ast::{
-        ArrayElemTypeDef, DataType, DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr,
-        FunctionArguments, GroupByExpr, NamedWindowExpr, Query, Select, SelectItem, Statement,
-        TableFactor, Visit, Visitor, WindowType, visit_expressions,
+        DataType, DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
+        GroupByExpr, NamedWindowExpr, Query, Select, SelectItem, Statement, TableFactor, Visit,
+        Visitor, WindowType, visit_expressions,
     },
 };
 
 use super::{
     joins::may_be_padded,
-    syntax::{has_length, text_of},
+    syntax::{item_type, text_of},
     unsupported,
 };
 
@@ -230,7 +230,7 @@ impl Visitor for Clauses<'_> {
             "use LIKE, or ~ with a regular expression",
         )?;
         check_interval(expr)?;
-        check_length(expr)?;
+        check_list_of_char(expr)?;
         let Expr::Function(call) = expr else {
             return Flow::Continue(());
         };
@@ -274,33 +274,11 @@ impl Visitor for Clauses<'_> {
     }
 }
 
-/// Only a plain cast obeys the length of a type of texts.
-fn check_length(expr: &Expr) -> Flow {
+fn check_list_of_char(expr: &Expr) -> Flow {
     let is_char = |it: &DataType| matches!(it, DataType::Char(_) | DataType::Character(_));
-    match expr {
-        Expr::Cast {
-            data_type: list @ DataType::Array(_),
-            ..
-        } => {
-            let mut item = list;
-            while let DataType::Array(
-                ArrayElemTypeDef::SquareBracket(inner, _) | ArrayElemTypeDef::AngleBracket(inner),
-            ) = item
-            {
-                item = inner;
-            }
-            let construct = "a cast to a list of CHAR or VARCHAR(n)";
-            refuse(
-                is_char(item) || has_length(item),
-                construct,
-                "cast each item, or use TEXT[]",
-            )
-        }
-        Expr::TypedString(it) => refuse(
-            is_char(&it.data_type) && !has_length(&it.data_type),
-            "CHAR without a length before a literal",
-            "write CAST('...' AS CHAR(n))",
-        ),
-        _ => Flow::Continue(()),
-    }
+    refuse(
+        matches!(expr, Expr::Cast { data_type: list @ DataType::Array(_), .. } if is_char(item_type(&mut list.clone()))),
+        "a cast to a list of CHAR",
+        "cast each item, or use TEXT[]",
+    )
 }

@@ -63,11 +63,11 @@ fn may_fail(expr: &Expr, schema: &DFSchema) -> bool {
 }
 
 /// A guard repeats the tests of its `CASE`, which one with a subquery or `random()` cannot bear. So if
-/// `expr` is a `CASE` that needs a guard, `as_column` works such a test out beforehand, for all rows.
+/// `expr` is a `CASE` that needs a guard, `plain` puts columns in the place of those.
 pub(super) fn with_plain_tests(
     mut expr: Expr,
     schema: &DFSchema,
-    mut as_column: impl FnMut(Expr) -> Result<Expr>,
+    mut plain: impl FnMut(Expr) -> Result<Expr>,
 ) -> Result<Expr> {
     let Expr::Case(case) = &mut expr else {
         return Ok(expr);
@@ -80,7 +80,7 @@ pub(super) fn with_plain_tests(
         let tests = case.when_then_expr.iter_mut().map(|it| &mut it.0);
         for test in case.expr.iter_mut().chain(tests) {
             if (test.is_volatile() || has_subquery(test)) && !may_fail(test, schema) {
-                **test = as_column(std::mem::take(&mut **test))?;
+                **test = plain(std::mem::take(&mut **test))?;
             }
         }
     }
@@ -101,7 +101,8 @@ pub(super) fn guard_subqueries(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         let branches = tests.iter().take(at + 1).enumerate();
         let is_reached = Expr::Case(Case::new(
-            case.expr.clone(),
+            // With an operand, it is not turned into `AND` and `OR`, which work out every test.
+            case.expr.clone().or_else(|| Some(lit(true).into())),
             Vec::from_iter(branches.map(|(it, test)| (test.clone(), lit(it == at).into()))),
             Some(lit(at == tests.len()).into()),
         ));
@@ -114,7 +115,7 @@ pub(super) fn guard_subqueries(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(Expr::Case(case))
 }
 
-fn is_subquery(expr: &Expr) -> bool {
+pub(super) fn is_subquery(expr: &Expr) -> bool {
     use Expr::{Exists, InSubquery, ScalarSubquery, SetComparison};
     matches!(
         expr,
@@ -160,7 +161,8 @@ fn within(mut expr: Expr, guard: &Expr) -> Result<Transformed<Expr>> {
                 _ => return Ok(Transformed::no(it)),
             };
             if operand.contains_outer() {
-                **operand = when(guard.clone(), std::mem::take(&mut **operand)).end()?;
+                let operand = within_guards(operand);
+                *operand = when(guard.clone(), std::mem::take(operand)).end()?;
                 is_changed = true;
             }
             Ok(Transformed::yes(it))
@@ -179,4 +181,14 @@ fn within(mut expr: Expr, guard: &Expr) -> Result<Transformed<Expr>> {
         *plan = guarded.data.into();
     }
     Ok(Transformed::new_transformed(expr, is_changed))
+}
+
+/// The guard of an inner `CASE` goes within that of the outer, which keeps rows from its tests too.
+fn within_guards(operand: &mut Expr) -> &mut Expr {
+    let is_guarded = matches!(operand, Expr::Case(it) if it.else_expr.is_none()
+        && matches!(&it.when_then_expr[..], [(_, result)] if result.contains_outer()));
+    match (is_guarded, operand) {
+        (true, Expr::Case(it)) => within_guards(&mut it.when_then_expr[0].1),
+        (_, operand) => operand,
+    }
 }

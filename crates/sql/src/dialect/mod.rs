@@ -225,6 +225,7 @@ pub(super) fn named_functions() -> impl Iterator<Item = ScalarUDF> {
     [
         cast_names::NamedCast.into(),
         padding::AS_CHAR.into(),
+        padding::CUT_ITEMS.into(),
         times::fields::DatePart.into(),
         times::fields::MakeTime.into(),
         times::intervals::JUSTIFY_HOURS.into(),

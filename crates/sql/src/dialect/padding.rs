@@ -24,7 +24,8 @@ use datafusion::{
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     logical_expr::{
-        Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Subquery,
+        Cast, Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Subquery,
+        TryCast,
         expr_rewriter::NamePreserver,
         lit,
         utils::{grouping_set_to_exprlist, merge_schema},
@@ -395,7 +396,12 @@ impl Pass {
             other => {
                 match other {
                     Expr::Like(_) => self.show(&mut operands[0]),
-                    Expr::Cast(_) | Expr::TryCast(_) if has_list => self.show(&mut operands[0]),
+                    // A list that is written out shows its padding. One that is cast item by item does not.
+                    Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. })
+                        if has_list && !field.data_type().is_nested() =>
+                    {
+                        self.show(&mut operands[0])
+                    }
                     Expr::Between(_) | Expr::InList(_) => compare(operands.iter_mut().collect()),
                     Expr::BinaryExpr(it) => match it.op {
                         Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
@@ -420,6 +426,8 @@ impl Pass {
                     CAST_TO_TEXT,
                 ));
             }
+            // A set operation may have put it around a `CHAR`, to give it the type that it has.
+            ("arrow_cast", [value, _]) => return Ok(value.kind),
             // The separator is a `TEXT`.
             ("concat_ws", [_, shown @ ..]) => shown.iter_mut().for_each(|it| self.show(it)),
             ("array_to_string", [list, ..]) => self.show(list),
@@ -464,7 +472,9 @@ fn outputs_of(plan: &LogicalPlan, kinds: &[Kind]) -> Vec<Value> {
     Vec::from_iter(columns.zip(kinds).map(|((column, data_type), kind)| Value {
         expr: column.into(),
         kind: *kind,
-        is_text: holds(&data_type, is_text),
+        // `ARRAY[NULL]` is a list of `TEXT`.
+        is_text: holds(&data_type, is_text)
+            || data_type.is_nested() && holds(&data_type, DataType::is_null),
     }))
 }
 
@@ -502,6 +512,20 @@ pub(super) const AS_CHAR: Function = Function {
         each_text(arguments, |text, width| {
             let end = text.char_indices().nth(width).map_or(text.len(), |it| it.0);
             Ok(text[..end].trim_end_matches(' ').to_owned())
+        })
+    },
+};
+
+/// What a cast to a list of `VARCHAR(n)` becomes: the first `n` characters of each item.
+pub(super) const CUT_ITEMS: Function = Function {
+    name: "cut_items",
+    returns: |types| match types {
+        [list, DataType::Int64] => Ok(list.clone()),
+        _ => plan_err!("write CAST(list AS VARCHAR(n)[])"),
+    },
+    kernel: |arguments| {
+        each_text(arguments, |text, width| {
+            Ok(text.chars().take(width).collect())
         })
     },
 };

@@ -20,6 +20,7 @@ use datafusion::{
 };
 
 use super::{correlation::columns_of, typed::before_coercion, unsupported};
+use crate::pushdown::text_of;
 
 pub(super) fn correct(
     plan: LogicalPlan,
@@ -28,7 +29,7 @@ pub(super) fn correct(
     // The sides could not be planned on their own, and so the left was not cast.
     if let Some(join) = as_set_operation(&plan)
         && let left = types_of(&join.left)
-        && common_types(&left, &types_of(&join.right)) != left
+        && common_types(join, &left) != left
     {
         let construct = "EXCEPT or INTERSECT of different types in this place";
         return Err(unsupported(construct, "cast both sides to one type"));
@@ -57,21 +58,42 @@ pub(super) fn as_set_operation(plan: &LogicalPlan) -> Option<&Join> {
     }
 }
 
-/// The left's types, but for those that the right has a wider kind of.
-pub(super) fn common_types(left: &[DataType], right: &[DataType]) -> Vec<DataType> {
-    let common = |(one, other)| wider(one, other).unwrap_or_else(|| DataType::clone(one));
-    left.iter().zip(right).map(common).collect()
+/// The `left` side's types, but for those that the right has a wider kind of.
+pub(super) fn common_types(join: &Join, left: &[DataType]) -> Vec<DataType> {
+    let common = |(at, (one, other)): (usize, (&DataType, DataType))| {
+        let common = match other {
+            _ if !is_quoted(&join.left, at) => wider(one, &other),
+            // A quoted literal is read as the other side's type. Any other text stays a text.
+            DataType::Decimal128(..) => Some(DataType::Decimal128(38, 10)),
+            DataType::Date32 | DataType::Timestamp(..) => Some(other),
+            _ => Some(other).filter(DataType::is_numeric),
+        };
+        common.unwrap_or_else(|| one.clone())
+    };
+    let pairs = left.iter().zip(types_of(&join.right));
+    pairs.enumerate().map(common).collect()
+}
+
+fn is_quoted(side: &LogicalPlan, at: usize) -> bool {
+    match side {
+        LogicalPlan::Distinct(Distinct::All(_))
+        | LogicalPlan::Sort(_)
+        | LogicalPlan::Limit(_)
+        | LogicalPlan::SubqueryAlias(_) => is_quoted(side.inputs()[0], at),
+        LogicalPlan::Projection(it) => match it.expr[at].clone().unalias_nested().data {
+            Expr::Column(column) => (it.input.schema().maybe_index_of_column(&column))
+                .is_some_and(|at| is_quoted(&it.input, at)),
+            other => text_of(&other).is_some(),
+        },
+        _ => false,
+    }
 }
 
 fn wider(one: &DataType, other: &DataType) -> Option<DataType> {
-    use DataType::{Date32, Date64, Decimal128, Float32, Float64, List, Null, Timestamp};
+    use DataType::{Date32, Date64, Float32, Float64, List, Null, Timestamp};
     match (one, other) {
         (Null, _) | (Float32, Float64) | (Date32 | Date64, Timestamp(..)) => Some(other.clone()),
         (Timestamp(unit, None), Timestamp(_, zone)) => Some(Timestamp(*unit, zone.clone())),
-        // A quoted literal is read as the other side's type.
-        (_, Decimal128(..)) if one.is_string() => Some(Decimal128(38, 10)),
-        (_, Date32 | Timestamp(..)) if one.is_string() => Some(other.clone()),
-        _ if one.is_string() && other.is_numeric() => Some(other.clone()),
         (List(one), List(other)) => {
             wider(one.data_type(), other.data_type()).map(|it| DataType::new_list(it, true))
         }

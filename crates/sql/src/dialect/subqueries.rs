@@ -42,7 +42,7 @@ use super::{
     },
     domain,
     function::Function,
-    guards::{guard_subqueries, with_plain_tests},
+    guards::{guard_subqueries, is_subquery, with_plain_tests},
     opaque::Opaque,
     ordered_input::with_keys,
     recursion::reads_last_round,
@@ -462,10 +462,16 @@ impl<'a> Outer<'a> {
                 {
                     return Ok(test);
                 }
-                let test = self.value(test)?;
-                // A later domain needs the new column.
+                // The rest may fail for rows that do not reach the test, so it stays within the `CASE`.
+                let plain = self.value(test)?.transform_up(|part| {
+                    match is_subquery(&part) || part.is_volatile_node() {
+                        true => self.compute(part).map(Transformed::yes),
+                        false => Ok(Transformed::no(part)),
+                    }
+                })?;
+                // A later domain needs the new columns.
                 self.source = None;
-                self.compute(test)
+                Ok(plain.data)
             })?;
             guard_subqueries(node, self.rows.schema()).map(Transformed::yes)
         });

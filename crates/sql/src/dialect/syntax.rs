@@ -3,15 +3,16 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr,
-    Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
-    Interval, LimitClause, ObjectName, Query, Statement, Subscript, TableFactor, TimezoneInfo,
-    UnaryOperator, Value, VisitMut, VisitorMut, visit_expressions, visit_expressions_mut,
+    AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, CharacterLength, DataType,
+    ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
+    FunctionArguments, Ident, Interval, LimitClause, ObjectName, Query, Statement, Subscript,
+    TableFactor, TimezoneInfo, UnaryOperator, Value, VisitMut, VisitorMut, visit_expressions,
+    visit_expressions_mut,
 };
 
 use super::{
     cast_names::NAMED_CAST,
-    padding::AS_CHAR,
+    padding::{AS_CHAR, CUT_ITEMS},
     rows,
     times::{templates, text},
 };
@@ -144,6 +145,18 @@ fn restate_top(expr: &mut Expr) {
             *expr = call("timezone", [take(time_zone), take(timestamp)]);
         }
         Expr::Cast { .. } => restate_cast(expr),
+        // Without a length, it is as long as the literal.
+        Expr::TypedString(typed)
+            if matches!(
+                typed.data_type,
+                DataType::Char(None) | DataType::Character(None)
+            ) =>
+        {
+            let text = typed.value.clone().into_string().unwrap_or_default();
+            let (length, unit) = (text.chars().count() as u64, None);
+            typed.data_type = DataType::Char(Some(CharacterLength::IntegerLength { length, unit }));
+            restate_top(expr);
+        }
         Expr::TypedString(typed) if has_length(&typed.data_type) => {
             *expr = cast(Expr::Value(typed.value.clone()), typed.data_type.clone());
             restate_cast(expr);
@@ -343,6 +356,15 @@ fn restate_cast(cast: &mut Expr) {
         | DataType::CharVarying(length) => {
             (cut, *data_type) = (count(length).map(|it| ("left", it)), DataType::Text);
         }
+        DataType::Array(_) => {
+            let item = item_type(data_type);
+            if let DataType::Varchar(length)
+            | DataType::CharacterVarying(length)
+            | DataType::CharVarying(length) = *item
+            {
+                (cut, *item) = (count(length).map(|it| (CUT_ITEMS.name, it)), DataType::Text);
+            }
+        }
         DataType::Timestamp(..) => {
             edit_text(expr, |it| text::for_arrow(it).unwrap_or(it.to_owned()));
         }
@@ -356,8 +378,17 @@ fn restate_cast(cast: &mut Expr) {
     }
 }
 
+/// That of the innermost items, if it is a list.
+pub(super) fn item_type(data_type: &mut DataType) -> &mut DataType {
+    use ArrayElemTypeDef::{AngleBracket, SquareBracket};
+    match data_type {
+        DataType::Array(SquareBracket(item, _) | AngleBracket(item)) => item_type(item),
+        other => other,
+    }
+}
+
 /// Whether it is a type of texts that cuts them.
-pub(super) fn has_length(data_type: &DataType) -> bool {
+fn has_length(data_type: &DataType) -> bool {
     use DataType::{Char, CharVarying, Character, CharacterVarying, Varchar};
     matches!(
         data_type,

@@ -102,6 +102,7 @@ impl Resolver<'_> {
 
     /// Returns whether it leaves the name of an output hidden.
     fn query(&mut self, query: &mut Query) -> Result<bool> {
+        set_types::unpipe(query);
         from::unpipe_joins(query);
         move_order_inside(query);
         let known = self.with_queries.len();
@@ -213,6 +214,7 @@ impl Resolver<'_> {
                     return Err(unsupported("LIMIT or OFFSET on a recursive query", advice));
                 }
                 self.body(left)?;
+                outputs::name_columns_apart(left);
                 self.settle_first_term(left);
                 let start = self.plan_with_query(&cte.alias, query_of((**left).clone()), false)?;
                 self.with_queries.push((name.clone(), start));

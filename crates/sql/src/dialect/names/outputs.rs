@@ -472,7 +472,7 @@ fn name_apart(outputs: &mut [Output]) {
 }
 
 /// The outputs of a set operation lose their tables. So in its first query, the second of `a.x` and `b.x`
-/// gets a number too.
+/// gets a number too. So does the second of `NULL, NULL`.
 pub(super) fn name_columns_apart(mut body: &mut SetExpr) {
     while let SetExpr::Query(inner) = body {
         body = &mut inner.body;
@@ -481,7 +481,7 @@ pub(super) fn name_columns_apart(mut body: &mut SetExpr) {
         return;
     };
     let name_of = |item: &SelectItem| match item {
-        SelectItem::UnnamedExpr(expr) => column_name(expr),
+        SelectItem::UnnamedExpr(expr) => column_name(expr).or_else(|| Some(expr.to_string())),
         SelectItem::ExprWithAlias { alias, .. } => Some(normalized(alias)),
         _ => None,
     };

@@ -10,7 +10,8 @@ use arrow::datatypes::DataType;
 use datafusion::{
     common::DFSchema,
     sql::sqlparser::ast::{
-        self, Expr, SelectItem, SetExpr, TableAliasColumnDef, TimezoneInfo, Value,
+        self, Expr, PipeOperator, Query, SelectItem, SetExpr, SetOperator, TableAliasColumnDef,
+        TimezoneInfo, Value,
     },
 };
 
@@ -19,9 +20,10 @@ use super::{
     outputs::unused,
     probe::{alias, all_of, query_of, subquery},
     scope::ident,
+    take_query,
 };
 use crate::dialect::{
-    casts::has_float_column,
+    casts::{comes_of_float_cast, has_float_column},
     set_operations::{as_set_operation, common_types, types_of},
     syntax::{call, cast},
 };
@@ -37,7 +39,7 @@ impl Resolver<'_> {
         else {
             return;
         };
-        let types = common_types(&types_of(&join.left), &types_of(&join.right));
+        let types = common_types(join, &types_of(&join.left));
         if differ_beyond_text(plan.schema(), &types) {
             let others = join.right.schema().columns();
             // A column that was cast to a float is rounded to even.
@@ -53,7 +55,9 @@ impl Resolver<'_> {
             && let types = types_of(&plan)
             && differ_beyond_text(plan.schema(), &types)
         {
-            cast_outputs(union, plan.schema(), &types, |_| false);
+            cast_outputs(union, plan.schema(), &types, |at| {
+                comes_of_float_cast(&plan, at)
+            });
         }
     }
 
@@ -67,6 +71,45 @@ impl Resolver<'_> {
             cast_outputs(term, plan.schema(), &types, |_| false);
         }
     }
+}
+
+/// Makes `query |> EXCEPT DISTINCT (other)` into `(query) EXCEPT DISTINCT (other)`, whose left can be cast.
+pub(super) fn unpipe(query: &mut Query) {
+    let mut operators = query.pipe_operators.iter_mut().enumerate().rev();
+    let last = operators.find_map(|(at, it)| match it {
+        PipeOperator::Except {
+            set_quantifier,
+            queries,
+        } => Some((
+            at,
+            SetOperator::Except,
+            *set_quantifier,
+            std::mem::take(queries),
+        )),
+        PipeOperator::Intersect {
+            set_quantifier,
+            queries,
+        } => Some((
+            at,
+            SetOperator::Intersect,
+            *set_quantifier,
+            std::mem::take(queries),
+        )),
+        _ => None,
+    });
+    let Some((at, op, set_quantifier, others)) = last else {
+        return;
+    };
+    let (with, later) = (query.with.take(), query.pipe_operators.split_off(at + 1));
+    query.pipe_operators.pop();
+    let first = SetExpr::Query(take_query(query).into());
+    *query.body = (others.into_iter()).fold(first, |left, right| SetExpr::SetOperation {
+        op,
+        set_quantifier,
+        left: left.into(),
+        right: SetExpr::Query(right.into()).into(),
+    });
+    (query.with, query.pipe_operators) = (with, later);
 }
 
 fn differ_beyond_text(planned: &DFSchema, types: &[DataType]) -> bool {
@@ -99,6 +142,8 @@ fn cast_outputs(
                     .map_or(TimezoneInfo::None, |_| TimezoneInfo::Tz);
                 cast(column, ast::DataType::Timestamp(None, zone))
             }
+            // Arrow cannot read back the name of a struct that has a quote in the name of a field.
+            _ if !to.to_string().parse().is_ok_and(|it: DataType| it == *to) => column,
             _ => {
                 let to = Expr::value(Value::SingleQuotedString(to.to_string()));
                 call("arrow_cast", [column, to])
