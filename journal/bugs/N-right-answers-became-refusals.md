@@ -29,7 +29,9 @@ Commit e3ae1b8 answered it, with [one draw for all equal outer rows](N-equal-out
 To tell the outer rows apart they must be numbered and recorded, and rows that depend on a query further out cannot be recorded. `EXISTS` does without that. The others would have to read their draws twice, or group them.
 
 Three of 94,000 random statements are refused by name though e3ae1b8 answered them: seeds 12026832, 12045625 and 13010303. They have aggregates with conflicting orders, or one that cannot slide over a window.
-It could not run those either, but here they cannot affect the answer, and it seems to have optimised them away. Leave them out. No fix has been tried.
+It could not run those either, but here they cannot affect the answer, and it seems to have optimised them away. Leave them out.
+In the first two, those aggregates are keys of `ORDER BY` that follow every key of `GROUP BY`, so they can break no tie. `GROUP BY k ORDER BY k, string_agg(a, ',' ORDER BY a), string_agg(b, ',' ORDER BY b)` shows it.
+With `count(*)` as the first sort key, e3ae1b8 refuses that too. No fix has been tried: it is a refusal that names its cause, and dropping such sort keys would answer only statements that have no use for them. The third was not traced.
 
 ## Refused on purpose
 Some forms that e3ae1b8 took are still refused. PostgreSQL refuses them too, or means something else by them:
