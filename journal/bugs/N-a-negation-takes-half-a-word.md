@@ -15,3 +15,6 @@ A pasted line that has such a word, as in `ran with -Dlog(debug) on`, still find
 
 ## Cost
 `-a(b OR c)`, without a space, now negates both. With the space it is as before.
+
+## Review
+A second engineer compared 256 searches on nodes of 3207f60 and of this fix, over one store. Negations of words, phrases, fields and brackets were as before. Only those of objects and of text in square brackets or single quotes differed, as meant.

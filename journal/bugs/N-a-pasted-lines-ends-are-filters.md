@@ -21,3 +21,6 @@ Of 900 real lines of many formats, 6 missed their row on 3207f60, and 3 after th
 
 ## Cost
 A pasted line with a filter such as `level:error` or `host:a` beside it reads the text of the rows that the filter would have ruled out. So does a search of four or more words and `key=value` pairs, `service=cart` included.
+
+## Review
+A second engineer compared 256 searches on nodes of 3207f60 and of this fix, over one store. Lines with a filter before or after them lost no row by it, and 199 pairs or a line of 8,000 characters got what they had before. The only rows gained had the filter in their text, as `failed to connect to db level:error` at `INFO` has. The UI quotes few values, so a filter that is clicked there has both readings too.

@@ -1,7 +1,7 @@
 # N: After a restore of the whole store, a tail skips new records in silence
 
 - **State:** partly fixed
-- **Test:** `accidents::copies::a_cursor_outlasts_a_restart_but_not_a_restore`, and `accidents::copies::known_issue_a_bare_snapshot_number_outlasts_a_restore`. The set `cursors` of [the checks from outside](../outside-checks.md#runs-on-3207f60) shows it
+- **Test:** `accidents::copies::a_cursor_outlasts_a_restart_but_not_a_restore`, in `catalog`, `simulation::scenarios::a_cursor_from_before_a_takeover_needs_no_leader`, and `accidents::copies::known_issue_a_bare_snapshot_number_outlasts_a_restore`. The set `cursors` of [the checks from outside](../outside-checks.md#runs-on-3207f60) shows it
 
 ## How it showed
 In seeds 61036 and 61136 of the check from outside, on 3207f60. Commit e3ae1b8 does the same (61236).
@@ -27,12 +27,28 @@ From outside: a snapshot and a tail's cursor are bare version numbers, and a res
 
 ## Fix
 Each leader draws a random *epoch*, and the catalog records which epoch wrote which versions. Nodes already use that to notice a restore. Now every cursor, of a page or a tail, ends in the node's newest version and its epoch (`api/src/search/history.rs`).
-After each read, the node compares that epoch with its own. If they differ, it asks the leader whether that version of that epoch is in its history, and answers 410 if not. So `search --follow` fails, and does not skip.
+After each read, the node compares that epoch with its own. If they differ, and it has not had that version of that epoch itself, it asks the leader whether that version of that epoch is in its history, and answers 410 if not. So `search --follow` fails, and does not skip.
 
 ## Cost
-The first use of a cursor after a change of leader makes one more call to the leader, and is a 503 if there is none. Cursors have a new form. Older ones are still read, but a node of an earlier release refuses the new with a 400, so during an upgrade a tail should stay with one node.
+On a node that did not see the cursor's version or a later one of its epoch, as one that has started since, a cursor from before a change of leader makes one more call to the leader. It is a 503 if there is none, and a 410 if more than 64 leaders have written since. Cursors have a new form. Older ones are still read, but a node of an earlier release refuses the new with a 400, so during an upgrade a tail should stay with one node.
+
+## The attempt at bare numbers
+A leader that starts cold skipped one version for each millisecond by which the bucket's time was ahead of the ledger's. The head recorded the gap, and a number within it was a 410. That was some 20 lines in `catalog`. It was built and simulated, but not run on nodes, and was taken out again:
+
+- **It breaks an invariant that the simulation checks.** Of the first 39 simulations, 2 failed with `versions must follow each other`, and so did the random ones. One jumped from 19 to 34,525.
+- **With it, an ordinary crash would stop a sound store.** A version's copy under `commits/` is written beside the ledger's write, and proves that the version before its own was durable. That is how an older `catalog/` is found out. A leader that dies between the two writes of its jump leaves a copy far ahead of the ledger.
+  That state was made by hand, in a stopped store at version 2. With a copy of version 3, nodes of this release and of 3207f60 started. With one of 34,507, both exited with `catalog/ is older than the rest of the store`. The copy could name its predecessor, but 3207f60 would not read that, nor the gap, whose numbers it would answer.
+- **A jump would pass for a recovery.** From the code: `stratum recover` distrusts a checkpoint that is 2²⁹ versions old, which six days off would make it, and ingesters take 2³⁰ for a recovery. A slower rate may be below that of a busy catalog's versions.
+
+A cure thus needs a new format that shuts out earlier releases, and a change to the check that keeps an older catalog from losing records. A mistake there is worse than this bug.
 
 ## Still open
 A bare number, given as `snapshot` or as a tail's `after`, is still answered from the new history once that has reached it. A restored store is byte for byte a store that was stopped at the backup and never went further, so it cannot know which numbers were given out since.
-Only numbers that differ between histories would cure it, as by a jump at every start. That was not tried: the copies of commits and the checks for an older catalog rely on versions that follow each other.
+So a restored store cannot be treated apart from one that is merely started again, and only numbers that jump at every such start would cure it. That was tried, and failed: see below.
 After restoring a whole store, run `stratum recover` before any node starts, as the runbook now says: old numbers are then refused (seed 61136).
+
+## Review
+A second engineer ran a tail and a page's cursor on two query nodes, under writes, on a folder. The two nodes that could lead, one of them of 3207f60, were killed or stopped in turn ten times, and then both at once. The tail began with a cursor of 3207f60. It gave each of 1,013 acknowledged rows once, and had no error. Nothing was a 410.
+But 125 of 660 pages were a 503: once a cursor had outlived one leader, it needed the next, where a stale answer is promised. A node now remembers the last version that it had of each epoch, until it learns of a restore, and asks nobody about those. The test of that was seen to fail without it.
+In the same run with that, all 802 pages were answered, and the tail gave each of 1,606 rows once. It had four 503s while the leader was down, whose cause was not traced: a cursor that is ahead of a node's own version gets one in any release.
+A node of 3207f60 does refuse the new cursors. Its parser skips no suffix, so that cost stays. A bucket's outage was not run.

@@ -19,4 +19,5 @@ The case that showed the bug was run again on real nodes, on a folder and on S3.
 None.
 
 ## Review
-None yet.
+A second engineer read it against the client's source, and changed nothing. Both texts come only from a range that the object does not have. An outage is a 5xx or a timeout, and an object that is not yet visible is a 404. Objects appear whole, on S3 and in a folder, and tables are never rewritten.
+A stray 416 would have to meet four openings in a row, and a running node tries again even then. No such fault was injected.

@@ -16,3 +16,6 @@ The lists of services and operations, the search and the dependencies all take t
 
 ## Cost
 None.
+
+## Review
+A second engineer read it, and changed nothing. Names are merged before the dependencies are filtered by service, and both versions of the API share the lists. One edge is left: the UI's map labels such a service `unknown_service`, while searches know it as `service:""`.

@@ -14,3 +14,6 @@ Only the first filter knew that levels have an order and several spellings. The 
 
 ## Cost
 A sort of rows by level has seven keys where it had two.
+
+## Review
+A second engineer compared 256 searches on nodes of 3207f60 and of this fix, over one store. Only orders by level changed. A `where` after `stats` gave the same groups for a level that is quoted, negated, renamed, a wildcard or a regular expression.

@@ -23,4 +23,8 @@ Nearly any text is a valid word, value or name of a field, so that lines can be 
 A value that could well be stored as it is typed, such as `5xx`, `200,404` or `500..599`, is still exactly that value.
 
 ## Cost
-`'a b'` is a phrase, and no longer two words. In a step, a key with one of `< > = * +` needs quotes, and so does one with a colon inside a measure's brackets.
+`'a b'` is a phrase, and no longer two words. In a step, a key with one of `< > = * +` needs quotes, and so does one with a colon inside `count`, `sum` or `avg`.
+
+## Review
+A second engineer compared 256 searches on nodes of 3207f60 and of this fix, over one store. Two that had been right were refused without need, and are mended: `distinct(aws:region)`, and `max(load/5)` as the UI wrote it for a key of that name, which it now quotes. The first was seen refused on a node, and the UI's test was seen to fail.
+These were right too, and stay refused, since they cannot be told from the mistakes: Go's `!BADKEY` alone, a pasted line that has `price:[1 TO 5]`, and `as n+1`. Each message says to use quotes, which that of the range did not.

@@ -185,6 +185,11 @@ fn mistakes_in_steps() {
 fn what_would_be_misread_from_other_languages_is_refused() {
     check_mistake(Logs, "code:«[500 TO 599]»", "code>=500 code<=599");
     check_mistake(Logs, "(a -code:«{500 TO *]»)", "comparisons: code>500");
+    check_mistake(
+        Logs,
+        "solr ran price:«[1 TO 5]» in 5 ms",
+        "put it in quotes",
+    );
     check_mistake(Logs, "level:error «!timeout»", "write -timeout");
     check_mistake(Logs, "| stats count(«level:error»)", "filter first");
     check_mistake(Logs, "| stats count(«code>=500»)", "filter first");
@@ -193,6 +198,7 @@ fn what_would_be_misread_from_other_languages_is_refused() {
     for query in [
         "if (!user) return",
         "color: red !important;",
+        "| stats distinct(aws:region), p99(job:latency), max(job:latency)",
         r#"| stats count(*), count("a:b"), max(k8s.io/n) by aws:region | sort -count(*)"#,
     ] {
         assert!(Search::compile(Logs, query).is_ok(), "{query}");

@@ -23,6 +23,7 @@ test("controls read back what they write", () => {
     const stats = { measure: "p99", of: "duration", by, time };
     expect(readStats(writeStats("a | sort time | stats count() | limit 3", stats))).toEqual(stats);
   }
+  expect(writeStats("", { measure: "max", of: "load/5", by: "", time: "" })).toBe('| stats max("load/5")');
   expect(readStats("| stats count(), max(a)")).toBeUndefined();
   expect(writeSort("a | sort time | limit 5", "-duration")).toBe("a | sort -duration | limit 5");
 });

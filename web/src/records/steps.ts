@@ -43,7 +43,9 @@ export function withStats(query: string, step: string): string {
 
 export function writeStats(query: string, { measure, of, by, time }: SimpleStats): string {
   const groups = [by, time].filter(Boolean).join(", ");
-  return withStats(query, `stats ${measure}(${of})${groups && ` by ${groups}`}`);
+  // The server would take `load/5` for a division.
+  const name = /^[^"]*\/[-\d.e]+$/i.test(of) ? `"${of}"` : of;
+  return withStats(query, `stats ${measure}(${name})${groups && ` by ${groups}`}`);
 }
 
 export function readSort(query: string): string {

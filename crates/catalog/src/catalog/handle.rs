@@ -300,11 +300,12 @@ impl Catalog {
     /// or recovered since. A node that reads without any leader has no revision, and gives `earlier` back.
     ///
     /// Call it after the read: a node that outlives a restore learns of it by reading. The leader is
-    /// asked only if another has led since `earlier`.
+    /// asked only if another has led since `earlier`, and this node did not see that for itself.
     pub async fn revision_since(&self, earlier: Option<Revision>) -> Result<Option<Revision>> {
         let own = self.link.around.replica.revision();
         if let Some((own, earlier)) = own.zip(earlier)
             && own.epoch != earlier.epoch
+            && !self.link.around.replica.has_passed(earlier)
             && !self.link.is_in_history(earlier).await?
         {
             return Err(CatalogError::Expired(earlier.version));

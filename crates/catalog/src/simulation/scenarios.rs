@@ -95,6 +95,20 @@ fn queries_do_not_wait_for_a_paused_leader() {
 }
 
 #[test]
+fn a_cursor_from_before_a_takeover_needs_no_leader() {
+    check(5, |cluster| async move {
+        let catalog = cluster.member(QUERY).worker.catalog;
+        let cursor = catalog.revision_since(None).await.unwrap();
+        cluster.member(LEADER).process.kill();
+        cluster.expect_service(INGEST, seconds(10)).await;
+        catalog.fresh_snapshot().await.unwrap();
+        cluster.member(STANDBY).process.kill();
+        let now = catalog.revision_since(cursor).await.unwrap();
+        assert_ne!(now.unwrap().epoch, cursor.unwrap().epoch);
+    });
+}
+
+#[test]
 fn a_read_that_cannot_be_stale_waits_out_a_takeover_but_not_an_outage() {
     check(50, |cluster| async move {
         cluster.member(LEADER).process.pause();

@@ -67,7 +67,9 @@ impl Parser<'_> {
         };
         Err(Mistake::new(
             self.at..rest.at,
-            format!("a range is written as comparisons: {instead}"),
+            format!(
+                "a range is written as comparisons: {instead}; to search for that text, put it in quotes"
+            ),
         ))
     }
 }

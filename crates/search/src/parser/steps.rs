@@ -189,7 +189,7 @@ impl Parser<'_> {
         if self.at == start {
             return Err(self.expected("a name"));
         } else if self.text[start] != '"'
-            && is_expression(&text, self.text[..start].ends_with(&['(']))
+            && is_expression(&text, &String::from_iter(&self.text[..start]))
         {
             let message = "a step takes a field's name, not a condition or a sum: filter first, or use SQL. If this is a name, put it in quotes";
             return Err(Mistake::new(start..self.at, message));
@@ -218,9 +218,15 @@ impl Parser<'_> {
 }
 
 /// Taken for a name that no row has, `level:error` would be counted as 0, and `bytes/1024` summed
-/// as NULL. Keys do have colons and slashes, as in `aws:region` and `k8s.io/name`.
-fn is_expression(name: &str, is_argument: bool) -> bool {
+/// as NULL. Keys do have colons and slashes, as in `aws:region` and `k8s.io/name`. So a colon is
+/// refused only in the measures with which other languages count the rows that meet a condition.
+fn is_expression(name: &str, before: &str) -> bool {
+    let before = before.to_ascii_lowercase();
+    let may_count = ["count(", "sum(", "avg("]
+        .iter()
+        .any(|it| before.ends_with(it));
     let divisor = name.rsplit_once('/').map(|it| it.1);
     name.contains(['<', '>', '=', '*', '+'])
-        || is_argument && (name.contains(':') || divisor.and_then(quantity::number).is_some())
+        || may_count && name.contains(':')
+        || before.ends_with('(') && divisor.and_then(quantity::number).is_some()
 }
