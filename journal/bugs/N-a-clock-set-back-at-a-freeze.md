@@ -42,3 +42,8 @@ The stopwatch stands still while nobody renews the lease, loses a second or two 
 No fix is possible that keeps stale answers when no peer is left. In one run a follower misses a commit, the leader dies, and a query comes. In another the follower is also frozen for an hour before the query, while the bucket's clock goes back by an hour.
 Its memory, its clocks, the lease and the date are the same in both, and a stale answer is promised in the first. A peer that ran throughout could tell them apart, but peers are asked only when the bucket is slow, and only for the date.
 Have the hypervisor set the guest's clock when it resumes it. Flight SQL is never stale, and other clients can discard answers that say `"stale": true`.
+
+## Review
+A second engineer looked for stale answers that are wrongly refused, and found none. By reading, each holder starts from a reading that it saw written, so the stopwatch can fall behind real time but not run ahead of it.
+On real nodes with a stale limit of 15 s, a query node was kept from the new leader for 8 s at each of 12 takeovers. They went from this build to itself, to 3207f60 and back, and three followed a deletion of the lease. All of about 240 queries got their stale answer.
+A leader of 3207f60 drops the field, and the next one starts again from zero, which rules nothing out. `woken` held in one more run.

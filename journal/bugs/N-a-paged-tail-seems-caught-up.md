@@ -29,3 +29,4 @@ The checker is as strict: a tail's cursor has a `.` exactly when `behind` used t
 
 Another engineer read the look's timeout, and found no fault. A scan sets the snapshot only once it has answered, and a look that is cut short leaves the cursor on the finished snapshot with `behind: true`, so no row is skipped.
 The next request makes no such look, and has its whole deadline for the same rows. Its test was seen to fail, with a 504, when the look was given more than the time left.
+That test passed 300 times of 300 on a busy machine.

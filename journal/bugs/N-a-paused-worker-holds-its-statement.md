@@ -15,3 +15,8 @@ Checks are counted and not timed, so a node that was paused together with its wo
 
 ## Cost
 One read of `/proc` a second for each worker. Off Linux, a paused worker is still killed only at its deadline.
+
+## Review
+A second engineer found no fault. A node that was stopped with its worker for 10 s, and continued half a second before it, killed nothing.
+Workers were paused at six moments of a statement with 60,000 rows. Four were killed, and every answer had each row once. By reading, a statement starts again only while none of its answer has been passed on.
+The test passed 20 times of 20 at a load of 60 to 140, and 15 times of 15 with three runs sharing one core.

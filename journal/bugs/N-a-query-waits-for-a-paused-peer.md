@@ -24,3 +24,6 @@ A second engineer read the change, and found no way for it to take a query from 
 
 A third found two gaps, and both tests were seen to fail without their fixes. A query that was taken back got a 503 from a node without its bucket, though another peer was well.
 And if the peer was paused in the middle of its reply, the client was left waiting beyond the query's deadline.
+
+A fourth tried to have a healthy reply of 31 MB cut off, with a peer of this build and one of 3207f60. It came whole to a client that stalled for 13 s and to one that read slowly, and when the node in between was paused for 7 s or the peer for 3 s.
+With the peer paused for good, the client saw an incomplete chunked body. The three tests passed 20 times of 20 at a load of 60 to 140, and the two new ones 15 times of 15 with three runs sharing one core.

@@ -46,3 +46,11 @@ Reading found two more ways to fail. Neither was caught in this test, since a no
 - Passing the statement on, or taking it back from the paused node, drops the attempt that was harmed before it can fail. The answer is right, and no failure is counted. There the test was wrong.
   If no shuffle failed *and* a query was passed on, it now plays another round on a new cluster, up to four in all. Each round checks the answer and the census, and one must count a failed shuffle, as before.
   A round in which nothing failed and nothing was passed on still fails the test at once.
+
+An engineer who did not write that change confirmed that the old test was wrong. On real nodes, the first was kept from the bucket so that it passed the statement on, and a peer was paused as in the test.
+Twice the answer was right, the statement had been passed on twice, and no node had counted a failed shuffle. The old test would have failed there.
+The new test is as strict: for each signal it still needs a round that passes every old assertion, and the rounds before it must give the right answer and census too.
+A paused worker is now also killed after 5 s, which would hide broken pings between workers in that one case. The case of the paused node still rests on them.
+The test passed 14 times of 14 at a load of 60 to 140, six of them on four cores.
+
+In that experiment one statement ran out of its 80 s at a load of up to 440, and once a node's metrics could not be read. The script's relay was leaking threads in both runs. With that mended, 17 rounds of 17 were answered.
