@@ -53,4 +53,5 @@ The new test is as strict: for each signal it still needs a round that passes ev
 A paused worker is now also killed after 5 s, which would hide broken pings between workers in that one case. The case of the paused node still rests on them.
 The test passed 14 times of 14 at a load of 60 to 140, six of them on four cores.
 
-In that experiment one statement ran out of its 80 s at a load of up to 440, and once a node's metrics could not be read. The script's relay was leaking threads in both runs. With that mended, 17 rounds of 17 were answered.
+In that experiment one statement ran out of its 80 s, at a load of up to 440 and while the script's relay was leaking threads. The cause was not proved. With the relay mended, 20 rounds of 20 were answered.
+Three times the paused node was gone. Twice its exit status was read, and was SIGHUP: the shell that had started the script had just ended, which kills a paused `sleep` in the same way.
