@@ -21,6 +21,7 @@
 
 use std::ops::Range;
 
+use ahash::AHashSet;
 use itertools::Itertools;
 use stratum_model::Nanos;
 
@@ -73,10 +74,19 @@ pub(crate) fn is_certain(rows: &[Row]) -> bool {
 /// The pieces of stored blocks that are among `rows`. `known_pairs` are the neighbouring rows that
 /// are neighbours in a stored block too, in order. They are joined into runs, and a run counts if it
 /// has an identity by itself.
+///
+/// A `scattered` pair counts only if its last occurrence is known. A stored piece that has fewer of
+/// them may have been cut from any of their places, so its row could cancel an equal one as well as
+/// itself.
 pub(crate) fn cut_pieces(
     rows: &[Row],
-    known_pairs: impl IntoIterator<Item = Range<usize>>,
+    mut known_pairs: Vec<Range<usize>>,
+    scattered: &[(u32, u32)],
 ) -> impl Iterator<Item = Range<usize>> {
+    let is_known = |row| (known_pairs.binary_search_by_key(&row, |it| it.start)).is_ok();
+    let misplaced = scattered.iter().filter(|it| !is_known(it.1 as usize));
+    let misplaced = AHashSet::from_iter(misplaced.map(|it| it.0 as usize));
+    known_pairs.retain(|pair| !misplaced.contains(&pair.start));
     let join = |run: Range<usize>, pair: Range<usize>| {
         if pair.start < run.end {
             Ok(run.start..pair.end)

@@ -62,8 +62,10 @@ struct RequestIds {
     legacy_ids: Parts,
     /// As in [`Identity::ranks`].
     ranks: Vec<u32>,
+    /// As in [`Identity::scattered_pairs`].
+    scattered_pairs: Vec<(u32, u32)>,
 }
-message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks });
+message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs });
 
 /// A request's parts, after its own id as if that were a block's. Their groups are not kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -235,6 +237,7 @@ impl FileIds {
                     .then(|| request.accepted.clone().into_inner()),
                 legacy_ids: Parts(legacy.into_iter().map(whole).chain(legacy_parts).collect()),
                 ranks: request.ranks.clone(),
+                scattered_pairs: request.scattered_pairs.clone(),
             }
         };
         let requests = izip!(requests, &selection.kept_rows, &selection.equal_rows);
@@ -484,7 +487,8 @@ impl HeldRows {
         });
         let pairs = known.clone().filter(|(part, _)| part.shape == Shape::Pair);
         let mut is_in_piece = vec![false; request.rows as usize];
-        for piece in cut_pieces(&request.details.0, pairs.map(|(part, _)| part.range())) {
+        let pairs = pairs.map(|(part, _)| part.range()).collect();
+        for piece in cut_pieces(&request.details.0, pairs, &request.scattered_pairs) {
             is_in_piece[piece].fill(true);
         }
         let mut held = vec![false; request.rows as usize];
@@ -633,6 +637,28 @@ mod tests {
             file.requests[0].ranks = ranks.to_vec();
             assert_eq!(file.fits(3), fits);
         }
+    }
+
+    #[test]
+    fn a_row_of_a_piece_is_not_repeated_by_two_equal_rows_of_its_block() {
+        let (piece, block) = ("a@1 b@1 c@2", "a@1 b@1 a@1 b@1 c@2");
+        check(&[(piece, ""), (block, "")], &["+++", "+++--"]);
+        check(&[(block, ""), (piece, "")], &["+++++", "---"]);
+    }
+
+    /// The block's file lacks its last `a`, since the piece was stored. It is ranked first all the same.
+    #[test]
+    #[should_panic(expected = "each of the equal lines is kept")]
+    fn known_issue_a_recovery_can_keep_too_few_equal_lines_of_a_block_and_its_piece() {
+        let (piece, block) = (identity("a@1 a@1 c@2"), identity("a@1 a@1 a@1 c@2"));
+        let first = Selection::of(&[&piece], &Ids::default());
+        let second = Selection::of(&[&block], &first.ids);
+        let files = [(&block, &second), (&piece, &first)];
+        let files = files.map(|(request, selection)| FileIds::of(&[request], selection, None));
+        let mut held = HeldRows::of_ids_in(&files, Nanos::MIN);
+        let repeats = files.iter().flat_map(|file| held.add(file));
+        let kept = repeats.filter(|is_repeat| !is_repeat).count();
+        assert!(kept >= 4, "each of the equal lines is kept");
     }
 
     #[test]

@@ -61,6 +61,9 @@ pub struct Identity {
     /// For each row under a [`Shape::Sorted`], its place in the sorted block, where refused records
     /// count too. It ends with the last such row.
     pub(crate) ranks: Vec<u32>,
+    /// The pairs that occur in several places of their block, other than in one run of equal records:
+    /// the first row of each occurrence, with that of the last occurrence.
+    pub(crate) scattered_pairs: Vec<(u32, u32)>,
     pub(crate) too_old: u32,
     /// The times between those of the records that were too old and too new.
     pub(crate) accepted: RangeInclusive<Nanos>,
@@ -133,6 +136,7 @@ impl Identity {
             + capacity_bytes(&self.rows)
             + capacity_bytes(&self.refused)
             + capacity_bytes(&self.ranks)
+            + capacity_bytes(&self.scattered_pairs)
     }
 }
 
@@ -228,6 +232,7 @@ impl IdentityBuilder {
                 rows: Vec::new(),
                 refused: Vec::new(),
                 ranks: Vec::new(),
+                scattered_pairs: Vec::new(),
                 too_old: 0,
                 accepted: Nanos::MIN..=Nanos::MAX,
             },
@@ -464,6 +469,7 @@ impl IdentityBuilder {
         let Identity { rows, parts, .. } = &mut self.identity;
         let rows = &rows[first_row as usize..];
         let mut occurrences = AHashMap::with_capacity(records.len().min(PARTS_MAX));
+        let mut repeats = Vec::new();
         for last in 0..records.len() {
             let pair = last.checked_sub(1).map(|first| (Shape::Pair, first));
             let pair =
@@ -475,9 +481,12 @@ impl IdentityBuilder {
                     [record] => record.hash,
                     _ => (self.hasher).combine(Tag::Pair, records.iter().map(|it| it.hash)),
                 };
-                let before: &mut u32 = occurrences.entry(hash.to_le_bytes()).or_default();
+                let start = first_row + first as u32;
+                let entry = occurrences.entry(hash.to_le_bytes());
+                let (before, earliest) = entry.or_insert((0u32, start));
                 if *before > 0 {
                     hash = (self.hasher).combine(Tag::Occurrence, [hash, (*before).into()]);
+                    repeats.extend((shape == Shape::Pair).then_some((*earliest, start)));
                 }
                 *before += 1;
                 let times = std::iter::zip(records, rows).filter(|(record, _)| record.has_time);
@@ -492,14 +501,28 @@ impl IdentityBuilder {
                     id: id(kind, newest, records[0].neighbourhood, hash),
                     shape,
                     group,
-                    rows: first_row + first as u32..first_row + last as u32 + 1,
+                    rows: start..first_row + last as u32 + 1,
                 });
             }
             if parts.len() > PARTS_MAX {
                 return Err(TooManyIds);
             }
         }
+        self.note_scattered_pairs(repeats);
         Ok(())
+    }
+
+    /// `repeats` has the first rows of a pair's earliest occurrence and of a later one, for each of those.
+    fn note_scattered_pairs(&mut self, mut repeats: Vec<(u32, u32)>) {
+        repeats.sort_unstable();
+        for of_pair in repeats.chunk_by(|a, b| a.0 == b.0) {
+            let (earliest, last) = of_pair[of_pair.len() - 1];
+            if (last - earliest) as usize > of_pair.len() {
+                let starts = std::iter::once(earliest).chain(of_pair.iter().map(|it| it.1));
+                let scattered = starts.map(|start| (start, last));
+                self.identity.scattered_pairs.extend(scattered);
+            }
+        }
     }
 }
 

@@ -230,7 +230,8 @@ impl Batch<'_> {
             }
         }
         known_pairs.sort_by_key(|pair| pair.start);
-        cut_pieces(rows, known_pairs).for_each(|piece| leave_out(piece, None));
+        cut_pieces(rows, known_pairs, &request.scattered_pairs)
+            .for_each(|piece| leave_out(piece, None));
 
         let count = |fate| fates.iter().filter(|it| **it == fate).count() as u32;
         let left_out = rows.len() as u32 - count(Fate::Kept);

@@ -187,6 +187,15 @@ fn a_stored_record_cancels_only_one_of_those_that_equal_it() {
     check(&["a@1 b@2 b@2", "a@1 b@2 b@2 b@2"], &["+++", "---+3"]);
 }
 
+/// The stored `a b` could be either of the block's two. Taken for the first, its `b` would cancel both.
+#[test]
+fn a_piece_cancels_no_more_records_than_it_has_if_a_pair_occurs_twice_in_its_block() {
+    let (piece, block) = ("a@1 b@1 c@2", "a@1 b@1 a@1 b@1 c@2");
+    check(&[piece, block], &["+++", "+++--2"]);
+    check(&[block, piece], &["+++++", "---3"]);
+    check(&[block, &format!("{block} d@3")], &["+++++", "-----+5"]);
+}
+
 #[test]
 fn a_request_with_a_key_keeps_its_equal_blocks_and_its_retry_is_certain() {
     let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"k"));
