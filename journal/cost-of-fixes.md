@@ -204,6 +204,7 @@ Each bug's file has the rest.
 | The leader takes in one call at a time whose ids fill over a third of its room for them: 700,000 ids on the smallest. Another is told to come back | [U11](bugs/U11-floods-and-unfinished-bodies.md) |
 | A block of logs that has certain times and is not in order of time is sorted by its ingester, and has one more id. That counts towards a request's 1.1 million. A flushed file's lineage gains two fields, which earlier releases skip | [reordered retries](bugs/N-a-reordered-retry-is-doubled.md) |
 | Threads share the allocator's pages, and a node near `--memory` gives back scraps sooner, which took 5,000 page faults a second in a soak. No more CPU showed there. The peak rate of writes was not measured | [soak](bugs/N-the-leader-grows-in-a-soak.md) |
+| A block that comes after its pieces may have a few more lines doubled, if two neighbours occur again on the other side of a cut. A flushed file's lineage gains a field, which earlier releases skip | [equal lines](bugs/N-one-stored-line-cancels-two.md) |
 | The OpenAPI description needs a key, if the node has any | [OpenAPI](bugs/N-the-description-needs-no-key.md) |
 | `stratum retention` exits with 2 to 5, as other commands do, in place of 1 | [exit codes](bugs/N-retention-exits-with-1.md) |
 | `stratum ingest` keeps notes in `~/.local/state/stratum`. A file that is edited within its first 256 lines counts as new | [equal openings](bugs/N-equal-openings-of-a-file.md) |

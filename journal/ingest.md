@@ -44,7 +44,7 @@ One gap was left. `partial_success` was judged by the clock of each attempt. If 
 reply is lost, and the retry reaches another node after the record has come within a day, then the retry is recognised,
 stores nothing, and no longer counts that record as rejected. The verdict is now stored with every id.
 
-A retry that reaches the node which holds or lately stored the request shares its answer. On another node it costs a
+A retry that reaches the node which is storing the request shares its answer. On another node it costs a
 refused commit and a rebuilt file. At 200,000 records/s, with every fourth request (40% of the records) a retry:
 
 | | ack p50 / p99 | records per CPU-second |

@@ -24,7 +24,8 @@ None.
 
 ## Still open
 If two writers have the same resource and scope, read the same cached or coarse clock whose times have digits below the microsecond, and log the very same line at the same three or more ticks in a row,
-the second's lines are left out with a plain 200. An observed time from a fine clock prevents it, and so does a `service.instance.id` for each writer, or a `log.record.uid` for each log.
+the second's lines are left out with a plain 200. So is a whole block that has the same lines at the same ticks as the first's, in any order. An observed time from a fine clock prevents it, and so does a `service.instance.id` for each writer, or a `log.record.uid` for each log.
 
 ## Review
-None.
+A second engineer checked the argument, and it holds: the bytes are the same, and a retry may come through any Collector and any node, so its connection tells nothing.
+A real timer's jitter would tell it from `CLOCK_REALTIME_COARSE`, but not from a clock that a timer caches, so no test of the spacing cures the class.

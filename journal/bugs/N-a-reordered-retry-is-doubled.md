@@ -42,4 +42,10 @@ Logs without a `log.record.uid` are stored twice if only some of their block is 
 So is a whole block in another order, if its times are not certain, as whole milliseconds are not; or if it was stored by e3ae1b8, or out of order by a release up to 3207f60. Give each log a uid before that stage.
 
 ## Review
-The fix has had none.
+A second engineer played 100,000 random histories in `dedup`, with ties in time, equal lines, uids, keys, stamped and refused logs, tries with and without the second id, and recoveries in any order.
+No distinct log was lost. It found that [one stored line could cancel two equal ones](N-one-stored-line-cancels-two.md), with or without this fix, which makes that somewhat likelier in a recovery.
+
+Three clients at once then sent each of 150 blocks to two ingesters, twice and shuffled each time. The 6,000 logs made 6,000 rows, where 3207f60 had 31,862.
+A reordered retry has new ids, so it waits for a commit, though for no upload. With bucket writes of 0.9 s and clients that hung up after 2.5 s, 47 of 240 sends gave up after 45 s, and no log was lost or doubled. No earlier release was run in this review but 3207f60, alone.
+
+The argument about thinned blocks holds. It holds for a reordered one too, but only if two writers on [a cached clock](N-a-cached-clock-passes-for-certain.md) make the very same block.

@@ -26,3 +26,8 @@ It forgets a request as it answers it (`ingest/src/copies.rs`). A copy that come
 
 ## Cost
 A retry of an acknowledged request waits for a batch and a call to the leader, and is a 503 while there is no leader. It still uploads nothing.
+
+## Review
+A second engineer found no way in which it doubles a retry. A request without an id was never remembered, and the id of any other is committed before it is answered.
+Three clients at once sent each of 150 requests twice to one ingester, with fine times, 16 coarse ones or a key, and every log was stored once.
+So it was with bucket writes of 0.9 s and clients that hung up after 1 s and tried again. That storm ended in 11 and 12 s, against 14 s on 3207f60, on a busy machine. One of the two runs had 133 replies of 503, whose cause was not looked into.

@@ -1,0 +1,40 @@
+# N: One stored line can cancel two equal lines of a block
+
+- **State:** partly fixed
+- **Test:** `a_piece_cancels_no_more_records_than_it_has_if_a_pair_occurs_twice_in_its_block`, `a_row_of_a_piece_is_not_repeated_by_two_equal_rows_of_its_block`,
+  `known_issue_a_recovery_can_keep_too_few_equal_lines_of_a_block_and_its_piece`
+
+## How it showed
+In a random test of `dedup`, with no node. A piece `a b c` is stored, and then its block `a b a b c` comes, whose `a`s are equal in every field, as are its `b`s. Only one `a` was added, so a `b` was lost.
+The reply counted it as rejected there. It would not under a key, or if the mistaken run joined one with certain times.
+
+## Cause
+A pair of neighbours that occurs again in a block gets another id each time, counted from the block's start. The piece's `a b` is the block's second, but has the id of its first.
+So the stored `b` cancelled the first `b` through `a b`, and the second through `b c`.
+
+## Fix
+A pair that occurs in several places of a block counts only if its last occurrence is known, since then one stored block had them all. Pairs within one run of equal lines count as before.
+A file's lineage lists those pairs, so a recovery applies the same rule (`cut_pieces`). The first two tests failed with the rule switched off.
+
+The random test played 100,000 histories of blocks of 3 to 7 logs, drawn from a few lines and five times so that many were equal. Tries were cut, shuffled, keyed and partly refused.
+No line ever vanished altogether. The histories that kept too few copies of a line were:
+
+| | before | after |
+|---|---|---|
+| by commits, with cut tries | 14 | 1 |
+| by commits, with cut and shuffled tries | 7 | 4 |
+| by a recovery that ranks the files at random, with cut tries | 26 | 10 |
+| the same, with shuffled tries, cut or not | 37 | 33 |
+
+What is left would need to know which of two equal lines a stored one is, and nothing that was sent says so. Taking no equal line for a retry would end it, but would double the repeated lines of every cut retry.
+
+## Cost
+If a block comes after its pieces, and a pair occurs on both sides of a cut, a few more of its lines may be stored twice. A flushed file's lineage gains a field, which earlier releases skip.
+An ingester sorts the pairs that repeat within a block. The time was not measured.
+
+## Still open
+If a block holds logs without a uid that are equal in every field, their times included, fewer copies of such a log than were sent may be kept, though never none. It takes tries of the block that were
+cut in overlapping ways or reordered, or a recovery that compares the block's file with that of its piece. Give each log a `log.record.uid`.
+
+## Review
+None.
