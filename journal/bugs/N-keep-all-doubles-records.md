@@ -1,7 +1,7 @@
 # N: `recover --keep-all` keeps some records twice
 
 - **State:** partly fixed
-- **Test:** `accidents::salvage::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has`, `rebuild::tests::a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing`, `an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it`, `no_merge_parts_equal_rows`, `a_file_is_cut_in_far_less_memory_than_its_rows_take`, `two_merges_that_shared_an_input_that_is_still_there_double_nothing`, `a_merge_is_passed_over_if_complete_ones_have_all_its_lost_inputs`, `a_merge_gives_way_to_one_that_took_all_its_lost_inputs`, `a_merge_that_was_merged_again_doubles_nothing`, `a_damaged_output_that_was_merged_again_replaces_its_inputs`, `rebuild::random_tests`; open: `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows`, `known_issue_a_damaged_file_that_an_incomplete_merge_took_doubles_its_rows`
+- **Test:** `accidents::salvage::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has`, `rebuild::tests::a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing`, `an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it`, `no_merge_parts_equal_rows`, `a_file_is_cut_in_far_less_memory_than_its_rows_take`, `two_merges_that_shared_an_input_that_is_still_there_double_nothing`, `a_merge_is_passed_over_if_complete_ones_have_all_its_lost_inputs`, `a_merge_gives_way_to_one_that_took_all_its_lost_inputs`, `a_merge_that_was_merged_again_doubles_nothing`, `a_damaged_output_that_was_merged_again_replaces_its_inputs`, `two_tries_that_divided_their_rows_differently_do_not_make_a_complete_merge`, `two_cuts_of_a_file_that_have_the_same_row_do_not_cancel_two_of_a_third`, `rebuild::random_tests`; open: `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows`, `known_issue_a_damaged_file_that_an_incomplete_merge_took_doubles_its_rows`
 
 ## How it showed
 By reading [L03](L03-recover-drops-merged-files.md) and [L07](L07-recover-without-checkpoints-doubles.md), which accept two kinds of double. In both, more than the catalog is lost, and the command exits with 3.
@@ -59,6 +59,9 @@ To see what they leave, that program was solved by exhaustive search for the fir
 Of those 407, the ones that were read have three merges that share lost inputs, or a damaged merged file that was taken by a merge that is incomplete or shares an input. The second open test has such a case.
 The search is exponential in the lost files, and would have to run for each row, so it is no part of the recovery.
 
+One loss remains conceivable, and was not seen. Two tries of one merge divide their rows differently, name their outputs at the same version, and each lack some; those that are left have by chance exactly the inputs' number of rows; and an input is lost.
+They then pass for one complete merge, which replaces the sound inputs. Those stay in the bucket for the grace.
+
 ## Review
 A second engineer saw the first two tests fail with the comparison taken out, and checked that no merge parts equal rows. In this build, 62a37f9 and e3ae1b8, compaction cuts only by time, service and retention class, and never by size.
 Real nodes of all three took 1.6 to 2.5 million rows, in which each line came three times in one request, and made 90 to 113 merges of data each. No data file had a line once or twice.
@@ -71,3 +74,11 @@ A third engineer read this change, and found no fault: the rows' places among th
 A fourth engineer checked the two rules for merges that shared an input, and the two histories above, and found no fault. `rebuild::chain_tests` runs those rules with checkpoints, markers and the cut files of earlier recoveries, and they lost no record in 60,000 chains.
 
 The rules that leave sound inputs whole, let one merge give way to another, and count a damaged output as taken in, came later. With them, real nodes lost and doubled nothing in the chains of recoveries of the check from outside (seeds 77301 to 77303). No second engineer has read them yet.
+
+A fifth engineer checked the two tests that changed with those rules, and found them as strict. `rows_kept` now lets each row of another file cancel one equal row, as the recovery does, where it let it cancel all. `abcd` is exactly the bucket's records, and `abbcd` had expected a double.
+
+That engineer also widened the random tests for one run: recoveries that are killed after some of their cuts, damaged files in chains, up to 10 merges, and tries that divide their rows differently. No loss came of the new rules. Two came of older ones:
+- Outputs of two such tries had by chance as many rows as the inputs, and replaced a sound input. Outputs that were named at different versions, and overlap in time and services, now never make a complete merge. Their rows are compared instead.
+- Three recoveries had cut one file, which was then lost. Two of the cuts had the same one of two equal rows, and cancelled both of the third. Each output of a merge of one input now gives way only to the one before it, so the most that any has are kept, and some perhaps twice.
+
+Both tests were seen to fail without their fix. With the fixes, 500,000 buckets and 210,000 chains of the wider kinds lost no record.

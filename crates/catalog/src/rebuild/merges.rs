@@ -137,7 +137,11 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
             let outputs = sound.iter().enumerate().map(|(at, it)| (&it.object, at));
             let inputs = inputs.iter().map(|it| (*it, sound.len()));
             for (file, count) in inputs.chain(outputs).filter(|it| it.1 > 0) {
-                overlaps.entry(file).or_default().extend(&sound[..count]);
+                // What recoveries have cut from one file may each have only some of its equal rows. Two
+                // of those may have the same one, and must not cancel two.
+                let is_cut = merge.inputs.len() == 1;
+                let others = &sound[if is_cut { count - 1 } else { 0 }..count];
+                overlaps.entry(file).or_default().extend(others);
             }
         }
     }
@@ -264,11 +268,14 @@ fn merges<'a>(merged: &[&'a Upload], survey: &Survey) -> Vec<Merge<'a>> {
         if !has_all(&outputs) {
             outputs = outputs.into_iter().unique_by(bytes).collect();
         }
-        // Two tries that were each cut short could add up by chance, but would share an output.
+        // Two tries that were each cut short could add up by chance, but would share some rows.
         let mut shapes = outputs
             .iter()
             .map(|it| (it.rows, it.times.hull(), it.services.bounds()));
-        let adds_up = has_all(&outputs) && shapes.all_unique();
+        let mut pairs = outputs.iter().tuple_combinations();
+        let adds_up = has_all(&outputs)
+            && shapes.all_unique()
+            && !pairs.any(|(this, other)| may_be_of_two_tries(this, other));
         Merge {
             adds_up,
             is_complete: adds_up && outputs.iter().all(|it| survey.is_sound(&it.object)),
@@ -298,6 +305,16 @@ fn merges<'a>(merged: &[&'a Upload], survey: &Survey) -> Vec<Merge<'a>> {
     // A file is named after its inputs were.
     let newest_input = |it: &Merge| it.inputs.iter().map(|input| input.began).max();
     merges.map(|it| it.0).sorted_by_key(newest_input).collect()
+}
+
+/// And may share rows. Tries can divide those differently, as by their compactors' memory. The outputs of
+/// one overlap too if they are of several retention classes, but are mostly named at one version.
+fn may_be_of_two_tries(this: &Entry, other: &Entry) -> bool {
+    let has_first_service = |a: &Entry, b: &Entry| a.services.may_contain(b.services.bounds()[0]);
+    this.object.began != other.object.began
+        && this.times.overlaps(other.times.hull())
+        && other.times.overlaps(this.times.hull())
+        && (has_first_service(this, other) || has_first_service(other, this))
 }
 
 /// The indexes, rollups and summaries count the rows of `removed`, which now come back in a file that

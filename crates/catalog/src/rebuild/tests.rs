@@ -355,6 +355,19 @@ fn a_merge_is_passed_over_if_complete_ones_have_all_its_lost_inputs() {
     );
 }
 
+/// Each lacks its output for `c`, and what is left has as many rows as the inputs.
+#[test]
+fn two_tries_that_divided_their_rows_differently_do_not_make_a_complete_merge() {
+    assert_eq!(rows_kept(&["2:c", "3:a 1:ab 2:c", "4:ab 1:ab 2:c"]), "abc");
+}
+
+/// Three recoveries have each cut the file, which is now lost. Only the last kept both records `a`.
+#[test]
+fn two_cuts_of_a_file_that_have_the_same_row_do_not_cancel_two_of_a_third() {
+    let bucket = ["2:ab 1:aabcd", "3:ac 1:aabcd", "4:aad 1:aabcd"];
+    assert_eq!(rows_kept(&bucket), "aabcd");
+}
+
 #[test]
 fn a_merge_gives_way_to_one_that_took_all_its_lost_inputs() {
     // Each lacks an output, and the second lacks another input too.
