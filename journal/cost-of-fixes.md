@@ -213,10 +213,10 @@ Each bug's file has the rest.
 | The notes of `stratum ingest` gain fields, and it reads older ones. A file of under 16 different lines without times is stored again if it is touched, or copied without its time. A file without times is read twice, and counts as new if it is edited | [equal openings](bugs/N-equal-openings-of-a-file.md) |
 | `stratum ingest` waits up to 2 s for a file that ends within a line, and may leave that line to a run an hour later | [half lines](bugs/N-a-half-written-line-is-doubled.md) |
 | With `deploy/collector.yaml`, the Collector takes 5.6% of a core to watch 100 idle files, where it took 2.7%. It reads a half-made copy that matches `include` from its start, and keeps up to 8,192 files open | [fingerprints](bugs/N-the-collector-takes-two-files-for-one.md) |
-| `stratum ingest` stores again an older, shorter copy of a file without times, if that file was loaded first and is gone | [equal openings](bugs/N-equal-openings-of-a-file.md) |
-| Where merges shared an input, `recover --keep-all` writes their outputs again, and keeps the inputs | [merges](bugs/N-keep-all-doubles-records.md) |
-| `stratum ingest` makes a query for each request with lines whose zone an older build would have misread, unless they are over a day newer than its first load of that name. It waits 20 s once for a node that answers none. Its notes gain the file `first-load` | [zones](bugs/N-ingest-ignores-a-stated-zone.md) |
-| If it cannot query, `stratum ingest` stores a line again, with the right time, if an older build misread its zone and left no notes. With 646a48f's notes, such lines keep their wrong times, as do those of 10 minutes more | [zones](bugs/N-ingest-ignores-a-stated-zone.md) |
+| `stratum ingest` stores again an older, shorter copy of a file without times, if that file was loaded first and is gone. Its notes gain the field `starts` | [equal openings](bugs/N-equal-openings-of-a-file.md) |
+| Where merges shared an input, `recover --keep-all` writes their outputs again, and keeps the inputs. It may double rows of a lost file that three recoveries have cut | [merges](bugs/N-keep-all-doubles-records.md) |
+| `stratum ingest` makes a query for each request with lines whose zone an older build would have misread, unless they are over a day newer than its first load of that name. It waits 20 s once if they fail. Its notes gain the file `first-load` | [zones](bugs/N-ingest-ignores-a-stated-zone.md) |
+| If it cannot query, or the line has its own uid, `stratum ingest` stores a line again, with the right time, if an older build misread its zone and left no notes. With 646a48f's notes, such lines keep their wrong times, as do those of 10 minutes more | [zones](bugs/N-ingest-ignores-a-stated-zone.md) |
 | A search that looks like a pasted line, or has spaces round a comparison, also reads the text. `to_timestamp` of a float keeps microseconds. An unknown name of an enum in OTLP/JSON is named in `partial_success` | [pasted lines](bugs/N-a-pasted-line-misses-itself.md), [floats](bugs/N-a-floats-last-bit-shows.md), [enums](bugs/N-an-unknown-enum-name-is-dropped.md) |
 | A request with a record that is too old waits for a read of the lease, and gets a 503 without a leader. So does `GET /api/v1/retention`. A search for a trace's id without `from` waits for one more such read | [old retention](bugs/N-rejected-by-an-old-retention.md) |
 | If the bucket's clock and the leader's were both ahead for a whole grace, a node whose own is too rejects records by that time until both are set right, not just the bucket's. The heartbeat gains a field | [clock behind](bugs/N-too-old-while-the-clock-is-behind.md) |

@@ -1,7 +1,7 @@
 # N: `stratum ingest` stores once the lines with which two generations of a file begin alike
 
 - **State:** partly fixed
-- **Test:** `cli::files::equal_lines_of_files_with_different_dates_are_each_stored_once`, `the_banner_of_each_generation_is_stored_once_through_rotation_and_compression`, `copies_of_a_growing_file_and_lines_with_equal_times_are_no_new_generation`, `a_generation_that_begins_as_a_deleted_or_overwritten_one_keeps_those_lines`, `files_of_one_name_in_two_folders_keep_their_equal_first_lines_and_a_copy_does_not`, `a_short_file_that_is_overwritten_with_equal_lines_is_new_each_time`, `equal_short_files_are_each_stored_but_not_their_copies_with_times`, `a_short_file_that_is_copied_and_truncated_keeps_the_lines_of_both`, `files_that_part_only_after_many_lines_each_keep_them_all`, `a_long_file_that_is_written_again_is_taken_for_a_copy_and_the_user_is_told`, `a_banner_of_hundreds_of_lines_is_stored_once_for_each_generation`, `a_long_file_that_begins_monotonously_is_not_stored_again_when_it_is_touched`, `a_short_file_that_grows_and_is_rotated_into_a_subfolder_is_the_same_file`, `an_equal_file_with_the_same_time_in_another_folder_is_not_left_out_silently`, `a_short_file_that_is_written_again_is_taken_for_new_and_the_user_is_told`, `a_shorter_file_that_parts_from_a_noted_one_near_its_own_end_keeps_its_banner`; open: `cli::files::known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again`, `known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to_have_grown`, `known_issue_a_banner_is_stored_again_if_the_notes_are_lost_and_the_order_changes`
+- **Test:** `cli::files::equal_lines_of_files_with_different_dates_are_each_stored_once`, `the_banner_of_each_generation_is_stored_once_through_rotation_and_compression`, `copies_of_a_growing_file_and_lines_with_equal_times_are_no_new_generation`, `a_generation_that_begins_as_a_deleted_or_overwritten_one_keeps_those_lines`, `files_of_one_name_in_two_folders_keep_their_equal_first_lines_and_a_copy_does_not`, `a_short_file_that_is_overwritten_with_equal_lines_is_new_each_time`, `equal_short_files_are_each_stored_but_not_their_copies_with_times`, `a_short_file_that_is_copied_and_truncated_keeps_the_lines_of_both`, `files_that_part_only_after_many_lines_each_keep_them_all`, `a_long_file_that_is_written_again_is_taken_for_a_copy_and_the_user_is_told`, `a_banner_of_hundreds_of_lines_is_stored_once_for_each_generation`, `a_long_file_that_begins_monotonously_is_not_stored_again_when_it_is_touched`, `a_short_file_that_grows_and_is_rotated_into_a_subfolder_is_the_same_file`, `an_equal_file_with_the_same_time_in_another_folder_is_not_left_out_silently`, `a_short_file_that_is_written_again_is_taken_for_new_and_the_user_is_told`, `a_shorter_file_that_parts_from_a_noted_one_near_its_own_end_keeps_its_banner`, `a_shorter_copy_is_still_known_once_its_file_is_gone`, `a_file_that_is_found_half_compressed_is_not_stored_again`; open: `cli::files::known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again`, `known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to_have_grown`, `known_issue_a_banner_is_stored_again_if_the_notes_are_lost_and_the_order_changes`
 
 ## How it showed
 `backup-20270101.log` and `backup-20270102.log` each hold `backup failed`, without a time. One line is stored. Before E03's fix each date made another service, so both were, and every file that was rotated with a date was doubled.
@@ -28,7 +28,8 @@ The last row cannot be decided. In one history a job writes `backup failed` to `
 So a few lines are kept, since a double does less harm than a loss, and many are not left out silently.
 
 A file of over 256 lines that is shorter than the noted one may part from it after the last hash that it reaches. 3207f60 took it for a copy, and left out its banner. It is now compared with the noted file itself, and counts as new unless that is still there and begins with it.
-One that ends within a line is still taken for a copy, since a copy that is being made does so, and would be stored twice as a whole. The last test above fails without this.
+One that ends within a line, or cannot be unpacked to its end, is still taken for a copy, since a copy that is being made does so, and would be stored twice as a whole. `a_shorter_file_that_parts_from_a_noted_one_near_its_own_end_keeps_its_banner` fails without this.
+The note keeps the digests of the last 16 files that were taken for its start, so they stay copies once the longer one is gone.
 Of 40 random histories of three generations in two folders, with banners of 257 to 1,100 lines, 3207f60 left lines out in 27 and doubled some in 9, and this build in none. The five of the fourth review below are exact too.
 
 No fix exists for a file that is overwritten in place with its lines and more. After `echo ok > f` and a run, `printf 'ok\nok\n' > f` and `echo ok >> f` leave the same inode, birth, times and bytes, and one wants three rows and the other two.
@@ -40,11 +41,11 @@ To warn would be to warn of every file that grows. Nor can a run without notes t
 Such a file is read again, as far as it agrees, for each earlier generation.
 `stratum ingest` writes to `~/.local/state/stratum` again. A file that is edited within its first 256 lines, or before its first stated time, counts as new from its first line. A file without times is read once more, for its digest.
 One of under 16 different lines is stored again if it is touched or copied without its time.
-So is an older, shorter copy of a file of over 256 lines without times, if it is first loaded after the file itself has been loaded and deleted. The command says so.
+So is an older, shorter copy of a file of over 256 lines without times, if this build first loads it after the file itself has been loaded and deleted. The command says so.
 
 ## Still open
 If a file is overwritten in place with the lines that it had and more, and those state no time, `stratum ingest` takes it to have grown, and silently stores only the further lines. So it does if another machine or 646a48f loaded the earlier file, or the notes are lost.
-If it takes a file for a copy on a guess, it says so. Both are the two histories above. It also guesses so of a file that ends within a line, is shorter than a deleted one, has its first 256 lines, and parts from it only near its own end.
+If it takes a file for a copy on a guess, it says so. Both are the two histories above. It also guesses so of a file that ends within a line or is packed and cut short, is shorter than a deleted one, has its first 256 lines, and parts from it only near its own end.
 No note of bounded size can tell of every text whether it is the start of a longer one, so a run sees the same there as for a copy that is being made.
 A note of 646a48f has only 256 hashes. So the first file that has those lines is taken for the noted one, and a run sees the same if it is a copy of that.
 Have the job delete or rotate the file first, have its lines state a time, or pipe it.
@@ -83,3 +84,9 @@ A fourth engineer found no safe cure for that. `scp` truncates the file and writ
 There were also 90 histories of three generations, with banners of 255 to 1,100 lines and loads that end at and around the further hashes. None doubled a line or lost one beyond a banner. Five lost a banner, each with a message, where 646a48f lost one silently in 26; in all of them the earlier file had been deleted.
 With an upgrade after the first generation, the same 26 lost no more than with 646a48f alone, and 9 others doubled up to 10 lines.
 A fifth read the change that adds the message, and found that it chooses the same note as before. The message came for a touched file, and not for one that was unchanged, had grown or had other lines.
+
+A sixth tried to break the comparison of a shorter file with the noted one, and found two doubles that 3207f60 did not make. Both are mended, and their tests were seen to fail before.
+- A run that found `job.log.1.gz` half written took it for a new file, and so did the next run, which found it whole: 5,000 lines became 10,000.
+- An older copy that had been recognised was stored again by the first run after the longer file was gone: 400 lines became 700.
+
+36 histories of four rotations (by renaming, copying, copying and truncating, into a subfolder and with dates; compressed or not; banners of up to 300 lines) were exact with this build, with 3207f60, and with an upgrade on the way. A script did the rotating.

@@ -2,7 +2,8 @@
 //!
 //! 646a48f and older ignored `PM` and most zones, and a log's time is part of its identity. So a line
 //! that the store has under the old reading is sent with that time again, and the server knows it.
-//! No line is left out here: at worst, a wrong answer costs a line its right time.
+//! That loses no line, since its uid is a hash of the file up to it. One with a uid of its own is
+//! not asked about.
 //!
 //! Only a line whose two readings differ is asked about, and only if it is older than this build's
 //! first load. A key that may not read leaves just the notes (`Calendar::misread_until`).
@@ -30,10 +31,10 @@ use crate::{
     failure::{Failure, Result},
 };
 
-/// Longer than a change of leader takes. A node that answers no queries is refusing for good.
+/// Longer than a change of leader takes.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// A request has one or two, unless its lines have uids of their own.
-const PREFIXES_MAX: usize = 16;
+/// Only these words tell the 503 of a node that answers no queries from one that will pass.
+const NO_QUERIES: &str = "does not have the query role";
 
 #[derive(Clone)]
 pub struct Misreadings {
@@ -104,7 +105,9 @@ impl Misreadings {
         loop {
             let answer = self.client.post("/api/v1/sql", &request, TIMEOUT_DEFAULT);
             match answer.await {
-                Err(Failure::Unavailable(_)) if started.elapsed() < PATIENCE => {
+                Err(Failure::Unavailable(why))
+                    if started.elapsed() < PATIENCE && !why.contains(NO_QUERIES) =>
+                {
                     tokio::time::sleep(RETRY_PAUSE).await
                 }
                 outcome => return outcome,
@@ -139,24 +142,19 @@ fn query_for(logs: &[Misread]) -> String {
     });
     let services = list(logs.iter().map(|it| it.service.to_owned()).collect());
     let uid = format!("attributes['{}']", uid::KEY);
-    let mut sql = format!(
-        "SELECT {uid}, time FROM logs \
-         WHERE time >= '{first}' AND time <= '{last}' AND service IN ({services})"
-    );
     let length = uid::PREFIX_LENGTH;
     let prefix = |it: &Misread| uid_of(it.log).chars().take(length).collect();
-    let prefixes: BTreeSet<String> = logs.iter().map(prefix).collect();
-    if prefixes.len() <= PREFIXES_MAX {
-        sql += &format!(" AND left({uid}, {length}) IN ({})", list(prefixes));
-    }
-    sql
+    let prefixes = list(logs.iter().map(prefix).collect());
+    format!(
+        "SELECT {uid}, time FROM logs WHERE time >= '{first}' AND time <= '{last}' \
+         AND service IN ({services}) AND left({uid}, {length}) IN ({prefixes})"
+    )
 }
 
 fn uid_of(log: &LogRecord) -> String {
     let uid = log.attributes.iter().find(|it| it.key == uid::KEY);
     match uid.and_then(|it| it.value.as_ref()?.value.as_ref()) {
         Some(Value::StringValue(text)) => text.clone(),
-        Some(Value::IntValue(number)) => number.to_string(),
         _ => String::new(),
     }
 }

@@ -56,6 +56,8 @@ struct Note {
     shared: Option<SharedOpening>,
     marks: Vec<SharedOpening>,
     sightings: Vec<Sighting>,
+    /// The digests of shorter files that were taken for copies, and stay so when this one is gone.
+    starts: Vec<String>,
     /// If 646a48f made this note: the end of its last run. See [`Calendar::misread_until`].
     misread_until: Option<Nanos>,
 }
@@ -207,6 +209,9 @@ impl Loaded<'_> {
             |it: &Match| it.likeness == Likeness::Doubtful && it.lines < note.opening.lines();
         if !guess.as_ref().is_some_and(is_part) {
             self.record_sighting(&mut note, notes);
+        } else if !note.starts.contains(&self.reading.opening.digest) {
+            note.starts.push(self.reading.opening.digest.clone());
+            (note.starts).drain(..note.starts.len().saturating_sub(SIGHTINGS_MAX));
         }
         let mut marks = note.marks().cloned().collect_vec();
         // The file may grow while it is being loaded.
@@ -231,7 +236,8 @@ impl Loaded<'_> {
     fn agrees_to_the_end(&self, note: &Note) -> bool {
         let mut places = (note.sightings.iter()).map(|it| Path::new(&it.folder).join(&it.name));
         !self.reading.may_part_unseen(&note.opening)
-            || self.reading.ends_within_a_line()
+            || self.reading.is_unfinished()
+            || note.starts.contains(&self.reading.opening.digest)
             || places.any(|it| opening::is_start_of(self.path, &it))
     }
 

@@ -26,7 +26,7 @@ pub struct Opening {
     /// With one for each line break.
     pub bytes: u64,
     /// Of those bytes. Empty in a note of 646a48f or older, which has only `hashes`.
-    digest: String,
+    pub digest: String,
     /// The last line has no line break, and so may grow.
     is_open: bool,
 }
@@ -36,6 +36,8 @@ pub struct Reading {
     pub opening: Opening,
     /// How many lines come before the first that states a time.
     pub untimed_lines: Option<u64>,
+    /// It could not be read to its end, as while it is being compressed.
+    is_cut_short: bool,
     /// How many first lines it takes to have [`COPY_LINES_MIN`] different ones.
     long_from: Option<u64>,
     /// By the lengths that were asked for.
@@ -101,7 +103,12 @@ impl Reading {
         let (mut untimed_lines, mut digests) = (None, HashMap::new());
         let (mut different, mut long_from) = (HashSet::new(), None);
         let digest = |hasher: &Hasher| hasher.finalize().to_hex()[..32].to_owned();
-        for piece in source::pieces_of(path)?.map_while(Result::ok) {
+        let mut is_cut_short = false;
+        for piece in source::pieces_of(path)? {
+            let Ok(piece) = piece else {
+                is_cut_short = true;
+                break;
+            };
             let line = request::without_break(&piece);
             if opening.hashes.len() < LINES_MAX {
                 opening.hashes.push(hash_of(line));
@@ -135,6 +142,7 @@ impl Reading {
         Ok(Self {
             opening,
             untimed_lines,
+            is_cut_short,
             long_from,
             digests,
         })
@@ -180,9 +188,9 @@ impl Reading {
         self.opening.bytes < other.bytes && self.opening.lines() > LINES_MAX as u64
     }
 
-    /// As a copy that is still being made nearly always does.
-    pub fn ends_within_a_line(&self) -> bool {
-        self.opening.is_open
+    /// Whether it ends as a copy that is still being made nearly always does.
+    pub fn is_unfinished(&self) -> bool {
+        self.opening.is_open || self.is_cut_short
     }
 
     /// Whether its first `lines` are too varied to recur by chance.

@@ -119,7 +119,6 @@ impl Encoder {
         };
         let time = (self.times).next(fields.time.map(|it| (it.time, it.is_year_guessed)));
         let old = (self.old_times).next(fields.time.map(|it| (it.old_time, it.is_year_guessed)));
-        let old_time = old.filter(|it| old != time && !it.1).map(|it| it.0);
         let mut origin = (fields.service.take(), fields.host.take());
         let mut log = record(&line, fields);
         if bytes_of(&origin, &log) > RECORD_BYTES_MAX {
@@ -131,13 +130,17 @@ impl Encoder {
             Some((time, _)) => log.time_unix_nano = time as u64,
             None => {}
         }
-        if !log.attributes.iter().any(|it| it.key == uid::KEY) {
+        // A program may use its uid again, so the log that has it at the old time may be another.
+        let has_own_uid = log.attributes.iter().any(|it| it.key == uid::KEY);
+        let old_time = old.filter(|it| old != time && !it.1 && !has_own_uid);
+        if !has_own_uid {
             log.attributes
                 .extend(uid.map(|uid| attribute(uid::KEY.into(), uid.into())));
         }
         self.records += 1;
         self.bytes += bytes_of(&origin, &log);
-        self.logs.entry(origin).or_default().push((log, old_time));
+        let logs = self.logs.entry(origin).or_default();
+        logs.push((log, old_time.map(|it| it.0)));
     }
 
     /// Closes the open request.

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use super::{Shell, gzipped, lines_of};
 use crate::access::KeyFile;
-use crate::bed::{Bed, node};
+use crate::bed::{Bed, metric, node};
 use crate::records::{CENSUS, census_of};
 
 const BY_SERVICE: &str = "SELECT service, count(*) FROM logs GROUP BY 1 ORDER BY 1";
@@ -370,6 +370,32 @@ async fn a_shorter_file_that_parts_from_a_noted_one_near_its_own_end_keeps_its_b
 }
 
 #[tokio::test]
+async fn a_shorter_copy_is_still_known_once_its_file_is_gone() {
+    let shell = Shell::new().await;
+    std::fs::create_dir(shell.folder.path().join("backup")).unwrap();
+    shell.write_on(1, "job.log", lines_of(0..400));
+    shell.write_on(2, "backup/job.log", lines_of(0..300));
+    assert_eq!(shell.load(&["job.log", "backup/job.log"]).await, 400);
+    shell.remove("job.log");
+    assert_eq!(shell.load(&["backup/job.log"]).await, 400);
+}
+
+#[tokio::test]
+async fn a_file_that_is_found_half_compressed_is_not_stored_again() {
+    let (shell, text) = (Shell::new().await, lines_of(0..5_000));
+    shell.append("job.log.1", &text);
+    assert_eq!(shell.load(&["job.log.1"]).await, 5_000);
+    let packed = gzipped(&text);
+    let (start, rest) = packed.split_at(packed.len() * 3 / 4);
+    shell.append("job.log.1.gz", start);
+    let run = shell.run(&["ingest", "job.log.1.gz"]).await;
+    assert_ne!(run.code, 0, "it is cut short");
+    shell.append("job.log.1.gz", rest);
+    shell.remove("job.log.1");
+    assert_eq!(shell.load(&["job.log.1.gz"]).await, 5_000);
+}
+
+#[tokio::test]
 async fn a_long_file_that_begins_monotonously_is_not_stored_again_when_it_is_touched() {
     let shell = Shell::new().await;
     for day in 1..=2 {
@@ -459,7 +485,7 @@ async fn a_line_whose_zone_was_misread_is_not_stored_again_without_the_notes() {
 #[tokio::test]
 async fn only_the_lines_that_are_stored_with_a_misread_time_keep_it() {
     let shell = after_a_run_of_646a48f().await;
-    let json = r#"{"time":"2025-01-01 09:00:00 PM","service":"o'x","log.record.uid":7}"#;
+    let json = r#"{"time":"2025-01-01 09:00:00 PM","service":"o'x"}"#;
     let text = "2025-01-01 04:00:00+02 up\n  at main\n2025-01-01 02:00:00 UTC up\n";
     shell.append("app.log", format!("{text}{json}\n"));
     shell.load(&["app.log", "--state-dir", "state"]).await;
@@ -472,6 +498,30 @@ async fn only_the_lines_that_are_stored_with_a_misread_time_keep_it() {
         shell.bed.rows(hours).await,
         json!([[1], [2], [4], [4], [6], [9]])
     );
+}
+
+/// Its program numbers its logs anew at each start.
+#[tokio::test]
+async fn a_line_with_its_own_uid_is_not_taken_for_that_of_twelve_hours_before() {
+    let shell = Shell::with_long_retention().await;
+    for (day, half) in [(1, "AM"), (2, "PM")] {
+        let time = format!("2025-01-01 09:00:00 {half}");
+        let line = json!({"time": time, "msg": "started", "log.record.uid": "1"});
+        shell.write_on(day, "job.log", format!("{line}\n"));
+        assert_eq!(shell.load(&["job.log"]).await, day);
+    }
+}
+
+#[tokio::test]
+async fn a_load_does_not_wait_for_a_node_without_the_query_role_to_answer() {
+    let shell = Shell {
+        bed: Bed::start([node("ingest,catalog").flag("retention", "10y")]).await,
+        folder: TempDir::new().unwrap(),
+    };
+    shell.append("app.log", "2025-01-01 04:00:00 CET up\n");
+    shell.piped(&["ingest", "app.log"]).await;
+    let asked = r#"stratum_request_seconds_count{route="/api/v1/sql",status="503"}"#;
+    assert_eq!(metric(&shell.bed, asked).await, 1);
 }
 
 /// The command sees the same if the store is empty.
