@@ -52,6 +52,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
             }
         }
         Progress::Writing => eprintln!("Writing the catalog."),
+        Progress::CopyingIds { segments } => eprintln!(
+            "The catalog is written. Copying {segments} files of ids that have lost a copy. If that takes too long, interrupt it and start the nodes: the leader goes on with it."
+        ),
     };
     let in_doubt = match args.keep_all {
         true => InDoubt::KeepAll,
@@ -107,6 +110,16 @@ fn report(recovery: &Recovery) {
     if recovery.has_new_settings {
         println!(
             "The store's settings were lost too. The grace and the lifetimes are now the defaults."
+        );
+    }
+    if let Some(version) = recovery.ids_lost_before {
+        println!(
+            "ids/ and id-copies/ hold no ids, so a request from before snapshot {version} may be stored twice if it is sent again. If there is a backup of either, put it back and run this again."
+        );
+    }
+    if let Some(error) = &recovery.copying_error {
+        println!(
+            "Some files of ids may have only one copy, until a leader has copied them: {error}"
         );
     }
     if let Some(folder) = &recovery.set_aside {

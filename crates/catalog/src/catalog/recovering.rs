@@ -11,6 +11,7 @@
 //!    from that. Mark the files that are left out, as a sweep would.
 //! 6. Move the old catalog aside, and write the new one under a path of its own, its head last.
 //!    Nodes refuse a catalog without a head too.
+//! 7. Give each segment of ids its second copy, if that is lost. A leader would, but may not last.
 //!
 //! So it can be killed at any step and run again. It deletes no data file: those that it leaves out
 //! are unknown to the new catalog, and wait out the grace.
@@ -86,8 +87,15 @@ pub enum InDoubt {
 #[derive(Clone, Copy, Debug)]
 pub enum Progress {
     Listing,
-    Reading { files: usize, of: usize },
+    Reading {
+        files: usize,
+        of: usize,
+    },
     Writing,
+    /// The new catalog is complete by now.
+    CopyingIds {
+        segments: usize,
+    },
 }
 
 /// What the new catalog holds, and what an operator should know of it.
@@ -114,6 +122,10 @@ pub struct Recovery {
     pub saved: Vec<String>,
     /// The paths of checkpoints and segments of ids that could not be read, and were passed over.
     pub damaged: Vec<String>,
+    /// The ids that were stored before this version are in neither of their folders.
+    pub ids_lost_before: Option<Version>,
+    /// Why some segment of ids may still have only one copy.
+    pub copying_error: Option<String>,
     /// The folder to which the old catalog was moved, if there was one.
     pub set_aside: Option<String>,
     /// Whether every copy of the settings was lost too, so that they are the defaults.
@@ -207,6 +219,10 @@ pub(crate) async fn recover_in(
         bucket.remove(UNKNOWN_PATH).await?;
         let ledger = bucket.open_ledger(now, leadership.clone()).await?;
         write(&*ledger, &state, &segments, ids).await?;
+
+        let announce = |segments| progress(Progress::CopyingIds { segments });
+        let copied = (remains.segments).restore_copies(bucket.id_segments(), announce);
+        recovery.copying_error = copied.await.err().map(|it| it.to_string());
         Ok(recovery)
     };
     let outcome = tokio::select! {
@@ -355,6 +371,17 @@ impl Remains {
             .fold(Nanos::MIN, Ord::max)
     }
 
+    /// Only the loss of all segments shows, since nothing but the catalog lists them.
+    fn ids_lost_before(&self) -> Option<Version> {
+        let checkpoint = self.checkpoint.as_ref()?;
+        let has_ids = self.segments.names().next().is_some() || !checkpoint.ids.is_empty();
+        let is_old = |it: &Arc<Entry>| {
+            it.object.kind == Kind::Data
+                && (it.merges > 0 || !checkpoint.recent.contains(&it.object))
+        };
+        (!has_ids && checkpoint.live.iter().any(is_old)).then_some(checkpoint.commit_floor)
+    }
+
     /// They never change.
     fn settings(&self) -> Option<Settings> {
         let copied = self.last_commit.copies.first().map(|it| it.settings);
@@ -401,6 +428,7 @@ impl<'a> Rebuilt<'a> {
             refused: plan.refused,
             doubts: plan.doubts,
             damaged: remains.damaged.clone(),
+            ids_lost_before: remains.ids_lost_before(),
             ..Recovery::default()
         };
         let copies = remains.last_commit.copies.iter();

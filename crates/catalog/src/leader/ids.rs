@@ -239,3 +239,42 @@ fn logged<T>(found: std::result::Result<T, Unavailable>) -> Option<T> {
         .inspect_err(|error| tracing::warn!(%error, "could not look up ids"))
         .ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use stratum_dedup::Id;
+    use stratum_net::Peers;
+    use stratum_store::Store;
+
+    use super::*;
+    use crate::{
+        Config,
+        system::{Process, StoreBucket},
+    };
+
+    /// Only the sender's memory bounds a call. To refuse it would be to refuse it for good.
+    #[tokio::test]
+    #[should_panic(expected = "one call is larger than the leader's memory for ids")]
+    async fn known_issue_a_small_leader_admits_a_call_of_any_size() {
+        // What a node of 256 MiB has, if it has another role too.
+        let id_memory_bytes = 32 << 20;
+        let stored = StoredIds::new(&Surroundings {
+            host: Arc::new(Process::new(Peers::new(""))),
+            bucket: Arc::new(StoreBucket::new(Store::in_memory())),
+            replica: Arc::default(),
+            config: Arc::new(Config {
+                id_memory_bytes,
+                ..Config::default()
+            }),
+            settings: Default::default(),
+            is_new_store: false,
+        });
+        let (mut ids, id) = (Ids::default(), |hash| (Id { time: 0, hash }, None));
+        ids[IdKind::Record] = (0..2_700_000).map(id).collect();
+        let bytes = ids[IdKind::Record].memory_bytes();
+        assert!(
+            stored.admit(&ids).is_none() || bytes <= id_memory_bytes,
+            "one call is larger than the leader's memory for ids: {bytes} bytes"
+        );
+    }
+}

@@ -5,16 +5,18 @@
 //! the other. Segments never change, so that is safe whoever else does it. A list with no sound copy
 //! is made again (`relisting`).
 
-use std::{cmp::Reverse, collections::HashMap, time::Duration};
+use std::{cmp::Reverse, collections::HashMap, sync::Arc, time::Duration};
 
+use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 
 use super::{
     IdIndex, Manifest, Now, SegmentName,
     listing::Listing,
     lists::locate,
-    objects::{Result, within},
+    objects::{Result, SegmentStore, within},
     reader::{Reader, lost, timeout_for},
+    rebuild::copies_by_name,
     relisting::Relisting,
     segment::Segment,
     troubles::LIST_TIMEOUT,
@@ -22,6 +24,8 @@ use super::{
 
 /// Before a segment that could not be mended is tried again.
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
+/// By a recovery. Each is read whole.
+const MENDED_AT_ONCE_MAX: usize = 8;
 
 pub(super) struct Mender {
     listing: Listing,
@@ -106,6 +110,39 @@ impl Mender {
     }
 }
 
+impl Manifest {
+    /// Of one that was rebuilt: mends each segment of which a listing shows one copy missing or of
+    /// another length. `announce` is first told how many there are, if any. One that fails does not
+    /// stop the others.
+    pub async fn restore_copies(
+        &self,
+        store: Arc<dyn SegmentStore>,
+        announce: impl FnOnce(usize),
+    ) -> Result<()> {
+        if self.segments.is_empty() || store.copies().is_none() {
+            return Ok(());
+        }
+        let (reader, mut listings) = (Reader::new(store, 0), Vec::new());
+        for store in reader.stores() {
+            listings.push(store.list().await?);
+        }
+        let objects = copies_by_name(reader.stores(), listings);
+        let lacks_a_copy = |segment: &&Segment| {
+            let copies = objects.get(&segment.name);
+            copies.is_some_and(|it| !matches!(it[..], [(_, one), (_, other)] if one == other))
+        };
+        let mends = (self.segments.iter().filter(lacks_a_copy))
+            .map(|segment| mend_copies(&reader, segment).boxed())
+            .collect_vec();
+        if !mends.is_empty() {
+            announce(mends.len());
+        }
+        let mends = stream::iter(mends).buffer_unordered(MENDED_AT_ONCE_MAX);
+        let outcomes: Vec<_> = mends.collect().await;
+        outcomes.into_iter().try_for_each(|it| it.map(drop))
+    }
+}
+
 async fn mend(reader: &Reader, manifest: &Manifest, name: SegmentName) -> Result<Option<Segment>> {
     let mut located = locate(reader, manifest, [name].into()).await?;
     let Some(segment) = &located.found.pop() else {
@@ -113,6 +150,12 @@ async fn mend(reader: &Reader, manifest: &Manifest, name: SegmentName) -> Result
         reader.troubles.remove(name);
         return Ok(None);
     };
+    mend_copies(reader, segment).await
+}
+
+/// Returns `segment` if it is a list of which no copy is left.
+async fn mend_copies(reader: &Reader, segment: &Segment) -> Result<Option<Segment>> {
+    let name = segment.name;
     let (mut sound, mut unsound, mut failure) = (None, Vec::new(), None);
     for store in reader.stores() {
         match reader.sound_copy(store, segment).await {
