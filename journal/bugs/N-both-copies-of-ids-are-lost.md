@@ -1,16 +1,33 @@
 # N: Retries are doubled once `ids/` and `id-copies/` have both been lost
 
-- **State:** open
-- **Test:** none in this repository. The set `recoveries` of [the checks from outside](../outside-checks.md#runs-on-3207f60) showed it once
+- **State:** partly fixed
+- **Test:** `a_recovery_restores_either_copy_of_the_ids_and_says_if_both_are_lost`; open: `known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once`
 
 ## How it showed
-In seed 61025 of the check from outside, on 3207f60, at a load average of about 100. `id-copies/` was deleted with the catalog, and the store was recovered. Three nodes ran just long enough for two counts and some 60 retries, none of which was doubled.
+In seed 61025 of [the checks from outside](../outside-checks.md#runs-on-3207f60), on 3207f60, at a load average of about 100. `id-copies/` was deleted with the catalog, and the store was recovered. Three nodes ran just long enough for two counts and some 60 retries, none of which was doubled.
 They were killed, `ids/` was deleted with the catalog, and the store was recovered again, with exit 0. Every record was there once. Of some 60 requests that were then sent again, 27 were stored twice.
 
 Seven small cases lost the two folders in turn, 0 to 70 s apart, with and without recoveries. In each the leader had written the copies again in time, and nothing was doubled.
 
 ## Cause
-Not proved. Presumably the nodes were killed before the leader had [copied every segment again](E09-ids-lost.md#fix), which it does on taking the lead. [The guarantees](../../docs/guarantees.md#acknowledged-means-durable-once) admit that retries are stored twice if both copies are lost.
+A recovery read each segment from whichever copy was left, and left the mending to the leader, which [copies one segment at a time](E09-ids-lost.md#fix). Until it had done so, the store had one copy.
+That the nodes of seed 61025 were killed that early is inferred. Two recoveries with no leader between them double the retry every time.
+
+## Fix
+As its last step, `stratum recover` lists both folders, and mends each segment of which one copy is missing or of another length, with the leader's code. The new catalog is complete by then, so the step may be interrupted.
+A segment that it cannot copy does not fail the recovery: it says so, and the leader tries again. If it finds no ids at all, though the checkpoint lists older data, it says that retries may be stored twice. It still exits with 0, since every record is there once.
+
+The test fails with the binary of 3207f60, with 20 rows for 10. Seed 61025 was not run again.
+
+## Cost
+Two more listings in a recovery. After the loss of a folder it also reads and writes all the ids, which can be as large as the data, eight segments at a time.
 
 ## Still open
-All of it: no fix has been tried. After losing either folder, let a leader run until `stratum_catalog_mended_id_segments_total` has stopped rising.
+If both copies of a segment are lost before a leader or a recovery has mended the first, the retries that it knew are stored twice. A recovery rebuilds ids from the lineage of the flushed files that it opens, about the last quarter of an hour's.
+It does not open older flushed files, which compaction has mostly replaced by then. Nor does it notice if only some segments are gone, since only the lost catalog listed them.
+
+For merged files no fix exists in this format. Their lineage has no ids, and their rows have neither the key of their request nor the bounds of their block. Take a store that got some logs under the `Idempotency-Key` A, and one that got the same logs under B, at the same times.
+Once the flushed file is deleted and the segments are lost, nothing in either bucket tells A from B. Those logs, with whole milliseconds and no uid, now come under A. To the first store that is a retry, and to the second new events. To leave them out would lose records in the second, so they are stored.
+A third copy of the ids, in the merged files, would only raise the number of losses that it takes. Ids that follow from a row alone, as a span's does, could be worked out by reading every data file. That was not attempted.
+
+Keep versions in the bucket, or a backup. Put back either folder, and run `stratum recover` again.

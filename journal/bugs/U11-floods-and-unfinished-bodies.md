@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Test:** `api::tests::a_flight_call_whose_body_never_ends_is_refused`; `catalog::tests::the_leader_takes_in_only_so_many_ids_at_once`, `the_leader_takes_in_one_huge_commit_at_a_time` and `a_huge_commit_and_small_calls_do_not_keep_each_other_out`; for the keys, those of M01;
-  open: `catalog::tests::known_issue_one_tenants_ids_can_fill_the_leaders_room`
+  open: `catalog::tests::known_issue_one_tenants_ids_can_fill_the_leaders_room` and `leader::ids::tests::known_issue_a_small_leader_admits_a_call_of_any_size`
 
 ## How it showed
 2.25M different attribute keys took a node to 1,580 MiB of 1,024. Gzip bombs were never charged to a tenant's rate. An unfinished Flight body was still open after 70 s, where 30 are promised.
@@ -37,6 +37,8 @@ The leader's growth after floods was seen once, and has not been seen again. So 
 Leave a node's container room above `--memory`.
 
 A leader of 256 MiB or less reaches about 310 MiB when larger nodes send it exports of 900,000 records. Give it 512 MiB, or as much as the ingesters.
+Only the sender's memory bounds a call. The test shows that in bytes of ids, without the copies that the leader then makes of them: it admits one call that is larger than all its memory for ids.
+To refuse such a call would refuse that export for good, and to split it would take a commit in several parts. Neither was attempted.
 
 The leader does not know whose ids a call has. So a tenant whose look-ups are slow can fill that room against another whose batches are as large, though never against one whose batches count for under half as much.
 
