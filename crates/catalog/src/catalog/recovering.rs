@@ -594,9 +594,10 @@ fn refusal(doubts: &[Doubt]) -> CatalogError {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
+    use stratum_dedup::IdIndex;
 
     use super::*;
-    use crate::rebuild::tests::flush_with_key;
+    use crate::rebuild::{ids_of, tests::flush_with_key};
 
     /// Flushes that share no row.
     struct Flushes(Vec<Upload>);
@@ -675,5 +676,65 @@ mod tests {
             stream::iter(backup).for_each(write).await;
             assert_eq!(recover().await.live.len(), 2, "with {lost:?} lost");
         }
+    }
+
+    /// Has a file's ids in segments alone, and then recovers after each of the `losses`, with no leader
+    /// in between. Returns whether a retry would be known, and the last recovery.
+    async fn lose_in_turn(losses: &[&[&str]]) -> (bool, Recovery) {
+        let store = Store::in_memory();
+        let bucket = Arc::new(StoreBucket::new(store.clone()));
+        let files = Flushes(vec![flush_with_key("1:a", b"key", 1)]);
+        let file = &files.0[0].entry.object;
+        store.put(file, Bytes::from_static(b"rows")).await.unwrap();
+        let around = Surroundings {
+            host: Arc::new(Process::new(Peers::new(""))),
+            bucket: bucket.clone(),
+            replica: Arc::default(),
+            config: Arc::new(Config {
+                id_memory_bytes: 8,
+                ..Config::default()
+            }),
+            settings: Settings::default(),
+            is_new_store: false,
+        };
+        let recover = async || {
+            let recovery = recover_in(around.clone(), &files, InDoubt::KeepAll, &drop).await;
+            recovery.unwrap()
+        };
+        let mut recovery = recover().await;
+        for folders in losses {
+            assert!(!take(&*bucket, folders).await.is_empty());
+            recovery = recover().await;
+        }
+
+        let remains = Remains::find(&*bucket, Version(0)).await.unwrap();
+        let index = IdIndex::new(bucket.id_segments(), 1 << 20);
+        index.restore(remains.segments);
+        for ids in remains.checkpoint.unwrap().ids {
+            let version = recovery.version;
+            index.replay(Pack { version, ids });
+        }
+        let uploads = [&files.0[0]];
+        let file = ids_of(&files, &uploads).try_next().await.unwrap();
+        let retry = file.unwrap().to_ids();
+        let is_known = index.find(&retry, Nanos::MIN).await.unwrap() == retry;
+        (is_known, recovery)
+    }
+
+    #[tokio::test]
+    async fn a_recovery_restores_either_copy_of_the_ids() {
+        for [first, second] in [["id-copies", "ids"], ["ids", "id-copies"]] {
+            let (is_known, recovery) = lose_in_turn(&[&[first], &[second]]).await;
+            assert!(is_known, "a retry would be stored twice");
+            assert_eq!(recovery.ids_lost_before, None);
+        }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "a retry would be stored twice")]
+    async fn known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once() {
+        let (is_known, recovery) = lose_in_turn(&[&["ids", "id-copies"]]).await;
+        assert!(recovery.ids_lost_before.is_some(), "it said nothing");
+        assert!(is_known, "a retry would be stored twice");
     }
 }

@@ -469,59 +469,6 @@ async fn a_reordered_retry_is_known_by_the_ids_that_a_recovery_rebuilds() {
     assert_eq!(bed.rows(CENSUS).await, census_of(40));
 }
 
-/// A stopped store with ten logs whose flushed file is gone, so that only segments have their ids.
-async fn with_archived_ids(logs: &Export) -> Objects {
-    let mut bed = Bed::start([node_with_grace("all", "1h")]).await;
-    bed.store(logs).await;
-    let flushed = data_files(&bed).await.remove(0);
-    let files = async || data_files(&bed).await;
-    eventually("it is deleted", files, |it| !it.contains(&flushed)).await;
-    stop(&mut bed).await;
-    copy_of(&bed, "").await
-}
-
-async fn census_after_retry(mut bed: Bed, logs: &Export) -> Value {
-    bed.cluster.start_stopped().await.unwrap();
-    bed.store(logs).await;
-    bed.rows(CENSUS).await
-}
-
-/// No leader runs between the two recoveries.
-#[tokio::test]
-async fn a_recovery_restores_either_copy_of_the_ids_and_says_if_both_are_lost() {
-    let logs = numbered(now(), 0..10);
-    let store = with_archived_ids(&logs).await;
-    let words = "hold no ids";
-    let in_turn = async |folders: [&str; 2]| {
-        let bed = holding(&store).await;
-        for folder in folders {
-            lose_all(&bed, "catalog/").await;
-            lose_all(&bed, folder).await;
-            assert!(!recover(&bed).await.contains(words));
-        }
-        assert_eq!(census_after_retry(bed, &logs).await, census_of(10));
-    };
-    tokio::join!(
-        in_turn(["id-copies/", "ids/"]),
-        in_turn(["ids/", "id-copies/"])
-    );
-    let bed = holding(&without(&store, &["catalog/", "ids/", "id-copies/"])).await;
-    let said = recover(&bed).await;
-    assert!(said.contains(words), "{said}");
-}
-
-/// A merged file keeps neither the keys of requests nor the bounds of blocks.
-#[tokio::test]
-#[should_panic(expected = "the retry was stored twice")]
-async fn known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once() {
-    let logs = numbered(now(), 0..10);
-    let store = with_archived_ids(&logs).await;
-    let bed = holding(&without(&store, &["catalog/", "ids/", "id-copies/"])).await;
-    recover(&bed).await;
-    let census = census_after_retry(bed, &logs).await;
-    assert_eq!(census, census_of(10), "the retry was stored twice");
-}
-
 #[tokio::test]
 async fn a_manifest_that_is_damaged_or_foreign_stops_a_recovery_before_it_changes_anything() {
     let mut bed = Bed::start([node(UNMERGING)]).await;
