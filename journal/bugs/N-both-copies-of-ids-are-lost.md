@@ -1,7 +1,7 @@
 # N: Retries are doubled once `ids/` and `id-copies/` have both been lost
 
 - **State:** partly fixed
-- **Test:** `a_recovery_restores_either_copy_of_the_ids_and_says_if_both_are_lost`; open: `known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once`
+- **Test:** `a_recovery_restores_either_copy_of_the_ids`; open: `known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once`
 
 ## How it showed
 In seed 61025 of [the checks from outside](../outside-checks.md#runs-on-3207f60), on 3207f60, at a load average of about 100. `id-copies/` was deleted with the catalog, and the store was recovered. Three nodes ran just long enough for two counts and some 60 retries, none of which was doubled.
@@ -17,7 +17,8 @@ That the nodes of seed 61025 were killed that early is inferred. Two recoveries 
 As its last step, `stratum recover` lists both folders, and mends each segment of which one copy is missing or of another length, with the leader's code. The new catalog is complete by then, so the step may be interrupted.
 A segment that it cannot copy does not fail the recovery: it says so, and the leader tries again. If it finds no ids at all, though the checkpoint lists older data, it says that retries may be stored twice. It still exits with 0, since every record is there once.
 
-The test fails with the binary of 3207f60, with 20 rows for 10. Seed 61025 was not run again.
+With a real node, ten logs were stored and merged, and each folder was lost in turn with the catalog, with a recovery after each. A retry then made 20 rows on 3207f60, and left 10 with the fix, in either order.
+That takes half a minute, so the test makes the same losses in memory. It was not itself run without the fix. Seed 61025 was not run again.
 
 ## Cost
 Two more listings in a recovery. After the loss of a folder it also reads and writes all the ids, which can be as large as the data, eight segments at a time.
