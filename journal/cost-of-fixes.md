@@ -4,7 +4,7 @@
 
 Commit 5ad1ec0 has nearly all the fixes of [the bugs](bugs/) that were found since e3ae1b8. **They make writes dearer, and queries a little slower.** A live record takes 24% more CPU, the median ack is
 about a quarter later, and the nodes send a quarter to a third more PUTs. The median everyday query takes 30 to 40 ms longer. `stratum ingest` takes 85% longer. No checked answer was wrong, and none was stale.
-On one shared core, the peak rate is a third lower, and [the rate under overload](bugs/N-acks-fall-under-overload.md) about half. The commits from there to 646a48f were not timed. [The fixes since](#the-fixes-since-646a48f) cost little more.
+On one shared core, the peak rate is a third lower, and [the rate under overload](bugs/N-acks-fall-under-overload.md) about half. The commits from there to 646a48f were not timed. [The fixes since](#the-fixes-since-646a48f) cost little more, and so do [those since 3207f60](#the-fixes-since-3207f60).
 
 Commit ddcfe70, with only the first fixes, was measured in the same way. Its CPU for a record (+21%), its PUTs and its bill were about the same, its median acks 20 ms sooner, and its median queries as fast as e3ae1b8's.
 Its `stratum ingest` took 136% longer, on a different file, and its node of 1 GiB failed 4 to 17 scans.
@@ -158,6 +158,81 @@ The method is the one above, three runs each, with the newer `stratum-lab`. The 
 
 The median of each of `thin`'s eight other kinds is within 4 ms of 646a48f's, or lower. In the first run of 646a48f, the virtual machine's cores waited 20 s in all for the host's, and in the others under 7 s. That run has the highest CPU a record.
 
+## The fixes since 3207f60
+
+3207f60 was timed against 29e5fc8. The fixes between them change [the allocator's settings](bugs/N-the-leader-grows-in-a-soak.md) and the search parser, [check the order of each block of logs](bugs/N-a-reordered-retry-is-doubled.md),
+and [send retries to the leader](bugs/N-an-ingester-remembers-an-undone-request.md). **CPU a record, PUTs and median acks are the same, and so are queries on nodes of 8 GiB, to within 11 ms at the median.** The p99 of acks is 5 to 6% longer in three benchmarks, and 3 to 7% shorter in two.
+No checked answer was wrong or stale, and queries failed only on the node of 1 GiB.
+
+**That node is overloaded on both commits, and uses no more CPU.** Its queries' medians are lower and their p99s 14 to 22% longer. But runs of one commit differ up to sixfold, and all the ranges overlap, so neither a gain nor a cost is shown.
+
+The method is the one above, three runs each, with the newer `stratum-lab`. Five benchmarks shared the cores in place of four. Later commits, the peak rate of writes and `stratum ingest` were not timed. No benchmark set out to send retries or blocks that are out of order.
+
+    taskset -c 0-8 stratum-lab bench --preset ingest --records 3M --span 1h --rate 250k --cores 6 \
+        --duration 50s --settle-max 12s
+    taskset -c 9-17 stratum-lab bench --benchmark dense --records 5M --span 7m --rate 25k --cores 6 \
+        --duration 50s --timeout 15s --alone 0 --check-each 2 --settle-max 12s
+    taskset -c 18-24 stratum-lab bench --benchmark wide --records 2M --span 14s --rate 25k --nodes 1 --memory 1GiB --cores 5 \
+        --duration 50s --timeout 15s --alone 0 --check-each 2 --settle-max 12s
+    taskset -c 25-29 stratum-lab bench --records 2M --span 1h --everyday --dashboards 0 --rate 25k --cores 4 \
+        --duration 50s --timeout 15s --check-each 2 --settle-max 12s
+    taskset -c 30-31 stratum-lab acks --warm-up 15s --duration 50s
+
+| | 3207f60 | with the fixes | change |
+|---|--:|--:|--:|
+| **Ingest, 250,000 records/s** | | | |
+| µs of CPU a live record, with compaction | 15.6 (15.0–15.9) | 15.2 (15.0–15.9) |  |
+| ack p50, ms | 527 (519–529) | 529 (516–537) |  |
+| ack p99, ms | 938 (938–970) | 997 (928–1,022) | +6% |
+| PUTs | 2,525 (2,504–2,549) | 2,517 (2,492–2,517) |  |
+| largest node, MB | 1,649 (1,549–1,793) | 1,555 (1,332–1,751) |  |
+| history: µs of CPU a record | 11.4 (10.9–13.3) | 10.6 (10.5–11.7) | −7% |
+| **Searches: `dense`, 200 people, 25,000 records/s** | | | |
+| one term: p50, ms | 200 (198–201) | 197 (193–200) | −2% |
+| one term: p99, ms | 434 (422–444) | 434 (420–499) |  |
+| one service: p50, ms | 185 (184–187) | 186 (184–191) |  |
+| one service: p99, ms | 467 (466–471) | 469 (459–472) |  |
+| rows: p50, ms | 273 (268–276) | 268 (268–286) |  |
+| rows: p99, ms | 600 (585–623) | 637 (582–652) | +6% |
+| needles: p50, ms | 191 (189–205) | 202 (201–209) |  |
+| needles: p99, ms | 588 (576–594) | 557 (541–630) | −5% |
+| ack p50, ms | 335 (334–341) | 333 (326–334) | −1% |
+| ack p99, ms | 636 (630–678) | 676 (675–717) |  |
+| nodes' cores in use | 3.02 (2.98–3.09) | 3.05 (2.91–3.16) |  |
+| largest node, MB | 738 (671–780) | 695 (686–729) |  |
+| **`wide`, one node of 1 GiB, 200 people, 25,000 records/s** | | | |
+| queries of the next three classes asked | 974 (944–1,420) | 1,063 (992–1,235) |  |
+| one term: p50, ms | 4,967 (1,288–5,333) | 2,330 (1,214–4,540) |  |
+| one term: p99, ms | 11,244 (4,074–13,643) | 12,874 (11,369–13,686) |  |
+| one service: p50, ms | 3,242 (979–3,683) | 868 (501–3,058) | −73% |
+| one service: p99, ms | 7,495 (3,925–8,575) | 8,628 (7,459–9,556) | +15% |
+| rows: p50, ms | 2,545 (838–3,283) | 678 (572–2,248) | −73% |
+| rows: p99, ms | 10,512 (7,633–12,635) | 12,829 (12,109–13,408) | +22% |
+| queries of any class failed | 4 (0–8) | 2 (0–6) |  |
+| ack p50, ms | 316 (310–322) | 312 (311–319) |  |
+| ack p99, ms | 608 (600–626) | 639 (601–665) | +5% |
+| node's cores in use | 4.08 (3.96–4.15) | 4.05 (3.94–4.07) |  |
+| largest node, MB | 718 (657–737) | 656 (648–728) | −9% |
+| history: µs of CPU a record | 15.1 (14.7–17.1) | 14.8 (13.8–15.5) |  |
+| **SQL: `thin`, 200 people, 25,000 records/s** | | | |
+| errors by service: p50, ms | 104 (100–105) | 112 (105–114) | +8% |
+| newest lines: p50, ms | 126 (125–136) | 123 (116–135) | −2% |
+| histogram: p50, ms | 132 (124–144) | 136 (135–138) |  |
+| word: p50, ms | 161 (146–172) | 158 (153–162) |  |
+| id: p50, ms | 218 (217–229) | 228 (221–228) |  |
+| lines around: p50, ms | 172 (167–176) | 164 (154–166) | **−5%** |
+| ack p50, ms | 531 (518–536) | 533 (527–539) |  |
+| ack p99, ms | 938 (875–951) | 870 (862–886) | −7% |
+| nodes' cores in use | 1.16 (1.16–1.25) | 1.20 (1.13–1.21) |  |
+| largest node, MB | 606 (527–633) | 506 (497–552) | −17% |
+| **`acks`, 10 requests/s** | | | |
+| ack p50, ms | 296 (295–307) | 300 (289–309) |  |
+| ack p99, ms | 620 (559–667) | 602 (587–639) |  |
+| dollars a month for requests | 404 (403–406) | 404 (402–414) |  |
+
+The median of each of `thin`'s eight other kinds is within 4 ms of 3207f60's, or lower. The latencies of `wide`'s needles and scans were not kept in three runs of the six, and are left out.
+In those three, every query that failed had run out of its 15 s. Why the two others failed was not kept.
+
 ## Every cost and change
 
 Each bug's file has the rest.
@@ -203,7 +278,7 @@ Each bug's file has the rest.
 | Operations say whether they are a first attempt, in calls and in `commits/`. Earlier releases skip that | [refusals](bugs/N-refused-commits-on-a-very-slow-bucket.md) |
 | The leader takes in one call at a time whose ids fill over a third of its room for them: 700,000 ids on the smallest. Another is told to come back | [U11](bugs/U11-floods-and-unfinished-bodies.md) |
 | A block of logs that has certain times and is not in order of time is sorted by its ingester, and has one more id. That counts towards a request's 1.1 million. A flushed file's lineage gains two fields, which earlier releases skip | [reordered retries](bugs/N-a-reordered-retry-is-doubled.md) |
-| Threads share the allocator's pages, and a node near `--memory` gives back scraps sooner, which took 5,000 page faults a second in a soak. No more CPU showed there. The peak rate of writes was not measured | [soak](bugs/N-the-leader-grows-in-a-soak.md) |
+| Threads share the allocator's pages, and a node near `--memory` gives back scraps sooner, which took 5,000 page faults a second in a soak. No more CPU showed there, or [at 250,000 records a second](#the-fixes-since-3207f60). The peak rate of writes was not measured | [soak](bugs/N-the-leader-grows-in-a-soak.md) |
 | A block that comes after its pieces may have a few more lines doubled, if two neighbours occur again on the other side of a cut. A flushed file's lineage gains a field, which earlier releases skip | [equal lines](bugs/N-one-stored-line-cancels-two.md) |
 | The OpenAPI description needs a key, if the node has any | [OpenAPI](bugs/N-the-description-needs-no-key.md) |
 | `stratum retention` exits with 2 to 5, as other commands do, in place of 1 | [exit codes](bugs/N-retention-exits-with-1.md) |

@@ -43,6 +43,9 @@ The last run kept its three cores busy, and was not fully optimised. Both were s
 A leader that was near `--memory` had 5,000 page faults a second, where a follower with room had 850. In the soak the five servers took 0.84 CPU-seconds a second with like settings, and 0.94 without
 (one run each, of 13 minutes), so no cost showed. The peak rate of writes was not measured.
 
+[Timed against 3207f60](../cost-of-fixes.md#the-fixes-since-3207f60) with other fixes, three runs each: at 250,000 records a second a record takes 15.2 µs of CPU, where it took 15.6, and the median ack is the same.
+An overloaded node of 1 GiB uses 4.05 cores, where it used 4.08. Its queries' medians are lower and their p99s 14 to 22% longer, but the runs vary by more than that.
+
 ## Still open
 The second cause. A query node grows for as long as its caches' entries do, by 1 to 2 MiB a minute in these runs, and by no more than those caches hold. That bound is reasoned, and was not seen.
 The live heap was not profiled after minute 21. Leave a node's container some room above `--memory`.
