@@ -97,7 +97,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [U11](U11-floods-and-unfinished-bodies.md) | Many attribute keys, gzip bombs and an unfinished Flight body | partly fixed | `catalog::tests::known_issue_one_tenants_ids_can_fill_the_leaders_room` |
 | [U12](U12-zstd-bombs-and-forged-addresses.md) | zstd bombs take a small node past its memory; forged `X-Forwarded-For` | fixed | `otlp::compression::tests::a_large_window_is_charged` |
 | [N](N-a-bare-key-is-misread.md) | A bare key of `USING` is taken from an outer query, or has no type | fixed | `sql::scripts::joins` |
-| [N](N-a-clock-set-back-at-a-freeze.md) | A leader whose clock is set back as it is frozen gives answers older than the stale limit | open | none |
+| [N](N-a-cached-clock-passes-for-certain.md) | Equal lines of two writers on a cached clock are left out in silence | open | `known_issue_equal_lines_of_two_workers_on_a_cached_clock_are_left_out_in_silence` |
+| [N](N-a-clock-set-back-at-a-freeze.md) | A leader whose clock is set back as it is frozen gives answers older than the stale limit | partly fixed | `known_issue_the_buckets_clock_hides_a_freeze_during_which_nobody_led` |
 | [N](N-a-clock-that-is-wrong-for-two-graces.md) | A bucket's clock that is ahead for two graces drops records | fixed | `accidents::clock::the_buckets_clock_alone_loses_no_record_however_long_it_is_ahead` |
 | [N](N-a-duration-with-its-unit-is-not-compared.md) | `took>1s` finds nothing where the value is `3s` | fixed | `search_corners::a_value_with_its_own_unit_is_compared_and_sorted_as_a_length_of_time` |
 | [N](N-a-filter-tests-a-namesake.md) | A filter above a join tests the other table's column of the same name | fixed | `sql::scripts::optimizer` |
@@ -114,14 +115,19 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-long-phrase-misses-its-rows.md) | A phrase of over 64 bytes can miss the rows that have it | fixed | `search_corners::a_long_phrase_is_found_wherever_it_starts` |
 | [N](N-a-long-subquery-loses-its-order.md) | A sorted subquery of more than one batch loses its order | fixed | `sql::spills::a_long_subquery_keeps_its_order_under_a_filter` |
 | [N](N-a-name-from-pm2-is-another-file.md) | `stratum ingest` stores a file again once pm2 has rotated it | fixed | `ingest::rotation::tests::only_what_rotation_adds_is_taken_off` |
+| [N](N-a-negation-takes-half-a-word.md) | A negation takes only the first term of a word or an object | fixed | `search_corners::a_negation_takes_the_whole_word_or_object` |
 | [N](N-a-paged-tail-seems-caught-up.md) | A tail's last page says that it has caught up, while rows wait and its snapshot expires | fixed | `the_last_page_of_a_tail_is_behind_or_else_of_the_newest_snapshot` |
 | [N](N-a-pasted-line-misses-itself.md) | A pasted line misses itself, and a comparison with spaces finds nothing | fixed | `search_corners::a_pasted_line_finds_itself` |
+| [N](N-a-pasted-lines-ends-are-filters.md) | A pasted line misses itself if it begins or ends with what reads as a filter | fixed | `search_corners::a_pasted_line_finds_itself_though_its_ends_read_as_filters` |
+| [N](N-a-paused-worker-holds-its-statement.md) | A statement waits out its deadline if its own worker is paused | fixed | `sql::workers::a_statement_whose_worker_is_paused_starts_again` |
 | [N](N-a-query-waits-for-a-flood.md) | A query that connects as a flood begins is answered up to 3 s after its timeout | open | `lobby::tests::known_issue_a_client_that_connects_as_a_flood_begins_waits_past_a_short_timeout` |
 | [N](N-a-query-waits-for-a-paused-peer.md) | A query that was passed to a peer waits out its deadline if that peer is paused | fixed | `sickness::a_query_that_was_passed_to_a_paused_peer_is_taken_back` |
 | [N](N-a-refused-write-is-committed-later.md) | A write that got its 503 is committed by a leader that comes later | fixed | `ingest::tests::rows_without_an_identity_are_not_committed_by_a_leader_that_comes_after_their_refusal` |
-| [N](N-a-reordered-retry-is-doubled.md) | Logs without a uid are doubled if a retry reorders or thins them | open | `known_issue_a_retry_whose_logs_are_reordered_or_thinned_is_doubled` |
+| [N](N-a-reordered-retry-is-doubled.md) | Logs without a uid are doubled if a retry reorders or thins them | partly fixed | `known_issue_a_retry_whose_logs_are_thinned_is_doubled` |
+| [N](N-a-restore-reuses-snapshot-numbers.md) | After a restore of the whole store, a tail skips new records in silence | partly fixed | `accidents::copies::known_issue_a_bare_snapshot_number_outlasts_a_restore` |
 | [N](N-a-retry-to-the-collector-is-doubled.md) | Logs that a program sends to the recommended Collector twice are stored twice | partly fixed | `go::collector::known_issue_a_batch_with_coarse_times_that_is_sent_to_the_collector_twice_is_doubled` |
 | [N](N-a-second-attempt-names-no-damaged-file.md) | `recover --keep-all`, run again after a kill, lists a damaged file and does not name it | fixed | `simulation::recoveries::a_second_attempt_names_the_damaged_files_that_the_first_listed` |
+| [N](N-a-short-table-is-taken-for-an-outage.md) | A table of the catalog that is cut short is taken for an outage | fixed | `system::damage::tests::a_table_that_is_cut_short_is_not_taken_for_an_outage` |
 | [N](N-a-slow-bucket-moves-the-lead.md) | A bucket that takes a second for everyone makes the leader resign | fixed | `simulation::sickness::reads_that_take_about_as_long_as_their_timeout_move_no_lead` |
 | [N](N-a-slowed-leader-keeps-lapsing.md) | A leader whose bucket suddenly slows down keeps lapsing | fixed | `simulation::sickness::a_leader_whose_bucket_slows_down_at_once_does_not_keep_lapsing` |
 | [N](N-a-sort-by-time-of-day-is-left-out.md) | A sort by the time of day is left out | fixed | `sql::scripts::functions` |
@@ -133,6 +139,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-test-of-shuffles-misses-its-worker.md) | A test of shuffles now and then signals a worker that has already done its part | fixed | `sql::shuffles::an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses` |
 | [N](N-acks-fall-under-overload.md) | Under fivefold overload, acks fall to 54 to 76% of their peak | fixed | `index::tests::commits_are_not_refused_while_segments_are_merged` |
 | [N](N-advice-to-add-a-limit.md) | A search with a `limit` is told to add a LIMIT | fixed | `tests::bounds::the_advice_for_groups_that_are_too_large_works` |
+| [N](N-an-ingester-remembers-an-undone-request.md) | An ingester that outlives a restore acknowledges a resent request, and does not store it | fixed | `accidents::copies::an_ingester_that_outlives_a_restore_stores_an_undone_request_again` |
 | [N](N-an-old-backup-is-taken-for-another-store.md) | After a recovery that lost nearly everything, a backup of `catalog/` is refused with advice that does not help | fixed | `accidents::salvage::a_catalog_from_before_the_identity_was_lost_is_refused_with_its_cure` |
 | [N](N-an-old-checkpoint-hides-a-recovered-file.md) | A checkpoint from before a recovery hides the files that the recovery listed | fixed | `catalog::recovering::tests::a_checkpoint_from_before_a_recovery_hides_no_file_that_it_listed` |
 | [N](N-an-order-is-taken-for-an-argument.md) | An aggregate takes the keys of its `ORDER BY` for arguments | fixed | `sql::scripts::functions` |
@@ -141,7 +148,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-an-upload-outlives-its-retry.md) | Without checkpoints, a recovery doubles an upload that has outlived its retry | partly fixed | `known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_commits_and_ids` |
 | [N](N-array-agg-takes-quadratic-time.md) | A large `array_agg` runs out of time, not memory, and a test fails now and then | fixed | `tests::hostile::memory::a_large_constant_that_is_copied_for_every_row_ends_alone` |
 | [N](N-block-without-identity-is-doubled.md) | A block without an identity is doubled if its 200 is lost | open | `known_issue_a_block_without_an_identity_is_doubled_if_its_ack_is_lost` |
-| [N](N-char-is-not-padded.md) | A cast to `CHAR(n)` cuts a text, but does not pad it | open | `sql::scripts::known_issue_the_type_char_is_not_padded` |
+| [N](N-both-copies-of-ids-are-lost.md) | Retries are doubled once `ids/` and `id-copies/` have both been lost | partly fixed | `known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once` |
+| [N](N-char-is-not-padded.md) | A cast to `CHAR(n)` cuts a text, but does not pad it | fixed | `sql::scripts::padding` |
 | [N](N-checks-of-simulated-recoveries.md) | Three checks of the simulated recoveries asked for what no recovery can know | fixed | `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost` |
 | [N](N-copies-of-commits-pile-up.md) | Copies of commits that cannot be deleted make every takeover slower | fixed | `simulation::scenarios::copies_of_commits_that_could_not_be_deleted_do_not_slow_a_takeover` |
 | [N](N-deposed-leaders-copy.md) | A deposed leader's copy of a commit outlasts the true one | fixed | `simulation::scenarios::a_deposed_leaders_copy_of_a_commit_is_never_the_only_one_left` |
@@ -151,20 +159,24 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-equal-openings-of-a-file.md) | `stratum ingest` stores once the lines with which two generations of a file begin alike | partly fixed | `cli::files::known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again` |
 | [N](N-equal-outer-rows-share-a-subquery.md) | Equal outer rows share one result of a correlated subquery | fixed | `sql::scripts::correlated` |
 | [N](N-equal-scalar-subqueries.md) | Scalar subqueries that differ only in their filters give one value | fixed | `sql::scripts::subqueries` |
-| [N](N-except-keeps-the-left-type.md) | `EXCEPT` and `INTERSECT` keep the type of their left side | partly fixed | `sql::scripts::known_issue_except_at_the_start_of_a_recursion_leaves_a_date_a_date` |
+| [N](N-except-keeps-the-left-type.md) | `EXCEPT` and `INTERSECT` keep the type of their left side | fixed | `sql::scripts::keys` |
 | [N](N-file-names-lag-behind-commits.md) | A backup of all but `data/` is served without the newer records | partly fixed | `accidents::salvage::known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served` |
 | [N](N-flight-has-a-deadline-for-each-call.md) | A statement over Flight SQL can outlast the limit on a query's time | fixed | `flight::session::tests::the_calls_for_one_statement_share_its_deadline` |
 | [N](N-floats-and-lists-as-keys.md) | Equal floats are different keys, and lists sort wrongly | fixed | `sql::scripts::keys` |
 | [N](N-functions-at-the-edges.md) | Functions and casts differ from PostgreSQL on edge values | fixed | `sql::scripts::functions` |
 | [N](N-ids-are-lost-with-the-checkpoints.md) | After a recovery without checkpoints, retries of merged records are doubled | fixed | `without_faults_ids_are_archived_before_their_files_are_deleted` |
-| [N](N-ingest-ignores-a-stated-zone.md) | `stratum ingest` ignores the zone or the half of the day that a line states | partly fixed | `cli::files::known_issue_a_line_whose_zone_was_misread_is_stored_again_without_the_notes` |
+| [N](N-ingest-ignores-a-stated-zone.md) | `stratum ingest` ignores the zone or the half of the day that a line states | partly fixed | `cli::files::known_issue_a_misread_line_is_stored_again_without_the_notes_if_the_key_may_not_read` |
+| [N](N-jaeger-misses-a-nameless-service.md) | Jaeger's API cannot find a service with an empty name, and ignores one spelling of tags | fixed | `jaeger::a_service_with_an_empty_name_is_found_by_the_name_that_its_traces_show` |
 | [N](N-keep-all-doubles-records.md) | `recover --keep-all` keeps some records twice | partly fixed | `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows` |
 | [N](N-large-queries-are-refused.md) | Large queries are refused where they could wait, and get 200 or 400 by chance | fixed | `tests::reruns` |
+| [N](N-levels-sort-by-their-letters.md) | Levels sort by their letters | fixed | `search_corners::levels_are_in_the_order_of_their_severity_in_every_step` |
 | [N](N-logfmt-takes-a-urls-parameter.md) | `parse logfmt` takes a URL's parameter for the line's own pair | fixed | `tests::logfmt` |
 | [N](N-long-spans-share-a-bucket.md) | `bucket(duration)` puts every span of over two hours at 7,000 s | fixed | `search_corners::a_span_of_a_day_has_its_own_bucket` |
 | [N](N-no-room-to-spill-is-final.md) | A query that finds too little room to spill is told never to try again | fixed | `worker::serve::run::tests::a_statement_that_finds_no_room_to_spill_may_be_tried_again` |
+| [N](N-one-stored-line-cancels-two.md) | One stored line can cancel two equal lines of a block | partly fixed | `known_issue_a_recovery_can_keep_too_few_equal_lines_of_a_block_and_its_piece` |
+| [N](N-other-languages-syntax-is-misread.md) | Syntax from other search languages gets a plausible, wrong answer | fixed | `search_corners::a_value_may_be_in_single_quotes` |
 | [N](N-random-uids-without-a-time.md) | Logs with random uids and no stated time slow writes down as they accumulate | partly fixed | `known_issue_random_uids_cost_more_reads_once_their_filters_outgrow_the_cache` |
-| [N](N-rare-statements-fail-unnamed.md) | A few valid statements fail in DataFusion's words | partly fixed | `sql::scripts::known_issue_a_test_with_a_subquery_does_not_guard_another` |
+| [N](N-rare-statements-fail-unnamed.md) | A few valid statements fail in DataFusion's words | partly fixed | `sql::scripts::known_issue_a_test_with_a_subquery_and_a_division_does_not_guard_another` |
 | [N](N-recover-brings-back-an-old-horizon.md) | A second `recover --keep-all` drops records by the horizon of a catalog lost earlier | fixed | `simulation::recoveries::a_checkpoint_from_before_an_earlier_recovery_drops_no_row` |
 | [N](N-recover-doubles-across-the-upgrade.md) | `recover` doubles a request that was retried across the upgrade from e3ae1b8 | partly fixed | `known_issue_an_upload_of_e3ae1b8_whose_retry_was_cut_is_doubled_without_commits` |
 | [N](N-recover-forgets-a-try-in-the-same-file.md) | After `recover`, a retry doubles a record if two tries of its request were flushed together | fixed | `file_ids::tests::two_tries_in_one_file_have_the_receipts_that_their_commit_stored` |
@@ -187,7 +199,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-the-catalogs-compactor-panics-after-a-restore.md) | The catalog's compactor panics if an old `catalog/` is restored under running nodes | fixed | `system::slate::tests::an_old_copy_that_is_put_back_under_an_open_ledger_causes_no_panic` |
 | [N](N-the-collector-takes-two-files-for-one.md) | The recommended Collector takes files that begin alike for one | partly fixed | `go::collector::known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read` |
 | [N](N-the-description-needs-no-key.md) | `/api/v1/openapi.json` needs no key | fixed | `access::keys::every_route_needs_a_key_with_its_scope` |
-| [N](N-the-leader-grows-in-a-soak.md) | The leader's memory does not level off within an hour's soak | open | none |
+| [N](N-the-leader-grows-in-a-soak.md) | The leader's memory does not level off within an hour's soak | partly fixed | `allocator::tests::known_issue_the_room_of_small_blocks_is_not_used_for_larger_ones` |
 | [N](N-the-list-of-id-segments-grows.md) | The list of id segments grows with every record that is kept | fixed | `the_manifest_grows_far_slower_than_the_ids` |
 | [N](N-too-old-while-the-clock-is-behind.md) | While the bucket's clock is behind, a log that is beyond the retention is stored | fixed | `accidents::clock::a_log_that_is_too_old_is_rejected_while_the_clock_is_behind` |
 | [N](N-two-tests-fail-by-chance.md) | Two end-to-end tests fail by chance | fixed | `retries::regrouped_and_cut_retries_are_stored_once_on_any_node` |
