@@ -52,3 +52,5 @@ A second engineer ran a tail and a page's cursor on two query nodes, under write
 But 125 of 660 pages were a 503: once a cursor had outlived one leader, it needed the next, where a stale answer is promised. A node now remembers the last version that it had of each epoch, until it learns of a restore, and asks nobody about those. The test of that was seen to fail without it.
 In the same run with that, all 802 pages were answered, and the tail gave each of 1,606 rows once. It had four 503s while the leader was down, whose cause was not traced: a cursor that is ahead of a node's own version gets one in any release.
 A node of 3207f60 does refuse the new cursors. Its parser skips no suffix, so that cost stays. A bucket's outage was not run.
+
+A third engineer read that memory of epochs, and found no fault: it is cleared under the same lock as the state. In one restore on real nodes, the old cursors of a tail and of a page each got a 410. Bare numbers were answered from the new history, as above.

@@ -90,3 +90,5 @@ A sixth tried to break the comparison of a shorter file with the noted one, and 
 - An older copy that had been recognised was stored again by the first run after the longer file was gone: 400 lines became 700.
 
 36 histories of four rotations (by renaming, copying, copying and truncating, into a subfolder and with dates; compressed or not; banners of up to 300 lines) were exact with this build, with 3207f60, and with an upgrade on the way. A script did the rotating.
+
+A seventh tried those two mends on real nodes: a file that was found compressed to a tenth, a half and nine tenths; a half-compressed file that shared only its first 300 lines with a noted one; and a known copy that grew after its file was gone. No line was lost, and each count was that of 3207f60.

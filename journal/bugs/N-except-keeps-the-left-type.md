@@ -35,3 +35,6 @@ These faults were fixed, each with a case in `set_types.slt` that was seen to fa
 - A float that was not on the left of a `UNION` was rounded away from zero by a cast to an integer, and not to even. 3207f60 did that too.
 
 With a lightly optimised build on a busy machine, against the fully optimised 3207f60, a chain of 100 `UNION ALL`s took 0.06 s for 0.05, one of 2,000 took 15 s for 5.5, and one of 150 `EXCEPT`s 1.6 s for 0.3 (one run each).
+
+Another engineer read those mends, and found no fault in [106 hand-written statements and 2,000 random ones](N-rare-statements-fail-unnamed.md#review). `EXCEPT` or `INTERSECT` of a text column and a number, which PostgreSQL refuses,
+is answered as by 3207f60: the text `1` matches the number.

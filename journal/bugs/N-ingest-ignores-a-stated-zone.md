@@ -39,3 +39,5 @@ A fourth tried to break the question to the store, and found two faults. Both ar
 - Every run through a node without the query role waited 20 s.
 
 On a busy machine, 300,000 lines with `CET` took 5.3 and 6.4 s, and as many that need no query 4.8 and 4.3 s. Stale answers and several tenants were only read: the query goes with the load's own key, and a row that it misses costs a double, as before.
+
+A fifth read those mends, and loaded equal lines of 9 AM and 9 PM with one uid of their own. Each was stored once, at its right time.

@@ -82,3 +82,5 @@ That engineer also widened the random tests for one run: recoveries that are kil
 - Three recoveries had cut one file, which was then lost. Two of the cuts had the same one of two equal rows, and cancelled both of the third. Each output of a merge of one input now gives way only to the one before it, so the most that any has are kept, and some perhaps twice.
 
 Both tests were seen to fail without their fix. With the fixes, 500,000 buckets and 210,000 chains of the wider kinds lost no record.
+
+A sixth read those two changes, and ran nothing for them. A merge that is wrongly taken for two tries only has its rows compared, which is exact since no merge parts equal rows. To give way to fewer files can only keep more rows.

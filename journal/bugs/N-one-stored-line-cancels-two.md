@@ -36,5 +36,17 @@ An ingester sorts the pairs that repeat within a block. The time was not measure
 If a block holds logs without a uid that are equal in every field, their times included, fewer copies of such a log than were sent may be kept, though never none. It takes tries of the block that were
 cut in overlapping ways or reordered, or a recovery that compares the block's file with that of its piece. Give each log a `log.record.uid`.
 
+Pieces need not overlap for that, if they look alike. With `a b` stored, the next piece `a b c` is taken for its retry, as [the rule](../../docs/guarantees.md) says of any equal records with an identity. The reply counts the two as rejected.
+
 ## Review
-None.
+A second engineer sent 900 blocks of 4 to 40 logs, with fine times and many equal lines, to real nodes of this build and of 3207f60. There were 150 of each kind, and a cut block had three pieces.
+
+| tries | 3207f60: too few; too many | now |
+|---|--:|--:|
+| whole, then whole again or with a further line | 0; 0 | 0; 0 |
+| whole, then cut | 0; 87 | 0; 87 |
+| cut, then whole | 9; 135 | 2; 186 |
+| the middle piece, then whole | 8; 36 | 0; 54 |
+| cut, then cut alike | 18; 41 | 16; 41 |
+
+No block has fewer logs missing on 3207f60. In each that still lacks some, two pieces have an equal pair or are equal. The catalog was then deleted, and `stratum recover` changed none of these numbers.

@@ -62,3 +62,7 @@ A sixth put some 30 statements to the last four fixes, most of them guarded subq
 that never reach it, where 3207f60 answered. Now only its subqueries and draws are worked out beforehand. A guard also stops at the first test that holds, and that of an inner `CASE` lies within the outer one's.
 The three cases at the end of `guarded_subquery.slt` were seen to fail before.
 Of 600 random statements with nested `CASE`s and subqueries, none that 3207f60 answered is now answered otherwise or refused, and 84 that it did not answer rightly agree with PostgreSQL.
+
+A seventh read those changes, and put 106 hand-written statements to real nodes of this build and of 3207f60, and to PostgreSQL 15: `CASE`s with subqueries, set operations of logs and spans, `round` and casts.
+96 agree with PostgreSQL, of which 3207f60 had 50 right. The other ten are answered as by 3207f60: five round a half away from zero, one divides a sum of `BIGINT`s, and PostgreSQL refuses four.
+Of 2,000 from `postgres_random.py`, from seed 41,000,000, 1,891 agree, PostgreSQL refuses 104, five are refused by name, and none is wrong.
