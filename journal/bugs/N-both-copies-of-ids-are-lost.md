@@ -34,9 +34,9 @@ A third copy of the ids, in the merged files, would only raise the number of los
 Keep versions in the bucket, or a backup. Put back either folder, and run `stratum recover` again.
 
 The warning that there are no ids is also given on a sound store that never had any, because none of its logs had an identity and no request a key. It needs a checkpoint that lists a merged file, or one from an earlier recovery.
-Such requests are indeed stored again if they are resent, but nothing was lost and no backup would help. The recovery is right, and exits with 0.
+Such requests are indeed stored again if they are resent, but nothing was lost and no backup would help. The bucket does not show which it is, so the warning names both. The recovery is right, and exits with 0.
 
 ## Review
 A second engineer deleted only the catalog of 18 sound stores of six requests each, written by this build, 3207f60 and e3ae1b8, and stopped or killed after 0 to 75 s. Those of e3ae1b8 needed `--keep-all`. Every recovery had the right number of records.
-None of the nine with fine times gave the warning, and the six of those that were sent their requests again stored nothing twice. Of the nine without ids, the three that had been merged gave the false warning above.
+None of the nine with fine times gave the warning, and the six of those that were sent their requests again stored nothing twice. Of the nine without ids, the three that had been merged gave the warning, which then spoke only of a loss.
 The copying of segments was only read.

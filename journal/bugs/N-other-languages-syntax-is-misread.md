@@ -1,6 +1,6 @@
 # N: Syntax from other search languages gets a plausible, wrong answer
 
-- **State:** partly fixed
+- **State:** fixed
 - **Test:** `search_corners::a_value_may_be_in_single_quotes` and `search_corners::a_fields_brackets_may_hold_comparisons`, which failed on 3207f60. In `stratum-search`, `tests::what_would_be_misread_from_other_languages_is_refused`, whose kinds of case were each a 200 from a node of 3207f60
 
 ## How it showed
@@ -25,11 +25,8 @@ A value that could well be stored as it is typed, such as `5xx`, `200,404` or `5
 ## Cost
 `'a b'` is a phrase, and no longer two words. In a step, a key with one of `< > = * +` needs quotes, and so does one with a colon inside `count`, `sum` or `avg`.
 
-## Still open
-A space after the bracket hides the mistake: `| stats count( level:error)` counts a key of that name, and gives 0, as on 3207f60. `is_expression` looks for the bracket right before the name. No test shows it yet.
-
 ## Review
 A second engineer compared 256 searches on nodes of 3207f60 and of this fix, over one store. Two that had been right were refused without need, and are mended: `distinct(aws:region)`, and `max(load/5)` as the UI wrote it for a key of that name, which it now quotes. The first was seen refused on a node, and the UI's test was seen to fail.
 These were right too, and stay refused, since they cannot be told from the mistakes: Go's `!BADKEY` alone, a pasted line that has `price:[1 TO 5]`, and `as n+1`. Each message says to use quotes, which that of the range did not.
 
-A third engineer tried seven measures on a node. Keys with colons are taken by `max` and `distinct`, and `count(level:error)` is refused in either case. The gap above was found.
+A third engineer tried seven measures on a node. Keys with colons are taken by `max` and `distinct`, and `count(level:error)` is refused in either case. But with a space after the bracket it was answered, with 0. `is_expression` now ignores spaces, and the test has that case.

@@ -192,6 +192,7 @@ fn what_would_be_misread_from_other_languages_is_refused() {
     );
     check_mistake(Logs, "level:error «!timeout»", "write -timeout");
     check_mistake(Logs, "| stats count(«level:error»)", "filter first");
+    check_mistake(Logs, "| stats count( «level:error» )", "filter first");
     check_mistake(Logs, "| stats count(«code>=500»)", "filter first");
     check_mistake(Logs, "| stats sum(«bytes/1024»)", "use SQL");
     check_mistake(Logs, "| stats count() by «code>=500»", "in quotes");

@@ -114,7 +114,7 @@ fn report(recovery: &Recovery) {
     }
     if let Some(version) = recovery.ids_lost_before {
         println!(
-            "ids/ and id-copies/ hold no ids, so a request from before snapshot {version} may be stored twice if it is sent again. If there is a backup of either, put it back and run this again."
+            "ids/ and id-copies/ hold no ids, so a request from before snapshot {version} may be stored twice if it is sent again. Nothing is missing if no record ever had an identity, and no request a key. Otherwise, if there is a backup of either, put it back and run this again."
         );
     }
     if let Some(error) = &recovery.copying_error {

@@ -221,7 +221,7 @@ impl Parser<'_> {
 /// as NULL. Keys do have colons and slashes, as in `aws:region` and `k8s.io/name`. So a colon is
 /// refused only in the measures with which other languages count the rows that meet a condition.
 fn is_expression(name: &str, before: &str) -> bool {
-    let before = before.to_ascii_lowercase();
+    let before = before.replace(char::is_whitespace, "").to_ascii_lowercase();
     let may_count = ["count(", "sum(", "avg("]
         .iter()
         .any(|it| before.ends_with(it));
