@@ -266,6 +266,26 @@ Four sets were added, for what the recorder barely touches. Tenants share one re
 | 36 | [An ingester that outlived a restore acknowledged resent requests without storing them](bugs/N-an-ingester-remembers-an-undone-request.md): 250 of 250 lines. It still left one out ten minutes later | gone (61540) |
 | 37 | [27 retries were doubled](bugs/N-both-copies-of-ids-are-lost.md) after the two copies of the ids were lost in turn. Seen once | not run |
 
+## Runs on 77ead25
+No seed was run twice. The load average was about 60 to 120, and these runs shared eight cores. **Finding 38 is new, and 3207f60 does not have it.** Only the accident of finding 31 lost an acknowledged record.
+
+| set | seed (records acknowledged): what broke |
+| --- | --- |
+| files | 65007: **38**. 1,764 of 6,972 lines without times were doubled, in the file that is copied and truncated |
+| cursors | 65036: **35**, only for a bare `snapshot` or `after` |
+| older | 65032: **31**, only for a copy that lacks a single commit |
+| remerged, recoveries | 65030: **29**, for 4,000 of 10,400 lines. 65025: two recoveries doubled 3 requests and 1, as in **16**. All had lost the checkpoints and `unlisted/`, and exited with 3 |
+| collector | 65005: **17** |
+| tenants | 65034 (105,000): held |
+| restored, woken, orphans, frozen, stamps, upgraded, runbook, doors, names | 65040, 65033, 65021, 65011, 65020, 65012, 65008, 65010, 65013: held. So 36 is gone |
+| the recorder's sets, and the other scripts | Had not ended when this was written |
+
+| | what happened on 77ead25 |
+| --: | --- |
+| 38 | `stratum ingest` [stored a shorter copy of a file again](bugs/N-equal-openings-of-a-file.md) once the longer file had been truncated or deleted, and said so. Of five small cases (65101), four doubled 644 to 900 lines, and 3207f60 was exact in all five. In two, the file grew and was loaded between a rotation's copy and its truncation. In two, the notes knew an equal, longer file that was gone |
+
+The set `files` shares its notes with its earlier runs, whose lines were the same, so 65007 was probably of the second kind. A first try at a small case (65100) ran both builds on one folder of notes, and both doubled 644 lines, so it compares nothing. Its overlapping loads held.
+
 ## Findings since 62a37f9
 17 to 22 were known before a run met them. Each file says what is still open.
 
@@ -345,7 +365,7 @@ The documents were also wrong in these ways, and have been corrected. [The proje
 and did not explain the alert for records that equal stored ones. The guarantees said that a catalog always gets its last commit back. `verify`, `recover` and `retention` leave an empty folder behind if `--store` is mistyped, which was not changed.
 
 ## What the runs do not show
-- **Any commit after 3207f60,** but for the three sets that ran on a working build.
+- **Any commit after 77ead25.**
 - The intended scale, tail latency over 20,000 reads, the leader's memory over time, and answers from samples.
 - Scale or age: they last minutes, with lifetimes cut to seconds and at most 27 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
 - A rare race. Most sets ran once on each build, and one run can miss a bug: seed 52500 missed finding 10, and the set `recover` missed finding 16.
