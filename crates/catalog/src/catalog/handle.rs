@@ -306,7 +306,7 @@ impl Catalog {
         if let Some((own, earlier)) = own.zip(earlier)
             && own.epoch != earlier.epoch
             && !self.link.around.replica.has_passed(earlier)
-            && !self.link.is_in_history(earlier).await?
+            && !node::is_in_history(&self.link, earlier, &self.stop).await?
         {
             return Err(CatalogError::Expired(earlier.version));
         }

@@ -26,7 +26,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// How long a node that is about to lead keeps a peer's request waiting. That is quicker and
 /// cheaper than its retries.
 const OPENING_HOLD: Duration = Duration::from_secs(2);
-/// A reader waits for this, and may then try again.
+/// For one attempt to ask whether a cursor is of the leader's history.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(3);
 /// With the silence before it, how long a leader must have stalled to be replaced.
 pub(super) const PING_TIMEOUT: Duration = Duration::from_millis(600);
@@ -328,7 +328,7 @@ impl Link {
     }
 
     /// Whether the leader's history has `revision`, and all that this node knows.
-    pub async fn is_in_history(&self, revision: Revision) -> Result<bool> {
+    pub(super) async fn is_in_history(&self, revision: Revision) -> Result<bool> {
         let known = [revision];
         let reply = self.call_knowing(&known, &Request::Heartbeat, HISTORY_TIMEOUT);
         Ok(!matches!(reply.await?, Reply::AnotherHistory))

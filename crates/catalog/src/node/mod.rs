@@ -17,4 +17,4 @@ pub use health::{Health, watch_health};
 pub use leaderless::watch_for_full_bucket;
 pub use link::{Contact, Heard, Link};
 pub use place::prove_places;
-pub use reading::{Wanted, heard_afresh, heard_since_waking, snapshot};
+pub use reading::{Wanted, heard_afresh, heard_since_waking, is_in_history, snapshot};

@@ -26,7 +26,7 @@ use crate::{
     error::{CatalogError, Result},
     leader::SUSPENSION_IGNORED,
     protocol::Request,
-    state::{Snapshot, State},
+    state::{Revision, Snapshot, State},
     world::within,
 };
 
@@ -209,6 +209,25 @@ async fn confirm(link: &Link, heard: Heard) -> Result<()> {
         return Err(CatalogError::unavailable("the leader is changing"));
     }
     Ok(())
+}
+
+/// Whether the leader's history has `revision`. No stale answer will do, so this waits out a takeover,
+/// but not an outage.
+pub async fn is_in_history(
+    link: &Link,
+    revision: Revision,
+    stop: &CancellationToken,
+) -> Result<bool> {
+    let (host, began) = (&link.around.host, link.around.host.now());
+    loop {
+        let answer = link.is_in_history(revision).await;
+        let failing_since = link.contact.read(|contact| contact.failing_since);
+        let failing_for = host.since(failing_since.unwrap_or(began).min(began));
+        if answer.is_ok() || failing_for > OUTAGE_AFTER || stop.is_cancelled() {
+            return answer;
+        }
+        link.pause().await;
+    }
 }
 
 /// The latest heartbeat, whose time this node can carry on. After a suspension it waits for a new

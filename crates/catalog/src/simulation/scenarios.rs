@@ -108,6 +108,33 @@ fn a_cursor_from_before_a_takeover_needs_no_leader() {
     });
 }
 
+/// The node that is asked has started since the cursor was given, so it cannot vouch for that itself.
+#[test]
+fn a_cursor_that_only_a_leader_can_check_waits_out_a_takeover_but_not_an_outage() {
+    check(5, |cluster| async move {
+        let catalog = cluster.member(QUERY).worker.catalog;
+        let cursor = catalog.revision_since(None).await.unwrap();
+        cluster.member(LEADER).process.kill();
+        cluster.expect_service(INGEST, seconds(10)).await;
+        cluster.member(QUERY).process.kill();
+        for (node, role) in [(QUERY, Role::Query), (LEADER, Role::All)] {
+            cluster.start(node, role);
+            cluster.expect_service(node, seconds(10)).await;
+        }
+
+        let catalog = cluster.member(QUERY).worker.catalog;
+        cluster.member(STANDBY).process.kill();
+        catalog.revision_since(cursor).await.unwrap();
+
+        cluster.member(LEADER).process.kill();
+        for timeout in [20, 4] {
+            let asked = Instant::now();
+            let error = catalog.revision_since(cursor).await.unwrap_err();
+            assert!(error.is_retryable() && asked.elapsed() < seconds(timeout));
+        }
+    });
+}
+
 #[test]
 fn a_read_that_cannot_be_stale_waits_out_a_takeover_but_not_an_outage() {
     check(50, |cluster| async move {

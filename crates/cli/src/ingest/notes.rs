@@ -58,6 +58,8 @@ struct Note {
     sightings: Vec<Sighting>,
     /// The digests of shorter files that were taken for copies, and stay so when this one is gone.
     starts: Vec<String>,
+    /// The digest that it had before it last grew. `copytruncate` may have copied just that much.
+    previous: Option<String>,
     /// If 646a48f made this note: the end of its last run. See [`Calendar::misread_until`].
     misread_until: Option<Nanos>,
 }
@@ -202,7 +204,8 @@ impl Loaded<'_> {
             .filter(|it| it.likeness <= Likeness::Presumed);
         if self.reading.extends(&note.opening) {
             self.mark_new_lines(&mut note, notes);
-            note.opening = self.reading.opening.clone();
+            let shorter = std::mem::replace(&mut note.opening, self.reading.opening.clone());
+            note.previous = Some(shorter.digest);
         }
         // A part of the text must not take the note from the file that has all of it.
         let is_part =
@@ -237,7 +240,7 @@ impl Loaded<'_> {
         let mut places = (note.sightings.iter()).map(|it| Path::new(&it.folder).join(&it.name));
         !self.reading.may_part_unseen(&note.opening)
             || self.reading.is_unfinished()
-            || note.starts.contains(&self.reading.opening.digest)
+            || (note.starts.iter().chain(&note.previous)).contains(&self.reading.opening.digest)
             || places.any(|it| opening::is_start_of(self.path, &it))
     }
 
