@@ -112,21 +112,11 @@ fn stops_a_node_or_a_spill(kind: FaultKind) -> bool {
 
 fn had_a_leader_lately(facts: &Facts, refused: &Reading) -> bool {
     let since = refused.during.end - TIMEOUT_S + SLACK_S;
-    // A node that is cut off from the leader passes its other queries on, so they are fresh anyway.
-    let was_partitioned = facts.faults.iter().any(|fault| {
-        matches!(fault.kind, Partition | OneWayPartition)
-            && fault.during.start <= since
-            && refused.during.start < fault.during.end
-    });
-    let route = match refused.route {
-        Route::Flight if was_partitioned => Route::Flight,
-        _ => Route::Usual,
-    };
     facts.answers().any(|(reading, answer)| {
         reading.node == refused.node
             && since < reading.during.start
             && reading.during.end < refused.during.start
-            && (reading.route, reading.pinned, answer.stale) == (route, None, false)
+            && (reading.route, reading.pinned, answer.stale) == (Route::Usual, None, false)
             && matches!(reading.question.call(), Call::Sql(_))
     })
 }

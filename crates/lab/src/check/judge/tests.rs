@@ -718,23 +718,6 @@ fn lateness_is_neither_an_outage_nor_a_partial_answer() {
     check(&refused(PauseLeader, 40.0), &[HonestCause]);
     check(&refused(KillNode, 40.0), &[]);
 
-    // The answer at 45 may be a peer's, unless it came over Flight.
-    let cut_off = |from, answered_by, refused_by| {
-        let answer = amended(saw(45.0, 5, &[logs()]), |reading, answer| {
-            reading.route = answered_by;
-            answer.snapshot = answer.snapshot.filter(|_| answered_by == Route::Usual);
-        });
-        let mut refusal = failed(50.0, None, 503, "no leader");
-        if let Event::Asked(reading) = &mut refusal {
-            reading.route = refused_by;
-        }
-        [answer, fault(FaultKind::Partition, from..55.0), refusal]
-    };
-    check(&cut_off(34.0, Route::Usual, Route::Flight), &[]);
-    check(&cut_off(40.0, Route::Usual, Route::Flight), &[HonestCause]);
-    check(&cut_off(34.0, Route::Flight, Route::Flight), &[HonestCause]);
-    check(&cut_off(34.0, Route::Usual, Route::Usual), &[HonestCause]);
-
     let Event::Asked(lost) = failed(50.0, None, 503, "x is missing") else {
         unreachable!()
     };
