@@ -306,7 +306,8 @@ impl Catalog {
         if let Some((own, earlier)) = own.zip(earlier)
             && own.epoch != earlier.epoch
             && !self.link.around.replica.has_passed(earlier)
-            && !node::is_in_history(&self.link, earlier, &self.stop).await?
+            // The rows were read from `own`, which this node may drop for another history as it waits.
+            && !node::is_in_history(&self.link, &[own, earlier], &self.stop).await?
         {
             return Err(CatalogError::Expired(earlier.version));
         }

@@ -327,10 +327,9 @@ impl Link {
         self.call_knowing(&[], request, timeout).await
     }
 
-    /// Whether the leader's history has `revision`, and all that this node knows.
-    pub(super) async fn is_in_history(&self, revision: Revision) -> Result<bool> {
-        let known = [revision];
-        let reply = self.call_knowing(&known, &Request::Heartbeat, HISTORY_TIMEOUT);
+    /// Whether the leader's history has the `revisions`, and all that this node knows.
+    pub(super) async fn is_in_history(&self, revisions: &[Revision]) -> Result<bool> {
+        let reply = self.call_knowing(revisions, &Request::Heartbeat, HISTORY_TIMEOUT);
         Ok(!matches!(reply.await?, Reply::AnotherHistory))
     }
 

@@ -211,16 +211,16 @@ async fn confirm(link: &Link, heard: Heard) -> Result<()> {
     Ok(())
 }
 
-/// Whether the leader's history has `revision`. No stale answer will do, so this waits out a takeover,
+/// Whether the leader's history has all the `revisions`. No stale answer will do, so this waits out a takeover,
 /// but not an outage.
 pub async fn is_in_history(
     link: &Link,
-    revision: Revision,
+    revisions: &[Revision],
     stop: &CancellationToken,
 ) -> Result<bool> {
     let (host, began) = (&link.around.host, link.around.host.now());
     loop {
-        let answer = link.is_in_history(revision).await;
+        let answer = link.is_in_history(revisions).await;
         let failing_since = link.contact.read(|contact| contact.failing_since);
         let failing_for = host.since(failing_since.unwrap_or(began).min(began));
         if answer.is_ok() || failing_for > OUTAGE_AFTER || stop.is_cancelled() {
