@@ -267,7 +267,7 @@ Four sets were added, for what the recorder barely touches. Tenants share one re
 | 37 | [27 retries were doubled](bugs/N-both-copies-of-ids-are-lost.md) after the two copies of the ids were lost in turn. Seen once | not run |
 
 ## Runs on 77ead25
-No seed was run twice. The load average was about 60 to 120, and these runs shared eight cores. **Finding 38 is new, and 3207f60 does not have it.** Only the accident of finding 31 lost an acknowledged record.
+No seed was run twice. The load average was about 50 to 125, and these runs shared eight cores. **Findings 38 and 39 are new, and come of this build's fixes.** Only the accident of finding 31, and a data file that was destroyed, lost an acknowledged record. The two known doublings are left out.
 
 | set | seed (records acknowledged): what broke |
 | --- | --- |
@@ -275,16 +275,34 @@ No seed was run twice. The load average was about 60 to 120, and these runs shar
 | cursors | 65036: **35**, only for a bare `snapshot` or `after` |
 | older | 65032: **31**, only for a copy that lacks a single commit |
 | remerged, recoveries | 65030: **29**, for 4,000 of 10,400 lines. 65025: two recoveries doubled 3 requests and 1, as in **16**. All had lost the checkpoints and `unlisted/`, and exited with 3 |
-| collector | 65005: **17** |
-| tenants | 65034 (105,000): held |
+| collector, dated | 65005: **17**. 65016: **17**, for a single log |
+| tenants | 65034 (105,000), and 65038 (64,000) with recoveries: held |
 | restored, woken, orphans, frozen, stamps, upgraded, runbook, doors, names | 65040, 65033, 65021, 65011, 65020, 65012, 65008, 65010, 65013: held. So 36 is gone |
-| the recorder's sets, and the other scripts | Had not ended when this was written |
+| usual, recover, leader | 65014 (13.8M), 65000 (1.1M), 65001 (1.0M): held |
+| rolling | 65004 (0.5M), from 3207f60: **39** |
+| deadlines | 65017: **15**. As each of three floods began, four queries took 3.0 to 3.4 s: 12 of 961. All the answers were right |
+| sickness | 65026: a lost data file stayed lost, and its query got a 503. The other 31 checks held |
+| moved, edges, takeovers, flight, folder, raised, too-old, lapsed, values, steps | 65019, 65037, 65018, 65024, 65009, 65023, 65022, 65031, 65027, 65029: held |
+| mixed, hostile, upgrade, hogs, collector-http | Not run |
 
 | | what happened on 77ead25 |
 | --: | --- |
 | 38 | `stratum ingest` [stored a shorter copy of a file again](bugs/N-equal-openings-of-a-file.md) once the longer file had been truncated or deleted, and said so. Of five small cases (65101), four doubled 644 to 900 lines, and 3207f60 was exact in all five. In two, the file grew and was loaded between a rotation's copy and its truncation. In two, the notes knew an equal, longer file that was gone |
+| 39 | During a rolling upgrade, nodes of 3207f60 [refused the new nodes' cursors](bugs/N-a-restore-reuses-snapshot-numbers.md) with a 400 that is not retryable: 27 pages and 22 tails in 11 s, which is every such cursor that reached an old node. New nodes refused no cursor of either form, and no answer was wrong. It is a cost of the fix of 35, and [the guide](../docs/guide.md#6-upgrading) warns of it, but a valid query is promised a retryable status |
 
 The set `files` shares its notes with its earlier runs, whose lines were the same, so 65007 was probably of the second kind. A first try at a small case (65100) ran both builds on one folder of notes, and both doubled 644 lines, so it compares nothing. Its overlapping loads held.
+
+## Runs on a9116f6
+On this build a cursor that only the leader can check waits out a takeover, and `stratum ingest` knows a copy of a file as it was last loaded. No seed was run twice. These runs shared four cores, at a load average of about 20 to 180.
+
+| set | seed (records acknowledged): what broke |
+| --- | --- |
+| usual | 66014: had not ended when this was written |
+| cursors | 66036: **35**, only for a bare `snapshot` or `after`, as before. The other 36 checks held |
+| restored | 66040: held |
+| files | 66007: held. **Unlike 65007, it had a new, empty folder of notes,** so it does not show that the cause of that failure is gone |
+| the five small cases of 38 | 66100: **38**, in three. A copy of a file as it was last loaded is now stored once. A copy at a length at which the file was never loaded still doubled 644 lines, and the two cases with notes of an equal, longer file 644 and 900. None lost a line |
+| the other sets | Not run, so 39 and the other findings on 77ead25 stand |
 
 ## Findings since 62a37f9
 17 to 22 were known before a run met them. Each file says what is still open.
@@ -365,7 +383,7 @@ The documents were also wrong in these ways, and have been corrected. [The proje
 and did not explain the alert for records that equal stored ones. The guarantees said that a catalog always gets its last commit back. `verify`, `recover` and `retention` leave an empty folder behind if `--store` is mistyped, which was not changed.
 
 ## What the runs do not show
-- **Any commit after 77ead25.**
+- **Any commit after a9116f6,** such as f26ac6a, which changes how cursors are checked. Most sets last ran on 77ead25.
 - The intended scale, tail latency over 20,000 reads, the leader's memory over time, and answers from samples.
 - Scale or age: they last minutes, with lifetimes cut to seconds and at most 27 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
 - A rare race. Most sets ran once on each build, and one run can miss a bug: seed 52500 missed finding 10, and the set `recover` missed finding 16.
