@@ -307,7 +307,7 @@ Each bug's file has the rest.
 | The lease and the heartbeat gain a field, a running time. Earlier releases ignore it | [a clock's step at a freeze](bugs/N-a-clock-set-back-at-a-freeze.md) |
 | A query that a peer fails to answer is offered to up to two more. A reply breaks off if its peer is silent for 5 s | [paused peers](bugs/N-a-query-waits-for-a-paused-peer.md) |
 | An SQL worker that a signal has paused for about 5 s is killed | [paused workers](bugs/N-a-paused-worker-holds-its-statement.md) |
-| Cursors end in a version and its epoch, and nodes of earlier releases refuse them. On a node that has not seen its version, a cursor from before a change of leader costs a call to the leader, and is a 503 without one | [restores](bugs/N-a-restore-reuses-snapshot-numbers.md) |
+| Cursors end in a version and its epoch, and nodes of earlier releases refuse them. On a node that has not seen its version, a cursor from before a change of leader costs a call to the leader. Without one it waits up to 15 s, and is then a 503 | [restores](bugs/N-a-restore-reuses-snapshot-numbers.md) |
 | A pasted line with a filter other than `service:` beside it, and a search of four or more words and `key=value` pairs, read the text of rows that the filter would have ruled out | [ends of lines](bugs/N-a-pasted-lines-ends-are-filters.md) |
 | `code:[1 TO 5]`, `!word` and `count(level:error)` are refused. `'a b'` is a phrase | [other languages](bugs/N-other-languages-syntax-is-misread.md) |
 | A retry of a request that the same node has acknowledged waits for a batch and for the leader, and is a 503 without one | [undone requests](bugs/N-an-ingester-remembers-an-undone-request.md) |

@@ -1,7 +1,7 @@
 # N: After a restore of the whole store, a tail skips new records in silence
 
 - **State:** partly fixed
-- **Test:** `accidents::copies::a_cursor_outlasts_a_restart_but_not_a_restore`, in `catalog`, `simulation::scenarios::a_cursor_from_before_a_takeover_needs_no_leader`, and `accidents::copies::known_issue_a_bare_snapshot_number_outlasts_a_restore`. The set `cursors` of [the checks from outside](../outside-checks.md#runs-on-3207f60) shows it
+- **Test:** `accidents::copies::a_cursor_outlasts_a_restart_but_not_a_restore`, in `catalog`, `simulation::scenarios::a_cursor_from_before_a_takeover_needs_no_leader` and `a_cursor_that_only_a_leader_can_check_waits_out_a_takeover_but_not_an_outage`, and `accidents::copies::known_issue_a_bare_snapshot_number_outlasts_a_restore`. The set `cursors` of [the checks from outside](../outside-checks.md#runs-on-3207f60) shows it
 
 ## How it showed
 In seeds 61036 and 61136 of the check from outside, on 3207f60. Commit e3ae1b8 does the same (61236).
@@ -30,7 +30,7 @@ Each leader draws a random *epoch*, and the catalog records which epoch wrote wh
 After each read, the node compares that epoch with its own. If they differ, and it has not had that version of that epoch itself, it asks the leader whether that version of that epoch is in its history, and answers 410 if not. So `search --follow` fails, and does not skip.
 
 ## Cost
-On a node that did not see the cursor's version or a later one of its epoch, as one that has started since, a cursor from before a change of leader makes one more call to the leader. It is a 503 if there is none, and a 410 if more than 64 leaders have written since. Cursors have a new form. Older ones are still read, but a node of an earlier release refuses the new with a 400, so during an upgrade a tail should stay with one node.
+On a node that did not see the cursor's version or a later one of its epoch, as one that has started since, a cursor from before a change of leader makes one more call to the leader. It waits up to 15 s if there is none and is then a 503, where other reads would be stale. It is a 410 if more than 64 leaders have written since. Cursors have a new form. Older ones are still read, but a node of an earlier release refuses the new with a 400, so during an upgrade a tail should stay with one node.
 
 ## The attempt at bare numbers
 A leader that starts cold skipped one version for each millisecond by which the bucket's time was ahead of the ledger's. The head recorded the gap, and a number within it was a 410. That was some 20 lines in `catalog`. It was built and simulated, but not run on nodes, and was taken out again:
@@ -54,3 +54,7 @@ In the same run with that, all 802 pages were answered, and the tail gave each o
 A node of 3207f60 does refuse the new cursors. Its parser skips no suffix, so that cost stays. A bucket's outage was not run.
 
 A third engineer read that memory of epochs, and found no fault: it is cleared under the same lock as the state. In one restore on real nodes, the old cursors of a tail and of a page each got a 410. Bare numbers were answered from the new history, as above.
+
+The checker then [broke `HonestCause`](../lab-runs.md#the-last-fixes) in seeds 64002 and 64014. A deposed leader that was cut off got a tail's cursor from its successor, asked once, and gave a 503 at once.
+It now waits for a leader as any read does that cannot be stale. That test was not run without the fix.
+A fourth engineer read the change, and saw that a node might drop its history while it waited, and so pass the new history's cursor with rows from the old. The leader is now asked about both revisions. That race has no test.

@@ -31,6 +31,8 @@ The command cannot cure that. In one history the old build has loaded the file, 
 Nor can a node, from what it is sent: a log with a stored uid and another time is another log, as when a program numbers its logs anew at each start. It would take a second time in each log that only this command sends, and a second id to look up in the write path. That was not built.
 
 ## Review
+The JSON line of `only_the_lines_that_are_stored_with_a_misread_time_keep_it` lost its uid, since such a line is no longer asked about. Another engineer checked that change: the assertions are the same, and lines with uids have a test of their own.
+
 A second engineer had 646a48f load a file with times in 11 forms, and the first fix load it again after it had grown. Its 1,342 lines gave 2,542 rows. With the use of 646a48f's notes they give 1,342, also under `--zone`, and rotation and compression add no double.
 `UTC +02:00` was read as UTC, and is now read whole.
 A third had 646a48f load 96 lines of two days in two generations, and this build load them twice. `PM`, `PST`, `CST` and `+02` gave no double. `PM` in a local time two hours ahead of `--zone` doubled the last 3 lines, once. A banner of 300 lines doubled one generation's 48, once, since 646a48f kept one note for both. Neither is mended. No line was lost.
