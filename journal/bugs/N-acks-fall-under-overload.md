@@ -1,6 +1,6 @@
 # N: Under fivefold overload, acks fall to 54 to 76% of their peak
 
-- **State:** fixed
+- **State:** partly fixed
 - **Test:** in `dedup`, `index::tests::commits_are_not_refused_while_segments_are_merged`, `what_is_archived_during_a_merge_outlasts_sweeps_failed_writes_and_takeovers` and `a_full_memtable_is_archived_in_a_few_turns`, and
   `selection::tests::a_batch_is_kept_whole_only_where_taking_its_requests_in_turn_would_keep_it`; `catalog::tests::a_commit_that_waits_for_the_archiver_is_not_sent_over_and_over`;
   `ingest::tests::a_node_that_refuses_most_writes_makes_fewer_files` and `pressure::tests::a_swamped_node_stays_so_while_it_waits_for_a_busy_leader`;
@@ -81,6 +81,7 @@ By fix 6, files stay without bloom filters for as long as a node that was swampe
 
 ## Still open
 The margin is small. Under overload the last seven runs acked 172,000 to 189,000 a second whatever their peak, so a peak of about 230,000 would fail, and ones of 217,000 and 224,000 have been seen. On 646a48f [seven more runs](../lab-runs.md) passed, at 82 to 105%. No run was made on an idle machine, or of an overload longer than a minute.
+On eb3ed82 two of three runs **failed**, at 72% and 79%, on a machine whose other cores were full. [Eight runs that compared it with 3207f60](../lab-runs.md#the-last-fixes) showed no difference. No test in `make test` shows it, since it is a rate and fails only at times.
 A node that is started at a niceness of 9 or more has no room for the order of fix 1.
 
 ## Review

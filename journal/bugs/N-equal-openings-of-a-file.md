@@ -1,7 +1,7 @@
 # N: `stratum ingest` stores once the lines with which two generations of a file begin alike
 
 - **State:** partly fixed
-- **Test:** `cli::files::equal_lines_of_files_with_different_dates_are_each_stored_once`, `the_banner_of_each_generation_is_stored_once_through_rotation_and_compression`, `copies_of_a_growing_file_and_lines_with_equal_times_are_no_new_generation`, `a_generation_that_begins_as_a_deleted_or_overwritten_one_keeps_those_lines`, `files_of_one_name_in_two_folders_keep_their_equal_first_lines_and_a_copy_does_not`, `a_short_file_that_is_overwritten_with_equal_lines_is_new_each_time`, `equal_short_files_are_each_stored_but_not_their_copies_with_times`, `a_short_file_that_is_copied_and_truncated_keeps_the_lines_of_both`, `files_that_part_only_after_many_lines_each_keep_them_all`, `a_long_file_that_is_written_again_is_taken_for_a_copy_and_the_user_is_told`, `a_banner_of_hundreds_of_lines_is_stored_once_for_each_generation`, `a_long_file_that_begins_monotonously_is_not_stored_again_when_it_is_touched`, `a_short_file_that_grows_and_is_rotated_into_a_subfolder_is_the_same_file`, `an_equal_file_with_the_same_time_in_another_folder_is_not_left_out_silently`, `a_short_file_that_is_written_again_is_taken_for_new_and_the_user_is_told`, `a_shorter_file_that_parts_from_a_noted_one_near_its_own_end_keeps_its_banner`, `a_shorter_copy_is_still_known_once_its_file_is_gone`, `a_file_that_is_found_half_compressed_is_not_stored_again`, `a_copy_of_a_file_as_it_was_last_loaded_is_known_once_that_is_truncated`; open: `cli::files::known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again`, `known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to_have_grown`, `known_issue_a_banner_is_stored_again_if_the_notes_are_lost_and_the_order_changes`, `known_issue_a_copy_of_a_length_that_was_never_loaded_is_stored_again`
+- **Test:** `cli::files::equal_lines_of_files_with_different_dates_are_each_stored_once`, `the_banner_of_each_generation_is_stored_once_through_rotation_and_compression`, `copies_of_a_growing_file_and_lines_with_equal_times_are_no_new_generation`, `a_generation_that_begins_as_a_deleted_or_overwritten_one_keeps_those_lines`, `files_of_one_name_in_two_folders_keep_their_equal_first_lines_and_a_copy_does_not`, `a_short_file_that_is_overwritten_with_equal_lines_is_new_each_time`, `equal_short_files_are_each_stored_but_not_their_copies_with_times`, `a_short_file_that_is_copied_and_truncated_keeps_the_lines_of_both`, `files_that_part_only_after_many_lines_each_keep_them_all`, `a_long_file_that_is_written_again_is_taken_for_a_copy_and_the_user_is_told`, `a_banner_of_hundreds_of_lines_is_stored_once_for_each_generation`, `a_long_file_that_begins_monotonously_is_not_stored_again_when_it_is_touched`, `a_short_file_that_grows_and_is_rotated_into_a_subfolder_is_the_same_file`, `an_equal_file_with_the_same_time_in_another_folder_is_not_left_out_silently`, `a_short_file_that_is_written_again_is_taken_for_new_and_the_user_is_told`, `a_shorter_file_that_parts_from_a_noted_one_near_its_own_end_keeps_its_banner`, `a_shorter_copy_is_still_known_once_its_file_is_gone`, `a_file_that_is_found_half_compressed_is_not_stored_again`, `a_copy_of_a_file_as_it_was_last_loaded_is_known_once_that_is_truncated`; open: `cli::files::known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again`, `known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to_have_grown`, `known_issue_a_banner_is_stored_again_if_the_notes_are_lost_and_the_order_changes`, `known_issue_a_copy_of_a_length_that_was_never_loaded_is_stored_again`, `known_issue_a_copy_that_is_older_than_its_files_last_load_is_stored_again`
 
 ## How it showed
 `backup-20270101.log` and `backup-20270102.log` each hold `backup failed`, without a time. One line is stored. Before E03's fix each date made another service, so both were, and every file that was rotated with a date was doubled.
@@ -57,6 +57,7 @@ A file of under 16 different lines without times is stored again each time that 
 
 A file of over 256 lines without times is stored again if it is the start of a longer one that was loaded and has since been deleted or truncated, and the command says so. `copytruncate` leaves such a copy if the file grows and is loaded between its two steps.
 3207f60 stored it once, by a guess that left out the banners of other files. A note now keeps the digest from before its file last grew, so a copy of just that length is known. For any other length it cannot tell a copy from a file that parts near its end, and a double is the lesser harm.
+That helps only if the copy's time is not before the file's last write, as when both fall in one tick of the file system's clock. An older copy passes for an earlier generation with the same lines, and is stored again without a message, as on 3207f60.
 
 ## Review
 A second engineer compared the rows with the truth in 780 random histories of growth, three ways of rotation, compression, deletion, late writes, copies, two folders, runs side by side, lost notes and loads by 62a37f9.
@@ -97,3 +98,4 @@ A sixth tried to break the comparison of a shorter file with the noted one, and 
 A seventh tried those two mends on real nodes: a file that was found compressed to a tenth, a half and nine tenths; a half-compressed file that shared only its first 300 lines with a noted one; and a known copy that grew after its file was gone. No line was lost, and each count was that of 3207f60.
 
 [The check from outside](../outside-checks.md) found the double after `copytruncate`, on 77ead25. An eighth engineer read its partial cure, and found that it cannot lose a line that 3207f60 kept.
+The steps of its test gave 720 rows for 420 with 77ead25.

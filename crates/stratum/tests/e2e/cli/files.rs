@@ -380,28 +380,35 @@ async fn a_shorter_copy_is_still_known_once_its_file_is_gone() {
     assert_eq!(shell.load(&["backup/job.log"]).await, 400);
 }
 
-/// A file of 300 lines grows, and is loaded, between the two steps of `copytruncate`.
-async fn load_between_copy_and_truncation(lines_loaded_before: u64) {
+/// `copytruncate` copies 300 lines of a file, which on day 2 grows and is loaded before it is truncated.
+async fn load_between_copy_and_truncation(lines_loaded_before: u64, day_of_copy: u64) {
     let shell = Shell::new().await;
     shell.write_on(1, "job.log", lines_of(0..lines_loaded_before));
     shell.load(&["job.log"]).await;
-    shell.write_on(2, "job.log.1", lines_of(0..300));
-    shell.write_on(3, "job.log", lines_of(0..400));
+    shell.write_on(2, "job.log", lines_of(0..400));
     assert_eq!(shell.load(&["job.log"]).await, 400);
-    shell.write_on(4, "job.log", lines_of(400..420));
+    shell.write_on(day_of_copy, "job.log.1", lines_of(0..300));
+    shell.write_on(3, "job.log", lines_of(400..420));
     let rows = shell.load(&["job.log", "job.log.1"]).await;
     assert_eq!(rows, 420, "each line is stored once");
 }
 
 #[tokio::test]
 async fn a_copy_of_a_file_as_it_was_last_loaded_is_known_once_that_is_truncated() {
-    load_between_copy_and_truncation(300).await;
+    load_between_copy_and_truncation(300, 2).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "each line is stored once")]
 async fn known_issue_a_copy_of_a_length_that_was_never_loaded_is_stored_again() {
-    load_between_copy_and_truncation(100).await;
+    load_between_copy_and_truncation(100, 2).await;
+}
+
+/// It looks like an earlier generation that consisted of the same banner.
+#[tokio::test]
+#[should_panic(expected = "each line is stored once")]
+async fn known_issue_a_copy_that_is_older_than_its_files_last_load_is_stored_again() {
+    load_between_copy_and_truncation(300, 1).await;
 }
 
 #[tokio::test]
