@@ -297,7 +297,7 @@ On this build a cursor that only the leader can check waits out a takeover, and 
 
 | set | seed (records acknowledged): what broke |
 | --- | --- |
-| usual | 66014: had not ended when this was written |
+| usual | 66014 (10.8M): **failed** on one count of rejected records, of 40,505, by [the judge's mistake of seed 31004](#changes-to-the-judge), which the unchanged recorder still has. A stored block of 27 logs, whose times prove no retry, was sent again, and all 27 were counted where the judge allows 26. None was lost. With that one correction the same record held, but for the two known doublings |
 | cursors | 66036: **35**, only for a bare `snapshot` or `after`, as before. The other 36 checks held |
 | restored | 66040: held |
 | files | 66007: held. **Unlike 65007, it had a new, empty folder of notes,** so it does not show that the cause of that failure is gone |
