@@ -2,6 +2,52 @@
 
 Every run of `stratum-lab check` since the fixes in [bugs/](bugs/README.md) began, but for [overload](overload.md). Earlier ones are in [checker.md](checker.md).
 
+## The last fixes
+
+**Every scenario was run on eb3ed82: 22 runs with 1,018 faults, of which five failed.** No record was lost or doubled, no answer was wrong, and no node passed `--memory`.
+The soak and the retries shared their cores with other work at times. The rest had cores of their own, on a machine whose other cores were busy.
+
+| seed | flags | faults | acked records | answers | result |
+|---|---|--:|--:|--:|---|
+| 64000 | `--scenario retries --duration 1h --rate 1000 --memory 2GiB` | 4 | 33.3M | 41,992 | passed |
+| 64001 | `--scenario soak --duration 1h` | 0 | 41.9M | 41,024 | passed |
+| 64002 | `--faults 90` | 90 | 11.9M | 8,741 | **failed** `HonestCause` |
+| 64003 | `--faults 90` | 90 | 12.4M | 8,824 | passed |
+| 64004 | `--faults 90` | 90 | 13.4M | 10,947 | passed |
+| 64005 | `--faults 90 --fan-out-above 16MiB` | 90 | 13.3M | 7,961 | passed |
+| 64006 | `--faults 90` | 90 | 13.2M | 8,447 | passed |
+| 64007 | `--faults 90` | 90 | 13.3M | 8,597 | passed |
+| 64008 | `--faults 90` | 90 | 10.7M | 7,121 | passed |
+| 64009 | `--faults 90 --fan-out-above 16MiB` | 90 | 12.8M | 7,968 | passed |
+| 64010 | `--scenario accidents --faults 60` | 60 | 7.3M | 9,602 | passed |
+| 64011 | `--scenario accidents --faults 60` | 60 | 7.2M | 9,699 | passed |
+| 64012 | `--scenario outage --duration 10m` | 1 | 0.2M | 143 | passed |
+| 64013 | `--scenario shuffles --faults 60` | 60 | 4.8M | 8,466 | **failed** `HonestCause` |
+| 64014 | `--scenario shuffles --faults 60` | 60 | 5.3M | 9,007 | **failed** `HonestCause` |
+| 64015 | `--scenario sickness` | 8 | 2.6M | 2,385 | passed |
+| 64016 | `--scenario accidents --kinds lost-catalog,… --faults 12` | 12 | 1.4M | 1,619 | passed |
+| 64017 | `--scenario accidents --kinds lost-derived,… --faults 15` | 15 | 2.1M | 2,425 | passed |
+| 64018 | `--scenario failover --faults 15` | 15 | 1.3M | 926 | passed |
+| 64019 | `--scenario overload --duration 60s` | 1 | 15.2M | 395 | **failed** `OverloadRate` |
+| 64020 | `--scenario overload --duration 60s` | 1 | 14.3M | 347 | passed |
+| 64021 | `--scenario overload --duration 60s` | 1 | 13.8M | 390 | **failed** `OverloadRate` |
+
+- **64002 and 64014** found [a tail that got a 503 without waiting for a leader](bugs/N-a-restore-reuses-snapshot-numbers.md#review). On f26ac6a, which has the fix and is the last change to the server, both seeds passed. The other runs were not repeated there.
+- **64013 is the judge's mistake.** A node that had been cut off from the leader for 16 s refused a Flight query, as [it should](../docs/guarantees.md). The judge took the fresh answers that a peer had given for it as a sign that it had had a leader.
+  A second engineer confirmed that from the history, but found the replacement less strict, since it did not check which node was cut off. So the judge is unchanged, and can fail so again. A fault's record would have to name its nodes.
+- **64019 and 64021** acked [72% and 79% of their peak](bugs/N-acks-fall-under-overload.md#still-open), and 64020 89%. A build shared the cores of 64021 for under a minute, but 64019's overload had ended by then.
+  To see whether [the allocator's new settings](bugs/N-the-leader-grows-in-a-soak.md) were the cause, four seeds were run on both builds, four runs at a time. All eight passed and no difference showed, which does not undo the failures:
+
+  | thousands acked a second, and the peak | 64019 | 64021 | 64022 | 64023 |
+  |---|--:|--:|--:|--:|
+  | 3207f60 | 181, 143 | 144, 139 | 153, 134 | 143, 173 |
+  | eb3ed82 | 151, 161 | 156, 159 | 184, 141 | 139, 150 |
+
+Before those, 9a1ad53 passed two mixed runs of 90 faults (64100 and 64101), and the soak of seed 63001, which 08b5599 had failed.
+
+The test suite was also run once on 29e5fc8 beside six builds, at a load average of over 100. Its three runs of the checker **failed** `QueryStatus` and `Recovers`. In the two whose logs were read, the stand-in for the bucket was leaving requests unanswered for 6 to 9 s, and seed 1 had dealt no fault yet.
+That is how [starved runs](#a-false-start) failed before. They passed on eb3ed82, unchanged, once the builds had ended.
+
 ## Commit 646a48f, and two builds after it
 
 **Of 32 runs with 1,310 faults, one failed: it found [a 400 that should have been a 429](bugs/N-no-room-to-spill-is-final.md), which is fixed.** No record was lost or doubled, no answer was wrong, and no node passed `--memory`.

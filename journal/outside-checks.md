@@ -383,7 +383,7 @@ The documents were also wrong in these ways, and have been corrected. [The proje
 and did not explain the alert for records that equal stored ones. The guarantees said that a catalog always gets its last commit back. `verify`, `recover` and `retention` leave an empty folder behind if `--store` is mistyped, which was not changed.
 
 ## What the runs do not show
-- **Any commit after a9116f6,** such as f26ac6a, which changes how cursors are checked. Most sets last ran on 77ead25.
+- **Any commit after a9116f6,** such as f26ac6a, which changes how cursors are checked. On that, its author ran only `cursors` (67036, as before) and `restored` (67040, held), and all 99 of the bugs' own scripts, which held. Most sets last ran on 77ead25.
 - The intended scale, tail latency over 20,000 reads, the leader's memory over time, and answers from samples.
 - Scale or age: they last minutes, with lifetimes cut to seconds and at most 27 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
 - A rare race. Most sets ran once on each build, and one run can miss a bug: seed 52500 missed finding 10, and the set `recover` missed finding 16.

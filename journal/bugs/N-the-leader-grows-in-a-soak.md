@@ -54,4 +54,11 @@ The C library's allocator joins free blocks of any size, and could take the midd
 jemalloc [held less](../level-memory.md), but no fault run has been made with it.
 
 ## Review
-None yet.
+A second engineer read the change, and ran the unchanged soak twice. Both passed. The leader's median MiB in each tenth of the hour:
+
+| commit and seed | |
+|---|---|
+| 9a1ad53, 63001, which had failed | 483 535 545 545 552 549 554 571 585 579 |
+| eb3ed82, 64001 | 477 535 545 542 552 554 558 571 583 561 |
+
+So it still grows, by under 1 MiB a minute after the first twelve.
