@@ -312,3 +312,8 @@ Each bug's file has the rest.
 | `code:[1 TO 5]`, `!word` and `count(level:error)` are refused. `'a b'` is a phrase | [other languages](bugs/N-other-languages-syntax-is-misread.md) |
 | A retry of a request that the same node has acknowledged waits for a batch and for the leader, and is a 503 without one | [undone requests](bugs/N-an-ingester-remembers-an-undone-request.md) |
 | `stratum recover` lists the ids twice, and copies those that have lost a copy before it exits | [lost ids](bugs/N-both-copies-of-ids-are-lost.md) |
+
+## After c796b1d
+
+What each later fix costs, and the formats and replies that it changes.
+
