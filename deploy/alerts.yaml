@@ -38,26 +38,31 @@ groups:
         annotations: { summary: "A node is much worse off than its peers, and has left its work to them." }
 
       - alert: StratumAcksSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(stratum_request_seconds_bucket{route=~"/v1/.*|.*/Export", status="200"}[5m]))) > 5
+        # A 499 is a client that has hung up, as the Collector does after 5 s by default.
+        expr: |
+          histogram_quantile(0.99, sum by (le) (rate(stratum_request_seconds_bucket{route=~"/v1/.*|.*/Export", status="200"}[5m]))) > 5
+            or sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/Export", status="499"}[5m]))
+              / sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/Export", status=~"200|499"}[5m])) > 0.01
         for: 10m
         labels: { severity: page }
-        annotations: { summary: One write in a hundred waits over 5 s for its ack. }
+        annotations: { summary: "One write in a hundred waits over 5 s for its ack, or is given up by its sender." }
 
       - alert: StratumWritesRefused
         expr: |
           sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/Export", status=~"429|503"}[5m]))
             / sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/Export"}[5m])) > 0.05
+            or sum(rate(stratum_streams_refused_total[5m]))
+              / sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/Export"}[5m])) > 0.05
         for: 10m
         labels: { severity: page }
         annotations: { summary: "Over 5% of writes are told to retry, so senders' queues are filling." }
 
       - alert: StratumDataDropped
         expr: |
-          sum by (status) (rate(stratum_request_seconds_count{route=~"/v1/.*|.*/Export", status=~"4..", status!="429"}[5m])) > 0
-            or sum by (reason) (rate(stratum_ingest_rejected_records_total[5m])) > 0
-        for: 15m
+          sum by (status) (increase(stratum_exports_dropped_total[30m])) > 0
+            or sum by (reason) (increase(stratum_ingest_rejected_records_total[30m])) > 0
         labels: { severity: ticket }
-        annotations: { summary: A sender's data is being refused for good. }
+        annotations: { summary: A sender's data has been refused for good. }
 
       - alert: StratumBacklog
         expr: max(stratum_catalog_uncompacted_files and stratum_catalog_leader == 1) > 2000

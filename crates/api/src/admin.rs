@@ -15,8 +15,7 @@ use crate::{
 };
 
 pub async fn ready(State(node): State<Node>) -> Result<&'static str, Failure> {
-    node.check_ready()?;
-    node.check_healthy().map(|()| "ready\n")
+    node.answer_check().map(|()| "ready\n")
 }
 
 pub async fn metrics(State(node): State<Node>) -> impl IntoResponse {

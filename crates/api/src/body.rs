@@ -11,14 +11,35 @@ use crate::failure::Failure;
 
 /// Room for a query that lists tens of thousands of ids.
 const REQUEST_BYTES_MAX: usize = 2 << 20;
+/// The parser may build a tree of them, at up to 300 bytes each. No route takes a tenth as many.
+const VALUES_MAX: usize = 20_000;
 pub const REQUEST_TIME_MAX: Duration = Duration::from_secs(30);
 /// No OTLP client waits longer for a whole attempt. A stalled one must not hold memory for ever.
 pub const EXPORT_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// Asks for no `Content-Type`, so that a bare `curl -d` works.
 pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {
-    serde_json::from_slice(&read_bytes(body).await?)
+    let bytes = read_bytes(body).await?;
+    if count_values(&bytes) > VALUES_MAX {
+        let message = format!("the body has over {VALUES_MAX} JSON values");
+        return Err(Failure::invalid(message));
+    }
+    serde_json::from_slice(&bytes)
         .map_err(|error| Failure::invalid(format!("the body is not the JSON expected: {error}")))
+}
+
+/// Those within arrays and objects, where an empty one counts as having one.
+fn count_values(json: &[u8]) -> usize {
+    let (mut count, mut is_quoted, mut bytes) = (0, false, json.iter());
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_quoted = !is_quoted,
+            b'\\' => _ = bytes.next(),
+            b'[' | b'{' | b',' if !is_quoted => count += 1,
+            _ => {}
+        }
+    }
+    count
 }
 
 pub async fn read_bytes(body: Body) -> Result<Bytes, Failure> {

@@ -1,7 +1,7 @@
 //! Every way in which a request can fail, as an HTTP status.
 //!
-//! Invariant: what a retry could cure is a 429, a 503 or a 504, because OTLP clients drop their
-//! data on anything else.
+//! Invariant: what a retry could cure is a 429, a 503 or a 504. For an export it is always a 503, the
+//! one status on which no OTLP client drops its data.
 
 use axum::{
     Json,
@@ -15,11 +15,17 @@ use stratum_ingest::WriteError;
 use stratum_net::RETRY_AFTER_SECONDS;
 use stratum_query::QueryError;
 
+/// A message may quote its request, and is held until its client reads it.
+const MESSAGE_BYTES_MAX: usize = 6 << 10;
+
+/// A reply that tells of one has it among its extensions.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Failure {
     pub status: StatusCode,
     pub message: String,
     pub retryable: bool,
+    /// The node or the tenant is at a limit, and nothing is out of order.
+    pub is_overload: bool,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -38,9 +44,18 @@ impl Failure {
     pub fn new(status: StatusCode, message: impl ToString) -> Self {
         Self {
             status,
-            message: message.to_string(),
+            message: shortened(message.to_string()),
             retryable: matches!(status.as_u16(), 429 | 503 | 504),
+            is_overload: status == StatusCode::TOO_MANY_REQUESTS,
         }
+    }
+
+    /// The same failure, as an export is told of it. Python's SDK before 1.45 does not retry a 429.
+    pub fn for_export(mut self) -> Self {
+        if self.retryable {
+            self.status = StatusCode::SERVICE_UNAVAILABLE;
+        }
+        self
     }
 
     pub fn invalid(message: impl ToString) -> Self {
@@ -67,8 +82,19 @@ impl Failure {
                 .headers_mut()
                 .insert(RETRY_AFTER, HeaderValue::from(RETRY_AFTER_SECONDS));
         }
+        response.extensions_mut().insert(self.clone());
         response
     }
+}
+
+/// Cuts out the middle, since the advice comes last.
+fn shortened(message: String) -> String {
+    if message.len() <= MESSAGE_BYTES_MAX {
+        return message;
+    }
+    let start = message.floor_char_boundary(MESSAGE_BYTES_MAX / 2);
+    let end = message.floor_char_boundary(message.len() - MESSAGE_BYTES_MAX / 4);
+    format!("{}…{}", &message[..start], &message[end..])
 }
 
 impl IntoResponse for Failure {

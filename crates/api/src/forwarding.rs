@@ -285,7 +285,7 @@ fn open(envelope: Envelope) -> Option<Request> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{http_routes, tests::ready_node};
+    use crate::{routes::http_routes, tests::ready_node};
 
     #[tokio::test]
     async fn a_peer_is_awaited_for_a_tails_own_wait_and_timeout() {

@@ -16,6 +16,7 @@ mod lazy;
 mod node;
 mod openapi;
 mod otlp;
+mod outcome;
 mod progressive;
 mod reply_budget;
 mod reruns;
@@ -28,7 +29,8 @@ pub use access::{Gate, InvalidKeys, Key, Keys, Scope};
 pub use forwarding::peer_routes;
 pub use node::{Node, Parts, Queries};
 pub use otlp::protobuf::{Decoded, decode as decode_otlp};
-pub use routes::{grpc_routes, http_routes};
+pub use outcome::start_counters;
+pub use routes::routes;
 
 #[cfg(test)]
 mod fuzz;

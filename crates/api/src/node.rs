@@ -10,6 +10,7 @@ use std::{
 };
 
 use http::StatusCode;
+use parking_lot::Mutex;
 use stratum_catalog::Catalog;
 use stratum_ingest::Ingester;
 use stratum_memory::Meter;
@@ -35,6 +36,9 @@ const LARGE_STREAMS_MAX: usize = 3;
 const BODY_BYTES_MIN: usize = 8 << 20;
 /// For writing out an answer that was ready just in time.
 const DEADLINE_GRACE: Duration = Duration::from_secs(1);
+/// A load balancer is taken to be watching if `/ready` has succeeded twice within this time. Once is
+/// someone waiting for the node to start.
+const WATCHED_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct Node(Arc<Shared>);
@@ -43,6 +47,8 @@ struct Shared {
     gate: Gate,
     parts: OnceLock<Parts>,
     leaving: AtomicBool,
+    /// The last two times that `/ready` succeeded, the earlier first.
+    said_ready: Mutex<[Option<Instant>; 2]>,
     /// For the bodies of queries while there is nothing to answer them.
     unanswerable: Arc<FairPool>,
     render_metrics: Box<dyn Fn() -> String + Send + Sync>,
@@ -87,6 +93,7 @@ impl Node {
             gate,
             parts: OnceLock::new(),
             leaving: AtomicBool::new(false),
+            said_ready: Mutex::default(),
             unanswerable: FairPool::new(BODY_BYTES_MIN),
             render_metrics,
         }))
@@ -102,10 +109,25 @@ impl Node {
         self.0.leaving.store(true, Relaxed);
     }
 
-    pub(crate) fn check_ready(&self) -> Result<(), Failure> {
+    /// Whether a load balancer seems to be sending requests here on the strength of `/ready`.
+    pub fn is_behind_balancer(&self) -> bool {
+        self.0.said_ready.lock()[0].is_some_and(|at| at.elapsed() < WATCHED_WITHIN)
+    }
+
+    /// The answer to a load balancer's check.
+    pub(crate) fn answer_check(&self) -> Result<(), Failure> {
         if self.0.leaving.load(Relaxed) {
-            Err(Failure::unavailable("this node is shutting down"))
-        } else if !self.catalog()?.is_ready() {
+            return Err(Failure::unavailable("this node is shutting down"));
+        }
+        self.check_ready()?;
+        self.check_healthy()?;
+        let mut said_ready = self.0.said_ready.lock();
+        *said_ready = [said_ready[1], Some(Instant::now())];
+        Ok(())
+    }
+
+    pub(crate) fn check_ready(&self) -> Result<(), Failure> {
+        if !self.catalog()?.is_ready() {
             Err(Failure::unavailable(
                 "no catalog leader found yet; some node needs the catalog role",
             ))
@@ -114,7 +136,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn check_healthy(&self) -> Result<(), Failure> {
+    fn check_healthy(&self) -> Result<(), Failure> {
         self.catalog()?
             .ailment()
             .map_or(Ok(()), |ailment| Err(Failure::unavailable(ailment)))

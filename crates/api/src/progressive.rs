@@ -23,7 +23,7 @@ use serde_json::{Map, Value};
 use stratum_query::{Progress, Watch};
 use tokio::time::{Instant, sleep};
 
-use crate::{body::read_bytes, body_budget::OWNER};
+use crate::{body::read_bytes, body_budget::OWNER, outcome::LateFailure};
 
 pub const MEDIA_TYPE: &str = "application/x-ndjson";
 /// Most queries are done by then, and have one line.
@@ -77,6 +77,7 @@ pub async fn answer_in_lines(route: MatchedPath, request: Request, next: Next) -
         Ok(body) => body,
         Err(failure) => return failure.into_response(),
     };
+    let late: LateFailure = head.extensions.get().cloned().unwrap_or_default();
     // Previews are asked for while the reply is sent, when this call has long returned.
     let owner = OWNER.try_get().unwrap_or_default();
     let ask = move |watch: Watch| {
@@ -102,6 +103,11 @@ pub async fn answer_in_lines(route: MatchedPath, request: Request, next: Next) -
     }
     let rest = stream::unfold(replies, async |mut replies| {
         Some((replies.next().await?, replies))
+    });
+    let rest = rest.inspect(move |reply| {
+        if !reply.status().is_success() {
+            late.0.get_or_init(|| reply.status().as_u16());
+        }
     });
     let lines = stream::iter([first]).chain(rest).then(into_line).flatten();
     // The second header has nginx pass each line on at once.

@@ -1,6 +1,9 @@
 //! Every path that a node answers. `access::policy` says what each needs.
-
-use std::time::Instant;
+//!
+//! Both ports have all of them, so a client that is given the wrong one loses nothing.
+//!
+//! Invariant: a failure travels in a 200 only to a gRPC call over HTTP/2, whose client looks further.
+//! Tested by `nothing_looks_like_success_unless_it_is`.
 
 use axum::{
     Extension, Router,
@@ -10,7 +13,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::post,
 };
-use http::{HeaderMap, StatusCode};
+use http::{HeaderMap, Method, StatusCode, Version, header::CONTENT_TYPE};
 use stratum_model::Signal;
 use stratum_telemetry::TRACEPARENT;
 use tower_http::catch_panic::CatchPanicLayer;
@@ -18,15 +21,27 @@ use tracing::{Instrument, Span};
 
 use crate::{
     Node,
-    access::guard::{self, Guard},
+    access::{
+        Grant,
+        guard::{self, Guard},
+    },
     admin, body_budget,
     failure::Failure,
     flight, forwarding, jaeger,
     openapi::DescribedRouter,
-    otlp, progressive, search, sql,
+    otlp, outcome, progressive, search, sql,
 };
 
-pub fn http_routes(node: Node) -> Router {
+/// `pages` need no key.
+pub fn routes(node: Node, pages: Router) -> Router {
+    http_routes(node.clone())
+        .merge(grpc_routes(node))
+        .merge(pages)
+        .fallback(no_such_path)
+        .layer(middleware::from_fn(outcome::record))
+}
+
+pub(crate) fn http_routes(node: Node) -> Router {
     let export = |signal: Signal| otlp::http::handle.layer(Extension(signal));
     let guard = Guard {
         gate: node.gate(),
@@ -102,14 +117,13 @@ pub fn http_routes(node: Node) -> Router {
             (node.clone(), guard.refuse),
             body_budget::charge,
         ))
+        .route_layer(middleware::from_fn(trace))
         .route_layer(middleware::from_fn_with_state(guard, guard::check))
-        .route_layer(middleware::from_fn(measure))
-        .fallback(async || Failure::new(StatusCode::NOT_FOUND, "no such path"))
-        .layer(CatchPanicLayer::custom(|_| panicked().into_response()))
+        .route_layer(CatchPanicLayer::custom(|_| panicked().into_response()))
         .with_state(node)
 }
 
-pub fn grpc_routes(node: Node) -> Router {
+fn grpc_routes(node: Node) -> Router {
     let export = |signal: Signal| post(otlp::grpc::call).layer(Extension(signal));
     let guard = Guard {
         gate: node.gate(),
@@ -132,16 +146,43 @@ pub fn grpc_routes(node: Node) -> Router {
             (node.clone(), guard.refuse),
             body_budget::charge,
         ))
+        .route_layer(middleware::from_fn(trace))
         .route_layer(middleware::from_fn_with_state(guard, guard::check))
-        .route_layer(middleware::from_fn(measure))
-        .fallback(async || {
-            otlp::grpc::refuse(Failure::new(
-                StatusCode::NOT_FOUND,
-                "Stratum takes logs and traces",
-            ))
-        })
-        .layer(CatchPanicLayer::custom(|_| otlp::grpc::refuse(panicked())))
+        .route_layer(CatchPanicLayer::custom(|_| otlp::grpc::refuse(panicked())))
+        .route_layer(middleware::from_fn(only_grpc))
         .with_state(node)
+}
+
+fn is_grpc(request: &Request) -> bool {
+    let content_type = request.headers().get(CONTENT_TYPE);
+    let rest = content_type.and_then(|it| it.as_bytes().strip_prefix(b"application/grpc"));
+    request.method() == Method::POST && matches!(rest, Some([] | [b'+' | b';', ..]))
+}
+
+async fn only_grpc(request: Request, next: Next) -> Response {
+    if !is_grpc(&request) {
+        let message = "this path is for gRPC. OTLP/HTTP goes to /v1/logs and /v1/traces";
+        return Failure::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, message).into_response();
+    }
+    let is_http2 = request.version() == Version::HTTP_2;
+    let mut response = next.run(request).await;
+    if !is_http2 && let Some(status) = outcome::grpc_status(response.headers()) {
+        *response.status_mut() = status.try_into().unwrap_or(StatusCode::BAD_REQUEST);
+    }
+    response
+}
+
+async fn no_such_path(request: Request) -> Response {
+    let not_found = |message| Failure::new(StatusCode::NOT_FOUND, message);
+    // A service's name has its package before it.
+    let service = request.uri().path().split('/').nth(1).unwrap_or_default();
+    if is_grpc(&request) && request.version() == Version::HTTP_2 && service.contains('.') {
+        otlp::grpc::refuse(not_found("Stratum takes logs and traces"))
+    } else if request.method() == Method::POST {
+        not_found("no such path. OTLP/HTTP goes to /v1/logs and /v1/traces").into_response()
+    } else {
+        not_found("no such path").into_response()
+    }
 }
 
 fn refuse_over_http(failure: Failure, route: &str, headers: &HeaderMap) -> Response {
@@ -157,35 +198,29 @@ fn panicked() -> Failure {
     Failure::unavailable("this request met a bug in Stratum; the node's log has the details")
 }
 
-async fn measure(path: MatchedPath, request: Request, next: Next) -> Response {
-    let started = Instant::now();
+/// It stands behind the guard, since a span is stored, with ids that its client has chosen.
+async fn trace(route: MatchedPath, request: Request, next: Next) -> Response {
     let traceparent = request
         .headers()
         .get(TRACEPARENT)
         .and_then(|it| it.to_str().ok());
-    let span = match path.as_str() {
-        "/ready" | "/metrics" => Span::none(),
-        route => {
-            stratum_telemetry::request(|| format!("{} {route}", request.method()), traceparent)
-        }
+    let (method, route) = (request.method(), route.as_str());
+    // Any other method is its client's own text, and no route takes it.
+    let is_traced = [Method::GET, Method::POST, Method::PUT].contains(method)
+        && request.extensions().get::<Grant>().is_some()
+        && route != "/metrics";
+    let span = match is_traced {
+        true => stratum_telemetry::request(|| format!("{method} {route}"), traceparent),
+        false => Span::none(),
     };
     let mut response = next.run(request).instrument(span.clone()).await;
     if let Some(Ok(value)) = stratum_telemetry::traceparent(&span).map(TryInto::try_into) {
         response.headers_mut().insert("traceresponse", value);
     }
-    // A gRPC failure travels in a 200, so it leaves its HTTP equivalent here.
-    let status = response
-        .extensions()
-        .get()
-        .copied()
-        .unwrap_or(response.status());
+    let failure = response.extensions().get::<Failure>();
+    let status = failure.map_or(response.status(), |it| it.status);
     if !status.is_success() {
         stratum_telemetry::fail(&span, status);
     }
-    let labels = [
-        ("route", path.as_str().to_owned()),
-        ("status", status.as_str().to_owned()),
-    ];
-    metrics::histogram!("stratum_request_seconds", &labels).record(started.elapsed());
     response
 }

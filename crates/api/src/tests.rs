@@ -1,6 +1,7 @@
 //! Requests through the routes of a whole node in memory.
 
 mod bounds;
+mod clients;
 mod reruns;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -8,7 +9,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use axum::{Router, body::Body};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use http::{HeaderMap, Request};
+use http::{HeaderMap, Request, Version};
 use http_body_util::BodyExt;
 use opentelemetry_proto::tonic::{
     collector::trace::v1::ExportTraceServiceResponse,
@@ -27,6 +28,7 @@ use tower::ServiceExt;
 use crate::*;
 
 const GRPC_SPANS: &str = "POST /opentelemetry.proto.collector.trace.v1.TraceService/Export";
+const GRPC: (&str, &str) = ("content-type", "application/grpc");
 pub const PROTOBUF: (&str, &str) = ("content-type", "application/x-protobuf");
 pub const JSON: (&str, &str) = ("content-type", "application/json; charset=utf-8");
 
@@ -123,18 +125,21 @@ pub async fn send(
     headers: &[(&str, &str)],
     body: impl Into<Body>,
 ) -> Reply {
-    let routes: fn(Node) -> Router = if line == GRPC_SPANS || line.contains("FlightService/") {
-        grpc_routes
-    } else {
-        http_routes
-    };
     let (method, path) = line.split_once(' ').unwrap();
     let request = Request::builder().method(method).uri(path);
+    let request = match line == GRPC_SPANS || line.contains("FlightService/") {
+        true => (request.version(Version::HTTP_2)).header(GRPC.0, GRPC.1),
+        false => request,
+    };
     let request = headers.iter().fold(request, |request, (name, value)| {
         request.header(*name, *value)
     });
-    let (mut head, body) = routes(node.clone())
-        .oneshot(request.body(body.into()).unwrap())
+    exchange(node, request.body(body.into()).unwrap()).await
+}
+
+async fn exchange(node: &Node, request: Request<Body>) -> Reply {
+    let (mut head, body) = routes(node.clone(), Router::new())
+        .oneshot(request)
         .await
         .unwrap()
         .into_parts();
@@ -478,7 +483,7 @@ async fn every_route_is_described() {
         .json();
     let described = description["paths"].as_object().unwrap();
     // A router cannot list its paths, but it prints them. The ones of its fallback are private.
-    let printed = format!("{:?}", http_routes(node.clone()));
+    let printed = format!("{:?}", routes::http_routes(node.clone()));
     let routed = printed
         .split('"')
         .filter(|text| text.starts_with('/') && *text != "/" && !text.contains("__private"));

@@ -117,10 +117,14 @@ impl Client {
         )
     }
 
-    /// For a change that has nothing to report.
+    /// For a setting, which the node repeats once it holds.
     pub async fn put(&self, path: &str, body: &Value) -> Result<()> {
         let request = self.request(Method::PUT, path, TIMEOUT_DEFAULT);
-        self.send(request.json(body), "").await.map(drop)
+        let answer: Value = self.decode(&self.send(request.json(body), "").await?)?;
+        match answer == *body {
+            true => Ok(()),
+            false => Err(self.not_stratum("it did not confirm the change")),
+        }
     }
 
     pub async fn post<T: DeserializeOwned>(
@@ -209,7 +213,29 @@ impl Client {
             .header("content-type", "application/x-protobuf")
             .header("content-encoding", "zstd")
             .header("idempotency-key", idempotency_key);
-        self.send(request.body(compressed), "").await
+        let response = self.start(request.body(compressed)).await?;
+        let headers = response.headers();
+        let is_ours = headers.contains_key("stratum-ack");
+        let is_otlp = (headers.get("content-type")).is_some_and(|it| it == "application/x-protobuf");
+        let body = self.read(response, "").await?;
+        match is_ours || is_otlp && self.is_node().await? {
+            true => Ok(body),
+            false => Err(self.not_stratum("it did not confirm that the lines are stored")),
+        }
+    }
+
+    /// Tells a node of a release that does not mark its acks from a proxy's stub, or a Collector.
+    async fn is_node(&self) -> Result<bool> {
+        let request = self.request(Method::GET, "/ready", TIMEOUT_DEFAULT);
+        let body = self.start(request).await?.bytes().await;
+        let body = body.map_err(|error| self.unreachable(error))?;
+        let failure: Value = serde_json::from_slice(&body).unwrap_or_default();
+        Ok(body == "ready\n" || failure["retryable"] == true)
+    }
+
+    /// For a reply that looks like success, without the signs of one from a node.
+    pub(crate) fn not_stratum(&self, why: impl std::fmt::Display) -> Failure {
+        Failure::Other(format!("{} does not answer as Stratum does: {why}", self.url))
     }
 
     fn request(&self, method: Method, path: &str, timeout: Duration) -> RequestBuilder {
@@ -320,12 +346,7 @@ impl Client {
     }
 
     fn decode<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T> {
-        serde_json::from_slice(body).map_err(|error| {
-            Failure::Other(format!(
-                "{} does not answer as Stratum does: {error}",
-                self.url
-            ))
-        })
+        serde_json::from_slice(body).map_err(|error| self.not_stratum(error))
     }
 }
 

@@ -23,7 +23,11 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let status: Value = args.connection.open()?.get("/api/v1/status").await?;
+    let client = args.connection.open()?;
+    let status: Value = client.get("/api/v1/status").await?;
+    if !(status["snapshot"].is_u64() && status["nodes"].is_array()) {
+        return Err(client.not_stratum("it names no snapshot and no nodes"));
+    }
     let mut out = output::stdout();
     if args.json {
         writeln!(out, "{status}")?;

@@ -10,23 +10,27 @@ pub enum Rejection {
     InvalidIds,
     /// It was taken for a retry, on evidence that chance could explain.
     EqualIsStored,
+    /// It, its resource or its scope has a value of the wrong type, or one that is nested too deep.
+    Unreadable,
 }
 
 impl Rejection {
-    const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::TooOld,
         Self::TooNew,
         Self::TooLarge,
         Self::InvalidIds,
         Self::EqualIsStored,
+        Self::Unreadable,
     ];
 
-    fn reason(self) -> &'static str {
+    pub fn reason(self) -> &'static str {
         match self {
             Self::TooOld => "older than the retention",
             Self::TooNew => "over a day in the future",
             Self::TooLarge => "over 1 MiB in size",
             Self::InvalidIds => "without valid trace and span ids",
+            Self::Unreadable => "with a value that cannot be read",
             Self::EqualIsStored => {
                 "taken for retries since an equal record is stored (a log.record.uid would tell them apart)"
             }

@@ -1,7 +1,7 @@
 //! The flags of `stratum serve`.
 
 use std::{
-    net::{SocketAddr, ToSocketAddrs},
+    net::{Ipv6Addr, SocketAddr, ToSocketAddrs},
     num::NonZero,
     path::PathBuf,
     time::Duration,
@@ -62,7 +62,7 @@ pub struct Flags {
     #[arg(long, env = "STRATUM_PEER", value_name = "ADDR", value_parser = address, default_value = "127.0.0.1:4319")]
     pub peer: SocketAddr,
     /// How other nodes reach this one [default: --peer]
-    #[arg(long, env = "STRATUM_ADVERTISE", value_name = "HOST:PORT")]
+    #[arg(long, env = "STRATUM_ADVERTISE", value_name = "HOST:PORT", value_parser = host_and_port)]
     pub advertise: Option<String>,
     /// For the cache and for queries that spill. Safe to lose [default: the temporary folder]
     #[arg(long, env = "STRATUM_CACHE_DIR", value_name = "FOLDER")]
@@ -207,6 +207,20 @@ fn address(text: &str) -> Result<SocketAddr, String> {
         .ok_or_else(|| "the name has no address".to_owned())
 }
 
+/// It is not resolved, since only the other nodes need know the name.
+fn host_and_port(text: &str) -> Result<String, &'static str> {
+    const ADVICE: &str = "write a host and the peer port, like 10.0.0.1:4319";
+    let (host, port) = text.rsplit_once(':').ok_or(ADVICE)?;
+    port.parse::<NonZero<u16>>().map_err(|_| ADVICE)?;
+    // Kubernetes puts a pod's address in without brackets.
+    if let Ok(address) = host.trim_matches(['[', ']']).parse::<Ipv6Addr>() {
+        return Ok(format!("[{address}]:{port}"));
+    }
+    let is_of_a_name = |letter: char| letter.is_alphanumeric() || "-._".contains(letter);
+    let is_valid = !host.is_empty() && host.chars().all(is_of_a_name);
+    is_valid.then(|| text.to_owned()).ok_or(ADVICE)
+}
+
 #[cfg(test)]
 mod tests {
     use clap::{CommandFactory, Parser};
@@ -241,6 +255,21 @@ mod tests {
                     .any(|flag| flag.get_env().unwrap() == variable),
                 "{variable}"
             );
+        }
+    }
+
+    #[test]
+    fn an_advertised_address_has_a_host_and_a_port() {
+        let parsed = |text| Flags::try_parse_from(["serve", "--advertise", text]);
+        for text in ["db-1", "10.0.0.1", ":4319", "a:0", "http://a:1", "fd00::1"] {
+            assert!(parsed(text).is_err(), "{text}");
+        }
+        for (text, expected) in [
+            ("db-1.local:4319", "db-1.local:4319"),
+            ("[::1]:4319", "[::1]:4319"),
+            ("fd00::1:4319", "[fd00::1]:4319"),
+        ] {
+            assert_eq!(parsed(text).unwrap().advertise.unwrap(), expected);
         }
     }
 

@@ -15,7 +15,7 @@ use stratum_store::{CacheConfig, Store, StoreError};
 use tokio::{
     net::{TcpListener, TcpSocket},
     signal::unix::{SignalKind, signal},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -32,6 +32,9 @@ use crate::{
 
 // Together these stay under the 30 s that Kubernetes allows by default.
 const FLUSH_TIME_MAX: Duration = Duration::from_secs(15);
+/// Of that time, how long a node goes on serving once its `/ready` fails. HAProxy takes 6 s to notice,
+/// and what it answers for a node that has gone is nothing that every SDK retries.
+const NOTICE_TIME: Duration = Duration::from_secs(8);
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(5);
 const LAST_ANSWERS_TIME_MAX: Duration = Duration::from_secs(5);
 /// A slow read from the bucket stays under it, and a query that meets a paused node is late by no
@@ -114,13 +117,11 @@ impl Server {
 
         let node = Node::new(gate, render_metrics);
         let (closing, listeners) = (CancellationToken::new(), TaskTracker::new());
-        let routes = stratum_api::http_routes(node.clone()).merge(stratum_ui::routes());
-        listeners.spawn(listening.clone().serve(http, routes, closing.clone()));
-        listeners.spawn(listening.serve(
-            grpc,
-            stratum_api::grpc_routes(node.clone()),
-            closing.clone(),
-        ));
+        let routes = stratum_api::routes(node.clone(), stratum_ui::routes());
+        for port in [http, grpc] {
+            let serving = (listening.clone()).serve(port, routes.clone(), closing.clone());
+            listeners.spawn(serving);
+        }
         listeners.close();
 
         let Some(running) = leaving
@@ -142,8 +143,15 @@ impl Server {
         tracing::info!("draining");
         node.announce_leaving();
         running.compaction.cancel();
+        let signalled = Instant::now();
+        if node.is_behind_balancer() {
+            tracing::info!("serving for {NOTICE_TIME:?} more, until load balancers have noticed");
+            running.catalog.hand_over();
+            sleep(NOTICE_TIME).await;
+        }
         if let Some(ingester) = &running.ingester {
-            within(FLUSH_TIME_MAX, "the last flushes", ingester.drain()).await;
+            let time_left = FLUSH_TIME_MAX.saturating_sub(signalled.elapsed());
+            within(time_left, "the last flushes", ingester.drain()).await;
         }
         closing.cancel();
         tokio::join!(
@@ -180,7 +188,7 @@ impl Server {
         if flags.has(Role::Query) {
             let engine = self.engine(&catalog, &background_store, shares).await?;
             peer_routes = peer_routes.merge(engine.peer_routes(self.background.queries.clone()));
-            let for_clients = stratum_api::http_routes(node.clone());
+            let for_clients = stratum_api::routes(node.clone(), Default::default());
             peer_routes = peer_routes.merge(stratum_api::peer_routes(for_clients));
             tokio::spawn(follow_query_nodes(
                 catalog.clone(),

@@ -25,6 +25,7 @@ pub fn install() -> anyhow::Result<impl Fn() -> String + use<>> {
     for name in RARE_EVENTS {
         metrics::counter!(name).increment(0);
     }
+    stratum_api::start_counters();
     let upkeep = metrics.clone();
     // Samples pile up until they are folded into their buckets, even if nobody scrapes.
     tokio::spawn(async move {

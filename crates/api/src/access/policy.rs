@@ -22,8 +22,7 @@ pub fn need(method: &Method, route: &str) -> Need {
         "/api/v1/status" | "/api/v1/retention" | "/api/v1/openapi.json" if is_get => {
             Need::AnyOf(&[Read, Admin])
         }
-        "/v1/logs" | "/v1/traces" => Need::AnyOf(&[Write]),
-        _ if route.starts_with("/opentelemetry.proto.collector.") => Need::AnyOf(&[Write]),
+        _ if is_export(route) => Need::AnyOf(&[Write]),
         "/api/v1/sql" => Need::Query,
         _ if route.starts_with("/api/v1/search")
             || route.starts_with("/arrow.flight.")
@@ -33,6 +32,11 @@ pub fn need(method: &Method, route: &str) -> Need {
         }
         _ => Need::AnyOf(&[Admin]),
     }
+}
+
+pub fn is_export(route: &str) -> bool {
+    matches!(route, "/v1/logs" | "/v1/traces")
+        || route.starts_with("/opentelemetry.proto.collector.")
 }
 
 impl Need {

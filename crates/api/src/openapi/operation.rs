@@ -123,7 +123,7 @@ impl<'s> Operation<'s> {
     pub fn fails_with<T: JsonSchema>(&mut self) -> &mut Self {
         let text = "400: the request is wrong. 401, 403: so is its key. 404: there is no such trace. 410: the snapshot \
                     has expired. 413, 415: the export is too large, or in an unknown form. 429: overload. 503: an \
-                    outage. 504: the deadline has passed. A failure with `Retry-After` may be tried again, on any node.";
+                    outage, or for an export also overload. 504: the deadline has passed. A failure with `Retry-After` may be tried again, on any node.";
         let content = json!({ JSON: { "schema": self.schemas.replies.subschema_for::<T>() } });
         self.json["responses"]["default"] = json!({ "description": text, "content": content });
         self

@@ -24,7 +24,7 @@ use tokio::{
 
 use super::{
     compression::{Compression, REQUEST_BYTES_MAX, over_the_limit},
-    json,
+    json, json_salvage,
     protobuf::{self, Decoded},
     skipped,
 };
@@ -223,10 +223,16 @@ fn decode(
     };
     allowance.charge_write(plain_bytes.saturating_sub(body_bytes), Instant::now());
     let mut request = request?;
-    let mut skipped_in_json = None;
+    let (mut skipped_in_json, mut first_mistake) = (None, None);
     if packing.encoding == Encoding::Json {
         intake.hold_buffers(request.len() + json::protobuf_bytes_max(request.len()))?;
-        let (converted, skipped) = json::to_protobuf(signal, &request)?;
+        let (converted, skipped) = match json::to_protobuf(signal, &request) {
+            Ok(converted) => converted,
+            Err(mistake) => {
+                first_mistake = Some(format!("the first such value: {mistake}"));
+                salvage(signal, &request, intake)?.ok_or(mistake)?
+            }
+        };
         (request, skipped_in_json) = (converted.into(), skipped);
     }
     intake.hold_buffers(request.len())?;
@@ -240,7 +246,25 @@ fn decode(
         }
         Ok(())
     })?;
-    skipped::warning(signal, &request, skipped_in_json)
+    let warning = skipped::warning(signal, &request, skipped_in_json)?;
+    Ok((first_mistake.into_iter().chain(warning)).reduce(|first, second| first + "; " + &second))
+}
+
+fn salvage(
+    signal: Signal,
+    json: &[u8],
+    intake: &mut Intake,
+) -> Result<Option<(Vec<u8>, Option<String>)>, WriteError> {
+    // Each invalid sequence becomes three bytes.
+    let invalid = json.utf8_chunks().filter(|it| !it.invalid().is_empty());
+    let mended_bytes = match invalid.count() {
+        0 => 0,
+        count => json.len() + 2 * count,
+    };
+    let protobuf_bytes = json::protobuf_bytes_max(json.len().max(mended_bytes));
+    intake.hold_buffers(json.len() + mended_bytes + protobuf_bytes)?;
+    let text = String::from_utf8_lossy(json);
+    Ok(json_salvage::to_protobuf(signal, &text))
 }
 
 /// The responses for logs and for spans are the same on the wire.

@@ -44,7 +44,10 @@ pub async fn call(
     });
     let envelope = export::envelope(tenant, signal, &head.headers);
     let answer = export::export(&node, envelope, allowance, packing, &head.extensions, body).await;
-    let mut response = answer.map_or_else(refuse, |it| reply(&export::protobuf_response(it)));
+    let mut response = match answer {
+        Ok(stored) => reply(&export::protobuf_response(stored)),
+        Err(failure) => refuse(failure.for_export()),
+    };
     response.headers_mut().insert(
         "grpc-accept-encoding",
         HeaderValue::from_static("gzip,zstd,identity"),
@@ -85,8 +88,8 @@ pub fn refuse(failure: Failure) -> Response {
         details.set_retry_info(Some(Duration::from_secs(RETRY_AFTER_SECONDS.into())));
     }
     let mut response =
-        tonic::Status::with_error_details(export::code(&failure), failure.message, details)
+        tonic::Status::with_error_details(export::code(&failure), &failure.message, details)
             .into_http();
-    response.extensions_mut().insert(failure.status);
+    response.extensions_mut().insert(failure);
     response
 }

@@ -16,6 +16,8 @@ use super::export::{self, Encoding, Packing, Stored};
 use crate::{Node, access::Grant, failure::Failure, openapi::Operation};
 
 const PROTOBUF: &str = "application/x-protobuf";
+/// OTLP's ack is an empty 200, which a proxy or a Collector could give too. This tells ours apart.
+const ACK: [(&str, &str); 1] = [("stratum-ack", "durable")];
 
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
@@ -85,11 +87,12 @@ pub async fn handle(
     let answer = export::export(&node, envelope, allowance, packing, &head.extensions, body).await;
     match (answer, encoding.unwrap_or(Encoding::Json)) {
         (Ok(stored), Encoding::Protobuf) => (
+            ACK,
             [(CONTENT_TYPE, PROTOBUF)],
             export::protobuf_response(stored),
         )
             .into_response(),
-        (Ok(stored), Encoding::Json) => Json(json_response(signal, stored)).into_response(),
+        (Ok(stored), Encoding::Json) => (ACK, Json(json_response(signal, stored))).into_response(),
         (Err(failure), _) => refuse(failure, &head.headers),
     }
 }
@@ -121,6 +124,7 @@ fn json_response(signal: Signal, stored: Stored) -> Exported {
 }
 
 pub fn refuse(failure: Failure, headers: &HeaderMap) -> Response {
+    let failure = failure.for_export();
     let (code, message) = (export::code(&failure) as i32, failure.message.clone());
     match encoding(headers).unwrap_or(Encoding::Json) {
         Encoding::Json => failure.respond_with(Json(OtlpFailure { code, message })),

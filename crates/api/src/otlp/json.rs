@@ -5,7 +5,7 @@
 //! numbers, `null` is absent, and unknown fields are skipped. Beyond it, as the Collector does:
 //! enums may be names, and field names snake_case.
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
 use base64::{
     Engine, alphabet,
@@ -18,7 +18,9 @@ use serde::de::{
 use stratum_ingest::WriteError;
 use stratum_model::Signal;
 
-use super::schema::{self, Schema, Type};
+use super::schema::{self, AS_DOUBLE, AS_TEXT, Schema, Type};
+
+const INT64_RANGE: Range<f64> = i64::MIN as f64..i64::MAX as f64;
 
 /// Names and quotes take more room than keys and lengths, except in bare lists of long strings or
 /// objects.
@@ -58,14 +60,19 @@ impl<'de> Visitor<'de> for MessageBody<'_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
+        let (start, mut fields, mut double) = (self.out.len(), 0, None);
         while let Some(known) = map.next_key_seed(FieldName(self.schema))? {
+            fields += 1;
             match known {
-                Ok((number, kind)) => map.next_value_seed(FieldValue {
-                    number,
-                    kind,
-                    out: self.out,
-                    skipped: self.skipped,
-                })?,
+                Ok((number, kind)) => {
+                    double = matches!(kind, Type::Double).then_some(number);
+                    map.next_value_seed(FieldValue {
+                        number,
+                        kind,
+                        out: self.out,
+                        skipped: self.skipped,
+                    })?;
+                }
                 Err(name) => {
                     if map.next_value::<Option<IgnoredAny>>()?.is_some() {
                         self.skipped
@@ -74,12 +81,17 @@ impl<'de> Visitor<'de> for MessageBody<'_> {
                 }
             }
         }
+        // `{"doubleValue": null}` is how JavaScript writes a number that is not finite.
+        if let Some(number) = double.filter(|_| fields == 1 && self.out.len() == start) {
+            encode_key(number, WireType::SixtyFourBit, self.out);
+            self.out.extend(f64::NAN.to_le_bytes());
+        }
         Ok(())
     }
 }
 
 /// Looks a key up in a schema, and gives its start back if it is not there.
-struct FieldName(&'static Schema);
+pub(super) struct FieldName(pub &'static Schema);
 
 impl<'de> DeserializeSeed<'de> for FieldName {
     type Value = Result<(u32, &'static Type), String>;
@@ -116,11 +128,11 @@ impl Visitor<'_> for FieldName {
 }
 
 /// Appends one JSON value as the field `number`.
-struct FieldValue<'o> {
-    number: u32,
-    kind: &'static Type,
-    out: &'o mut Vec<u8>,
-    skipped: &'o mut Option<String>,
+pub(super) struct FieldValue<'o> {
+    pub number: u32,
+    pub kind: &'static Type,
+    pub out: &'o mut Vec<u8>,
+    pub skipped: &'o mut Option<String>,
 }
 
 impl FieldValue<'_> {
@@ -140,12 +152,23 @@ impl FieldValue<'_> {
         self.out.extend_from_slice(bytes);
     }
 
+    /// Another field of the same value, for an `intValue` that is no 64-bit integer. Node's SDK writes
+    /// every whole number as one, however large.
+    fn instead(self, (number, kind): (u32, &'static Type)) -> Self {
+        Self {
+            number,
+            kind,
+            ..self
+        }
+    }
+
     fn put_integer<E: de::Error>(self, integer: i128) -> Result<(), E> {
         let fits = |min: i128, max: i128| (min..=max).contains(&integer);
         match self.kind {
             Type::Int64 if fits(i64::MIN.into(), i64::MAX.into()) => {
                 self.put_varint(integer as u64)
             }
+            Type::Int64 => self.instead(AS_TEXT).put_bytes(integer.to_string().as_bytes()),
             Type::Enum(_) if fits(i32::MIN.into(), i32::MAX.into()) => {
                 self.put_varint(integer as u64)
             }
@@ -231,6 +254,9 @@ impl<'de> Visitor<'de> for FieldValue<'_> {
     fn visit_f64<E: de::Error>(self, number: f64) -> Result<(), E> {
         match self.kind {
             Type::Double => self.put_fixed(WireType::SixtyFourBit, &number.to_le_bytes()),
+            Type::Int64 if number.fract() != 0.0 || !INT64_RANGE.contains(&number) => {
+                return self.instead(AS_DOUBLE).visit_f64(number);
+            }
             _ if number.fract() == 0.0 => return self.put_integer(number as i128),
             _ => return Err(E::invalid_type(Unexpected::Float(number), &self)),
         }
@@ -281,9 +307,7 @@ impl<'de> Visitor<'de> for FieldValue<'_> {
         let Type::Message(schema) = self.kind else {
             return Err(de::Error::invalid_type(Unexpected::Map, &self));
         };
-        encode_key(self.number, WireType::LengthDelimited, self.out);
-        let start = self.out.len();
-        self.out.extend([0; LENGTH_BYTES]);
+        let start = begin_message(self.number, self.out);
         MessageBody {
             schema,
             out: self.out,
@@ -298,9 +322,16 @@ impl<'de> Visitor<'de> for FieldValue<'_> {
 /// Enough for 256 MiB.
 const LENGTH_BYTES: usize = 4;
 
+/// Gives the place of its length, for [`fill_in_length`].
+pub(super) fn begin_message(number: u32, out: &mut Vec<u8>) -> usize {
+    encode_key(number, WireType::LengthDelimited, out);
+    out.extend([0; LENGTH_BYTES]);
+    out.len() - LENGTH_BYTES
+}
+
 /// A long message keeps a padded length, which is valid protobuf, since moving it at every level
 /// could take minutes.
-fn fill_in_length(out: &mut Vec<u8>, start: usize) {
+pub(super) fn fill_in_length(out: &mut Vec<u8>, start: usize) {
     let length = out.len() - start - LENGTH_BYTES;
     if length < 0x80 {
         out[start] = length as u8;

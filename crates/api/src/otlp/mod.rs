@@ -6,6 +6,7 @@ mod export;
 pub mod grpc;
 pub mod http;
 mod json;
+mod json_salvage;
 pub mod protobuf;
 mod schema;
 mod skipped;

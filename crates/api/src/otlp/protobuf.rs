@@ -20,6 +20,11 @@ pub const RECORD_BYTES_MAX: usize = 1 << 20;
 /// Of all the records of a request, measured in the same way. A large resource over a million empty
 /// records would otherwise be a terabyte of work.
 const EXPANDED_BYTES_MAX: usize = 2 << 30;
+/// Stands for a record, a header or a schema URL that could not be converted from JSON. It is the field
+/// 19,000, which protobuf reserves, so no sender has it.
+pub(super) const UNREADABLE: [u8; 4] = [0xc0, 0xa3, 0x09, 0];
+/// It costs its record. Any other fault shows that the bytes are not what they are taken for.
+const TOO_DEEP: Malformed = Malformed("a value is nested over 100 deep");
 
 pub enum Decoded<'r, 'a> {
     /// The next record's origin may differ from the last one's.
@@ -95,6 +100,9 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
             if bytes > RECORD_BYTES_MAX {
                 return (self.sink)(Decoded::Rejected(Rejection::TooLarge));
             }
+            if header.is_unreadable || record == UNREADABLE {
+                return (self.sink)(Decoded::Rejected(Rejection::Unreadable));
+            }
             self.expanded_bytes += bytes;
             if self.expanded_bytes > EXPANDED_BYTES_MAX {
                 return Err(WriteError::TooLarge(
@@ -114,8 +122,10 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
                     attributes,
                     ..Log::default()
                 };
-                read_log(record, &mut log)?;
-                (self.sink)(Decoded::Log(&self.origin, &mut log, digest))?;
+                (self.sink)(match unless_too_deep(read_log(record, &mut log))? {
+                    Some(()) => Decoded::Log(&self.origin, &mut log, digest),
+                    None => Decoded::Rejected(Rejection::Unreadable),
+                })?;
                 log.attributes
             }
             Signal::Spans => {
@@ -123,17 +133,22 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
                     attributes,
                     ..Span::new(TraceId([0; 16]), SpanId([0; 8]))
                 };
-                let valid = read_span(record, &mut span)?;
-                let rejected = Decoded::Rejected(Rejection::InvalidIds);
-                (self.sink)(if valid {
-                    Decoded::Span(&self.origin, &span, digest)
-                } else {
-                    rejected
+                (self.sink)(match unless_too_deep(read_span(record, &mut span))? {
+                    Some(true) => Decoded::Span(&self.origin, &span, digest),
+                    Some(false) => Decoded::Rejected(Rejection::InvalidIds),
+                    None => Decoded::Rejected(Rejection::Unreadable),
                 })?;
                 span.attributes
             }
         };
         Ok(())
+    }
+}
+
+fn unless_too_deep<T>(read: Result<T, Malformed>) -> Result<Option<T>, Malformed> {
+    match read {
+        Err(TOO_DEEP) => Ok(None),
+        read => read.map(Some),
     }
 }
 
@@ -157,6 +172,7 @@ fn each_message<'a, E: From<Malformed>>(
 struct Header {
     bytes: usize,
     digest: LegacyDigest,
+    is_unreadable: bool,
 }
 
 /// Adds a group's header to the `outer` one, and gives its schema URL. It is left unread once too
@@ -167,7 +183,7 @@ fn read_header<'a>(
     mut merge: impl FnMut(&'a [u8]) -> Result<(), Malformed>,
 ) -> Result<(Header, std::borrow::Cow<'a, str>), Malformed> {
     let (mut bytes, mut digest, mut schema_url) = (0, outer.digest.then(&[]), Default::default());
-    let mut fields = Fields(group);
+    let (mut fields, mut is_unreadable) = (Fields(group), outer.is_unreadable);
     while let Some((number, field)) = fields.read()? {
         if matches!(number, 1 | 3) {
             bytes += field.bytes()?.len();
@@ -175,13 +191,15 @@ fn read_header<'a>(
         }
         match number {
             _ if bytes > RECORD_BYTES_MAX => {}
-            1 => merge(field.bytes()?)?,
+            1 | 3 if field.bytes()? == UNREADABLE => is_unreadable = true,
+            1 => is_unreadable |= unless_too_deep(merge(field.bytes()?))?.is_none(),
             3 => schema_url = field.text()?,
             _ => {}
         }
     }
     bytes += outer.bytes;
-    Ok((Header { bytes, digest }, schema_url))
+    let header = Header { bytes, digest, is_unreadable };
+    Ok((header, schema_url))
 }
 
 /// Runs the arm of each field's number, and skips fields that have none.
@@ -320,7 +338,7 @@ fn merge_value<'a>(
     depth: usize,
 ) -> Result<(), Malformed> {
     if depth >= Value::DEPTH_MAX {
-        return Err(Malformed("a value is nested over 100 deep"));
+        return Err(TOO_DEEP);
     }
     match_fields!(message, |field| {
         1 => *value = Value::Text(field.text()?),

@@ -152,6 +152,10 @@ static SCOPE: Schema = Schema(&[
 
 static ATTRIBUTE: Type = Message(&Schema(&[("key", 1, Text), ("value", 2, Message(&VALUE))]));
 
+/// Two fields of [`VALUE`], which is the only message with an [`Int64`].
+pub const AS_TEXT: (u32, &Type) = (1, &Text);
+pub const AS_DOUBLE: (u32, &Type) = (4, &Double);
+
 static VALUE: Schema = Schema(&[
     ("stringValue", 1, Text),
     ("boolValue", 2, Bool),

@@ -13,7 +13,7 @@ use arrow::{
         DataType, Float16Type, Float32Type, Float64Type, TimeUnit, TimestampMicrosecondType,
         TimestampMillisecondType, TimestampNanosecondType, TimestampSecondType,
     },
-    util::display::array_value_to_string,
+    util::display::{ArrayFormatter, FormatOptions, array_value_to_string},
 };
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
 use chrono::{DateTime, SecondsFormat};
@@ -176,11 +176,21 @@ fn list<S: Serializer>(items: &dyn Array, out: S) -> Result<S::Ok, S::Error> {
 
 fn map<S: Serializer>(keys: &dyn Array, values: &dyn Array, out: S) -> Result<S::Ok, S::Error> {
     let mut map = out.serialize_map(Some(keys.len()))?;
+    let options = FormatOptions::default().with_display_error(true);
+    let shown = ArrayFormatter::try_new(keys, &options).map_err(S::Error::custom)?;
     for entry in 0..keys.len() {
-        let key = array_value_to_string(keys, entry).map_err(S::Error::custom)?;
-        map.serialize_entry(&key, &Cell(values, entry))?;
+        map.serialize_entry(&Shown(shown.value(entry)), &Cell(values, entry))?;
     }
     map.end()
+}
+
+/// A text that goes straight into the reply, and so is held to its limit while it is made.
+struct Shown<T>(T);
+
+impl<T: std::fmt::Display> Serialize for Shown<T> {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        out.collect_str(&self.0)
+    }
 }
 
 #[cfg(test)]

@@ -31,6 +31,11 @@ impl Catalog {
         ailment.map(|it| it.to_string())
     }
 
+    /// Gives up the lead if another node could take it, and goes on as a follower.
+    pub fn hand_over(&self) {
+        self.link.is_leaving.update(|it| *it = self.link.leads());
+    }
+
     /// Tells that this node has just refused a write for want of processor. Its leader is then
     /// likely to be as busy, and is not deposed for being slow to answer.
     pub fn note_overload(&self) {

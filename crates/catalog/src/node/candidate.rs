@@ -24,7 +24,7 @@ use crate::{
     election::{self, Claim, Elector, Found},
     error::Result,
     leader::{self, Leadership, room},
-    protocol::{Reply, Request},
+    protocol::{Node, Reply, Request},
 };
 
 const CANDIDATE_LOOK_PERIOD: Duration = Duration::from_millis(150);
@@ -234,6 +234,14 @@ async fn hold(
         link.health.wait_until(Health::should_hand_over).await;
         resigned.outdone = Some(host.now());
     };
+    let leaving = async {
+        link.is_leaving.wait_until(|it| *it).await;
+        link.is_leaving.update(|it| *it = false);
+        let could_lead = |peer: &Node| peer.may_lead && !peer.is_sick;
+        if link.some_peers(1, could_lead).is_empty() {
+            std::future::pending::<()>().await;
+        }
+    };
     // One that has lost the bucket cannot find out that it is deposed.
     let report = async {
         loop {
@@ -263,6 +271,7 @@ async fn hold(
         }
         () = unreachable => ("other nodes cannot reach this one: check --advertise", REST_AFTER_COMPLAINT),
         () = outdone => ("another node reaches the bucket much sooner", REST_AFTER_COMPLAINT),
+        () = leaving => ("this node is about to stop", REST_AFTER_COMPLAINT),
         never = report => never,
     };
     leadership.ended.cancel();

@@ -120,6 +120,8 @@ pub struct Link {
     pub overloaded: Watched<Option<Instant>>,
     /// When this node was last asked whether it is fit for work.
     pub readiness_asked: Watched<Option<Instant>>,
+    /// Set to have this node give up the lead once, if it has it and another could take it.
+    pub is_leaving: Watched<bool>,
     pub timer: Timer,
     pub(super) leaderless: Leaderless,
     pub(super) dates: Dates,
@@ -138,6 +140,7 @@ impl Link {
             health: Watched::default(),
             overloaded: Watched::default(),
             readiness_asked: Watched::default(),
+            is_leaving: Watched::default(),
             timer: Timer::default(),
             leaderless: Leaderless::default(),
             dates: Dates::default(),

@@ -187,7 +187,7 @@ async fn an_outage_refuses_writes_and_loses_none() {
         matches!(
             outcome,
             Err(Failure::Refused {
-                status: 429 | 503,
+                status: 503,
                 retry_after: Some(_),
                 ..
             })

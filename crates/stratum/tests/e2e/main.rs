@@ -10,6 +10,7 @@ mod bed;
 mod bench;
 mod causes;
 mod cli;
+mod clients;
 mod compaction;
 mod demo;
 mod deployment;

@@ -51,7 +51,7 @@ async fn writes_beyond_memory_are_refused_and_succeed_later() {
             matches!(
                 refusal,
                 Failure::Refused {
-                    status: 429 | 503,
+                    status: 503,
                     retry_after: Some(_),
                     ..
                 }

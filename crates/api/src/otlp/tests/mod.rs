@@ -212,7 +212,7 @@ fn malformed_json() {
         r#""traceId":"not hex""#,
         r#""traceId":"123""#,
         r#""body":"bare""#,
-        r#""body":{"intValue":1.5}"#,
+        r#""body":{"intValue":"many"}"#,
         r#""body":{"stringValue":1}"#,
         r#""attributes":{}"#,
         &nested,
@@ -252,11 +252,9 @@ fn values_nest_to_the_limit_and_no_further() {
             ),
         )
     };
-    assert!(nested(Value::DEPTH_MAX).is_ok());
-    assert!(matches!(
-        nested(Value::DEPTH_MAX + 1),
-        Err(WriteError::Malformed(_))
-    ));
+    assert!(nested(Value::DEPTH_MAX).unwrap()[0].starts_with("Log"));
+    let rejected = Record::Rejected(Rejection::Unreadable).show();
+    assert_eq!(nested(Value::DEPTH_MAX + 1), Ok(vec![rejected]));
 }
 
 #[test]

@@ -41,6 +41,8 @@ const PEER_TIMEOUT: Duration = READ_TIMEOUT.saturating_add(Duration::from_millis
 const PEERS_ASKED_MAX: usize = 4;
 /// Three heartbeats.
 const SILENCE_MAX: Duration = Duration::from_millis(1500);
+/// A leader that no peer can reach has been replaced by then, if any node can replace it.
+const TAKEOVER_MAX: Duration = Duration::from_secs(6);
 /// Two renewals.
 const LEASE_AGE_MAX: Duration = Duration::from_millis(2500);
 const SLOW_LEASE: Duration = Duration::from_millis(400);
@@ -158,15 +160,36 @@ async fn play_round(link: &Link, is_large: bool) -> Round {
         peers.extend(link.some_peers(count, |peer| !peers.contains(peer)));
         join_all(peers.into_iter().map(ask)).await
     };
-    let (read_time, (), peers) = futures::join!(own.clone(), small, peers);
+    let holder = is_holder_out_of_reach(link);
+    let (read_time, (), peers, is_holder_out_of_reach) =
+        futures::join!(own.clone(), small, peers, holder);
     let lease_changed = link.lease_changed.read(|it| *it);
     Round {
         read_time,
         reaches_bucket: read_time.is_some() || timer.was_answered_since(began),
         has_lost_leader: has_lost_leader(link),
         is_lease_renewed: lease_changed.is_some_and(|at| around.host.since(at) < LEASE_AGE_MAX),
+        is_holder_out_of_reach,
         peers,
     }
+}
+
+/// A holder that is only slow to open the catalog answers this.
+async fn is_holder_out_of_reach(link: &Link) -> bool {
+    let knows_nobody = link.some_peers(usize::MAX, |_| true).is_empty();
+    let patience = match knows_nobody {
+        true => SILENCE_MAX,
+        false => TAKEOVER_MAX,
+    };
+    let Some(address) = link.leader_address().filter(|_| silence(link) > patience) else {
+        return false;
+    };
+    let holder = Node {
+        address,
+        ..link.node()
+    };
+    let reply = link.ask(&holder, Request::TimeBucket { is_large: false }, PEER_TIMEOUT);
+    reply.await.is_none()
 }
 
 fn conclude(link: &Link, round: &Round) {

@@ -29,6 +29,8 @@ pub struct Round {
     pub has_lost_leader: bool,
     /// Whether the lease shows that some other node is leading.
     pub is_lease_renewed: bool,
+    /// Whether the lease's holder has answered nothing, for longer than any takeover lasts.
+    pub is_holder_out_of_reach: bool,
     /// Each that was asked, or `None` if it did not answer.
     pub peers: Vec<Option<Peer>>,
 }
@@ -72,8 +74,10 @@ impl Round {
         // Silence from all may also mean that they have died. Then the bucket would answer, and
         // nobody would renew the lease.
         let is_alone = !self.peers.is_empty() && peers.clone().next().is_none();
+        // A node that has led alone knows no peer to ask, and those that answer may be cut off too.
+        let is_shut_out = is_alone || self.is_holder_out_of_reach;
         let others_go_on =
-            is_alone && self.is_lease_renewed || peers.clone().any(|peer| peer.is_in_touch);
+            is_shut_out && self.is_lease_renewed || peers.clone().any(|peer| peer.is_in_touch);
         if self.has_lost_leader && others_go_on || is_alone && !self.reaches_bucket {
             Some(Ailment::CutOff)
         } else if !peers.any(|peer| self.is_better_off(peer)) {

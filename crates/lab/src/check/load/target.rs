@@ -94,7 +94,7 @@ impl Target {
             },
             Err(Failure::NoAnswer(why)) => Outcome::Silence(why),
             Err(Failure::Refused {
-                status: 429 | 503,
+                status: 503,
                 retry_after: Some(_),
                 message,
                 ..

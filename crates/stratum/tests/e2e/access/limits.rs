@@ -12,10 +12,12 @@ use crate::records::{CENSUS, census_of, now, numbered};
 async fn writes_beyond_the_rate_wait_for_it() {
     let keys = KeyFile::new();
     let secrets = ["acme", "globex"].map(|tenant| keys.add(tenant, "read,write"));
+    let operator = keys.add("operators", "metrics");
     let unlimited = std::fs::read(keys.path()).unwrap();
     keys.append("[limits.acme]\nwrite_bytes_per_second = '100B'");
     let bed = Bed::start([keys.node("all")]).await;
     let [acme, globex] = secrets.map(|key| client(&bed, 0, &key));
+    let operator = client(&bed, 0, &operator);
     let [first, second] = [numbered(now(), 0..5000).gzip(), numbered(now(), 5000..5001)];
 
     acme.send(&first).await.unwrap();
@@ -24,13 +26,16 @@ async fn writes_beyond_the_rate_wait_for_it() {
         matches!(
             &refusal,
             Failure::Refused {
-                status: 429,
+                status: 503,
                 retry_after: Some(_),
                 ..
             }
         ),
         "{refusal}"
     );
+    assert!(refusal.to_string().contains("write_bytes_per_second"));
+    let metrics = operator.metrics().await.unwrap();
+    assert!(metrics.contains("stratum_exports_refused_total{cause=\"overload\"} 1\n"));
     assert_eq!(json!(acme.sql(CENSUS).await.unwrap().rows), census_of(5000));
     for export in [&first, &second] {
         globex.send(export).await.unwrap();

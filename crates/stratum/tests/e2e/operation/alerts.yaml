@@ -15,7 +15,10 @@ tests:
       - { series: 'stratum_request_seconds_bucket{route="/v1/logs", status="200", le="1"}', values: 0+1000x20 }
       - { series: 'stratum_request_seconds_bucket{route="/v1/logs", status="200", le="+Inf"}', values: 0+1000x20 }
       - { series: 'stratum_request_seconds_count{route="/v1/logs", status="200"}', values: 0+1000x20 }
-      - { series: 'stratum_request_seconds_count{route="/v1/logs", status="429"}', values: 0+10x20 }
+      - { series: 'stratum_request_seconds_count{route="/v1/logs", status="503"}', values: 0+10x20 }
+      - { series: 'stratum_request_seconds_count{route="/v1/logs", status="499"}', values: 0+1x20 }
+      - { series: 'stratum_request_seconds_count{route="unknown", status="404"}', values: 0+10x20 }
+      - { series: 'stratum_exports_dropped_total{status="404"}', values: 0x20 }
       - { series: 'stratum_request_seconds_count{route="/api/v1/sql", status="400"}', values: 0+10x20 }
       - { series: stratum_store_requests_total, values: 0+1000x20 }
       - { series: stratum_store_failures_total, values: 0+1x20 }
@@ -36,6 +39,7 @@ tests:
       - { series: 'stratum_request_seconds_bucket{route="/v1/logs", status="200", le="10"}', values: 0+90x20 }
       - { series: 'stratum_request_seconds_bucket{route="/v1/logs", status="200", le="+Inf"}', values: 0+100x20 }
       - { series: 'stratum_request_seconds_count{route="/v1/logs", status="401"}', values: 0+10x20 }
+      - { series: 'stratum_exports_dropped_total{status="401"}', values: 0+10x20 }
       - { series: 'stratum_request_seconds_count{route="/x.LogsService/Export", status="503"}', values: 0+10x20 }
       - { series: 'stratum_request_seconds_count{route="/api/v1/sql", status="504"}', values: 0+10x20 }
       - { series: 'stratum_query_wait_seconds_bucket{kind="sql", le="2"}', values: 0+90x20 }
@@ -75,6 +79,22 @@ tests:
         eval_time: 20m
         exp_samples:
           - { labels: '{}', value: 1 }
+
+  - name: senders give up before their acks, and one export goes to a wrong path
+    interval: 1m
+    input_series:
+      - { series: 'up{job="stratum"}', values: 1x20 }
+      - { series: stratum_catalog_leader, values: 1x20 }
+      - { series: 'stratum_request_seconds_count{route="/x.LogsService/Export", status="499"}', values: 0+10x20 }
+      - { series: 'stratum_exports_dropped_total{status="404"}', values: 0x10 1x10 }
+      - { series: stratum_streams_refused_total, values: 0+10x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="StratumAcksSlow"}', value: 1 }
+          - { labels: '{alertname="StratumWritesRefused"}', value: 1 }
+          - { labels: '{alertname="StratumDataDropped"}', value: 1 }
 
   - name: no node has ever led
     interval: 1m
