@@ -62,6 +62,7 @@ items:
                 - { name: grpc, containerPort: 4317 }
                 - { name: peer, containerPort: 4319 }
               # There is no liveness probe: a restart cures no outage of the bucket, and would empty every cache.
+              # Nor is there a preStop: a node whose /ready is being polled serves for 8 s after SIGTERM.
               readinessProbe:
                 httpGet: { path: /ready, port: http, scheme: HTTPS }
                 periodSeconds: 2

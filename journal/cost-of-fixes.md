@@ -317,3 +317,13 @@ Each bug's file has the rest.
 
 What each later fix costs, and the formats and replies that it changes.
 
+
+- An export under overload or at a tenant's limit gets a 503, where it got a 429. In `stratum_request_seconds` it is a 503 too ([CL2](bugs/CL2-older-sdks-drop-a-batch-on-429.md)).
+- Both ports answer every route. A request to a gRPC path that is not gRPC gets a 415, and an ack over HTTP has the header `Stratum-Ack`. `stratum ingest` refuses to load through a Collector, and asks a node of an earlier release for `/ready` after each export ([CL1](bugs/CL1-the-wrong-port-says-yes.md)).
+- A request with a bad value beside readable records gets a 200 with `partial_success`, where it got a 400, and in JSON is read several times. A lone `"doubleValue": null` is stored as NaN, so a retry of such a log across the upgrade can be doubled ([CL8](bugs/CL8-one-bad-value-costs-the-batch.md)).
+- A node whose `/ready` is being polled takes 8 s longer to stop, and has 7 s for its last flushes in place of 15 ([AC1](bugs/AC1-a-rolling-restart-drops-batches.md)).
+- If no node can reach a leader that keeps its lease, all but that one fail `/ready` after some seconds. An `--advertise` without a port stops the start ([AC2](bugs/AC2-a-cut-off-node-stays-ready.md)).
+- A worker spells out dictionaries before it sends an answer. A view of lists comes as a list, and a dense union is a 400. So is a query's body of over 20,000 JSON values. Each piece of a reply costs an allocation and a deadline ([AC4](bugs/AC4-requests-and-replies-pass-the-memory.md)).
+- On a full port with keys, a tenant's busy connections beyond its share are closed, where newcomers used to wait. A slow upload can get a 503 for the sake of another tenant ([AC5](bugs/AC5-one-tenant-takes-every-connection.md)).
+- A file of keys that takes over 1.5 s to write in place can be taken up half written ([AC6](bugs/AC6-keys-are-taken-up-late.md)).
+- `stratum_request_seconds` has the status 499 and the route `unknown`, and times a streamed reply to its end. `StratumDataDropped` fires for a single export or record ([AC7](bugs/AC7-the-alerts-miss-their-cases.md)).

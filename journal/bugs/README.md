@@ -203,3 +203,14 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-the-list-of-id-segments-grows.md) | The list of id segments grows with every record that is kept | fixed | `the_manifest_grows_far_slower_than_the_ids` |
 | [N](N-too-old-while-the-clock-is-behind.md) | While the bucket's clock is behind, a log that is beyond the retention is stored | fixed | `accidents::clock::a_log_that_is_too_old_is_rejected_while_the_clock_is_behind` |
 | [N](N-two-tests-fail-by-chance.md) | Two end-to-end tests fail by chance | fixed | `retries::regrouped_and_cut_retries_are_stored_once_on_any_node` |
+| [CL1](CL1-the-wrong-port-says-yes.md) | HTTP to the gRPC port gets a 200 and stores nothing | fixed | `clients::nothing_looks_like_success_unless_it_is` |
+| [CL2](CL2-older-sdks-drop-a-batch-on-429.md) | Python's SDK before 1.45 drops a batch on our 429 | fixed | `access::limits::writes_beyond_the_rate_wait_for_it` |
+| [CL8](CL8-one-bad-value-costs-the-batch.md) | One attribute of 1e19 gets a whole batch of Node's refused | fixed | `tests::clients::a_bad_value_costs_only_its_record` |
+| [AC1](AC1-a-rolling-restart-drops-batches.md) | A rolling restart behind HAProxy drops the Java SDK's batches | fixed | `clients::a_node_behind_a_balancer_fails_its_check_and_serves_on` |
+| [AC2](AC2-a-cut-off-node-stays-ready.md) | A node that once led alone, and is cut off, stays ready and refuses every write | fixed | `a_node_that_led_alone_and_is_still_cut_off_is_not_ready` |
+| [AC3](AC3-a-client-without-a-key-stores-spans.md) | A client without a key stores spans in the operators' tenant | fixed | `clients::a_client_without_a_key_starts_no_span` |
+| [AC4](AC4-requests-and-replies-pass-the-memory.md) | One statement, unread replies or a tail's body take a node far past `--memory` | fixed | `memory::no_encoding_is_spelled_out_in_the_node` |
+| [AC5](AC5-one-tenant-takes-every-connection.md) | One tenant takes every connection, or stops another's batches with stalled exports | fixed | `access::floods::one_tenants_busy_connections_keep_out_no_other` |
+| [AC6](AC6-keys-are-taken-up-late.md) | A revoked key works while a script adds keys, and `key new` succeeds on an invalid file | fixed | `a_file_that_never_stands_still_is_taken_up` |
+| [AC7](AC7-the-alerts-miss-their-cases.md) | The alerts miss slow acks, exports to a wrong path, and the web UI's failed searches | fixed | `clients::exports_that_are_dropped_or_given_up_are_counted_and_logged` |
+| [N](N-jaeger-misses-what-it-shows.md) | Jaeger's API finds no service of over 255 bytes, nor a tag of `1e+21` | fixed | `tests::clients::jaegers_api_finds_a_trace_by_what_it_shows_of_it` |

@@ -8,6 +8,10 @@
 //!
 //! A tenant that holds little is not refused for what others hold. Its requests then go into a
 //! *reserve*, which is a small budget of its own.
+//!
+//! A request that outgrows the reserve is refused all the same, which gives its tenant a *claim* for as
+//! long as its retries may take. Meanwhile a tenant that holds far more makes room: it gives up bodies
+//! that have stalled, and begins or reads no more while it has over half of the budget.
 
 use std::{
     collections::HashMap,
@@ -20,7 +24,10 @@ use std::{
 
 use parking_lot::Mutex;
 use stratum_model::Tenant;
-use tokio::sync::{Notify, Semaphore};
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::Instant,
+};
 
 use crate::WriteError;
 
@@ -28,6 +35,8 @@ use crate::WriteError;
 const WAIT_MAX: Duration = Duration::from_secs(4);
 /// Stands for a request's connection buffers and bookkeeping, and so bounds the number of requests.
 const REQUEST_BYTES_MIN: usize = 16 << 10;
+/// The Collector waits about so long between retries, at most.
+const CLAIM_LIFETIME: Duration = Duration::from_secs(45);
 const FULL: WriteError = WriteError::Overloaded("the memory for writes is full");
 
 pub(crate) struct Budget {
@@ -37,12 +46,32 @@ pub(crate) struct Budget {
     used: AtomicUsize,
     /// Of this and of its reserve together.
     used_by_tenant: Mutex<HashMap<Tenant, Arc<AtomicUsize>>>,
+    /// Shared with the reserve.
+    claims: Arc<Claims>,
     /// `None` in a reserve.
     reserve: Option<Arc<Budget>>,
     /// Held by the one request that waits.
     first_in_line: Semaphore,
     released: Notify,
     scarce: Notify,
+}
+
+/// What each tenant that was refused of late holds, and when that was.
+#[derive(Default)]
+struct Claims(Mutex<Vec<(Arc<AtomicUsize>, Instant)>>);
+
+impl Claims {
+    fn add(&self, used_by_tenant: &Arc<AtomicUsize>) {
+        let mut claims = self.0.lock();
+        claims.retain(|(of, at)| !Arc::ptr_eq(of, used_by_tenant) && at.elapsed() < CLAIM_LIFETIME);
+        claims.push((used_by_tenant.clone(), Instant::now()));
+    }
+
+    /// Whether some claim is of a tenant with under half of these bytes.
+    fn are_against(&self, bytes: usize) -> bool {
+        let claims = self.0.lock();
+        (claims.iter()).any(|(of, at)| of.load(SeqCst) < bytes / 2 && at.elapsed() < CLAIM_LIFETIME)
+    }
 }
 
 impl Budget {
@@ -57,6 +86,7 @@ impl Budget {
             peak_bytes_max: peak_bytes_max.max(bytes_max),
             used: AtomicUsize::new(0),
             used_by_tenant: Mutex::default(),
+            claims: (reserve.as_ref()).map_or_else(Arc::default, |it| it.claims.clone()),
             reserve,
             first_in_line: Semaphore::new(1),
             released: Notify::new(),
@@ -72,10 +102,21 @@ impl Budget {
                 .entry(tenant.clone())
                 .or_default(),
         );
-        self.open(own.clone()).or_else(|full| match &self.reserve {
-            Some(reserve) if own.load(SeqCst) < reserve.bytes_max / 2 => reserve.open(own),
+        self.check_share(&own, false)?;
+        let opened = self.open(own.clone()).or_else(|full| match &self.reserve {
+            Some(reserve) if own.load(SeqCst) < reserve.bytes_max / 2 => reserve.open(own.clone()),
             _ => Err(full),
-        })
+        });
+        opened.inspect_err(|_| self.claims.add(&own))
+    }
+
+    fn check_share(&self, own: &AtomicUsize, is_stalled: bool) -> Result<(), WriteError> {
+        let own = own.load(SeqCst);
+        let counted = if is_stalled { self.used.load(SeqCst) } else { own };
+        match counted > self.bytes_max / 2 && self.claims.are_against(own) {
+            true => Err(FULL),
+            false => Ok(()),
+        }
     }
 
     fn open(self: &Arc<Self>, used_by_tenant: Arc<AtomicUsize>) -> Result<Reservation, WriteError> {
@@ -122,11 +163,17 @@ impl Reservation {
         self.expected_bytes = bytes.min(self.budget.bytes_max / 8);
     }
 
+    /// For a request whose body is still arriving. Fails if it must make room for another tenant.
+    pub fn check_share(&self, is_stalled: bool) -> Result<(), WriteError> {
+        self.budget.check_share(&self.used_by_tenant, is_stalled)
+    }
+
     /// Makes the share `bytes` in all.
     pub async fn resize(&mut self, bytes: usize) -> Result<(), WriteError> {
         if self.try_resize(bytes) {
             return Ok(());
         }
+        self.budget.claims.add(&self.used_by_tenant);
         let budget = self.budget.clone();
         if bytes > self.bytes_max() && budget.reserve.is_none() {
             // It may fit once the others have made room.
@@ -240,6 +287,22 @@ mod tests {
         assert_eq!(own.resize(30 * MIB).await, Err(FULL), "and not too large");
         assert_eq!(own.resize(11 * MIB).await, Ok(()));
         assert_eq!(budget.admit(&quiet).err(), Some(FULL));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_tenant_makes_room_for_one_that_was_refused_but_not_for_itself() {
+        let (budget, quiet) = (Budget::new(160 * MIB, 0), "quiet".parse().unwrap());
+        let mut stalled = holding(&budget, 130 * MIB).await;
+        assert_eq!(budget.admit(&Tenant::default()).err(), Some(FULL));
+        assert_eq!(stalled.check_share(true), Ok(()));
+
+        assert_eq!(budget.admit(&quiet).unwrap().resize(30 * MIB).await, Err(FULL));
+        assert_eq!(stalled.check_share(true), Err(FULL));
+        stalled.resize(90 * MIB).await.unwrap();
+        assert_eq!(budget.admit(&Tenant::default()).err(), Some(FULL));
+        assert_eq!(budget.admit(&quiet).unwrap().resize(30 * MIB).await, Ok(()));
+        tokio::time::advance(CLAIM_LIFETIME).await;
+        assert_eq!(stalled.check_share(true), Ok(()));
     }
 
     #[tokio::test]

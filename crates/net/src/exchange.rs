@@ -26,8 +26,8 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-/// Once the protocol has taken them, smaller pieces hold no more than the connection's own buffers do.
-const WATCHED_BYTES_MIN: usize = 64 << 10;
+use crate::request_budget::Charge;
+
 /// On top of the timeout. The largest reply then has about six minutes.
 const BYTES_PER_SECOND_MIN: f64 = (1 << 20) as f64;
 
@@ -50,17 +50,24 @@ impl Exchanges {
 
     pub fn watch<F>(
         self: &Arc<Self>,
+        charge: Option<Charge>,
         answer: F,
     ) -> impl Future<Output = Result<Response<Reply>, Infallible>> + use<F>
     where
         F: Future<Output = Result<Response, Infallible>>,
     {
-        let exchange = Exchange::begin(self);
+        self.under_way.send_modify(|count| *count += 1);
+        let exchanges = self.clone();
+        let mut exchange = Exchange { exchanges, charge };
         async move {
-            Ok(answer.await?.map(|body| Reply {
+            let response = answer.await?;
+            if let Some(charge) = &mut exchange.charge {
+                charge.add_reply(response.body().size_hint().lower() as usize);
+            }
+            Ok(response.map(|body| Reply {
                 body,
                 next_poll: Some(exchange.deadline(0)),
-                exchange,
+                exchange: Arc::new(exchange),
             }))
         }
     }
@@ -85,6 +92,20 @@ impl Exchanges {
         }
     }
 
+    /// Starts `wait` anew each time that the connection gets busy, and ends when it ends before the
+    /// connection falls idle.
+    pub async fn while_busy<F: Future>(&self, wait: impl Fn() -> F) -> F::Output {
+        let mut under_way = self.under_way.subscribe();
+        loop {
+            under_way.wait_for(|count| *count > 0).await.ok();
+            select! {
+                biased;
+                _ = under_way.wait_for(|count| *count == 0) => {}
+                outcome = wait() => return outcome,
+            }
+        }
+    }
+
     /// Starts `wait` anew each time that the connection falls idle, and ends when it ends before
     /// the next request. `wait` is told whether there has been no request so far.
     pub async fn while_idle<F: Future>(&self, wait: impl Fn(bool) -> F) -> F::Output {
@@ -100,33 +121,29 @@ impl Exchanges {
     }
 }
 
-struct Exchange(Arc<Exchanges>);
+struct Exchange {
+    exchanges: Arc<Exchanges>,
+    charge: Option<Charge>,
+}
 
 impl Exchange {
-    fn begin(exchanges: &Arc<Exchanges>) -> Self {
-        exchanges.under_way.send_modify(|count| *count += 1);
-        Self(exchanges.clone())
-    }
-
     /// For the client to take so many bytes.
     fn deadline(&self, bytes: usize) -> Deadline {
-        let allowed = self.0.timeout + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
-        let key = self.0.next_deadline.fetch_add(1, Relaxed);
-        self.0
+        let all = &self.exchanges;
+        let allowed = all.timeout + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
+        let key = all.next_deadline.fetch_add(1, Relaxed);
+        all
             .deadlines
             .lock()
             .insert(key, Instant::now() + allowed);
-        Deadline(self.0.clone(), key)
+        Deadline(all.clone(), key)
     }
 
     /// The same bytes, which the protocol drops once it has written them all.
-    fn with_deadline(&self, bytes: Bytes) -> Bytes {
-        if bytes.len() < WATCHED_BYTES_MIN {
-            return bytes;
-        }
+    fn with_deadline(self: &Arc<Self>, bytes: Bytes) -> Bytes {
         Bytes::from_owner(Unsent {
             _deadline: self.deadline(bytes.len()),
-            _exchange: Self::begin(&self.0),
+            _exchange: self.clone(),
             bytes,
         })
     }
@@ -143,14 +160,14 @@ impl Drop for Deadline {
 
 impl Drop for Exchange {
     fn drop(&mut self) {
-        self.0.under_way.send_modify(|count| *count -= 1);
+        self.exchanges.under_way.send_modify(|count| *count -= 1);
     }
 }
 
 struct Unsent {
     bytes: Bytes,
     _deadline: Deadline,
-    _exchange: Exchange,
+    _exchange: Arc<Exchange>,
 }
 
 impl AsRef<[u8]> for Unsent {
@@ -163,7 +180,7 @@ pub struct Reply {
     body: Body,
     /// The protocol asks for more only once the client has room for it.
     next_poll: Option<Deadline>,
-    exchange: Exchange,
+    exchange: Arc<Exchange>,
 }
 
 impl HttpBody for Reply {

@@ -10,6 +10,7 @@ mod lobby;
 mod peers;
 mod request_budget;
 mod standing;
+mod tenancy;
 mod tunnel;
 
 pub use certificate::{Certificate, InvalidCertificate};

@@ -3,10 +3,14 @@
 //! Invariant: only a connection that has shown a credential and has a request under way can keep
 //! another out. An idle one is closed after a while, and at once if its place is needed. An
 //! [anonymous](crate::standing) one goes before that, whatever it is doing.
+//!
+//! No tenant can keep another out. A connection that stays busy needs a *seat*, of which a tenant may
+//! take three quarters of those that the others leave. One without a seat is served all the same, until
+//! its place is needed and no connection is idle.
 
-use std::{future::poll_fn, net::IpAddr, pin::pin, sync::Arc, time::Duration};
+use std::{future::{pending, poll_fn}, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
-use axum::Router;
+use axum::{Router, http::Version};
 use hyper::service::{Service, service_fn};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
@@ -31,6 +35,7 @@ use crate::{
     lobby::Lobby,
     request_budget::{self, RequestBudget},
     standing::{Paced, Standing},
+    tenancy::Holdings,
 };
 
 /// For the handshake, and again for the first request's headers.
@@ -41,6 +46,8 @@ const CLOSING_TIME_MAX: Duration = Duration::from_secs(1);
 const LEAVING_TIME_MAX: Duration = Duration::from_secs(5);
 /// How long a new connection is taken to be on its way to authenticating, while few others are.
 const NEW_TIME_MAX: Duration = Duration::from_secs(1);
+/// How long a connection may be busy before it needs a seat. Most requests are answered by then.
+const UNSEATED_TIME_MAX: Duration = Duration::from_secs(2);
 /// Bytes that a connection buffers before any handler has asked for them, outside every budget.
 const HTTP1_BUFFER_BYTES: usize = 64 << 10;
 const HTTP2_WINDOW_BYTES: u32 = 2 << 20;
@@ -55,8 +62,7 @@ pub struct Listening {
     /// The handshake demands the client's credential.
     pub handshake_authenticates: bool,
     pub idle_timeout: Duration,
-    /// If all of them are authenticated and have a request under way, newcomers wait in the kernel's
-    /// queue.
+    /// If none of them can be closed, newcomers wait in the kernel's queue.
     pub connections_max: usize,
     /// Of the anonymous connections that have sent anything, and so hold buffers. A newcomer beyond
     /// it waits briefly, and then closes the oldest.
@@ -91,6 +97,8 @@ impl Listening {
             routes,
             anonymous: Evictable::default(),
             idle: Evictable::default(),
+            seats: Arc::default(),
+            unseated: Evictable::default(),
             stop: stop.clone(),
         });
         let accept = async {
@@ -132,6 +140,8 @@ struct Port {
     /// Those of the anonymous that have sent anything.
     buffering: Lobby,
     idle: Evictable,
+    seats: Arc<Holdings>,
+    unseated: Evictable,
     stop: CancellationToken,
 }
 
@@ -144,6 +154,7 @@ impl Port {
             let are_many = self.anonymous.len() > self.listening.connections_max.div_ceil(4);
             match are_many || self.anonymous.age_max() > NEW_TIME_MAX {
                 true => self.anonymous.evict_oldest(),
+                false if self.idle.len() == 0 => self.unseated.evict_oldest(),
                 false => self.idle.evict_oldest(),
             }
             if let Ok(Ok(place)) = timeout(EVICTION_PAUSE, places.clone().acquire_owned()).await {
@@ -225,12 +236,15 @@ impl Port {
             if let Some(address) = client {
                 request.extensions_mut().insert(address);
             }
-            let charge = (self.listening.requests).admit(&request, exchanges.under_way());
-            let admitted = charge.map(|charge| (charge, routes.call(request)));
-            exchanges.watch(async move {
+            let (budget, others) = (&self.listening.requests, exchanges.under_way());
+            let needs_charge = others > 0 && request.version() >= Version::HTTP_2;
+            let charge = needs_charge.then(|| budget.admit(&request, standing.tenant(), others));
+            let is_refused = matches!(charge, Some(None));
+            let admitted = (!is_refused).then(|| routes.call(request));
+            exchanges.watch(charge.flatten(), async move {
                 let _unanswered = unanswered;
                 match admitted {
-                    Some((_charge, answer)) => answer.await,
+                    Some(answer) => answer.await,
                     None => Ok(request_budget::refusal()),
                 }
             })
@@ -258,6 +272,7 @@ impl Port {
             biased;
             _ = paced(&standing, connection.as_mut()) => return,
             () = exchanges.overdue() => return count_closed("slow_reader"),
+            () = exchanges.while_busy(|| self.until_unseated(&standing)) => return count_closed(CROWDED),
             Some(()) = standing.while_anonymous(standing.has_asked_much()) => {
                 count_closed("anonymous");
                 grace = LEAVING_TIME_MAX;
@@ -276,6 +291,24 @@ impl Port {
             _ = paced(&standing, connection) => {}
             () = exchanges.overdue() => count_closed("slow_reader"),
             () = exchanges.while_idle(|_| sleep(grace)) => {}
+        }
+    }
+
+    /// Ends if a busy connection finds no seat, and its place is needed.
+    async fn until_unseated(&self, standing: &Standing) {
+        let is_within_share =
+            |own, total| own < 3 * self.listening.connections_max.saturating_sub(total);
+        sleep(UNSEATED_TIME_MAX).await;
+        loop {
+            let tenant = standing.tenant();
+            let has_no_rival = tenant.is_none();
+            let allows = |own, total| has_no_rival || is_within_share(own, total);
+            if let Some(_seat) = self.seats.take(tenant, 1, allows) {
+                return pending().await;
+            }
+            if timeout(UNSEATED_TIME_MAX, self.unseated.eviction()).await.is_ok() {
+                return;
+            }
         }
     }
 

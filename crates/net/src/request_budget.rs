@@ -1,46 +1,56 @@
-//! The memory for the headers and handlers of requests, from their arrival until their replies begin.
+//! The memory for requests' headers, handlers and small replies, from their arrival until the last byte
+//! of their replies has been taken.
 //!
 //! A connection's first request is free, since the number of connections bounds those. Only HTTP/2
-//! has more at once. The last quarter of the budget is kept for connections that have few.
+//! has more at once. An eighth of the budget is kept for connections that have few, and the last
+//! eighth for tenants that hold little.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use axum::{
     http::{Request, StatusCode, header::RETRY_AFTER},
     response::{IntoResponse, Response},
 };
 
+use crate::tenancy::{Holding, Holdings, Tenant};
+
 /// What `Retry-After` says in every refusal. Python's SDK tries six times within 10 s, so at one
 /// second it would give up after five, before a takeover need have ended. An SDK that is told to wait
 /// past its deadline gives up at once.
 pub const RETRY_AFTER_SECONDS: u16 = 2;
+/// It also covers a reply of this size.
 const HANDLER_BYTES: usize = 8 << 10;
 /// Besides its name and value.
 const HEADER_BYTES: usize = 128;
+/// A larger reply is shared, or has been charged by its route.
+const REPLY_BYTES_MAX: usize = 64 << 10;
 const FEW_REQUESTS: usize = 16;
 
 /// See the module. Ports may share one.
 pub struct RequestBudget {
     bytes_max: usize,
-    used: AtomicUsize,
+    used: Arc<Holdings>,
 }
 
 /// Given back when dropped.
-pub(crate) struct Charge(Arc<RequestBudget>, usize);
+pub(crate) struct Charge {
+    used: Arc<Holdings>,
+    tenant: Tenant,
+    _request: Holding,
+    reply: Option<Holding>,
+}
 
 impl RequestBudget {
     pub fn new(bytes_max: usize) -> Arc<Self> {
-        let used = AtomicUsize::new(0);
+        let used = Arc::default();
         Arc::new(Self { bytes_max, used })
     }
 
-    /// `under_way` are the other requests of its connection.
+    /// `under_way` are the other requests of its connection, of which there must be some.
     pub(crate) fn admit<B>(
-        self: &Arc<Self>,
+        &self,
         request: &Request<B>,
+        tenant: Tenant,
         under_way: usize,
     ) -> Option<Charge> {
         let headers = request.headers().iter();
@@ -50,20 +60,31 @@ impl RequestBudget {
             .path_and_query()
             .map_or(0, |it| it.as_str().len());
         let bytes = HANDLER_BYTES + path + headers.sum::<usize>();
-        let limit = match under_way {
-            0 => return Some(Charge(self.clone(), 0)),
-            1..FEW_REQUESTS => self.bytes_max,
-            _ => self.bytes_max / 4 * 3,
+        let eighth = self.bytes_max / 8;
+        let fits = |own: usize, total: usize| {
+            let eighths = match under_way {
+                _ if own < eighth / 2 => 8,
+                ..FEW_REQUESTS => 7,
+                _ => 6,
+            };
+            total + bytes <= eighths * eighth
         };
-        let grow = |used: usize| Some(used + bytes).filter(|used| *used <= limit);
-        self.used.fetch_update(Relaxed, Relaxed, grow).ok()?;
-        Some(Charge(self.clone(), bytes))
+        Some(Charge {
+            _request: self.used.take(tenant.clone(), bytes, fits)?,
+            used: self.used.clone(),
+            tenant,
+            reply: None,
+        })
     }
 }
 
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.0.used.fetch_sub(self.1, Relaxed);
+impl Charge {
+    /// The reply exists already, so this can only have later requests refused.
+    pub fn add_reply(&mut self, bytes: usize) {
+        if bytes > HANDLER_BYTES {
+            let (tenant, bytes) = (self.tenant.clone(), bytes.min(REPLY_BYTES_MAX));
+            self.reply = self.used.take(tenant, bytes, |_, _| true);
+        }
     }
 }
 

@@ -21,8 +21,11 @@ use std::{
 
 use axum::http::{Extensions, Version};
 use futures::task::AtomicWaker;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_util::sync::CancellationToken;
+
+use crate::tenancy::Tenant;
 
 /// At most 80 requests, or two of the largest.
 const ANONYMOUS_QUOTA_BYTES: usize = 1 << 10;
@@ -37,9 +40,13 @@ const ANSWERS_MAX: usize = 32;
 /// a client learns which of its requests to send again on a new connection.
 const REQUESTS_MAX: usize = 160;
 
-/// Says that the request with these extensions has a credential, or needs none on this node.
-pub fn authenticate(extensions: &Extensions) {
+/// Says that the request with these extensions has a credential, or needs none on this node. Its
+/// connection counts as that tenant's from now on.
+pub fn authenticate(extensions: &Extensions, tenant: Option<&str>) {
     if let Some(standing) = extensions.get::<Arc<Standing>>() {
+        if standing.tenant().as_deref() != tenant {
+            *standing.tenant.lock() = tenant.map(Arc::from);
+        }
         standing.authenticate();
     }
 }
@@ -47,6 +54,7 @@ pub fn authenticate(extensions: &Extensions) {
 #[derive(Default)]
 pub struct Standing {
     authenticated: CancellationToken,
+    tenant: Mutex<Tenant>,
     /// Cancelled once there have been [`ANSWERS_MAX`].
     has_asked_much: CancellationToken,
     /// Both count only over HTTP/2.
@@ -64,6 +72,10 @@ impl Standing {
             self.authenticated.cancel();
             self.reader.wake();
         }
+    }
+
+    pub fn tenant(&self) -> Tenant {
+        self.tenant.lock().clone()
     }
 
     pub fn is_anonymous(&self) -> bool {

@@ -18,6 +18,8 @@ use crate::session::{Session, Table};
 
 /// For one answer, which is held whole in memory.
 const SPANS_MAX: usize = 500_000;
+/// The column `service` is cut there, but a trace shows the whole name.
+const SERVICE_BYTES_MAX: usize = 255;
 
 #[derive(Clone, Debug)]
 pub struct Trace {
@@ -157,7 +159,15 @@ fn has_tag((key, value): &(String, String)) -> Predicate {
         ("w3c.tracestate", state) => is(Fixed::TraceState, state),
         _ => None,
     };
-    let is_in = |map| Predicate::equals(Scalar::attribute(map, key), value.as_str());
+    // JSON and JavaScript show as 1e+21 the number that is stored as 1e21.
+    let is_large_number = value.contains("e+") && value.parse::<f64>().is_ok();
+    let is_in = |map| match Scalar::attribute(map, key) {
+        tag if is_large_number => {
+            let as_stored = value.replace("e+", "e");
+            Predicate::In(tag, vec![value.as_str().into(), as_stored.into()])
+        }
+        tag => Predicate::equals(tag, value.as_str()),
+    };
     let of_maps = [AttributeMap::Attributes, AttributeMap::Resource].map(is_in);
     Predicate::any(of_field.into_iter().chain(of_maps))
 }
@@ -182,6 +192,12 @@ pub fn shown_service(name: &str) -> &str {
 fn is_of_service(shown: &str) -> Predicate {
     match shown {
         UNKNOWN_SERVICE => Predicate::In(Fixed::Service.into(), vec!["".into(), shown.into()]),
+        _ if shown.len() > SERVICE_BYTES_MAX => {
+            let cut = &shown[..shown.floor_char_boundary(SERVICE_BYTES_MAX)];
+            let whole = Scalar::attribute(AttributeMap::Resource, "service.name");
+            let is_whole = Predicate::equals(whole, shown);
+            Predicate::all([Predicate::equals(Fixed::Service, cut), is_whole])
+        }
         _ => Predicate::equals(Fixed::Service, shown),
     }
 }

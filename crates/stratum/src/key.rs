@@ -1,9 +1,13 @@
 //! `stratum key`.
 
-use std::{fs::File, io::Write, path::PathBuf};
+use std::{
+    fs::File,
+    io::{Read, Write},
+    path::{Path, PathBuf},
+};
 
-use anyhow::Context;
-use stratum_api::{Key, Scope};
+use anyhow::{Context, ensure};
+use stratum_api::{Key, Keys, Scope};
 use stratum_model::Tenant;
 
 #[derive(clap::Subcommand)]
@@ -42,18 +46,42 @@ pub fn run(
         );
         return Ok(());
     };
-    let append = || {
-        File::options()
-            .create(true)
-            .append(true)
-            .open(&path)?
-            .write_all(format!("\n{}", key.to_toml()).as_bytes())
-    };
-    append().with_context(|| format!("cannot write to {}", path.display()))?;
+    add(&path, &key).with_context(|| format!("added no key to {}", path.display()))?;
     println!("{secret}");
     eprintln!(
         "Added to {}. Nodes that read it take the key within two seconds.",
         path.display()
     );
     Ok(())
+}
+
+/// Appends in one write, which keeps the file's owner, links and mounts, as replacing it would not.
+fn add(path: &Path, key: &Key) -> anyhow::Result<()> {
+    let mut options = File::options();
+    let mut file = options.create(true).read(true).append(true).open(path)?;
+    ensure!(file.metadata()?.is_file(), "it is no regular file");
+    // Some file systems have no locks. Only a failed write needs one.
+    file.lock().ok();
+    let (mut text, addition) = (String::new(), format!("\n{}", key.to_toml()));
+    let length = file.read_to_string(&mut text)?;
+    let parsed = (text + &addition).parse::<Keys>();
+    parsed.context("nodes cannot use that file, so correct it first")?;
+    let written = (file.write_all(addition.as_bytes())).and_then(|()| file.sync_data());
+    Ok(written.inspect_err(|_| drop(file.set_len(length as u64)))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_key_is_added_to_a_file_that_nodes_cannot_use() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, typo) = (dir.path().join("keys"), "[limits.a]\nconcurrent_querys = 5");
+        std::fs::write(&path, typo).unwrap();
+        let (_, key) = Key::generate(Tenant::default(), vec![Scope::Read]);
+        let error = format!("{:#}", add(&path, &key).unwrap_err());
+        assert!(error.contains("line 2"), "{error}");
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), typo);
+    }
 }

@@ -7,7 +7,14 @@ use std::{fs, path::PathBuf, thread, time::Duration};
 
 use anyhow::Context;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// In polls. A change is taken up once the files have stood still: one that is half written may be
+/// valid, and would lock clients out.
+const STILL_POLLS: u32 = 2;
+/// Files that go on changing are taken as they are after so many, or a revoked key would go on working.
+const UNSETTLED_POLLS_MAX: u32 = 6;
+/// Even then they must be the same after this pause, and not be empty, as in the middle of a rewrite.
+const REWRITE_PAUSE: Duration = Duration::from_millis(10);
 
 /// Applies the files now, and again after each change. Only the first failure is returned: after a
 /// later one, what was applied last stays in force.
@@ -16,21 +23,28 @@ pub fn follow<const N: usize>(
     paths: [PathBuf; N],
     apply: impl Fn(&[Vec<u8>; N]) -> anyhow::Result<()> + Send + 'static,
 ) -> anyhow::Result<()> {
-    let mut tried = read(&paths);
+    let files = paths.map(Source::open);
+    let read = move || read(&files);
+    let mut tried = read();
     let apply = move |contents: &Contents<N>| match contents {
         Ok(contents) => apply(contents),
         Err(problem) => Err(anyhow::anyhow!("{problem}")),
     };
     apply(&tried).with_context(|| format!("cannot use {flag}"))?;
     let is_failing = metrics::gauge!("stratum_reload_failing", "flag" => flag);
-    let mut last_seen = tried.clone();
+    let (mut last_seen, mut still, mut unsettled) = (tried.clone(), 0, 0);
     let poll = move || {
         loop {
             thread::sleep(POLL_INTERVAL);
-            let seen = read(&paths);
-            // Only what has stood still: a file that is half written may be valid, and would lock
-            // clients out.
-            if seen == last_seen && seen != tried {
+            let seen = read();
+            still = if seen == last_seen { STILL_POLLS.min(still + 1) } else { 0 };
+            unsettled = if seen == tried { 0 } else { unsettled + 1 };
+            let is_whole = || {
+                thread::sleep(REWRITE_PAUSE);
+                seen.as_ref().is_ok_and(|it| !it.iter().any(Vec::is_empty)) && read() == seen
+            };
+            let is_due = still == STILL_POLLS || unsettled >= UNSETTLED_POLLS_MAX && is_whole();
+            if is_due && seen != tried {
                 let outcome = apply(&seen);
                 is_failing.set(u8::from(outcome.is_err()));
                 match outcome {
@@ -39,7 +53,7 @@ pub fn follow<const N: usize>(
                         "cannot reload {flag}, so the last good one stays: {error:#}"
                     ),
                 }
-                tried = seen.clone();
+                (tried, unsettled) = (seen.clone(), 0);
             }
             last_seen = seen;
         }
@@ -53,10 +67,69 @@ pub fn follow<const N: usize>(
 
 type Contents<const N: usize> = Result<[Vec<u8>; N], String>;
 
-fn read<const N: usize>(paths: &[PathBuf; N]) -> Contents<N> {
+enum Source {
+    File(PathBuf),
+    /// All that a pipe gave. A second read would find it empty.
+    Piped(Vec<u8>),
+}
+
+impl Source {
+    fn open(path: PathBuf) -> Self {
+        match (!path.is_file()).then(|| fs::read(&path)) {
+            Some(Ok(bytes)) => {
+                let name = path.display();
+                tracing::warn!("{name} is no regular file, so a change of it takes a restart");
+                Self::Piped(bytes)
+            }
+            _ => Self::File(path),
+        }
+    }
+}
+
+fn read<const N: usize>(files: &[Source; N]) -> Contents<N> {
     let mut contents = [const { Vec::new() }; N];
-    for (content, path) in contents.iter_mut().zip(paths) {
-        *content = fs::read(path).map_err(|error| format!("{}: {error}", path.display()))?;
+    for (content, file) in contents.iter_mut().zip(files) {
+        *content = match file {
+            Source::Piped(bytes) => bytes.clone(),
+            Source::File(path) => {
+                fs::read(path).map_err(|error| format!("{}: {error}", path.display()))?
+            }
+        };
     }
     Ok(contents)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{io::Write, os::fd::AsRawFd, sync::mpsc};
+
+    use super::*;
+
+    fn applied(path: PathBuf) -> mpsc::Receiver<Vec<u8>> {
+        let (sender, applied) = mpsc::channel();
+        follow("--keys", [path], move |[bytes]| Ok(sender.send(bytes.clone())?)).unwrap();
+        applied
+    }
+
+    #[test]
+    fn a_file_that_never_stands_still_is_taken_up() {
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        let applied = applied(file.path().to_owned());
+        assert_eq!(applied.recv().unwrap(), b"");
+        let is_taken_up = (0..600).any(|_| {
+            file.write_all(b"a key\n").unwrap();
+            applied.recv_timeout(Duration::from_millis(100)).is_ok()
+        });
+        assert!(is_taken_up);
+    }
+
+    #[test]
+    fn a_pipe_is_read_once() {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(b"a key").unwrap();
+        drop(writer);
+        let applied = applied(format!("/dev/fd/{}", reader.as_raw_fd()).into());
+        assert_eq!(applied.recv().unwrap(), b"a key");
+        assert!(applied.recv_timeout(8 * POLL_INTERVAL).is_err());
+    }
 }

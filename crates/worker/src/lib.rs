@@ -30,6 +30,7 @@ mod dedicated;
 mod large;
 mod monitor;
 mod pieces;
+mod plain;
 mod pool;
 mod process;
 mod protocol;

@@ -29,6 +29,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Pool,
     monitor::Process,
+    plain,
     process::{Stopped, Worker},
     protocol::{Ipc, Order, Report, SHARED_BYTES_MAX, Scanned, Text},
 };
@@ -276,7 +277,7 @@ impl Driver {
     /// Gives these rows to whoever reads the answer, and waits until they are taken.
     pub async fn pass_on(&mut self, rows: Ipc) -> Result<()> {
         for batch in rows.batches()? {
-            // A list of a dictionary's codes is small only until it is spelled out.
+            plain::check(batch.schema_ref())?;
             if batch.num_rows() == 1 && bytes_of(&batch) > self.statement.row_bytes_max {
                 let message = "a row of the result is too large: select fewer or shorter values";
                 return Err(QueryError::TooLarge(message.to_owned()));

@@ -74,7 +74,8 @@ fn admit(gate: &Gate, route: &str, request: &mut Request) -> Result<Option<Runni
         Some(Forwarded(grant)) if need == Need::Query => grant.clone(),
         _ => gate.admit(request.headers(), need.scopes())?,
     };
-    authenticate(request.extensions());
+    let tenant = grant.has_key.then(|| grant.tenant.to_string());
+    authenticate(request.extensions(), tenant.as_deref());
     let query = (need == Need::Query)
         .then(|| grant.allowance.admit_query())
         .transpose()?;

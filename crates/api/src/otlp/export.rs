@@ -34,6 +34,8 @@ use crate::{Node, access::Allowance, body::EXPORT_TIME_MAX, failure::Failure};
 const BODY_BYTES_MAX: usize = REQUEST_BYTES_MAX + (1 << 20);
 /// A body that takes longer to arrive holds only its bytes, and not the guess at what it will need.
 const GUESS_TIME_MAX: Duration = Duration::from_secs(2);
+/// How often a body that is still arriving looks whether another tenant needs its memory.
+const LOOK_PERIOD: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
@@ -167,6 +169,7 @@ async fn read(
 ) -> Result<Bytes, WriteError> {
     let mut bytes = Vec::new();
     let mut slow = std::pin::pin!(sleep(GUESS_TIME_MAX));
+    let mut look = std::pin::pin!(sleep(LOOK_PERIOD));
     loop {
         let chunk = select! {
             biased;
@@ -176,6 +179,11 @@ async fn read(
                 bytes.shrink_to_fit();
                 memory.expect(0);
                 memory.resize(bytes.len()).await?;
+                continue;
+            }
+            () = &mut look => {
+                memory.check_share(growth == 1)?;
+                look.set(sleep(LOOK_PERIOD));
                 continue;
             }
         };

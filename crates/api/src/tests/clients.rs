@@ -80,3 +80,26 @@ async fn a_body_of_too_many_values_is_refused_before_it_is_parsed() {
     let sql = format!("SELECT 1 -- {}", r#"\",[{"#.repeat(50_000));
     assert_eq!(rows(&node, &sql).await, json!([[1]]));
 }
+
+#[tokio::test]
+async fn jaegers_api_finds_a_trace_by_what_it_shows_of_it() {
+    let (node, service) = (ready_node().await, "s".repeat(300));
+    let span = json!({
+        "traceId": "01".repeat(16),
+        "spanId": "02".repeat(8),
+        "startTimeUnixNano": node.catalog().unwrap().clock().unwrap().now - 1_000_000_000,
+        "attributes": [{ "key": "wei", "value": { "doubleValue": 1e21 } }],
+    });
+    let name = json!({ "key": "service.name", "value": { "stringValue": service } });
+    let group = json!({ "resource": { "attributes": [name] }, "scopeSpans": [{ "spans": [span] }] });
+    let export = json!({ "resourceSpans": [group] }).to_string();
+    send(&node, "POST /v1/traces", &[JSON], export).await;
+    for (query, found) in [
+        (format!("service={service}"), 1),
+        (format!("service={service}s"), 0),
+        (format!("service={}&tag=wei:1e%2B21", &service[..255]), 1),
+    ] {
+        let reply = send(&node, &format!("GET /api/traces?{query}"), &[], "").await;
+        assert_eq!(reply.json()["data"].as_array().unwrap().len(), found, "{query}");
+    }
+}

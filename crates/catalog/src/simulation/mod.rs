@@ -22,6 +22,7 @@ mod ledger;
 mod lost_lists;
 mod oracle;
 mod process;
+mod readiness;
 mod rebuilding;
 mod rebuilding_ids;
 mod recoveries;

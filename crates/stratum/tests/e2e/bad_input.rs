@@ -20,13 +20,6 @@ async fn a_malformed_or_huge_request_stores_nothing() {
         let twice = export.body.repeat(2);
         Export::protobuf(export.signal, twice[..twice.len() - 3].to_vec())
     };
-    let json_after_good = |bad| {
-        let records = json!([{"timeUnixNano": now().to_string()}, bad]);
-        Export::json(
-            Signal::Logs,
-            json!({"resourceLogs": [{"scopeLogs": [{"logRecords": records}]}]}).to_string(),
-        )
-    };
     let gzipped = logs.clone().gzip();
     let huge = logs_of("shop", vec![log(now(), &"x".repeat(1 << 19)); 129]);
 
@@ -41,16 +34,6 @@ async fn a_malformed_or_huge_request_stores_nothing() {
         (
             "cut JSON",
             Export::json(Signal::Traces, r#"{"resourceSpans": [{"#),
-            400,
-        ),
-        (
-            "a word for a time",
-            json_after_good(json!({"timeUnixNano": "noon"})),
-            400,
-        ),
-        (
-            "a number for a list",
-            json_after_good(json!({"attributes": 7})),
             400,
         ),
         (
@@ -106,7 +89,15 @@ async fn records_that_can_never_be_stored_are_counted_and_the_rest_kept() {
     let mut spans_with = |bad| spans_of("shop", [bad, good_span()]);
     let bad_span = span(2, 2, "bad", now());
 
+    let json_with = |bad| {
+        let good = json!({"timeUnixNano": now().to_string(), "body": {"stringValue": "good"}});
+        let request = json!({"resourceLogs": [{"scopeLogs": [{"logRecords": [good, bad]}]}]});
+        Export::json(Signal::Logs, request.to_string())
+    };
+
     for (what, export) in [
+        ("a word for a time", json_with(json!({"timeUnixNano": "noon"}))),
+        ("a number for a list", json_with(json!({"attributes": 7}))),
         ("an old log", logs_with(log(now() - 31 * DAY, "bad"))),
         ("a future log", logs_with(log(now() + 25 * HOUR, "bad"))),
         ("a log at the end of time", logs_with(log(u64::MAX, "bad"))),
@@ -151,7 +142,7 @@ async fn records_that_can_never_be_stored_are_counted_and_the_rest_kept() {
     }
     assert_eq!(
         bed.rows("SELECT body, count(*) FROM logs GROUP BY 1").await,
-        json!([["good", 4]])
+        json!([["good", 6]])
     );
     assert_eq!(
         bed.rows("SELECT name, count(*) FROM spans GROUP BY 1")

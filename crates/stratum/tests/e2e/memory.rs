@@ -79,3 +79,22 @@ async fn known_issue_the_smallest_node_with_every_role_passes_its_memory() {
         );
     }
 }
+
+#[tokio::test]
+async fn no_encoding_is_spelled_out_in_the_node() {
+    let bed = Bed::start([node("all").flag("memory", "1GiB")]).await;
+    let select = |kind: &str, letters: usize, count: usize| {
+        let text = format!("arrow_cast(repeat('x', {letters} + value), 'Dictionary(Int32, Utf8)')");
+        let kind = kind.replace('N', &count.to_string());
+        let list = format!("arrow_cast(array_repeat({text}, {count}), '{kind}Dictionary(Int32, Utf8))')");
+        format!("SELECT map([struct({list})], [1]), {list} FROM generate_series(1, 1)")
+    };
+    for kind in ["FixedSizeList(N x ", "ListView("] {
+        let small = bed.rows(&select(kind, 1, 2)).await;
+        assert_eq!(small[0][1], serde_json::json!(["xx", "xx"]));
+        let huge = bed.client(0).sql(&select(kind, 200_000, 10_000)).await;
+        assert_eq!(crate::bed::status_of(huge), 400, "{kind}");
+    }
+    let peak_mib = bed.cluster.nodes[0].usage().peak_rss_bytes >> 20;
+    assert!(peak_mib < 1024, "{peak_mib} MiB");
+}

@@ -21,7 +21,7 @@ use futures::{
 use nix::sys::statvfs::statvfs;
 use parking_lot::Mutex;
 use stratum_plan::{ScanRequest, TimeCuts};
-use stratum_scan::{Counters, QueryError, Result, SPILL_BYTES_MAX};
+use stratum_scan::{slices, Counters, QueryError, Result, SPILL_BYTES_MAX};
 use stratum_sql::{Host, Planner};
 use stratum_telemetry::span;
 use tokio::sync::mpsc;
@@ -30,7 +30,8 @@ use tracing::Instrument;
 use super::{Node, STACK_BYTES, links, memory::SpillPool};
 use crate::{
     pieces::pieces,
-    protocol::{Ipc, Report, Settings, Text},
+    plain,
+    protocol::{Ipc, Report, SHARED_BYTES_MAX, Settings, Text},
 };
 
 pub(super) fn run(
@@ -59,10 +60,12 @@ pub(super) fn run(
                 .await?;
         }
         let mut answer = plan.start()?;
-        node.report(&Report::Heading(Ipc::heading(&answer.schema)?));
+        node.report(&Report::Heading(Ipc::heading(&plain::schema(&answer.schema)?)?));
         while let Some(batch) = answer.stream.try_next().await? {
-            for piece in pieces(batch) {
-                node.report(&Report::Rows(Ipc::of(&[piece?])?));
+            for slice in slices(batch, SHARED_BYTES_MAX) {
+                for piece in pieces(plain::batch(slice)?) {
+                    node.report(&Report::Rows(Ipc::of(&[piece?])?));
+                }
             }
         }
         Ok(Report::Done)

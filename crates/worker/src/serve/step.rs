@@ -32,7 +32,10 @@ use tokio::{
 use tracing::Instrument;
 
 use super::Node;
-use crate::protocol::{Ipc, Report, SHARED_BYTES_MAX, Scanned, Text};
+use crate::{
+    plain,
+    protocol::{Ipc, Report, SHARED_BYTES_MAX, Scanned, Text},
+};
 
 /// A statement that has been dropped from these is planned again.
 const WAITING_MAX: usize = 128;
@@ -119,7 +122,7 @@ impl Started {
                 .instrument(span!("plan")),
         )?;
         let answer = runtime.block_on(async { plan.start() })?;
-        let rows = vec![RecordBatch::new_empty(answer.schema.clone())];
+        let rows = vec![RecordBatch::new_empty(plain::schema(&answer.schema)?)];
         Ok(Self {
             id: statement.id,
             since: Instant::now(),
@@ -140,10 +143,12 @@ impl Started {
                     batch = self.answer.stream.try_next() => batch?,
                     () = self.idle.notified() => match self.host.missing() {
                         requests if requests.is_empty() => continue,
-                        requests => return Ok(Report::Needs { heading: Ipc::heading(&self.answer.schema)?, requests }),
+                        requests => return Ok(Report::Needs { heading: Ipc::of(&self.rows[..1])?, requests }),
                     },
                 };
                 let Some(batch) = batch else { return Ok(Report::Answer(Ipc::of(&self.rows)?)) };
+                if bytes_of(&batch) > SHARED_BYTES_MAX { return Ok(Report::OutOfMemory); }
+                let batch = plain::batch(batch)?;
                 bytes += bytes_of(&batch);
                 if bytes > SHARED_BYTES_MAX { return Ok(Report::OutOfMemory); }
                 self.rows.push(unshared(&batch)?);

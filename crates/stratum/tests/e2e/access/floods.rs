@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use super::KeyFile;
 use crate::bed::{Bed, eventually, node};
-use crate::records::{now, numbered};
+use crate::records::{log, logs_of, now, numbered};
 
 const MEMORY_BYTES: u64 = 512 << 20;
 
@@ -39,6 +39,12 @@ fn head(method: &str, path: &str) -> Vec<u8> {
     let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
     let literal = |(name, value)| [vec![0], text(name), text(value)].concat();
     headers.map(literal).concat()
+}
+
+fn head_with_key(path: &str, key: &str) -> Vec<u8> {
+    let value = format!("Bearer {key}");
+    let name = b"\0\x0dauthorization";
+    [&head("GET", path)[..], name, &[value.len() as u8], value.as_bytes()].concat()
 }
 
 /// 2,000 exports whose bodies never come. Each repeats one header 440 times, at a byte each.
@@ -205,4 +211,68 @@ async fn stalled_exports_keep_out_neither_another_tenant_nor_for_long_their_own(
     quiet.send(&lines).await.unwrap();
     let is_stored = async || noisy.send(&lines).await.is_ok();
     eventually("its own writes get in", is_stored, |it| *it).await;
+}
+
+#[tokio::test]
+async fn one_tenants_busy_connections_keep_out_no_other() {
+    let keys = KeyFile::new();
+    let (noisy, quiet) = (keys.add("noisy", "read"), keys.add("quiet", "write"));
+    let spec = keys.node("all").flag("connections-max", 8);
+    let bed = Bed::start([spec.flag("idle-timeout", "1h")]).await;
+    let ask = frame(1, 5, 1, &head_with_key("/api/v1/status", &noisy));
+    let mut squatters = Vec::new();
+    for _ in 0..8 {
+        let mut stream = open(bed.cluster.nodes[0].http(), &[&preface()[..], &ask].concat()).await;
+        // Up to the head of a reply whose body it never takes.
+        while next_frame(&mut stream).await.is_some_and(|(kind, _)| kind != 1) {}
+        squatters.push(stream);
+    }
+    let client = stratum_lab::client::Client::new(bed.client(0).url()).with_key(quiet);
+    client.send(&numbered(now(), 0..10)).await.unwrap();
+}
+
+#[tokio::test]
+async fn unread_replies_are_charged_until_they_are_taken() {
+    let keys = KeyFile::new();
+    let key = keys.add("noisy", "read,metrics");
+    let bed = Bed::start([keys.node("catalog").flag("memory", "128MiB")]).await;
+    let ask = |stream| frame(1, 5, stream, &head_with_key("/api/v1/status", &key));
+    let mut stream = open(bed.cluster.nodes[0].http(), &preface()).await;
+    // Each reply has begun before the next request. Together they are over the budget of 16 MiB.
+    for id in (1..4000).step_by(2) {
+        stream.write_all(&ask(id)).await.unwrap();
+        while next_frame(&mut stream).await.unwrap().0 != 1 {}
+    }
+    let metrics = super::client(&bed, 0, &key).metrics().await.unwrap();
+    let mut counts = (metrics.lines()).filter_map(|it| it.strip_prefix("stratum_streams_refused_total "));
+    assert!(counts.next().is_some_and(|count| count != "0"));
+}
+
+#[tokio::test]
+async fn stalled_exports_make_room_for_another_tenants_large_batch() {
+    let keys = KeyFile::new();
+    let (noisy, quiet) = (keys.add("noisy", "write"), keys.add("quiet", "write"));
+    let bed = Bed::start([keys.node("all").flag("memory", MEMORY_BYTES)]).await;
+    let start = format!(
+        "POST /v1/logs HTTP/1.1\r\nAuthorization: Bearer {noisy}\r\n\
+         Content-Type: application/x-protobuf\r\nContent-Length: 3100000\r\n\r\n"
+    );
+    let mut stalled = Vec::new();
+    for _ in 0..40 {
+        stalled.push(open(bed.cluster.nodes[0].http(), start.as_bytes()).await);
+    }
+    tokio::time::sleep(Duration::from_millis(2500)).await;
+    for stream in &mut stalled {
+        stream.write_all(&vec![0; 3_000_000]).await.ok();
+    }
+    let line = |number| log(now(), &format!("{number:0500}"));
+    let (quiet, batch) = (super::client(&bed, 0, &quiet), logs_of("shop", (0..8192).map(line)));
+    // The stalled ones have a minute.
+    for _ in 0..20 {
+        if quiet.send(&batch).await.is_ok() {
+            return;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    panic!("the batch was refused every time");
 }

@@ -1,0 +1,33 @@
+//! What load balancers are told of a node that has given up the lead.
+
+use tokio::time::sleep;
+
+use super::{
+    scenarios::{INGEST, LEADER, QUERY, STANDBY, check, seconds},
+    universe::Place,
+};
+
+#[test]
+fn a_node_that_led_alone_and_is_still_cut_off_is_not_ready() {
+    check(10, |cluster| async move {
+        for node in [QUERY, INGEST] {
+            cluster.member(node).process.kill();
+        }
+        cluster.universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(LEADER));
+        sleep(seconds(90)).await;
+        for node in [LEADER, STANDBY] {
+            let is_ready = cluster.member(node).worker.catalog.ailment().is_none();
+            assert_eq!(is_ready, cluster.leaders() == [node], "node {node}");
+        }
+    });
+}
+
+#[test]
+fn a_leader_that_is_about_to_stop_hands_over_and_goes_on_as_a_follower() {
+    check(20, |cluster| async move {
+        cluster.member(LEADER).worker.catalog.hand_over();
+        sleep(seconds(3)).await;
+        assert_eq!(cluster.leaders(), [STANDBY]);
+        cluster.expect_service(LEADER, seconds(3)).await;
+    });
+}

@@ -1,0 +1,23 @@
+# AC2: A node that once led alone, and is cut off, stays ready and refuses every write
+
+- **State:** fixed
+- **Found by:** a tester of c796b1d
+- **Test:** `a_node_that_led_alone_and_is_still_cut_off_is_not_ready`, `an_advertised_address_has_a_host_and_a_port`
+
+## How it showed
+
+Two nodes lost each other's peer port. The one that resigned answered `/ready` with 200 for as long as the fault lasted.
+
+## Cause
+
+It believed the lease only once some peer had failed to answer, and after leading alone it knew no peer.
+
+## Fix
+
+A node that has lost its leader also asks the lease's holder. If that does not answer while the lease is being renewed, the node is cut off: at once if it knows no peer, and otherwise after 6 s, whatever its peers say. `--advertise` must be a host and a port.
+
+Nodes on a folder do not judge their health, so this does not hold for them.
+
+## Evidence
+
+The same partition fails on the server of c796b1d. The simulated test was not run on the old code.
