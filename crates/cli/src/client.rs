@@ -216,7 +216,8 @@ impl Client {
         let response = self.start(request.body(compressed)).await?;
         let headers = response.headers();
         let is_ours = headers.contains_key("stratum-ack");
-        let is_otlp = (headers.get("content-type")).is_some_and(|it| it == "application/x-protobuf");
+        let is_otlp =
+            (headers.get("content-type")).is_some_and(|it| it == "application/x-protobuf");
         let body = self.read(response, "").await?;
         match is_ours || is_otlp && self.is_node().await? {
             true => Ok(body),
@@ -235,7 +236,10 @@ impl Client {
 
     /// For a reply that looks like success, without the signs of one from a node.
     pub(crate) fn not_stratum(&self, why: impl std::fmt::Display) -> Failure {
-        Failure::Other(format!("{} does not answer as Stratum does: {why}", self.url))
+        Failure::Other(format!(
+            "{} does not answer as Stratum does: {why}",
+            self.url
+        ))
     }
 
     fn request(&self, method: Method, path: &str, timeout: Duration) -> RequestBuilder {

@@ -112,7 +112,11 @@ impl Budget {
 
     fn check_share(&self, own: &AtomicUsize, is_stalled: bool) -> Result<(), WriteError> {
         let own = own.load(SeqCst);
-        let counted = if is_stalled { self.used.load(SeqCst) } else { own };
+        let counted = if is_stalled {
+            self.used.load(SeqCst)
+        } else {
+            own
+        };
         match counted > self.bytes_max / 2 && self.claims.are_against(own) {
             true => Err(FULL),
             false => Ok(()),
@@ -296,7 +300,10 @@ mod tests {
         assert_eq!(budget.admit(&Tenant::default()).err(), Some(FULL));
         assert_eq!(stalled.check_share(true), Ok(()));
 
-        assert_eq!(budget.admit(&quiet).unwrap().resize(30 * MIB).await, Err(FULL));
+        assert_eq!(
+            budget.admit(&quiet).unwrap().resize(30 * MIB).await,
+            Err(FULL)
+        );
         assert_eq!(stalled.check_share(true), Err(FULL));
         stalled.resize(90 * MIB).await.unwrap();
         assert_eq!(budget.admit(&Tenant::default()).err(), Some(FULL));

@@ -132,10 +132,7 @@ impl Exchange {
         let all = &self.exchanges;
         let allowed = all.timeout + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
         let key = all.next_deadline.fetch_add(1, Relaxed);
-        all
-            .deadlines
-            .lock()
-            .insert(key, Instant::now() + allowed);
+        all.deadlines.lock().insert(key, Instant::now() + allowed);
         Deadline(all.clone(), key)
     }
 

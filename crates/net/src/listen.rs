@@ -8,7 +8,13 @@
 //! take three quarters of those that the others leave. One without a seat is served all the same, until
 //! its place is needed and no connection is idle.
 
-use std::{future::{pending, poll_fn}, net::IpAddr, pin::pin, sync::Arc, time::Duration};
+use std::{
+    future::{pending, poll_fn},
+    net::IpAddr,
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{Router, http::Version};
 use hyper::service::{Service, service_fn};
@@ -306,7 +312,10 @@ impl Port {
             if let Some(_seat) = self.seats.take(tenant, 1, allows) {
                 return pending().await;
             }
-            if timeout(UNSEATED_TIME_MAX, self.unseated.eviction()).await.is_ok() {
+            if timeout(UNSEATED_TIME_MAX, self.unseated.eviction())
+                .await
+                .is_ok()
+            {
                 return;
             }
         }

@@ -37,7 +37,11 @@ pub fn follow<const N: usize>(
         loop {
             thread::sleep(POLL_INTERVAL);
             let seen = read();
-            still = if seen == last_seen { STILL_POLLS.min(still + 1) } else { 0 };
+            still = if seen == last_seen {
+                STILL_POLLS.min(still + 1)
+            } else {
+                0
+            };
             unsettled = if seen == tried { 0 } else { unsettled + 1 };
             let is_whole = || {
                 thread::sleep(REWRITE_PAUSE);
@@ -107,7 +111,10 @@ mod tests {
 
     fn applied(path: PathBuf) -> mpsc::Receiver<Vec<u8>> {
         let (sender, applied) = mpsc::channel();
-        follow("--keys", [path], move |[bytes]| Ok(sender.send(bytes.clone())?)).unwrap();
+        follow("--keys", [path], move |[bytes]| {
+            Ok(sender.send(bytes.clone())?)
+        })
+        .unwrap();
         applied
     }
 

@@ -168,7 +168,9 @@ impl FieldValue<'_> {
             Type::Int64 if fits(i64::MIN.into(), i64::MAX.into()) => {
                 self.put_varint(integer as u64)
             }
-            Type::Int64 => self.instead(AS_TEXT).put_bytes(integer.to_string().as_bytes()),
+            Type::Int64 => self
+                .instead(AS_TEXT)
+                .put_bytes(integer.to_string().as_bytes()),
             Type::Enum(_) if fits(i32::MIN.into(), i32::MAX.into()) => {
                 self.put_varint(integer as u64)
             }

@@ -198,7 +198,11 @@ fn read_header<'a>(
         }
     }
     bytes += outer.bytes;
-    let header = Header { bytes, digest, is_unreadable };
+    let header = Header {
+        bytes,
+        digest,
+        is_unreadable,
+    };
     Ok((header, schema_url))
 }
 

@@ -14,16 +14,31 @@ fn json_logs(groups: &[(&str, &[&str])]) -> String {
 #[tokio::test]
 async fn a_number_that_does_not_fit_its_field_is_kept() {
     for (value, expected) in [
-        (r#"{"intValue":10000000000000000000}"#, "10000000000000000000"),
-        (r#"{"intValue":"18446744073709551617"}"#, "18446744073709551617"),
+        (
+            r#"{"intValue":10000000000000000000}"#,
+            "10000000000000000000",
+        ),
+        (
+            r#"{"intValue":"18446744073709551617"}"#,
+            "18446744073709551617",
+        ),
         (r#"{"intValue":1.5}"#, "1.5"),
-        (r#"{"intValue":1e+21}"#, &stratum_model::Value::Double(1e21).to_text()),
+        (
+            r#"{"intValue":1e+21}"#,
+            &stratum_model::Value::Double(1e21).to_text(),
+        ),
         (r#"{"doubleValue":null}"#, "NaN"),
         (r#"{"stringValue":"set","doubleValue":null}"#, "set"),
     ] {
         let node = ready_node().await;
         let log = format!(r#"{{"attributes":[{{"key":"n","value":{value}}}]}}"#);
-        let reply = send(&node, "POST /v1/logs", &[JSON], json_logs(&[("{}", &[&log])])).await;
+        let reply = send(
+            &node,
+            "POST /v1/logs",
+            &[JSON],
+            json_logs(&[("{}", &[&log])]),
+        )
+        .await;
         assert_eq!((reply.status, reply.json()), (200, json!({})), "{value}");
         let stored = rows(&node, "SELECT attributes['n'] FROM logs").await;
         assert_eq!(stored, json!([[expected]]));
@@ -52,7 +67,10 @@ async fn a_bad_value_costs_only_its_record() {
 
     let node = ready_node().await;
     let reply = send(&node, "POST /v1/logs", &[JSON], request).await.json();
-    assert_eq!(reply["partialSuccess"]["rejectedLogRecords"], "10", "{reply}");
+    assert_eq!(
+        reply["partialSuccess"]["rejectedLogRecords"], "10",
+        "{reply}"
+    );
     assert!(reply.to_string().contains("noon"), "{reply}");
     let stored = rows(&node, "SELECT body, count(*) FROM logs GROUP BY 1").await;
     assert_eq!(stored, json!([["good \u{fffd}", 2]]));
@@ -91,7 +109,8 @@ async fn jaegers_api_finds_a_trace_by_what_it_shows_of_it() {
         "attributes": [{ "key": "wei", "value": { "doubleValue": 1e21 } }],
     });
     let name = json!({ "key": "service.name", "value": { "stringValue": service } });
-    let group = json!({ "resource": { "attributes": [name] }, "scopeSpans": [{ "spans": [span] }] });
+    let group =
+        json!({ "resource": { "attributes": [name] }, "scopeSpans": [{ "spans": [span] }] });
     let export = json!({ "resourceSpans": [group] }).to_string();
     send(&node, "POST /v1/traces", &[JSON], export).await;
     for (query, found) in [
@@ -100,6 +119,10 @@ async fn jaegers_api_finds_a_trace_by_what_it_shows_of_it() {
         (format!("service={}&tag=wei:1e%2B21", &service[..255]), 1),
     ] {
         let reply = send(&node, &format!("GET /api/traces?{query}"), &[], "").await;
-        assert_eq!(reply.json()["data"].as_array().unwrap().len(), found, "{query}");
+        assert_eq!(
+            reply.json()["data"].as_array().unwrap().len(),
+            found,
+            "{query}"
+        );
     }
 }

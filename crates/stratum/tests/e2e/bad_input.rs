@@ -96,7 +96,10 @@ async fn records_that_can_never_be_stored_are_counted_and_the_rest_kept() {
     };
 
     for (what, export) in [
-        ("a word for a time", json_with(json!({"timeUnixNano": "noon"}))),
+        (
+            "a word for a time",
+            json_with(json!({"timeUnixNano": "noon"})),
+        ),
         ("a number for a list", json_with(json!({"attributes": 7}))),
         ("an old log", logs_with(log(now() - 31 * DAY, "bad"))),
         ("a future log", logs_with(log(now() + 25 * HOUR, "bad"))),

@@ -24,14 +24,24 @@ fn http_clients() -> [reqwest::Client; 2] {
 async fn nothing_looks_like_success_unless_it_is() {
     let bed = Bed::single().await;
     let (node, [http1, http2]) = (&bed.cluster.nodes[0], http_clients());
-    let paths = ["/v1/logs", GRPC_LOGS, "/", "/v1/logs/v1/logs", "/a.B/C", "/ready"];
+    let paths = [
+        "/v1/logs",
+        GRPC_LOGS,
+        "/",
+        "/v1/logs/v1/logs",
+        "/a.B/C",
+        "/ready",
+    ];
     let types = ["x-protobuf", "grpc", "grpc+proto", "grpc-web", "text"];
     let ways = [node.http(), node.grpc()].map(|port| [(port, false), (port, true)]);
     let mut acks = 0;
     for (port, is_http2) in ways.concat() {
         let client = if is_http2 { &http2 } else { &http1 };
         for method in [Method::POST, Method::PUT, Method::DELETE] {
-            for (path, kind) in paths.into_iter().flat_map(|it| types.map(|kind| (it, kind))) {
+            for (path, kind) in paths
+                .into_iter()
+                .flat_map(|it| types.map(|kind| (it, kind)))
+            {
                 let case = format!("{method} {port}{path} as {kind}, HTTP/2: {is_http2}");
                 let is_grpc = matches!(kind, "grpc" | "grpc+proto");
                 let message = logs_of("shop", [log(now(), &case)]).body;
@@ -44,7 +54,8 @@ async fn nothing_looks_like_success_unless_it_is() {
                 let is_call = is_grpc && is_http2 && method == Method::POST && path.contains('.');
                 let is_refused = is_call && reply.headers().contains_key("grpc-status");
                 let is_ack = reply.status().is_success() && !is_refused;
-                let is_export = is_grpc && path == GRPC_LOGS || (path, kind) == (paths[0], types[0]);
+                let is_export =
+                    is_grpc && path == GRPC_LOGS || (path, kind) == (paths[0], types[0]);
                 assert_eq!(is_ack, is_export && method == Method::POST, "{case}");
                 acks += u64::from(is_ack);
             }
@@ -79,7 +90,10 @@ async fn commands_do_not_take_a_strangers_200_for_success() {
             for words in ["ingest app.log", "retention 30d", "status", "search paid"] {
                 let mut command = Command::new(BINARY);
                 command.args(words.split(' ')).args(["--url", &url]);
-                command.current_dir(&dir).env_clear().env("HOME", dir.path());
+                command
+                    .current_dir(&dir)
+                    .env_clear()
+                    .env("HOME", dir.path());
                 let output = command.output().await.unwrap();
                 let said = String::from_utf8_lossy(&output.stderr);
                 let is_told = said.contains("does not answer as Stratum does");
@@ -139,13 +153,20 @@ async fn exports_that_are_dropped_or_given_up_are_counted_and_logged() {
         ..Faults::default()
     };
     bed.bucket.set_faults(&stuck).await.unwrap();
-    let mut stream = TcpStream::connect(bed.cluster.nodes[0].http()).await.unwrap();
+    let mut stream = TcpStream::connect(bed.cluster.nodes[0].http())
+        .await
+        .unwrap();
     stream.write_all(head.as_bytes()).await.unwrap();
     stream.read_exact(&mut [0; 25]).await.unwrap();
     stream.write_all(&export.body).await.unwrap();
     drop(stream);
     let hung_up = r#"stratum_request_seconds_count{route="/v1/logs",status="499"}"#;
-    eventually("it is counted", async || metric(&bed, hung_up).await, |it| *it == 1).await;
+    eventually(
+        "it is counted",
+        async || metric(&bed, hung_up).await,
+        |it| *it == 1,
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -159,7 +180,10 @@ async fn a_query_that_fails_after_its_first_line_is_counted_as_failed() {
     };
     bed.bucket.set_faults(&stuck).await.unwrap();
     let route = "/api/v1/search/histogram";
-    let request = bed.client(0).post(route).header("accept", "application/x-ndjson");
+    let request = bed
+        .client(0)
+        .post(route)
+        .header("accept", "application/x-ndjson");
     let request = request.json(&json!({ "query": "/pa.d/", "timeout_ms": 2000 }));
     request.send().await.unwrap().bytes().await.unwrap();
     let late = format!(r#"stratum_request_seconds_count{{route="{route}",status="504"}}"#);

@@ -86,7 +86,8 @@ async fn no_encoding_is_spelled_out_in_the_node() {
     let select = |kind: &str, letters: usize, count: usize| {
         let text = format!("arrow_cast(repeat('x', {letters} + value), 'Dictionary(Int32, Utf8)')");
         let kind = kind.replace('N', &count.to_string());
-        let list = format!("arrow_cast(array_repeat({text}, {count}), '{kind}Dictionary(Int32, Utf8))')");
+        let list =
+            format!("arrow_cast(array_repeat({text}, {count}), '{kind}Dictionary(Int32, Utf8))')");
         format!("SELECT map([struct({list})], [1]), {list} FROM generate_series(1, 1)")
     };
     for kind in ["FixedSizeList(N x ", "ListView("] {

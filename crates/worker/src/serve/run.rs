@@ -21,7 +21,7 @@ use futures::{
 use nix::sys::statvfs::statvfs;
 use parking_lot::Mutex;
 use stratum_plan::{ScanRequest, TimeCuts};
-use stratum_scan::{slices, Counters, QueryError, Result, SPILL_BYTES_MAX};
+use stratum_scan::{Counters, QueryError, Result, SPILL_BYTES_MAX, slices};
 use stratum_sql::{Host, Planner};
 use stratum_telemetry::span;
 use tokio::sync::mpsc;
@@ -60,7 +60,9 @@ pub(super) fn run(
                 .await?;
         }
         let mut answer = plan.start()?;
-        node.report(&Report::Heading(Ipc::heading(&plain::schema(&answer.schema)?)?));
+        node.report(&Report::Heading(Ipc::heading(&plain::schema(
+            &answer.schema,
+        )?)?));
         while let Some(batch) = answer.stream.try_next().await? {
             for slice in slices(batch, SHARED_BYTES_MAX) {
                 for piece in pieces(plain::batch(slice)?) {

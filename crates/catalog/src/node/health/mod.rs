@@ -188,7 +188,11 @@ async fn is_holder_out_of_reach(link: &Link) -> bool {
         address,
         ..link.node()
     };
-    let reply = link.ask(&holder, Request::TimeBucket { is_large: false }, PEER_TIMEOUT);
+    let reply = link.ask(
+        &holder,
+        Request::TimeBucket { is_large: false },
+        PEER_TIMEOUT,
+    );
     reply.await.is_none()
 }
 

@@ -47,12 +47,13 @@ async fn only_the_nodes_own_page_is_answered() {
         .build()
         .unwrap()
         .post(format!("http://{}/{export}", bed.cluster.nodes[0].grpc()));
-    let reply = call
+    let call = call
         .header("origin", "https://evil.example")
-        .body(vec![0; 5])
-        .send()
-        .await
-        .unwrap();
+        .body(vec![0; 5]);
+    let as_form = call.try_clone().unwrap().send().await.unwrap();
+    assert_eq!(as_form.status(), 415);
+    let as_grpc = call.header("content-type", "application/grpc");
+    let reply = as_grpc.send().await.unwrap();
     assert_eq!(reply.headers()["grpc-status"], "7");
     assert_eq!(bed.count("logs").await, 0);
 

@@ -44,7 +44,13 @@ fn head(method: &str, path: &str) -> Vec<u8> {
 fn head_with_key(path: &str, key: &str) -> Vec<u8> {
     let value = format!("Bearer {key}");
     let name = b"\0\x0dauthorization";
-    [&head("GET", path)[..], name, &[value.len() as u8], value.as_bytes()].concat()
+    [
+        &head("GET", path)[..],
+        name,
+        &[value.len() as u8],
+        value.as_bytes(),
+    ]
+    .concat()
 }
 
 /// 2,000 exports whose bodies never come. Each repeats one header 440 times, at a byte each.
@@ -222,9 +228,16 @@ async fn one_tenants_busy_connections_keep_out_no_other() {
     let ask = frame(1, 5, 1, &head_with_key("/api/v1/status", &noisy));
     let mut squatters = Vec::new();
     for _ in 0..8 {
-        let mut stream = open(bed.cluster.nodes[0].http(), &[&preface()[..], &ask].concat()).await;
+        let mut stream = open(
+            bed.cluster.nodes[0].http(),
+            &[&preface()[..], &ask].concat(),
+        )
+        .await;
         // Up to the head of a reply whose body it never takes.
-        while next_frame(&mut stream).await.is_some_and(|(kind, _)| kind != 1) {}
+        while next_frame(&mut stream)
+            .await
+            .is_some_and(|(kind, _)| kind != 1)
+        {}
         squatters.push(stream);
     }
     let client = stratum_lab::client::Client::new(bed.client(0).url()).with_key(quiet);
@@ -244,7 +257,8 @@ async fn unread_replies_are_charged_until_they_are_taken() {
         while next_frame(&mut stream).await.unwrap().0 != 1 {}
     }
     let metrics = super::client(&bed, 0, &key).metrics().await.unwrap();
-    let mut counts = (metrics.lines()).filter_map(|it| it.strip_prefix("stratum_streams_refused_total "));
+    let mut counts =
+        (metrics.lines()).filter_map(|it| it.strip_prefix("stratum_streams_refused_total "));
     assert!(counts.next().is_some_and(|count| count != "0"));
 }
 
@@ -266,7 +280,10 @@ async fn stalled_exports_make_room_for_another_tenants_large_batch() {
         stream.write_all(&vec![0; 3_000_000]).await.ok();
     }
     let line = |number| log(now(), &format!("{number:0500}"));
-    let (quiet, batch) = (super::client(&bed, 0, &quiet), logs_of("shop", (0..8192).map(line)));
+    let (quiet, batch) = (
+        super::client(&bed, 0, &quiet),
+        logs_of("shop", (0..8192).map(line)),
+    );
     // The stalled ones have a minute.
     for _ in 0..20 {
         if quiet.send(&batch).await.is_ok() {

@@ -47,6 +47,7 @@ async fn no_secret_is_logged_at_any_level() {
         );
         grpc.post(&export)
             .bearer_auth(given)
+            .header("content-type", "application/grpc")
             .body(vec![0; 5])
             .send()
             .await
