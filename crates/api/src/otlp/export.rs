@@ -262,7 +262,7 @@ fn salvage(
     signal: Signal,
     json: &[u8],
     intake: &mut Intake,
-) -> Result<Option<(Vec<u8>, Option<String>)>, WriteError> {
+) -> Result<Option<json::Converted>, WriteError> {
     // Each invalid sequence becomes three bytes.
     let invalid = json.utf8_chunks().filter(|it| !it.invalid().is_empty());
     let mended_bytes = match invalid.count() {

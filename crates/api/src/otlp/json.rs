@@ -28,8 +28,10 @@ pub fn protobuf_bytes_max(json_bytes: usize) -> usize {
     json_bytes + json_bytes / 16
 }
 
-/// Also describes the first field, or name of an enum's value, that was skipped as unknown.
-pub fn to_protobuf(signal: Signal, json: &[u8]) -> Result<(Vec<u8>, Option<String>), WriteError> {
+/// The protobuf, and a description of the first field or enum's value that was skipped as unknown.
+pub type Converted = (Vec<u8>, Option<String>);
+
+pub fn to_protobuf(signal: Signal, json: &[u8]) -> Result<Converted, WriteError> {
     let (mut out, mut skipped) = (Vec::with_capacity(json.len() / 2), None);
     let mut parser = serde_json::Deserializer::from_slice(json);
     let request = MessageBody {

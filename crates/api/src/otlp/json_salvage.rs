@@ -11,7 +11,7 @@ use serde_json::value::RawValue;
 use stratum_model::Signal;
 
 use super::{
-    json::{FieldName, FieldValue, begin_message, fill_in_length},
+    json::{Converted, FieldName, FieldValue, begin_message, fill_in_length},
     protobuf::UNREADABLE,
     schema::{self, Schema, Type},
 };
@@ -21,7 +21,7 @@ const LEVELS: usize = 3;
 
 /// What [`super::json::to_protobuf`] would give. `None` if the text is no request, or if not one of
 /// its records can be read.
-pub fn to_protobuf(signal: Signal, json: &str) -> Option<(Vec<u8>, Option<String>)> {
+pub fn to_protobuf(signal: Signal, json: &str) -> Option<Converted> {
     let mut output = Output::default();
     let mut parser = serde_json::Deserializer::from_str(json);
     let request = Group {
