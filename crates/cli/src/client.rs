@@ -33,6 +33,8 @@ const GRACE: Duration = Duration::from_secs(15);
 pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 /// As every retryable refusal asks.
 pub const RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// Only these words tell the 503 of a node that will never take exports from one that will pass.
+const LACKS_ROLE: &str = "does not have the ingest role";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -206,14 +208,52 @@ impl Client {
         )))
     }
 
-    /// `compressed` is OTLP protobuf in zstd.
-    pub async fn export_logs(&self, compressed: Bytes, idempotency_key: &str) -> Result<Bytes> {
-        let request = self
-            .request(Method::POST, "/v1/logs", 4 * TIMEOUT_DEFAULT)
+    /// Whether a node takes this key's exports, or will once it is less busy.
+    pub async fn probe_exports(&self, empty: Bytes) -> Result<()> {
+        let response = self.start(self.export("/v1/logs", empty, None)).await?;
+        let will_pass = response.headers().contains_key("retry-after");
+        match self.read_ack(response).await {
+            Err(Failure::Unavailable(why)) if will_pass && !why.contains(LACKS_ROLE) => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    }
+
+    /// `compressed` is OTLP protobuf in zstd. Without a key, its logs are lines of a file. Returns the
+    /// reply, and how many of them the node already had.
+    pub async fn export_logs(
+        &self,
+        compressed: Bytes,
+        idempotency_key: Option<&str>,
+    ) -> Result<(Bytes, u64)> {
+        let path = idempotency_key.map_or("/v1/lines", |_| "/v1/logs");
+        let request = self.export(path, compressed, idempotency_key);
+        let response = self.start(request).await?;
+        if idempotency_key.is_none() && response.status() == StatusCode::NOT_FOUND {
+            return Err(Failure::Other(format!(
+                "{} has no /v1/lines: upgrade every node before this command, and let any proxy pass that path",
+                self.url
+            )));
+        }
+        let known = response.headers().get("stratum-known-records");
+        let known = known.and_then(|it| it.to_str().ok()?.parse().ok());
+        Ok((self.read_ack(response).await?, known.unwrap_or(0)))
+    }
+
+    fn export(
+        &self,
+        path: &str,
+        compressed: Bytes,
+        idempotency_key: Option<&str>,
+    ) -> RequestBuilder {
+        self.request(Method::POST, path, 4 * TIMEOUT_DEFAULT)
             .header("content-type", "application/x-protobuf")
             .header("content-encoding", "zstd")
-            .header("idempotency-key", idempotency_key);
-        let response = self.start(request.body(compressed)).await?;
+            .header("idempotency-key", idempotency_key.unwrap_or_default())
+            .body(compressed)
+    }
+
+    /// The body of a reply that says that an export is stored.
+    async fn read_ack(&self, response: Response) -> Result<Bytes> {
         let headers = response.headers();
         let is_ours = headers.contains_key("stratum-ack");
         let is_otlp =

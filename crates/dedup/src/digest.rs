@@ -21,6 +21,7 @@ pub(crate) enum Tag {
     Occurrence = 8,
     Block = 9,
     Request = 10,
+    Line = 20,
 }
 
 /// Whether a sender has left `value` unset, whichever type it gave it.
@@ -71,9 +72,16 @@ impl Hasher {
 
     pub fn service(&mut self, origin: &Origin) -> u128 {
         let name = attribute(&origin.resource, "service.name");
-        self.begin(Tag::Service)
-            .value(name.unwrap_or(&Value::Empty))
-            .finish()
+        self.service_named(name.unwrap_or(&Value::Empty))
+    }
+
+    pub fn service_named(&mut self, name: &Value) -> u128 {
+        self.begin(Tag::Service).value(name).finish()
+    }
+
+    /// A line of a file is known by its name alone (`line`).
+    pub fn line(&mut self, name: &Value) -> u128 {
+        self.begin(Tag::Line).value(name).finish()
     }
 
     pub fn resource(&mut self, origin: &Origin) -> u128 {
@@ -139,14 +147,25 @@ impl Hasher {
     /// Leaves out what a Collector may add or change between tries: attributes, the rest of the
     /// resource, and the observed time. Careless senders reuse a uid, so that alone is not enough.
     pub fn log_with_uid(&mut self, service: u128, uid: &Value, log: &Log) -> u128 {
+        self.uid_with(service, uid, log.time, &log.body, &log.event_name)
+    }
+
+    pub fn uid_with(
+        &mut self,
+        service: u128,
+        uid: &Value,
+        time: i64,
+        body: &Value,
+        event_name: &str,
+    ) -> u128 {
         self.begin(Tag::LogWithUid)
             .word(service)
             .value(uid)
-            .number(log.time)
-            .value(&log.body);
+            .number(time)
+            .value(body);
         // An event often has no body, and says with its name what happened.
-        if is_blank(&log.body) {
-            self.text(&log.event_name);
+        if is_blank(body) {
+            self.text(event_name);
         }
         self.finish()
     }

@@ -2,7 +2,7 @@
 //!
 //! 1. A request has an id if it has an idempotency key, or a block with an identity (`evidence`).
 //! 2. A record that names itself has an id, which covers little else, so that it is known whatever a
-//!    Collector adds to it.
+//!    Collector adds to it. That of a line of a file covers nothing else (`line`).
 //! 3. A block with an identity has an id, so that it is known in another request, unless all its
 //!    records name themselves.
 //! 4. So that the pieces of such a block are known if it is cut, each pair of neighbours in it has
@@ -158,6 +158,7 @@ struct Block {
     /// One of each for every record, whether or not it was accepted.
     rows: Vec<Row>,
     records: Vec<Record>,
+    aliases: line::Aliases,
     names_instance: bool,
     service: Option<u128>,
     resource: Option<u128>,
@@ -262,6 +263,9 @@ impl IdentityBuilder {
         time: Nanos,
         verdict: Result<(), Rejection>,
     ) {
+        if let Some(line) = line::Line::of(log) {
+            return self.add_line(origin, &line, legacy, time, verdict);
+        }
         let Self { hasher, block, .. } = self;
         if block.rows.is_empty() {
             block.names_instance = value_of(&origin.resource, INSTANCE_KEY).is_some();
@@ -352,6 +356,7 @@ impl IdentityBuilder {
             + capacity_bytes(&self.block_hashes)
             + capacity_bytes(rows)
             + capacity_bytes(records)
+            + self.block.aliases.memory_bytes()
             + ids * size_of::<Part>()
     }
 
@@ -362,7 +367,8 @@ impl IdentityBuilder {
             let hash = self.hasher.combine(Tag::Request, self.block_hashes);
             self.identity.request = Some(id(IdKind::Request, self.newest, hash as u64, hash));
             let (request, parts) = self.legacy.finish();
-            (self.identity.legacy_request, self.identity.legacy_parts) = (Some(request), parts);
+            self.identity.legacy_request = Some(request);
+            self.identity.legacy_parts.extend(parts);
         }
         self.identity.parts.shrink_to_fit();
         self.identity.rows.shrink_to_fit();
@@ -407,6 +413,7 @@ impl IdentityBuilder {
 
         let refused_before = block.records.iter().take_while(|it| !it.is_accepted);
         let refused_before = refused_before.count() as u32;
+        self.add_aliases(block)?;
         let rows = self.take_accepted(block);
         self.legacy.end_block(rows.clone(), block_has_identity);
         let group = if self.identity.has_idempotency_key {
@@ -559,5 +566,6 @@ fn capacity_bytes<T>(list: &Vec<T>) -> usize {
     list.capacity() * size_of::<T>()
 }
 
+pub(crate) mod line;
 #[cfg(test)]
 pub(crate) mod tests;

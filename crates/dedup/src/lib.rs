@@ -30,7 +30,7 @@ mod set;
 pub use file_ids::{FileIds, HeldRows};
 pub use holds::{HOLD_LIFETIME_MAX, Holds};
 pub use id::{Id, IdKind};
-pub use identity::{Identity, IdentityBuilder, Part, Shape, TooManyIds};
+pub use identity::{Identity, IdentityBuilder, Part, Shape, TooManyIds, line::strip_line};
 pub use index::{
     Archiver, IdIndex, Lookup, Manifest, NextPack, Now, Pack, SegmentName, SegmentStore,
     Unavailable, Update,

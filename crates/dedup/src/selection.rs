@@ -109,10 +109,14 @@ impl Selection {
         let legacy = requests.iter().filter_map(|it| it.legacy_request);
         let legacy = legacy.map(|id| (id, Some(Receipt::default())));
         ids[IdKind::Request] = ids[IdKind::Request].iter().chain(legacy).collect();
-        let legacy = requests.iter().flat_map(|it| &it.legacy_parts);
-        let legacy = IdSet::from_ids(legacy.map(|part| part.id));
-        if !legacy.is_empty() {
-            ids[IdKind::Record] = ids[IdKind::Record].merged(&legacy);
+        for kind in [IdKind::Block, IdKind::Record] {
+            let legacy = requests.iter().flat_map(|it| &it.legacy_parts);
+            let receipt = kind.has_receipts().then(Receipt::default);
+            let legacy = legacy.filter(|part| part.kind == kind);
+            let legacy = IdSet::from_iter(legacy.map(|part| (part.id, receipt)));
+            if !legacy.is_empty() {
+                ids[kind] = ids[kind].merged(&legacy);
+            }
         }
         ids
     }

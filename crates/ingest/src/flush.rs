@@ -182,13 +182,10 @@ impl Flusher {
         mut members: Vec<Member>,
         selection: Selection,
     ) {
-        let left_out = selection
-            .kept_rows
-            .iter()
-            .flatten()
-            .flatten()
-            .filter(|is_kept| !**is_kept)
-            .count();
+        let known_rows = Vec::from_iter(selection.kept_rows.iter().map(|kept| {
+            let left_out = kept.iter().flatten().filter(|is_kept| !**is_kept);
+            left_out.count() as u32
+        }));
         let ids = FileIds::of(&identities(&members), &selection, Some(object.began));
         let time_check = TimeCheck::begin(&self.catalog, members.iter().map(|it| &it.request));
         let file = match self
@@ -234,9 +231,10 @@ impl Flusher {
                 // Its requests may have been in any refused file. Those of a failed one have their answer.
                 let is_settled = |it: &ObjectName| *it == object || flush.refused.contains(it);
                 (flush.unacknowledged).retain(|it| !(has_file && is_settled(it)));
-                count_duplicates(left_out);
-                for (member, equal_rows) in members.into_iter().zip(selection.equal_rows) {
-                    let ack = Ack::after(committed, &member.request, equal_rows);
+                count_duplicates(known_rows.iter().sum::<u32>() as usize);
+                let counts = known_rows.into_iter().zip(selection.equal_rows);
+                for (member, (known_rows, equal_rows)) in members.into_iter().zip(counts) {
+                    let ack = Ack::after(committed, &member.request, known_rows, equal_rows);
                     member.answer(Ok(ack));
                 }
             }

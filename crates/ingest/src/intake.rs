@@ -116,6 +116,7 @@ impl Intake {
         self.unstamped_logs += Nanos::from(stated.is_none());
         let verdict = self.judge(time)?;
         self.identity.add_log(origin, log, digest, time, verdict);
+        stratum_dedup::strip_line(log);
         log.time = time;
         self.push(origin, verdict, |builder| builder.push_log(log))
     }

@@ -35,7 +35,7 @@ pub fn need(method: &Method, route: &str) -> Need {
 }
 
 pub fn is_export(route: &str) -> bool {
-    matches!(route, "/v1/logs" | "/v1/traces")
+    matches!(route, "/v1/logs" | "/v1/lines" | "/v1/traces")
         || route.starts_with("/opentelemetry.proto.collector.")
 }
 

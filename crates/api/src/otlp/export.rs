@@ -70,6 +70,10 @@ pub struct Stored {
 }
 
 impl Stored {
+    pub fn known_records(&self) -> u32 {
+        self.ack.known_rows()
+    }
+
     /// The number of records that were left out, and why. With none, it is OTLP's form of a warning.
     pub fn partial_success(self) -> Option<(u32, String)> {
         let rejections = self.ack.rejections();

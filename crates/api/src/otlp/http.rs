@@ -18,6 +18,8 @@ use crate::{Node, access::Grant, failure::Failure, openapi::Operation};
 const PROTOBUF: &str = "application/x-protobuf";
 /// OTLP's ack is an empty 200, which a proxy or a Collector could give too. This tells ours apart.
 const ACK: [(&str, &str); 1] = [("stratum-ack", "durable")];
+/// In a reply in protobuf: how many of the records were stored before.
+const KNOWN_RECORDS: &str = "stratum-known-records";
 
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
@@ -43,6 +45,14 @@ pub fn about_logs(it: &mut Operation) {
     about(
         it.summary("Stores logs: OTLP's `ExportLogsServiceRequest`"),
         example,
+    );
+}
+
+/// A route of its own, so that a node that would ignore `stratum.line` refuses the request.
+pub fn about_lines(it: &mut Operation) {
+    about(
+        it.summary("Stores lines of files for `stratum ingest`: logs that end with `stratum.line`"),
+        json!({ "resourceLogs": [] }),
     );
 }
 
@@ -89,6 +99,7 @@ pub async fn handle(
         (Ok(stored), Encoding::Protobuf) => (
             ACK,
             [(CONTENT_TYPE, PROTOBUF)],
+            [(KNOWN_RECORDS, stored.known_records())],
             export::protobuf_response(stored),
         )
             .into_response(),

@@ -1,18 +1,11 @@
 //! The fields of a line of JSON, under the names that the common logging libraries give them.
 
-use std::{
-    collections::{HashMap, HashSet},
-    fmt,
-};
+use std::collections::{HashMap, HashSet};
 
-use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
-use serde_json::{Value, value::RawValue};
-use stratum_model::{Level, SpanId, TraceId};
+use serde_json::Value;
+use stratum_model::{Level, Nanos, SpanId, TraceId};
 
-use super::{
-    source::LINE_BYTES_MAX,
-    text_line::{Calendar, Stamp},
-};
+use super::{members::Members, source::LINE_BYTES_MAX, text_line::Calendar};
 
 /// Deeper objects stay JSON.
 const DEPTH_MAX: usize = 4;
@@ -23,7 +16,7 @@ const REPEATED_BYTES_MAX: usize = LINE_BYTES_MAX;
 /// What is known of one line.
 #[derive(Debug, Default, PartialEq)]
 pub struct Fields {
-    pub time: Option<Stamp>,
+    pub time: Option<Nanos>,
     pub level: Option<Level>,
     pub message: Option<String>,
     pub service: Option<String>,
@@ -89,30 +82,6 @@ fn level(value: &Value) -> Option<Level> {
         // As pino and bunyan count.
         Some(number @ 10..70) => Some(Level::ALL[number as usize / 10 - 1]),
         _ => Level::from_text(value.as_str()?),
-    }
-}
-
-/// An object's members as they were written: in order, with repeated keys, and with every digit.
-struct Members<'l>(Vec<(String, &'l RawValue)>);
-
-impl<'l> Deserialize<'l> for Members<'l> {
-    fn deserialize<D: Deserializer<'l>>(parser: D) -> Result<Self, D::Error> {
-        parser.deserialize_map(Members(Vec::new()))
-    }
-}
-
-impl<'l> Visitor<'l> for Members<'l> {
-    type Value = Self;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("an object")
-    }
-
-    fn visit_map<A: MapAccess<'l>>(mut self, mut map: A) -> Result<Self, A::Error> {
-        while let Some(member) = map.next_entry()? {
-            self.0.push(member);
-        }
-        Ok(self)
     }
 }
 
@@ -191,15 +160,10 @@ mod tests {
         let calendar = Calendar {
             zone: "+00:00".parse().unwrap(),
             written: None,
-            misread_until: None,
         };
         let line = r#"{"level":50,"time":1798776000250,"msg":"no","service":{"name":"pay"},"traceId":"?","a":{"b":[1]}}"#;
         let expected = Fields {
-            time: Some(Stamp {
-                time: 1_798_776_000_250_000_000,
-                old_time: 1_798_776_000_250_000_000,
-                is_year_guessed: false,
-            }),
+            time: Some(1_798_776_000_250_000_000),
             level: Some(Level::Error),
             message: Some("no".into()),
             service: Some("pay".into()),

@@ -4,49 +4,46 @@
 //! means it every night. Each such request has a random idempotency key, by which the server knows
 //! this run's own retries and takes nothing else for one.
 //!
-//! A named file can be loaded again. Nothing is kept of what was acknowledged: a second run sends
-//! everything again, and the server knows each line by its uid (`uid`).
+//! A named file can be loaded again. A second run sends everything again, and the server knows each
+//! line by a uid that `identity` makes from the text alone.
 //!
-//! Invariant: a line of a file makes the same record in every run, so `request` may use nothing but
-//! the text up to that line, the flags, the file's name and time, its note, and the time that an older
-//! build stored it with (`misread`).
+//! Invariant: nothing in `identity` depends on how `request` and the parsers read a line. So those
+//! can be mended without storing any file again.
 
 mod batches;
-mod generations;
+mod identity;
 mod json_line;
-mod misread;
-mod notes;
-mod opening;
+mod members;
 mod request;
-mod rotation;
-mod sighting;
 mod source;
 mod text_line;
-mod uid;
+mod unpack;
 mod writers;
 mod zone;
 
 use std::{
     collections::BTreeSet,
+    io,
+    ops::ControlFlow::{Break, Continue},
     path::{Path, PathBuf},
-    time::{Duration, Instant},
+    sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use bytes::Bytes;
 use chrono::{DateTime, FixedOffset, Utc};
 use indicatif::{ProgressBar, ProgressStyle};
 use itertools::Itertools;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceResponse;
 use prost::Message;
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use self::{
-    generations::{Folders, Neighbours},
-    misread::Misreadings,
-    notes::Verdict,
+    identity::{Doubt, Identified, Owner},
     request::Encoder,
+    source::Lines,
     text_line::Calendar,
-    uid::Uids,
 };
 use crate::{
     client::{Client, Connection, RETRY_PAUSE},
@@ -56,7 +53,7 @@ use crate::{
 
 /// Each waits up to a flush interval for its ack.
 const REQUESTS_IN_FLIGHT_MAX: usize = 8;
-/// Several times what a change of leader takes.
+/// A load ends once nothing has been stored for so long: several times what a change of leader takes.
 const TIMEOUT: Duration = Duration::from_secs(120);
 /// Raising the retention of this store may not help: it reaches back only as far as the store has
 /// not yet dropped rows for good.
@@ -92,14 +89,16 @@ pub struct Args {
 
 struct Export {
     compressed: Bytes,
-    /// Empty for none. Under different keys, records with one uid would all be kept.
-    idempotency_key: String,
+    /// `None` for a file. Under different keys, lines with one uid would all be kept.
+    idempotency_key: Option<String>,
     records: u64,
 }
 
 #[derive(Default)]
 struct Totals {
     stored: u64,
+    /// Of those, how many the node had before.
+    known: u64,
     refused: u64,
     reasons: BTreeSet<String>,
 }
@@ -107,161 +106,188 @@ struct Totals {
 pub async fn run(args: Args) -> Result<()> {
     let client = args.connection.open()?;
     // Uploads are patient, but a wrong --url should show at once.
-    client.export_logs(compress(&[]), "").await?;
-    let mut totals = Totals::default();
-    let mut folders = Folders::default();
-    let misreadings = Misreadings::new(client.clone());
-    for path in &args.files {
-        let encoder = encoder_for(path, &args, &mut folders, &misreadings);
-        upload(&client, path, encoder, &mut totals).await?;
+    client.probe_exports(compress(&[])).await?;
+    let owner = Owner {
+        service: args.service,
+        host: args.host,
+        zone: args.zone,
+    };
+    let (mut totals, mut unread, mut has_files) = (Totals::default(), 0, false);
+    for paths in args.files.chunks(files_at_once()) {
+        let are_pipes = paths.iter().map(|path| is_pipe(path)).collect_vec();
+        let named = paths.iter().zip(&are_pipes).filter(|it| !it.1);
+        let named = named.map(|it| it.0.as_path()).collect_vec();
+        has_files |= !named.is_empty();
+        let mut files = identify(&named, &owner, args.state_dir.clone())?.into_iter();
+        for (path, is_pipe) in paths.iter().zip(are_pipes) {
+            let outcome = match (!is_pipe).then(|| files.next()).flatten() {
+                None => load_pipe(&client, path, &owner, &mut totals).await?,
+                Some(Ok(Some(file))) => load_file(&client, path, file, &owner, &mut totals).await?,
+                Some(nothing_to_send) => nothing_to_send.map(drop),
+            };
+            if let Err(error) = outcome {
+                eprintln!("{}: {error}", path.display());
+                unread += 1;
+            }
+        }
     }
-    let may_be_old = args.files.iter().any(|path| is_named_file(path));
-    let when = if may_be_old {
+    let when = if has_files {
         ", now or by an earlier run"
     } else {
         ""
     };
     eprintln!("{} stored{when}", counted(totals.stored, "line"));
-    if totals.refused == 0 {
-        return Ok(());
+    let unread =
+        (unread > 0).then(|| format!("{} could not be read to the end", counted(unread, "file")));
+    match unread.into_iter().chain(totals.refusal()).join("; ") {
+        problems if problems.is_empty() => Ok(()),
+        problems => Err(Failure::Other(problems)),
     }
-    let reasons = totals.reasons.iter().join(", or ");
-    let advice = if reasons.contains("retention") {
-        OLD_LINES_ADVICE
-    } else {
-        ""
-    };
-    Err(Failure::Other(format!(
-        "{} refused: {reasons}{advice}",
-        counted(totals.refused, "line")
-    )))
 }
 
-/// Neither stdin nor a pipe with a name, such as the shell's `<(command)`.
-fn is_named_file(path: &Path) -> bool {
-    path != "-" && path.is_file()
+/// Stdin, or a pipe with a name, such as the shell's `<(command)`. A name that is gone is none.
+fn is_pipe(path: &Path) -> bool {
+    path == "-" || path.metadata().is_ok_and(|it| !it.is_file())
 }
 
-fn consult_notes(
-    path: &Path,
-    args: &Args,
-    owner: &str,
-    neighbours: &Neighbours,
-    calendar: Calendar,
-) -> Option<Verdict> {
-    let folder = args.state_dir.clone().or_else(notes::default_folder)?;
-    let notes = folder.join("openings").join(owner);
-    let warn = |error| {
-        eprintln!(
-            "Cannot keep notes in {}: {error}. If {} begins as another file of its name does, \
-             those lines are left out. Give another --state-dir",
-            folder.display(),
-            path.display()
-        )
-    };
-    let verdict = notes::consult(&notes, path, neighbours, calendar);
-    let verdict = verdict.map_err(warn).ok()?;
-    if verdict.presumed_lines > 0 {
-        eprintln!(
-            "{} is taken for a copy of a file that was loaded before: both begin with the same {}, \
-             without a time. If those are new events, send them through a pipe",
-            path.display(),
-            counted(verdict.presumed_lines, "line")
-        );
+/// Each is open until it is loaded. As many descriptors are left for the files beside them.
+fn files_at_once() -> usize {
+    let limits = || getrlimit(Resource::RLIMIT_NOFILE).unwrap_or((256, 256));
+    let (_, most) = limits();
+    setrlimit(Resource::RLIMIT_NOFILE, most, most).ok();
+    (limits().0 as usize / 2).saturating_sub(32).max(1)
+}
+
+fn identify(
+    paths: &[&Path],
+    owner: &Owner,
+    state_dir: Option<PathBuf>,
+) -> Result<Vec<io::Result<Option<Identified>>>> {
+    if paths.is_empty() {
+        return Ok(Vec::new());
     }
-    if verdict.repeated_lines > 0 {
-        eprintln!(
-            "{} is stored as a new file, though one that was loaded before begins with the same {}, \
-             without a time. If it is a copy, they are now stored again: copy it with its time, \
-             as `scp -p` and `rsync -t` do",
-            path.display(),
-            counted(verdict.repeated_lines, "line")
-        );
-    }
-    Some(verdict)
+    identity::identify(paths, owner, state_dir).map_err(|error| {
+        Failure::Other(format!(
+            "cannot update the notes in --state-dir, so these files are not loaded: {error}"
+        ))
+    })
 }
 
-fn encoder_for(
-    path: &Path,
-    args: &Args,
-    folders: &mut Folders,
-    misreadings: &Misreadings,
-) -> Encoder {
-    let name = match path == "-" {
-        true => "stdin".into(),
-        false => rotation::original_name(path),
-    };
-    let service = args.service.clone().unwrap_or_else(|| {
-        let prefix = Path::new(&name).file_prefix().unwrap_or_default();
-        prefix.to_string_lossy().into()
-    });
-    // A year that a line leaves out is guessed from this, which stands still once the file is whole.
-    let modified = path.metadata().and_then(|it| it.modified()).ok();
-    let mut calendar = Calendar {
-        zone: args.zone,
-        written: modified
-            .filter(|_| is_named_file(path))
-            .map(DateTime::<Utc>::from),
-        misread_until: None,
-    };
-    let of_a_file = is_named_file(path).then(|| {
-        let mut uids = Uids::new(&name, &service, args.host.as_deref());
-        let neighbours = folders.neighbours(path, calendar).unwrap_or_default();
-        let verdict = consult_notes(path, args, &uids.owner(), &neighbours, calendar);
-        calendar.misread_until = verdict.as_ref().and_then(|it| it.misread_until);
-        let misreadings = misreadings.before(verdict.as_ref().and_then(|it| it.first_load));
-        uids.mark(verdict.map_or_else(|| Vec::from_iter(neighbours.shared), |it| it.marks));
-        (uids, misreadings)
-    });
-    let (uids, misreadings) = of_a_file.unzip();
-    Encoder::new(service, args.host.clone(), calendar, uids, misreadings)
-}
-
-async fn upload(client: &Client, path: &Path, encoder: Encoder, totals: &mut Totals) -> Result<()> {
-    let unreadable = |error| Failure::Other(format!("{}: {error}", path.display()));
+fn progress_of(path: &Path) -> ProgressBar {
     let style = ProgressStyle::with_template(
         "{msg} {wide_bar} {decimal_bytes} {decimal_bytes_per_sec} {eta}",
     );
     let progress = ProgressBar::no_length().with_style(style.expect("the template is valid"));
-    let progress = progress.with_message(path.display().to_string());
-    let lines = source::lines(path, progress.clone()).map_err(unreadable)?;
+    progress.with_message(path.display().to_string())
+}
 
+/// The outer error ends the run. The inner says why only some of this input, or none, is stored.
+type Loaded = Result<io::Result<()>>;
+
+async fn load_pipe(client: &Client, path: &Path, owner: &Owner, totals: &mut Totals) -> Loaded {
+    let name = match path == "-" {
+        true => "stdin".into(),
+        false => identity::seed_of(path),
+    };
+    let calendar = Calendar {
+        zone: owner.zone,
+        written: None,
+    };
+    let encoder = Encoder::new(owner.service_of(&name), owner.host.clone(), calendar, None);
+    let progress = progress_of(path);
+    let lines = Lines::of_pipe(path.to_owned(), progress.clone());
+    let outcome = upload(client, lines, encoder, true, totals).await;
+    progress.finish_and_clear();
+    outcome
+}
+
+async fn load_file(
+    client: &Client,
+    path: &Path,
+    file: Identified,
+    owner: &Owner,
+    totals: &mut Totals,
+) -> Loaded {
+    // A year that a line leaves out is guessed from this, which stands still once the file is whole.
+    let written = file.source.metadata.modified().ok();
+    let calendar = Calendar {
+        zone: owner.zone,
+        written: written.map(DateTime::<Utc>::from),
+    };
+    let encoder = Encoder::new(file.service, owner.host.clone(), calendar, Some(file.uids));
+    let (progress, known_before) = (progress_of(path), totals.known);
+    let lines = file.source.lines(path.to_owned(), progress.clone());
+    let outcome = upload(client, lines, encoder, false, totals).await;
+    progress.finish_and_clear();
+    if let Some(doubt) = file
+        .doubt
+        .and_then(|it| describe(it, totals.known - known_before))
+    {
+        eprintln!("{} {doubt}", path.display());
+    }
+    outcome
+}
+
+fn describe(doubt: Doubt, known_lines: u64) -> Option<String> {
+    let lines = |count| counted(count, "line");
+    Some(match doubt {
+        Doubt::TakenForNew(shared) => format!(
+            "is stored as a new file, though another begins with the same {}. Such text can recur, \
+             and nothing shows that this is that file. If it is a copy, they are now stored again",
+            lines(shared)
+        ),
+        Doubt::TakenForCopy(shared) => format!(
+            "is taken for a copy of a file that begins with the same {}. If those are new events, \
+             send them through a pipe, or give each machine's files their own --host",
+            lines(shared)
+        ),
+        Doubt::Unnoted if known_lines == 0 => return None,
+        Doubt::Unnoted => format!(
+            "is taken for a copy: the node already had {} of it, which these notes know nothing of. \
+             If they are another machine's events, give each machine its own --host",
+            lines(known_lines)
+        ),
+    })
+}
+
+/// Every line that is read is in a request, and this ends well only once each has been answered.
+async fn upload(
+    client: &Client,
+    lines: Lines,
+    encoder: Encoder,
+    is_pipe: bool,
+    totals: &mut Totals,
+) -> Loaded {
     let (sender, mut exports) = mpsc::channel(1);
-    let is_pipe = !is_named_file(path);
     // Not one of the runtime's threads, which it would wait for at the end: this one may be waiting
     // for stdin.
     std::thread::spawn(move || {
         let send = |request: Vec<u8>, records| {
             let export = Export {
                 compressed: compress(&request),
-                idempotency_key: match is_pipe {
-                    true => format!("{:032x}", rand::random::<u128>()),
-                    false => String::new(),
-                },
+                idempotency_key: is_pipe.then(|| format!("{:032x}", rand::random::<u128>())),
                 records,
             };
-            sender
-                .blocking_send(Ok(Some(export)))
-                .map_err(|_| std::io::ErrorKind::BrokenPipe.into())
+            (sender.blocking_send(Continue(export))).map_err(|_| io::ErrorKind::BrokenPipe.into())
         };
-        let outcome = batches::cut(&lines, encoder, is_pipe, send);
-        sender.blocking_send(outcome.map(|()| None)).ok();
+        let outcome = batches::cut(lines, encoder, is_pipe, send);
+        sender.blocking_send(Break(outcome)).ok();
     });
 
-    let (mut in_flight, mut is_read) = (JoinSet::new(), false);
-    while !is_read || !in_flight.is_empty() {
+    let (mut in_flight, mut end) = (JoinSet::new(), None);
+    let patience = Patience::new();
+    while end.is_none() || !in_flight.is_empty() {
         tokio::select! {
-            next = exports.recv(), if !is_read && in_flight.len() < REQUESTS_IN_FLIGHT_MAX => {
-                match next.expect("the reader says when it has ended").map_err(unreadable)? {
-                    Some(export) => drop(in_flight.spawn(send(client.clone(), export))),
-                    None => is_read = true,
+            next = exports.recv(), if end.is_none() && in_flight.len() < REQUESTS_IN_FLIGHT_MAX => {
+                match next.expect("the reader says when it has ended") {
+                    Continue(export) => drop(in_flight.spawn(send(client.clone(), export, patience.clone()))),
+                    Break(outcome) => end = Some(outcome),
                 }
             }
             Some(sent) = in_flight.join_next() => totals.add(sent.expect("sending does not panic")?),
         }
     }
-    progress.finish_and_clear();
-    Ok(())
+    Ok(end.expect("the loop ends with it"))
 }
 
 fn compress(request: &[u8]) -> Bytes {
@@ -270,25 +296,44 @@ fn compress(request: &[u8]) -> Bytes {
         .into()
 }
 
-async fn send(client: Client, export: Export) -> Result<Totals> {
-    let started = Instant::now();
-    let reply = loop {
-        match client
-            .export_logs(export.compressed.clone(), &export.idempotency_key)
-            .await
-        {
-            Err(Failure::Unavailable(_)) if started.elapsed() < TIMEOUT => {
-                tokio::time::sleep(RETRY_PAUSE).await
+/// When any request was last stored. Under a tenant's limit they compete, and one may wait for long.
+#[derive(Clone)]
+struct Patience(Arc<Mutex<Instant>>);
+
+impl Patience {
+    fn new() -> Self {
+        Self(Arc::new(Mutex::new(Instant::now())))
+    }
+
+    /// Tries until `attempt` has a lasting outcome, or nothing has been stored for [`TIMEOUT`].
+    async fn retry<T, F>(&self, mut attempt: impl FnMut() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let started = Instant::now();
+        let last_stored = || self.0.lock().expect("no holder panics");
+        loop {
+            match attempt().await {
+                Err(Failure::Unavailable(_)) if started.max(*last_stored()).elapsed() < TIMEOUT => {
+                }
+                outcome => return outcome.inspect(|_| *last_stored() = Instant::now()),
             }
-            outcome => break outcome?,
+            tokio::time::sleep(RETRY_PAUSE).await
         }
-    };
+    }
+}
+
+async fn send(client: Client, export: Export, patience: Patience) -> Result<Totals> {
+    let key = export.idempotency_key.as_deref();
+    let attempt = || client.export_logs(export.compressed.clone(), key);
+    let (reply, known) = patience.retry(attempt).await?;
     let reply = ExportLogsServiceResponse::decode(reply)
         .map_err(|_| Failure::Other("the answer is not OTLP".into()))?;
     let partial = reply.partial_success.unwrap_or_default();
     let refused = partial.rejected_log_records as u64;
     Ok(Totals {
         stored: export.records.saturating_sub(refused),
+        known,
         refused,
         reasons: reasons_in(&partial.error_message),
     })
@@ -309,7 +354,38 @@ fn reasons_in(message: &str) -> BTreeSet<String> {
 impl Totals {
     fn add(&mut self, other: Self) {
         self.stored += other.stored;
+        self.known += other.known;
         self.refused += other.refused;
         self.reasons.extend(other.reasons);
+    }
+
+    fn refusal(&self) -> Option<String> {
+        let reasons = self.reasons.iter().join(", or ");
+        let advice = if reasons.contains("retention") {
+            OLD_LINES_ADVICE
+        } else {
+            ""
+        };
+        let refused = counted(self.refused, "line");
+        (self.refused > 0).then(|| format!("{refused} refused: {reasons}{advice}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_waits_for_as_long_as_others_are_being_stored() {
+        let (patience, started) = (Patience::new(), Instant::now());
+        let starved = patience.retry(async || Err::<(), _>(Failure::Unavailable("in debt".into())));
+        let others = async {
+            for _ in 0..4 {
+                tokio::time::sleep(TIMEOUT / 2).await;
+                patience.retry(async || Ok(())).await.unwrap();
+            }
+        };
+        let starved = async { starved.await.map_err(|_| started.elapsed()) };
+        assert_eq!(tokio::join!(starved, others).0, Err(3 * TIMEOUT));
     }
 }

@@ -13,10 +13,10 @@ use serde_json::Value;
 use stratum_model::Nanos;
 
 use super::{
+    identity::Uids,
     json_line::{self, Fields},
-    misread::{Misread, Misreadings},
+    source::without_break,
     text_line::{Calendar, find_level},
-    uid::{self, Uids},
 };
 
 /// A line of JSON whose fields would make a larger record is stored as text. The server's limit is
@@ -31,38 +31,32 @@ pub struct Encoder {
     host: Option<String>,
     calendar: Calendar,
     times: Times,
-    /// As 646a48f and older read them.
-    old_times: Times,
+    /// `None` for a pipe.
     uids: Option<Uids>,
-    misreadings: Option<Misreadings>,
     /// The last piece did not end its line.
     is_within_line: bool,
-    /// Each with the time that an older build gave it, if that is another.
-    logs: BTreeMap<Origin, Vec<(LogRecord, Option<Nanos>)>>,
+    logs: BTreeMap<Origin, Vec<LogRecord>>,
     records: u64,
     bytes: usize,
 }
 
-/// A time, and whether its year is guessed.
-type Time = (Nanos, bool);
-
 /// The last time that a line stated, and how many lines have had it since.
 #[derive(Default)]
-struct Times(Option<(Time, Nanos)>);
+struct Times(Option<(Nanos, Nanos)>);
 
 impl Times {
     /// A line without a time, such as a stack frame, has that of the line before. Lines of one time
     /// go a nanosecond apart, to keep their order. Before any time is stated the server must
     /// choose: this clock would differ next run.
-    fn next(&mut self, stated: Option<Time>) -> Option<Time> {
+    fn next(&mut self, stated: Option<Nanos>) -> Option<Nanos> {
         self.0 = match self.0 {
             Some((last, repeats)) if stated.is_none_or(|stated| stated == last) => {
                 Some((last, repeats + 1))
             }
             _ => stated.map(|stated| (stated, 0)),
         };
-        let ((time, is_year_guessed), repeats) = self.0?;
-        Some((time.saturating_add(repeats), is_year_guessed))
+        let (time, repeats) = self.0?;
+        Some(time.saturating_add(repeats))
     }
 }
 
@@ -72,16 +66,13 @@ impl Encoder {
         host: Option<String>,
         calendar: Calendar,
         uids: Option<Uids>,
-        misreadings: Option<Misreadings>,
     ) -> Self {
         Self {
             service,
             host,
             calendar,
             times: Times::default(),
-            old_times: Times::default(),
             uids,
-            misreadings,
             is_within_line: false,
             logs: BTreeMap::new(),
             records: 0,
@@ -101,9 +92,14 @@ impl Encoder {
 
     /// Adds a line, or a piece of a long one, to the open request. A blank line makes no record.
     pub fn push(&mut self, piece: &[u8]) {
+        let uid = self.uids.as_mut().map(|uids| uids.next(piece));
+        // The hole that `copytruncate` or a crash leaves is no part of a line.
+        let piece = &piece[piece.iter().take_while(|it| **it == 0).count()..];
+        if piece.is_empty() {
+            return;
+        }
         let goes_on = mem::replace(&mut self.is_within_line, !piece.ends_with(b"\n"));
         let line = without_break(piece);
-        let uid = self.uids.as_mut().map(|uids| uids.next(line));
         if line.is_empty() || (line.trim_ascii().is_empty() && !goes_on) {
             return;
         }
@@ -117,49 +113,24 @@ impl Encoder {
             true => Fields::default(),
             false => json_line::read(&line, calendar).unwrap_or_else(as_text),
         };
-        let time = (self.times).next(fields.time.map(|it| (it.time, it.is_year_guessed)));
-        let old = (self.old_times).next(fields.time.map(|it| (it.old_time, it.is_year_guessed)));
+        let time = self.times.next(fields.time);
         let mut origin = (fields.service.take(), fields.host.take());
         let mut log = record(&line, fields);
         if bytes_of(&origin, &log) > RECORD_BYTES_MAX {
             (origin, log) = (Origin::default(), record(&line, as_text()));
         }
-        match time {
-            // The row gets this time all the same, but it is no part of the log's identity.
-            Some((time, true)) if uid.is_some() => log.observed_time_unix_nano = time as u64,
-            Some((time, _)) => log.time_unix_nano = time as u64,
-            None => {}
-        }
-        // A program may use its uid again, so the log that has it at the old time may be another.
-        let has_own_uid = log.attributes.iter().any(|it| it.key == uid::KEY);
-        let old_time = old.filter(|it| old != time && !it.1 && !has_own_uid);
-        if !has_own_uid {
-            log.attributes
-                .extend(uid.map(|uid| attribute(uid::KEY.into(), uid.into())));
+        log.time_unix_nano = time.unwrap_or(0) as u64;
+        if let Some(uid) = uid {
+            uid.attach(&mut log, origin.0.as_ref().unwrap_or(&self.service));
         }
         self.records += 1;
         self.bytes += bytes_of(&origin, &log);
-        let logs = self.logs.entry(origin).or_default();
-        logs.push((log, old_time.map(|it| it.0)));
+        self.logs.entry(origin).or_default().push(log);
     }
 
     /// Closes the open request.
     pub fn take_request(&mut self) -> Vec<u8> {
-        let mut by_origin = mem::take(&mut self.logs);
-        if let Some(misreadings) = &self.misreadings {
-            let mut misread = Vec::new();
-            for ((service, _), logs) in &mut by_origin {
-                let service = service.as_ref().unwrap_or(&self.service);
-                misread.extend(logs.iter_mut().filter_map(|(log, old_time)| {
-                    Some(Misread {
-                        service,
-                        log,
-                        old_time: (*old_time)?,
-                    })
-                }));
-            }
-            misreadings.restore(misread);
-        }
+        let by_origin = mem::take(&mut self.logs);
         (self.records, self.bytes) = (0, 0);
         let resource_logs = by_origin.into_iter().map(|((service, host), logs)| {
             let service = (
@@ -179,7 +150,7 @@ impl Encoder {
                     ..Resource::default()
                 }),
                 scope_logs: vec![ScopeLogs {
-                    log_records: logs.into_iter().map(|it| it.0).collect(),
+                    log_records: logs,
                     ..ScopeLogs::default()
                 }],
                 ..ResourceLogs::default()
@@ -190,17 +161,6 @@ impl Encoder {
         }
         .encode_to_vec()
     }
-}
-
-pub fn without_break(piece: &[u8]) -> &[u8] {
-    let line = piece.strip_suffix(b"\n").unwrap_or(piece);
-    line.strip_suffix(b"\r").unwrap_or(line)
-}
-
-pub fn states_time(line: &[u8], calendar: Calendar) -> bool {
-    let line = String::from_utf8_lossy(line);
-    let fields = json_line::read(&line, calendar);
-    (fields.map_or_else(|| calendar.find_time(&line), |it| it.time)).is_some()
 }
 
 /// Without its time.

@@ -1,69 +1,228 @@
-//! The lines of a file or of stdin, unpacked if they are compressed.
+//! The lines of a file or of a pipe.
+//!
+//! Invariant: a file is opened once, and every pass over it gives the text that it had then, or
+//! fails. So no rotation can give two passes different files, or one pass parts of two.
+//!
+//! Where a long line is divided is part of the uids, and must not change.
 
 use std::{
-    fs::File,
-    io::{self, BufRead, BufReader, Read},
+    fs::{File, Metadata},
+    io::{self, BufRead, ErrorKind, Read},
     mem,
-    path::Path,
-    sync::mpsc::{self, Receiver},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        mpsc::{self, Receiver},
+    },
+    thread::{self, JoinHandle},
+    time::Duration,
 };
 
-use flate2::bufread::MultiGzDecoder;
 use indicatif::ProgressBar;
 
-use super::writers;
+use super::{
+    unpack::{self, BUFFER_BYTES},
+    writers,
+};
 
 /// A longer line becomes several. Even if every byte must be mended to make UTF-8, a record stays
 /// under 1 MiB.
 pub const LINE_BYTES_MAX: usize = 256 << 10;
 const LINES_AHEAD_MAX: usize = 256;
-const BUFFER_BYTES: usize = 64 << 10;
-const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
-const ZSTD_MAGIC: &[u8] = b"\x28\xb5\x2f\xfd";
-/// How other packed logs begin, and what makes text of them. Taken for text, they would be nonsense
-/// that nobody can delete.
-const UNREADABLE: [(&[u8], &str); 5] = [
-    (b"\xfd7zXZ\0", "xzcat"),
-    (b"BZh", "bzcat"),
-    (b"\x04\x22\x4d\x18", "lz4cat"),
-    (b"PK\x03\x04", "unzip -p"),
-    (b"LPKSHHRH", "journalctl --output short-iso-precise --file"),
-];
+/// After each read, so much of the file's start and of the read before must be as they were.
+const WITNESS_BYTES: usize = 4096;
+/// Longer than a tick of the clock that dates files.
+const TICK: Duration = Duration::from_millis(20);
+
+/// A regular file, as it was when it was opened.
+#[derive(Clone)]
+pub struct Source {
+    file: Arc<File>,
+    /// Without links.
+    pub path: PathBuf,
+    pub metadata: Metadata,
+    /// Without the zeros that a program has allocated ahead, and will write over.
+    length: u64,
+    start: Arc<[u8]>,
+}
 
 /// Each with its line break, if it has one. They come from a thread, so that whoever takes them can
 /// stop waiting.
-pub type Lines = Receiver<io::Result<Vec<u8>>>;
+pub struct Lines {
+    pub pieces: Receiver<Vec<u8>>,
+    reader: JoinHandle<io::Result<()>>,
+}
 
-pub fn lines(path: &Path, progress: ProgressBar) -> io::Result<Lines> {
-    let (raw, file): (Box<dyn Read + Send>, _) = if path == "-" {
-        (Box::new(io::stdin()), None)
-    } else {
-        let file = File::open(path)?;
-        progress.set_length(file.metadata()?.len());
-        (Box::new(file.try_clone()?), Some(file))
-    };
-    let (sender, lines) = mpsc::sync_channel(LINES_AHEAD_MAX);
-    let path = path.to_owned();
-    std::thread::spawn(move || {
-        let read = || {
-            let mut pieces = Pieces::of(progress.wrap_read(raw))?;
+impl Source {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let path = path.canonicalize().unwrap_or_else(|_| path.to_owned());
+        let file = File::open(&path)?;
+        // A write sets the time before the length, and must not pass for a rewrite of equal text.
+        let age = file.metadata()?.modified()?.elapsed();
+        thread::sleep(age.map_or(Duration::ZERO, |it| TICK.saturating_sub(it)));
+        let metadata = file.metadata()?;
+        let hides_length = || -> io::Result<bool> {
+            Ok(file.read_at(&mut [0], 0)? > 0 && file.metadata()?.len() == 0)
+        };
+        if !metadata.is_file() || (metadata.len() == 0 && hides_length()?) {
+            return Err(io::Error::other("this is no regular file; pipe it"));
+        }
+        let mut length = metadata.len();
+        let mut start = read_at(&file, 0, length.min(WITNESS_BYTES as u64))?;
+        if !unpack::is_packed(&start) {
+            length = length_without_zeros(&file, length)?;
+            start.truncate(length.min(WITNESS_BYTES as u64) as usize);
+        }
+        Ok(Self {
+            file: Arc::new(file),
+            path,
+            metadata,
+            length,
+            start: start.into(),
+        })
+    }
+
+    pub fn is_packed(&self) -> bool {
+        unpack::is_packed(&self.start)
+    }
+
+    pub fn pieces(&self) -> io::Result<Pieces> {
+        Pieces::of(self.pass(), false)
+    }
+
+    /// All of them, but a last one that may yet grow. `name` is for the message that says so.
+    pub fn lines(self, name: PathBuf, progress: ProgressBar) -> Lines {
+        progress.set_length(self.length);
+        Lines::from(move |send| {
+            self.check_packing()?;
+            let mut pieces = Pieces::of(progress.wrap_read(self.pass()), false)?;
             while let Some(piece) = pieces.next().transpose()? {
-                let unfinished = file.as_ref().filter(|_| pieces.has_ended);
-                if let Some(reason) = unfinished.and_then(|it| writers::reason_to_wait(&path, it)) {
-                    progress.suspend(|| eprintln!("{} {reason}", path.display()));
-                } else if sender.send(Ok(piece)).is_err() {
-                    break;
+                if pieces.has_ended
+                    && !self.is_packed()
+                    && let Some(reason) = writers::reason_to_wait(&self.file, &self.metadata)
+                {
+                    progress.suspend(|| eprintln!("{} {reason}", name.display()));
+                } else {
+                    send(piece)?;
                 }
             }
             Ok(())
-        };
-        read().or_else(|error| sender.send(Err(error)))
-    });
-    Ok(lines)
+        })
+    }
+
+    /// Damage may unpack to nonsense, which only the checksum at the end gives away.
+    fn check_packing(&self) -> io::Result<()> {
+        if !self.is_packed() {
+            return Ok(());
+        }
+        match io::copy(&mut self.pieces()?.text, &mut io::sink()) {
+            Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(io::Error::other(
+                format!("{error}. None of it is stored; to store what can be unpacked, pipe that"),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    fn pass(&self) -> Pass {
+        Pass {
+            source: self.clone(),
+            position: 0,
+            last: Vec::new(),
+        }
+    }
 }
 
-pub fn pieces_of(path: &Path) -> io::Result<Pieces> {
-    Pieces::of(File::open(path)?)
+fn changed() -> io::Error {
+    io::Error::other(
+        "it was truncated or rewritten while it was being read. \
+         Run again, and name what it was rotated to as well",
+    )
+}
+
+fn read_at(file: &File, position: u64, length: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; length as usize];
+    match file.read_exact_at(&mut bytes, position) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(changed()),
+        outcome => outcome.map(|()| bytes),
+    }
+}
+
+fn length_without_zeros(file: &File, mut length: u64) -> io::Result<u64> {
+    while length > 0 {
+        let from = length.saturating_sub(BUFFER_BYTES as u64);
+        match read_at(file, from, length - from)?
+            .iter()
+            .rposition(|it| *it != 0)
+        {
+            Some(last) => return Ok(from + last as u64 + 1),
+            None => length = from,
+        }
+    }
+    Ok(0)
+}
+
+/// The bytes of a [`Source`].
+struct Pass {
+    source: Source,
+    position: u64,
+    /// The end of the read before.
+    last: Vec<u8>,
+}
+
+impl Read for Pass {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Source { file, start, .. } = &self.source;
+        let length = (self.source.length - self.position).min(buffer.len() as u64);
+        if length == 0 {
+            return Ok(0);
+        }
+        let bytes = read_at(file, self.position, length)?;
+        for (position, witness) in [
+            (0, &start[..]),
+            (self.position - self.last.len() as u64, &self.last),
+        ] {
+            if read_at(file, position, witness.len() as u64)? != witness {
+                return Err(changed());
+            }
+        }
+        buffer[..bytes.len()].copy_from_slice(&bytes);
+        self.position += length;
+        self.last = bytes[bytes.len().saturating_sub(WITNESS_BYTES)..].to_vec();
+        Ok(bytes.len())
+    }
+}
+
+type Sink<'a> = &'a dyn Fn(Vec<u8>) -> io::Result<()>;
+
+impl Lines {
+    /// Of stdin, which is `-`, or of a pipe with a name, such as the shell's `<(command)`.
+    pub fn of_pipe(path: PathBuf, progress: ProgressBar) -> Self {
+        Self::from(move |send| {
+            let raw: Box<dyn Read> = match path == Path::new("-") {
+                true => Box::new(io::stdin()),
+                false => Box::new(File::open(path)?),
+            };
+            Pieces::of(progress.wrap_read(raw), true)?.try_for_each(|piece| send(piece?))
+        })
+    }
+
+    fn from(read: impl FnOnce(Sink) -> io::Result<()> + Send + 'static) -> Self {
+        let (sender, pieces) = mpsc::sync_channel(LINES_AHEAD_MAX);
+        let send = move |piece| sender.send(piece).map_err(|_| ErrorKind::BrokenPipe.into());
+        let reader = thread::spawn(move || read(&send));
+        Self { pieces, reader }
+    }
+
+    /// Once `pieces` has ended: whether that was the end of the text.
+    pub fn finish(self) -> io::Result<()> {
+        (self.reader.join()).unwrap_or_else(|_| Err(io::Error::other("reading it met a bug")))
+    }
+}
+
+pub fn without_break(piece: &[u8]) -> &[u8] {
+    let line = piece.strip_suffix(b"\n").unwrap_or(piece);
+    line.strip_suffix(b"\r").unwrap_or(line)
 }
 
 /// Lines, and the pieces of long ones.
@@ -71,13 +230,13 @@ pub struct Pieces {
     text: Box<dyn BufRead>,
     rest: Vec<u8>,
     /// The last piece ended with the text, and not with a line break.
-    has_ended: bool,
+    pub has_ended: bool,
 }
 
 impl Pieces {
-    fn of(raw: impl Read + 'static) -> io::Result<Self> {
+    fn of(raw: impl Read + 'static, is_pipe: bool) -> io::Result<Self> {
         Ok(Self {
-            text: unpack(BufReader::with_capacity(BUFFER_BYTES, raw))?,
+            text: unpack::text_of(raw, is_pipe)?,
             rest: Vec::new(),
             has_ended: false,
         })
@@ -88,8 +247,6 @@ impl Iterator for Pieces {
     type Item = io::Result<Vec<u8>>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        // To read on in a file that is being written would divide its lines otherwise than the next
-        // run will.
         if self.has_ended {
             return None;
         }
@@ -120,27 +277,34 @@ fn start_of_last_character(piece: &[u8]) -> usize {
             .count()
 }
 
-fn unpack(mut raw: impl BufRead + 'static) -> io::Result<Box<dyn BufRead>> {
-    let start = raw.fill_buf()?;
-    if let Some((_, command)) = UNREADABLE
-        .iter()
-        .find(|(magic, _)| start.starts_with(magic))
-    {
-        return Err(io::Error::other(format!(
-            "this is not text; try: {command} FILE | stratum ingest --service NAME"
-        )));
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_pass_gives_the_text_that_was_opened_or_fails() {
+        let old = "old\n".repeat(100_000);
+        let hole = "\0".repeat(old.len()) + "new\n";
+        let grown = old.clone() + "more\n";
+        for (new, is_whole) in [
+            ("", false),
+            (&hole, false),
+            (&old.replace('o', "c"), false),
+            (&grown, true),
+        ] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            fs::write(&file, &old).unwrap();
+            let mut pieces = Source::open(file.path()).unwrap().pieces().unwrap();
+            fs::write(&file, new).unwrap();
+            let mut read = 0;
+            let outcome = pieces.try_for_each(|piece| {
+                assert_eq!(piece?, b"old\n");
+                read += 1;
+                io::Result::Ok(())
+            });
+            assert_eq!((outcome.is_ok(), read == 100_000), (is_whole, is_whole));
+        }
     }
-    Ok(if start.starts_with(GZIP_MAGIC) {
-        Box::new(BufReader::with_capacity(
-            BUFFER_BYTES,
-            MultiGzDecoder::new(raw),
-        ))
-    } else if start.starts_with(ZSTD_MAGIC) {
-        Box::new(BufReader::with_capacity(
-            BUFFER_BYTES,
-            zstd::Decoder::with_buffer(raw)?,
-        ))
-    } else {
-        Box::new(raw)
-    })
 }

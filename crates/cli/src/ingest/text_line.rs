@@ -1,6 +1,6 @@
 //! The time and the level of a line of plain text, if its start has them.
 
-use std::sync::{LazyLock, Once};
+use std::sync::LazyLock;
 
 use chrono::{DateTime, Datelike, FixedOffset, Month, NaiveDate, TimeDelta, Utc};
 use regex::{Captures, Regex};
@@ -77,65 +77,21 @@ pub struct Calendar {
     pub zone: FixedOffset,
     /// When the text was last written to. `None` is now, as for a pipe.
     pub written: Option<DateTime<Utc>>,
-    /// 646a48f may have stored the lines up to this time. It obeyed only `Z` and offsets with
-    /// minutes. They are read as it read them, since another time would make them other logs.
-    pub misread_until: Option<Nanos>,
-}
-
-/// The time of a line.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Stamp {
-    pub time: Nanos,
-    /// As 646a48f and older read it. Mostly the same.
-    pub old_time: Nanos,
-    /// Another run may then guess otherwise.
-    pub is_year_guessed: bool,
 }
 
 impl Calendar {
-    pub fn find_time(self, line: &str) -> Option<Stamp> {
+    pub fn find_time(self, line: &str) -> Option<Nanos> {
         let head = head(line);
         let found = TIMES.iter().filter_map(|pattern| {
             let mut times = pattern.captures_iter(head);
             times.find(|parts| is_header(&head[..parts.get_match().start()]))
         });
         let first = found.min_by_key(|parts| parts.get_match().start());
-        first.and_then(|parts| self.stamp_of(&parts)).or_else(|| {
-            let time = since_epoch(line.split(' ').next()?)?;
-            Some(Stamp {
-                time,
-                old_time: time,
-                is_year_guessed: false,
-            })
-        })
+        (first.and_then(|parts| self.assemble(&parts)))
+            .or_else(|| since_epoch(line.split(' ').next()?))
     }
 
-    fn stamp_of(self, parts: &Captures) -> Option<Stamp> {
-        let [zone, half] = ["zone", "half"].map(|name| parts.name(name).map(|it| it.as_str()));
-        let mut time = self.assemble(parts, zone, half)?;
-        let old_time = match half.is_none() && zone.is_none_or(zone::was_always_read) {
-            true => time,
-            false => self.assemble(parts, None, None).unwrap_or(time),
-        };
-        if old_time != time && self.misread_until.is_some_and(|until| time <= until) {
-            time = old_time;
-            static WARNING: Once = Once::new();
-            WARNING.call_once(|| {
-                eprintln!(
-                    "An older build loaded these files and ignored their zones or PM. Lines from \
-                     that time keep its times, so that they are not stored twice. To store them \
-                     with the right ones in a new store, give a new --state-dir"
-                )
-            });
-        }
-        Some(Stamp {
-            time,
-            old_time,
-            is_year_guessed: parts.name("year").is_none(),
-        })
-    }
-
-    fn assemble(self, parts: &Captures, zone: Option<&str>, half: Option<&str>) -> Option<Nanos> {
+    fn assemble(self, parts: &Captures) -> Option<Nanos> {
         let text = |name| parts.name(name).map(|part| part.as_str());
         let number = |name| text(name)?.parse::<u32>().ok();
         let month = number("month")
@@ -143,8 +99,8 @@ impl Calendar {
         let nanos = format!("{:0<9}", text("fraction").unwrap_or_default())
             .parse()
             .ok()?;
-        let zone = zone.map_or(Some(self.zone), |it| zone::read(it, self.zone))?;
-        let hour = match (number("hour")?, half) {
+        let zone = text("zone").map_or(Some(self.zone), |it| zone::read(it, self.zone))?;
+        let hour = match (number("hour")?, text("half")) {
             (12, Some("AM" | "am")) => 0,
             (hour @ 1..12, Some("PM" | "pm")) => hour + 12,
             (hour, _) => hour,
@@ -208,13 +164,10 @@ mod tests {
         let calendar = Calendar {
             zone: "+01:00".parse().unwrap(),
             written: "2027-01-02T00:00:00Z".parse().ok(),
-            misread_until: None,
         };
-        let found = calendar.find_time(line).map(|it| {
-            DateTime::from_timestamp_nanos(it.time)
-                .naive_utc()
-                .to_string()
-        });
+        let found = calendar
+            .find_time(line)
+            .map(|it| DateTime::from_timestamp_nanos(it).naive_utc().to_string());
         assert_eq!(
             (
                 found.as_deref().unwrap_or(""),

@@ -1,18 +1,16 @@
 //! Whether the last line of a file, which has no line break, may yet grow.
 //!
 //! Half a line would be stored now, and again once it is whole. But many finished files lack the
-//! last line break too, so it is held back only on some sign that the file is not finished.
+//! last line break too, so it is held back only on some sign that the file is not finished. Its
+//! name is no such sign: `app.log.0` may be live, and `app.log.1` is written to until it is reopened.
 
 use std::{
     fs::{self, File, Metadata},
-    io::Seek,
     os::unix::fs::MetadataExt,
     path::Path,
     thread,
     time::Duration,
 };
-
-use super::{generations, rotation};
 
 const OWNER_MAY_WRITE: u32 = 0o200;
 /// A file is watched until it has stood still for so long.
@@ -22,34 +20,31 @@ const RECENT: Duration = Duration::from_secs(3600);
 /// Buffers are multiples of this, so one finished file in so many has such a length.
 const BUFFER_BYTES: u64 = 4096;
 
-/// Of a `file` that was read to its end: why its last line must wait, and for what.
-pub fn reason_to_wait(path: &Path, file: &File) -> Option<&'static str> {
-    watch(path, file, thread::sleep)
+/// Of a `file` that was read as far as it went when it was `opened`: why its last line must wait,
+/// and for what.
+pub fn reason_to_wait(file: &File, opened: &Metadata) -> Option<&'static str> {
+    watch(file, opened, thread::sleep)
 }
 
-fn watch(path: &Path, mut file: &File, sleep: impl FnOnce(Duration)) -> Option<&'static str> {
+fn watch(file: &File, opened: &Metadata, sleep: impl FnOnce(Duration)) -> Option<&'static str> {
     const WRITTEN: &str = "is still being written, so its last line is left for the next run";
     const UNSURE: &str = "may still be written to by a program that cannot be seen, so its last \
-        line is left until it is whole, the file is rotated, or an hour has passed since its last write";
-    let metadata = file.metadata().ok().filter(Metadata::is_file)?;
-    if has_writer(&metadata) {
+        line is left until it is whole, or an hour has passed since its last write";
+    if has_writer(opened) {
         return Some(WRITTEN);
     }
-    // Nothing is appended to a file once it is compressed, and seldom once it is rotated.
-    let name = path.file_name()?.to_string_lossy();
-    let is_live = name == rotation::generation_name(path)
-        && (name == rotation::original_name(path) || generations::dated_name(path).is_some());
-    let age = metadata.modified().ok()?.elapsed().unwrap_or_default();
-    if is_live && age < SETTLING {
+    let age = opened.modified().ok()?.elapsed().unwrap_or_default();
+    if age < SETTLING {
         sleep(SETTLING - age);
     }
     // Asked second, for a writer that has finished the line and gone.
-    if file.metadata().ok()?.len() > file.stream_position().ok()? {
+    let state = |it: &Metadata| (it.len(), it.modified().ok());
+    if state(&file.metadata().ok()?) != state(opened) {
         return Some(WRITTEN);
     }
     let user = fs::metadata("/proc/self").ok().map(|it| it.uid());
-    let is_suspect = has_unseen_writer(metadata.len(), metadata.uid(), user);
-    (is_live && age < RECENT && is_suspect).then_some(UNSURE)
+    let is_suspect = has_unseen_writer(opened.len(), opened.uid(), user);
+    (age < RECENT && is_suspect).then_some(UNSURE)
 }
 
 /// Whether that is likely: the file ends where a buffer would, or its owner's programs are hidden.
@@ -72,10 +67,7 @@ fn has_writer(file: &Metadata) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::{
-        io::{Read, Write},
-        time::SystemTime,
-    };
+    use std::{io::Write, time::SystemTime};
 
     use super::*;
 
@@ -85,11 +77,10 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join(name);
         fs::write(&path, "on").unwrap();
-        let mut file = File::open(&path).unwrap();
+        let file = File::open(&path).unwrap();
         file.set_modified(written).unwrap();
-        file.read_to_end(&mut Vec::new()).unwrap();
         let mut is_watched = false;
-        let reason = watch(&path, &file, |_| {
+        let reason = watch(&file, &file.metadata().unwrap(), |_| {
             is_watched = true;
             let mut writer = File::options().append(true).open(&path).unwrap();
             writer.write_all(more.as_bytes()).unwrap();
@@ -104,7 +95,7 @@ mod tests {
         assert_eq!(watched_and_held("app.log", fresh, "e\n"), (true, true));
         assert_eq!(watched_and_held("app.log", fresh, ""), (true, false));
         assert_eq!(watched_and_held("app.log", old, "e\n"), (false, false));
-        assert_eq!(watched_and_held("app.log.1", fresh, "e\n"), (false, false));
+        assert_eq!(watched_and_held("app.log.0", fresh, "e\n"), (true, true));
     }
 
     #[test]

@@ -40,12 +40,6 @@ const NAMES: [(&[&str], &[i32]); 23] = [
 /// No meaning of these is much likelier than another.
 const AMBIGUOUS: [&str; 2] = ["CST", "IST"];
 
-/// Whether 646a48f obeyed this match of [`PATTERN`] too: `Z`, or a bare offset with minutes.
-pub fn was_always_read(text: &str) -> bool {
-    let digits = text.bytes().filter(u8::is_ascii_digit).count();
-    text == "Z" || (text.trim_start().starts_with(['+', '-']) && digits == 4)
-}
-
 /// Of a match of [`PATTERN`], which may be a word such as `INFO`. `None` is an impossible offset.
 pub fn read(text: &str, default: FixedOffset) -> Option<FixedOffset> {
     let text = text.trim_matches([' ', '[']);

@@ -9,14 +9,18 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use super::{Shell, gzipped, lines_of};
-use crate::access::KeyFile;
-use crate::bed::{Bed, metric, node};
+use crate::bed::{Bed, node};
 use crate::records::{CENSUS, census_of};
 
 const BY_SERVICE: &str = "SELECT service, count(*) FROM logs GROUP BY 1 ORDER BY 1";
 
+/// Eight of these could not recur by chance.
+fn fine_lines_of(numbers: std::ops::Range<u64>) -> String {
+    String::from_iter(numbers.map(|it| format!("08:00:00.{:03} {it}\n", it + 1)))
+}
+
 impl Shell {
-    async fn with_long_retention() -> Self {
+    pub(super) async fn with_long_retention() -> Self {
         Self {
             bed: Bed::start([node("all").flag("retention", "10y")]).await,
             folder: TempDir::new().unwrap(),
@@ -24,7 +28,7 @@ impl Shell {
     }
 
     /// Makes a file that was last written on this day of a recent month.
-    fn write_on(&self, day: u64, file: &str, text: impl AsRef<[u8]>) {
+    pub(super) fn write_on(&self, day: u64, file: &str, text: impl AsRef<[u8]>) {
         let path = self.folder.path().join(file);
         std::fs::write(&path, text).unwrap();
         let written = SystemTime::UNIX_EPOCH + Duration::from_secs(1_700_000_000 + day * 86_400);
@@ -36,7 +40,7 @@ impl Shell {
     }
 
     /// Loads `files`, and counts the logs.
-    async fn load(&self, files: &[&str]) -> u64 {
+    pub(super) async fn load(&self, files: &[&str]) -> u64 {
         self.piped(&[&["ingest"], files].concat()).await;
         self.bed.count("logs").await
     }
@@ -209,8 +213,8 @@ async fn files_that_part_from_others_with_an_equal_line_each_keep_their_banner()
 async fn copies_of_a_growing_file_and_lines_with_equal_times_are_no_new_generation() {
     let shell = Shell::new().await;
     for (day, copy) in (0..).zip(["app.log.bak", "app.log-20270101", "app.log-20270102"]) {
-        shell.append("app.log", lines_of(day * 10..day * 10 + 10));
-        shell.append(copy, lines_of(0..day * 10 + 10));
+        shell.append("app.log", fine_lines_of(day * 10..day * 10 + 10));
+        shell.append(copy, fine_lines_of(0..day * 10 + 10));
         assert_eq!(shell.load(&["app.log", copy]).await, day * 10 + 10);
     }
     let text = format!("banner\n{} INFO started\n", Utc::now().to_rfc3339());
@@ -236,8 +240,9 @@ async fn a_generation_that_begins_as_a_deleted_or_overwritten_one_keeps_those_li
         shell.append("app.log", "ready\n");
         assert_eq!(shell.load(&["app.log"]).await, 2 + 3 * start);
     }
+    // Without notes it could be a fourth start, or another machine's file.
     let without_notes = ["app.log", "--state-dir", "empty"];
-    assert_eq!(shell.load(&without_notes).await, 11);
+    assert_eq!(shell.load(&without_notes).await, 11 + 3);
 }
 
 #[tokio::test]
@@ -245,12 +250,12 @@ async fn files_of_one_name_in_two_folders_keep_their_equal_first_lines_and_a_cop
     let shell = Shell::new().await;
     let started = format!("{} INFO started\n", Utc::now().format("%FT%TZ"));
     let files = ["shop/app.log", "bank/app.log", "archive/app.log"];
-    for (file, word) in files.into_iter().zip(["sold", "paid", "paid"]) {
+    for (file, first) in files.into_iter().zip([0, 8, 8]) {
         std::fs::create_dir(shell.folder.path().join(file).parent().unwrap()).unwrap();
-        shell.append(file, format!("{started}{word}\n"));
+        shell.append(file, started.clone() + &fine_lines_of(first..first + 8));
     }
-    assert_eq!(shell.load(&files).await, 4);
-    assert_eq!(shell.load(&[files[2], files[0]]).await, 4);
+    assert_eq!(shell.load(&files).await, 18);
+    assert_eq!(shell.load(&[files[2], files[0]]).await, 18);
 }
 
 #[tokio::test]
@@ -342,7 +347,6 @@ async fn a_banner_of_hundreds_of_lines_is_stored_once_for_each_generation() {
     }
 }
 
-/// The notes have a hash of the first 288 lines and of the first 320, and none between.
 #[tokio::test]
 async fn a_shorter_file_that_parts_from_a_noted_one_near_its_own_end_keeps_its_banner() {
     let (shell, mut rows) = (Shell::new().await, 0);
@@ -361,54 +365,91 @@ async fn a_shorter_file_that_parts_from_a_noted_one_near_its_own_end_keeps_its_b
             assert_eq!(shell.load(&[file]).await, rows, "day {day}");
         }
     }
-    // An older copy of a file that is still there, and a copy that is still being made.
+    // Another machine's job may have got as far as this.
     shell.write_on(4, "backup/job.log", text(2, 7));
-    assert_eq!(shell.load(&["backup/job.log"]).await, rows);
-    shell.remove("job.log");
-    shell.write_on(5, "backup/job.log", text(2, 8).trim_end());
-    assert_eq!(shell.load(&["backup/job.log"]).await, rows);
+    assert_eq!(shell.load(&["backup/job.log"]).await, rows + 307);
 }
 
 #[tokio::test]
 async fn a_shorter_copy_is_still_known_once_its_file_is_gone() {
     let shell = Shell::new().await;
     std::fs::create_dir(shell.folder.path().join("backup")).unwrap();
-    shell.write_on(1, "job.log", lines_of(0..400));
-    shell.write_on(2, "backup/job.log", lines_of(0..300));
+    shell.write_on(1, "job.log", fine_lines_of(0..400));
+    shell.write_on(2, "backup/job.log", fine_lines_of(0..300));
     assert_eq!(shell.load(&["job.log", "backup/job.log"]).await, 400);
     shell.remove("job.log");
     assert_eq!(shell.load(&["backup/job.log"]).await, 400);
 }
 
-/// `copytruncate` copies 300 lines of a file, which on day 2 grows and is loaded before it is truncated.
-async fn load_between_copy_and_truncation(lines_loaded_before: u64, day_of_copy: u64) {
-    let shell = Shell::new().await;
-    shell.write_on(1, "job.log", lines_of(0..lines_loaded_before));
-    shell.load(&["job.log"]).await;
-    shell.write_on(2, "job.log", lines_of(0..400));
-    assert_eq!(shell.load(&["job.log"]).await, 400);
-    shell.write_on(day_of_copy, "job.log.1", lines_of(0..300));
-    shell.write_on(3, "job.log", lines_of(400..420));
-    let rows = shell.load(&["job.log", "job.log.1"]).await;
-    assert_eq!(rows, 420, "each line is stored once");
-}
-
+/// `copytruncate` copies 300 lines of a file, which grows and is loaded before it is truncated.
 #[tokio::test]
 async fn a_copy_of_a_file_as_it_was_last_loaded_is_known_once_that_is_truncated() {
-    load_between_copy_and_truncation(300, 2).await;
+    // The first is the real order. The others find the copy only later, as in an `olddir`.
+    let cases = [
+        (300, 2, true),
+        (300, 3, false),
+        (100, 3, false),
+        (300, 1, false),
+    ];
+    for (lines_loaded_before, day_of_copy, is_beside) in cases {
+        let shell = Shell::new().await;
+        let copy = || shell.write_on(day_of_copy, "job.log.1", lines_of(0..300));
+        shell.write_on(1, "job.log", lines_of(0..lines_loaded_before));
+        shell.load(&["job.log"]).await;
+        is_beside.then(copy);
+        shell.write_on(3, "job.log", lines_of(0..400));
+        assert_eq!(shell.load(&["job.log"]).await, 400);
+        (!is_beside).then(copy);
+        shell.write_on(4, "job.log", lines_of(400..420));
+        let rows = shell.load(&["job.log", "job.log.1"]).await;
+        assert_eq!(rows, 420, "{lines_loaded_before} lines, day {day_of_copy}");
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "each line is stored once")]
-async fn known_issue_a_copy_of_a_length_that_was_never_loaded_is_stored_again() {
-    load_between_copy_and_truncation(100, 2).await;
+async fn a_file_that_cannot_be_read_to_its_end_stops_no_other() {
+    let (shell, packed) = (Shell::new().await, gzipped(&lines_of(0..50_000)));
+    let mut damaged = packed.clone();
+    damaged[packed.len() - 5] ^= 1;
+    shell.append("cut.gz", &packed[..packed.len() / 2]);
+    shell.append("damaged.gz", damaged);
+    shell.append("wide.log", b"\xff\xfeu\0p\0\n\0");
+    shell.append("sound.log", "up\n");
+    let files = [
+        "cut.gz",
+        "damaged.gz",
+        "wide.log",
+        "absent.log",
+        "sound.log",
+    ];
+    let run = shell.run(&[&["ingest"], &files[..]].concat()).await;
+    assert!(
+        run.code == 5 && run.err.contains("4 files could not be read"),
+        "{run:?}"
+    );
+    let whole = "SELECT service, count(*) > 20000 AND max(TRY_CAST(body AS INT)) + 1 = count(*) \
+        FROM logs GROUP BY 1 ORDER BY 1";
+    assert_eq!(
+        shell.bed.rows(whole).await,
+        json!([["cut", true], ["sound", false]])
+    );
 }
 
-/// It looks like an earlier generation that consisted of the same banner.
 #[tokio::test]
-#[should_panic(expected = "each line is stored once")]
-async fn known_issue_a_copy_that_is_older_than_its_files_last_load_is_stored_again() {
-    load_between_copy_and_truncation(300, 1).await;
+async fn a_long_file_that_is_taken_for_a_copy_without_notes_says_how_much_the_node_had() {
+    let shell = Shell::new().await;
+    for (state, is_told) in [("here", false), ("there", true), ("there", false)] {
+        shell.append("job.log", lines_of(0..300));
+        let run = shell
+            .run(&["ingest", "job.log", "--state-dir", state])
+            .await;
+        let told = run.err.contains("already had 300 lines") && run.err.contains("--host");
+        assert_eq!(
+            (told, run.err.contains("copy")),
+            (is_told, is_told),
+            "{run:?}"
+        );
+    }
 }
 
 #[tokio::test]
@@ -430,8 +471,8 @@ async fn a_file_that_is_found_half_compressed_is_not_stored_again() {
 async fn a_long_file_that_begins_monotonously_is_not_stored_again_when_it_is_touched() {
     let shell = Shell::new().await;
     for day in 1..=2 {
-        shell.write_on(day, "job.log", "waiting\n".repeat(300) + &lines_of(0..100));
-        assert_eq!(shell.load(&["job.log"]).await, 400);
+        shell.write_on(day, "job.log", "waiting\n".repeat(300) + &lines_of(0..255));
+        assert_eq!(shell.load(&["job.log"]).await, 555);
     }
 }
 
@@ -448,144 +489,27 @@ async fn a_short_file_that_grows_and_is_rotated_into_a_subfolder_is_the_same_fil
 }
 
 #[tokio::test]
-async fn an_equal_file_with_the_same_time_in_another_folder_is_not_left_out_silently() {
+async fn an_equal_file_with_the_same_time_in_another_folder_is_kept_and_the_user_is_told() {
     let shell = Shell::new().await;
     for (folder, is_told) in [("web-1", false), ("web-2", true)] {
         let file = format!("{folder}/job.log");
         std::fs::create_dir(shell.folder.path().join(folder)).unwrap();
         shell.write_on(1, &file, "ok\n");
         let run = shell.run(&["ingest", &file]).await;
-        assert_eq!(run.err.contains("taken for a copy"), is_told, "{run:?}");
+        assert_eq!(run.err.contains("as a new file"), is_told, "{run:?}");
     }
-}
-
-/// With a file `app.log`, and notes in `state` as 646a48f left them on 2 January 2025.
-async fn after_a_run_of_646a48f() -> Shell {
-    let shell = Shell::with_long_retention().await;
-    shell.append("app.log", "2025-01-01 01:00:00 up\n");
-    shell.load(&["app.log", "--state-dir", "state"]).await;
-    backdate_the_notes(&shell);
-    shell
-}
-
-fn backdate_the_notes(shell: &Shell) {
-    let entries = |folder| {
-        std::fs::read_dir(folder)
-            .unwrap()
-            .map(|it| it.unwrap().path())
-    };
-    for path in entries(shell.folder.path().join("state/openings")).flat_map(entries) {
-        let notes = serde_json::from_slice(&std::fs::read(&path).unwrap());
-        if let Ok(serde_json::Value::Array(notes)) = notes {
-            std::fs::write(&path, json!([{"hashes": notes[0]["hashes"]}]).to_string()).unwrap();
-        }
-        let run: DateTime<Utc> = "2025-01-02T00:00:00Z".parse().unwrap();
-        File::open(path).unwrap().set_modified(run.into()).unwrap();
-    }
-}
-
-#[tokio::test]
-async fn lines_that_646a48f_may_have_stored_keep_the_times_that_it_gave_them() {
-    let shell = after_a_run_of_646a48f().await;
-    for day in ["2025-01-01", "2025-01-03"] {
-        for time in ["04:00:00+02", "06:00:00+01:00", "07:00:00 PM"] {
-            shell.append("app.log", format!("{day} {time} up\n"));
-        }
-        let run = shell
-            .run(&["ingest", "app.log", "--state-dir", "state"])
-            .await;
-        assert!(run.err.contains("An older build"), "{run:?}");
-    }
-    let hours = "SELECT CAST(extract(hour FROM time) AS INT) FROM logs ORDER BY time";
-    assert_eq!(
-        shell.bed.rows(hours).await,
-        json!([[1], [4], [5], [7], [2], [5], [19]])
-    );
-}
-
-/// So it is after 62a37f9, which kept none.
-#[tokio::test]
-async fn a_line_whose_zone_was_misread_is_not_stored_again_without_the_notes() {
-    let shell = after_a_run_of_646a48f().await;
-    shell.append("app.log", "2025-01-01 04:00:00+02 up\n");
-    shell.load(&["app.log", "--state-dir", "state"]).await;
-    let count = shell.load(&["app.log", "--state-dir", "empty"]).await;
-    assert_eq!(count, 2, "each line is stored once");
-}
-
-#[tokio::test]
-async fn only_the_lines_that_are_stored_with_a_misread_time_keep_it() {
-    let shell = after_a_run_of_646a48f().await;
-    let json = r#"{"time":"2025-01-01 09:00:00 PM","service":"o'x"}"#;
-    let text = "2025-01-01 04:00:00+02 up\n  at main\n2025-01-01 02:00:00 UTC up\n";
-    shell.append("app.log", format!("{text}{json}\n"));
-    shell.load(&["app.log", "--state-dir", "state"]).await;
-    shell.append("app.log", "2025-01-01 08:00:00+02 up\n");
-    for _ in 0..2 {
-        shell.load(&["app.log", "--state-dir", "empty"]).await;
-    }
-    let hours = "SELECT CAST(extract(hour FROM time) AS INT) FROM logs ORDER BY time";
-    assert_eq!(
-        shell.bed.rows(hours).await,
-        json!([[1], [2], [4], [4], [6], [9]])
-    );
-}
-
-/// Its program numbers its logs anew at each start.
-#[tokio::test]
-async fn a_line_with_its_own_uid_is_not_taken_for_that_of_twelve_hours_before() {
-    let shell = Shell::with_long_retention().await;
-    for (day, half) in [(1, "AM"), (2, "PM")] {
-        let time = format!("2025-01-01 09:00:00 {half}");
-        let line = json!({"time": time, "msg": "started", "log.record.uid": "1"});
-        shell.write_on(day, "job.log", format!("{line}\n"));
-        assert_eq!(shell.load(&["job.log"]).await, day);
-    }
-}
-
-#[tokio::test]
-async fn a_load_does_not_wait_for_a_node_without_the_query_role_to_answer() {
-    let shell = Shell {
-        bed: Bed::start([node("ingest,catalog").flag("retention", "10y")]).await,
-        folder: TempDir::new().unwrap(),
-    };
-    shell.append("app.log", "2025-01-01 04:00:00 CET up\n");
-    shell.piped(&["ingest", "app.log"]).await;
-    let asked = r#"stratum_request_seconds_count{route="/api/v1/sql",status="503"}"#;
-    assert_eq!(metric(&shell.bed, asked).await, 1);
-}
-
-/// The command sees the same if the store is empty.
-#[tokio::test]
-#[should_panic(expected = "each line is stored once")]
-async fn known_issue_a_misread_line_is_stored_again_without_the_notes_if_the_key_may_not_read() {
-    let keys = KeyFile::new();
-    let (writer, reader) = (keys.add("acme", "write"), keys.add("acme", "read"));
-    let shell = Shell {
-        bed: Bed::start([keys.node("all").flag("retention", "10y")]).await,
-        folder: TempDir::new().unwrap(),
-    };
-    let load = |state| ["ingest", "app.log", "--key", &writer, "--state-dir", state];
-    shell.append("app.log", "2025-01-01 01:00:00 up\n");
-    shell.piped(&load("state")).await;
-    backdate_the_notes(&shell);
-    shell.append("app.log", "2025-01-01 04:00:00+02 up\n");
-    shell.piped(&load("state")).await;
-    shell.piped(&load("empty")).await;
-    let count = ["sql", "SELECT count(*) FROM logs", "--key", &reader];
-    let count = shell.piped(&count).await;
-    assert_eq!(count.trim(), "2", "each line is stored once");
+    assert_eq!(shell.bed.count("logs").await, 2);
 }
 
 #[tokio::test]
 async fn a_long_file_that_is_written_again_is_taken_for_a_copy_and_the_user_is_told() {
     let shell = Shell::new().await;
     for (day, is_told) in [(1, false), (2, true), (2, false)] {
-        shell.write_on(day, "job.log", lines_of(0..16));
+        shell.write_on(day, "job.log", lines_of(0..256));
         let run = shell.run(&["ingest", "job.log"]).await;
-        assert_eq!(run.err.contains("the same 16 lines"), is_told, "{run:?}");
+        assert_eq!(run.err.contains("the same 256 lines"), is_told, "{run:?}");
     }
-    assert_eq!(shell.bed.count("logs").await, 16);
+    assert_eq!(shell.bed.count("logs").await, 256);
 }
 
 #[tokio::test]
@@ -625,10 +549,8 @@ async fn known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to
     assert_eq!(count, 3, "the second day's lines are stored");
 }
 
-/// Without the notes, nothing says which of the two was loaded first.
 #[tokio::test]
-#[should_panic(expected = "each banner is stored once")]
-async fn known_issue_a_banner_is_stored_again_if_the_notes_are_lost_and_the_order_changes() {
+async fn no_banner_is_stored_again_if_the_notes_are_lost_and_the_order_changes() {
     let shell = Shell::new().await;
     for folder in ["shop", "bank"] {
         std::fs::create_dir(shell.folder.path().join(folder)).unwrap();
@@ -659,8 +581,10 @@ async fn a_last_line_that_ends_where_a_buffer_does_waits_until_the_file_is_finis
     shell.append("app.log", "o\n");
     assert_eq!(shell.load(&["app.log"]).await, 2);
     shell.write_on(1, "old.log", "x".repeat(4096));
-    shell.append("new.log.1", "x".repeat(4096));
-    assert_eq!(shell.load(&["old.log", "new.log.1"]).await, 4);
+    shell.append("new.log.1.gz", gzipped(&"x".repeat(4096)));
+    assert_eq!(shell.load(&["old.log", "new.log.1.gz"]).await, 4);
+    shell.append("live.log.0", "x".repeat(4096));
+    assert_eq!(shell.load(&["live.log.0"]).await, 4);
 }
 
 #[cfg(target_os = "linux")]

@@ -2,6 +2,7 @@
 
 mod answers;
 mod files;
+mod reloads;
 
 use std::fs;
 use std::io::Write;

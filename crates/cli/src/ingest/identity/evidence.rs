@@ -1,0 +1,310 @@
+//! What shows that a file is the one of a note, or a copy of it. Without any of this, it is new.
+//!
+//! Every function here is asked only about a note whose hashed lines the file does not contradict.
+
+use std::{cmp::Ordering, os::unix::fs::MetadataExt, path::Path};
+
+use super::{
+    File, Owner, names,
+    notes::{Note, Sighting},
+};
+
+const SECOND: u64 = 1_000_000_000;
+
+/// From the strongest to the weakest.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Evidence {
+    /// It has that inode, and is unchanged, or was renamed and has grown.
+    Inode,
+    /// They share text that could not recur.
+    Text,
+    /// It has that text and that time of last write.
+    LastWrite,
+    /// It is the oldest later file that begins with the text, where growth or rotation would put it.
+    Succession,
+    /// They share long text, and nothing shows that they are two files. This is only a presumption.
+    Length,
+}
+
+impl Evidence {
+    pub const ALL: [Self; 5] = [
+        Self::Inode,
+        Self::Text,
+        Self::LastWrite,
+        Self::Succession,
+        Self::Length,
+    ];
+
+    /// `files` are all those of the run.
+    pub fn holds(self, file: &File, note: &Note, files: &[File], owner: &Owner) -> bool {
+        match self {
+            Self::Inode => by_inode(file, note),
+            Self::Text => by_text(file, note, owner) || by_date(file, note, files),
+            Self::LastWrite => by_last_write(file, note),
+            Self::Succession => by_succession(file, note, files),
+            Self::Length => by_length(file, note),
+        }
+    }
+}
+
+impl Sighting {
+    /// Inodes are used again, so their births must agree too.
+    pub fn has_inode_of(&self, other: &Self) -> bool {
+        (self.inode, self.born) == (other.inode, other.born)
+            && (self.born.is_some() || self.folder == other.folder)
+    }
+
+    pub fn has_path_of(&self, other: &Self) -> bool {
+        self.name == other.name && self.folder == other.folder
+    }
+
+    pub fn is_unchanged_from(&self, other: &Self) -> bool {
+        self.compare_writes(other).is_eq() && self.opening.digest == other.opening.digest
+    }
+
+    pub fn is_named_as_copy_of(&self, other: &Self) -> bool {
+        names::is_copy_of(&self.name, &other.name)
+    }
+
+    fn has_fine_time(&self) -> bool {
+        !self.written.is_multiple_of(SECOND)
+    }
+
+    /// In whole seconds, if a copy has kept no more.
+    fn compare_writes(&self, other: &Self) -> Ordering {
+        match self.has_fine_time() && other.has_fine_time() {
+            true => self.written.cmp(&other.written),
+            false => (self.written / SECOND).cmp(&(other.written / SECOND)),
+        }
+    }
+
+    /// A file that is younger than its last write was given that time by whatever copied it.
+    fn is_copy_with_time(&self) -> bool {
+        self.born.is_some_and(|born| born > self.written)
+    }
+}
+
+impl Note {
+    /// No other file has taken it, and none has been seen at its path since.
+    fn is_free(&self) -> bool {
+        !self.is_taken && self.until.is_none()
+    }
+
+    /// Whether it is an earlier loader's, and covers only the start of what `file` may have been.
+    fn is_cut(&self, file: &File) -> bool {
+        let (former, noted) = (self.label.former.as_ref(), &self.file.opening);
+        former.is_some_and(|it| it.lines == noted.lines && it.is_cut(&file.seen.opening))
+    }
+}
+
+impl File {
+    pub fn begins_with(&self, other: &Sighting) -> bool {
+        let (this, other) = (&self.seen.opening, &other.opening);
+        let digest = match other.bytes == this.bytes {
+            true => Some(&this.digest),
+            false => self.digests.get(&other.bytes),
+        };
+        digest == Some(&other.digest) && this.is_compatible(other)
+    }
+
+    /// Whether `other` has all its whole lines and more, as far as is known.
+    fn is_start_of(&self, other: &Sighting) -> bool {
+        let (this, other) = (&self.seen.opening, &other.opening);
+        let is_hashed =
+            this.lines <= 1 + this.hashes.len() as u64 && this.hashes.len() <= other.hashes.len();
+        this.bytes < other.bytes
+            && ((is_hashed && !this.hashes.is_empty()) || self.longer.contains(&other.digest))
+    }
+
+    /// Whether one is the start of the other.
+    pub fn agrees_with(&self, other: &Sighting) -> bool {
+        self.begins_with(other) || self.is_start_of(other)
+    }
+
+    /// Otherwise it was never renamed nor given a time, and so is an original.
+    fn was_handled(&self) -> bool {
+        let it = &self.source.metadata;
+        (it.ctime(), it.ctime_nsec()) > (it.mtime(), it.mtime_nsec())
+    }
+
+    /// Whether a program may write to it, since it does not lie beside the file that its name is of.
+    fn may_be_live(&self) -> bool {
+        let Sighting {
+            folder,
+            name,
+            seed,
+            inode,
+            ..
+        } = &self.seen;
+        let live = || Path::new(folder).join(seed).metadata().ok();
+        !self.source.is_packed() && (name == seed || live().is_none_or(|it| it.ino() == *inode))
+    }
+
+    /// Whether the names allow it, and the noted file has left its place.
+    fn may_be_rotated_from(&self, old: &Sighting) -> bool {
+        let new = &self.seen;
+        if old.name == old.seed && old.seed == new.seed {
+            return names::adds_to(&new.name, &old.name);
+        }
+        // Only counter 0 is written to, and only packing changes the time of another.
+        let may_differ = new.is_unchanged_from(old)
+            || names::has_counter_0(&old.name)
+            || (self.source.is_packed() && !names::is_packed(&old.name));
+        let is_renumbered = may_differ && names::is_renumbered(&new.name, &old.name);
+        let digits = |name: &str| name.bytes().filter(u8::is_ascii_digit).count();
+        let has_suffix = (new.name.strip_prefix(&old.name)).is_some_and(|it| it.starts_with('.'));
+        let has_date = new.seed != old.seed && digits(&new.name) >= digits(&old.name) + 6;
+        let is_longer = (has_suffix || has_date) && names::adds_to(&new.name, &old.name);
+        (is_longer || (is_renumbered && old.current().is_some())) && old.has_left()
+    }
+}
+
+fn one_adds_to_other(this: &Sighting, other: &Sighting) -> bool {
+    names::adds_to(&this.name, &other.name) || names::adds_to(&other.name, &this.name)
+}
+
+fn by_inode(file: &File, note: &Note) -> bool {
+    let (new, old) = (&file.seen, &note.file);
+    let has_grown = new.opening.bytes > old.opening.bytes || old.opening.is_distinctive;
+    let is_renamed = || !new.has_path_of(old) && note.is_free() && has_grown;
+    new.has_inode_of(old) && (new.is_unchanged_from(old) || (is_renamed() && file.begins_with(old)))
+}
+
+fn by_text(file: &File, note: &Note, owner: &Owner) -> bool {
+    let (new, old) = (&file.seen, &note.file);
+    let is_distinctive = new.opening.is_distinctive && new.opening.bytes <= old.opening.bytes;
+    if !is_distinctive || !file.agrees_with(old) {
+        return false;
+    }
+    let [program, seen, labelled] =
+        [&new.seed, &old.seed, &note.label.name].map(|it| names::program(it));
+    let is_one_service = owner.service_of(&program) == owner.service_of(&labelled);
+    program == seen
+        || (!names::differ_in_numbers(&program, &labelled)
+            && (is_one_service || one_adds_to_other(new, old)))
+}
+
+/// One writer does not state the same date and second again in its next file. But two workers in one
+/// folder do, and their names may differ only as those of two generations do.
+fn by_date(file: &File, note: &Note, files: &[File]) -> bool {
+    let (new, old) = (&file.seen, &note.file);
+    let shares_date = (new.opening.dated_lines).is_some_and(|it| it <= old.opening.lines);
+    if !shares_date || new.folder != old.folder || !file.agrees_with(old) {
+        return false;
+    }
+    if new.name == old.name || one_adds_to_other(new, old) {
+        let is_program = |name: &String| names::program(name) == names::program(&new.seed);
+        return is_program(&old.seed) || is_program(&note.label.name);
+    }
+    let [this, other] = [new, old].map(|it| names::without_copy_suffixes(&it.name));
+    let are_two_rotations = [this, other].iter().all(|it| it.starts_with(&new.seed))
+        && !names::differ_in_numbers(this, other);
+    // A worker's name stays with its text.
+    let has_other_text = |name: &str| {
+        let is_there = |it: &&File| it.seen.name == name && it.seen.folder == new.folder;
+        Path::new(&new.folder).join(name).exists()
+            && !files
+                .iter()
+                .find(is_there)
+                .is_some_and(|it| it.agrees_with(old))
+    };
+    let originals = [new, old].map(|it| names::without_backup_suffix(&it.name));
+    new.seed == old.seed
+        && (are_two_rotations || note.is_cut(file) || originals.into_iter().any(has_other_text))
+}
+
+fn by_last_write(file: &File, note: &Note) -> bool {
+    let (new, old) = (&file.seen, &note.file);
+    if !file.was_handled()
+        || !new.is_unchanged_from(old)
+        || (note.is_taken && !new.has_path_of(old))
+    {
+        return false;
+    }
+    // Two machines' jobs write the same in the same second, but hardly in the same nanosecond.
+    let is_exact = new.has_fine_time() && old.has_fine_time() && new.seed == old.seed;
+    let is_beside = || new.folder == old.folder && one_adds_to_other(new, old);
+    let is_related = || {
+        is_exact
+            || new.name == old.name
+            || old.opening.is_distinctive
+            || file.may_be_rotated_from(old)
+    };
+    let may_have_moved = || {
+        new.folder == old.folder || names::adds_to(&new.name, &old.name) || old.current().is_none()
+    };
+    new.is_named_as_copy_of(old)
+        || (is_exact && new.is_copy_with_time() && (!old.is_copy_with_time() || is_beside()))
+        || (is_related() && may_have_moved() && old.has_left())
+}
+
+/// The oldest file is asked first. So a rotated copy has the note before the live file, which was
+/// truncated and has begun anew, can seem to have grown.
+fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
+    let (new, old) = (&file.seen, &note.file);
+    if note.is_taken
+        || new.compare_writes(old).is_lt()
+        || note.until.is_some_and(|until| new.written >= until)
+        || !file.begins_with(old)
+    {
+        return false;
+    }
+    // Only in a mirror does a file stay behind while its successor grows.
+    if new.opening.bytes > old.opening.bytes && !file.was_handled() && !old.has_left() {
+        return false;
+    }
+    let is_in_place = if new.is_named_as_copy_of(old) {
+        return new.folder == old.folder;
+    } else if new.has_path_of(old) {
+        let is_mirror = || new.is_copy_with_time() && file.may_be_live();
+        note.is_free()
+            && new.opening.bytes > old.opening.bytes
+            && (new.has_inode_of(old) || is_mirror())
+    } else if new.has_inode_of(old) || new.name == old.name || !file.may_be_rotated_from(old) {
+        false
+    } else {
+        // As logrotate's `olddir` is, which has no live file of its own.
+        let (folder, home) = (Path::new(&new.folder), Path::new(&old.folder));
+        let is_near =
+            || folder.starts_with(home.parent().filter(|_| old.has_left()).unwrap_or(home));
+        folder == home || (is_near() && !folder.join(&old.name).exists())
+    };
+    let is_between = |it: &File| {
+        (old.written + 1..new.written).contains(&it.seen.written)
+            && (&it.seen.folder, &it.seen.seed) == (&new.folder, &new.seed)
+            && (it.verdict.as_ref()).is_some_and(|it| it.label != note.label)
+            && it.begins_with(old)
+    };
+    is_in_place && (new.has_inode_of(old) || !files.iter().any(is_between))
+}
+
+fn by_length(file: &File, note: &Note) -> bool {
+    let (new, old) = (&file.seen, &note.file);
+    // The note of an earlier loader does not say whether it is long.
+    let is_long = (new.opening.long.as_ref()).is_some_and(|it| it.0 <= old.opening.lines);
+    if !is_long || !file.agrees_with(old) {
+        return false;
+    }
+    let has_all = file.begins_with(old);
+    if new.folder != old.folder {
+        return has_all && !note.is_taken && new.name == old.name && old.current().is_none();
+    }
+    // The shorter was copied from a file that was there before it, and has gone on growing.
+    let is_snapshot = |shorter: &Sighting, longer: &Sighting| {
+        shorter.opening.bytes < longer.opening.bytes
+            && names::adds_to(&shorter.name, &longer.name)
+            && (longer.existed..=longer.written).contains(&shorter.written)
+    };
+    // An earlier generation would be older than the live file.
+    let is_later_copy = new.opening.digest == old.opening.digest
+        && old.name == old.seed
+        && names::adds_to(&new.name, &old.name)
+        && new.written >= old.written;
+    let is_copy_of_present =
+        is_later_copy || is_snapshot(old, new) || (old.is_named_as_copy_of(new) && has_all);
+    (has_all && new.name == old.name && note.is_free())
+        || (new.is_named_as_copy_of(old) && note.is_free())
+        || (names::without_backup_suffix(&new.name) == old.name && new.name != old.name)
+        || is_snapshot(new, old)
+        || (is_copy_of_present && !old.has_left())
+}

@@ -1,0 +1,144 @@
+//! The notes of the loaders up to commit c796b1d, in `openings/`. They say under which uids those
+//! stored the first lines of each file.
+
+use std::{fs, ops::Range, path::Path};
+
+use serde::{Deserialize, Serialize};
+use stratum_model::Nanos;
+
+use super::{
+    Owner,
+    labels::Label,
+    names,
+    notes::{self, Note, Sighting},
+    opening::{HASHED_LINES_MIN, Opening},
+    uid::former_hasher,
+};
+
+/// How an earlier loader stored a file.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Former {
+    /// How many lines its note covered.
+    pub lines: u64,
+    /// Where two overlap, the first counts.
+    marks: Vec<Mark>,
+    /// Commit 646a48f may have stored the lines up to this time, as it misread them.
+    pub misread_until: Option<Nanos>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Mark {
+    lines: Range<u64>,
+    mark: String,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct OldNote {
+    hashes: Vec<u32>,
+    lines: u64,
+    bytes: u64,
+    digest: String,
+    is_open: bool,
+    beside: Option<Mark>,
+    shared: Option<Mark>,
+    marks: Vec<Mark>,
+    sightings: Vec<OldSighting>,
+    misread_until: Option<Nanos>,
+}
+
+#[derive(Deserialize)]
+struct OldSighting {
+    folder: String,
+    name: String,
+    inode: Option<u64>,
+    born: Option<u64>,
+    written: u64,
+}
+
+impl Former {
+    /// Of a file with this opening: its note ended once it had 256 lines and one with a time.
+    pub fn is_cut(&self, opening: &Opening) -> bool {
+        self.lines >= HASHED_LINES_MIN as u64
+            && opening.dated_lines.is_some_and(|it| it <= self.lines)
+    }
+
+    pub fn mark_of(&self, line: u64) -> Option<&str> {
+        let found = self.marks.iter().find(|it| it.lines.contains(&line))?;
+        Some(&found.mark)
+    }
+}
+
+/// One for each place at which a file of this `owner` was seen, oldest first.
+pub fn notes(state_dir: &Path, owner: &Owner) -> Vec<Note> {
+    let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+    let mut notes = Vec::new();
+    for folder in entries(&state_dir.join("openings")) {
+        for shard in entries(&folder.path()).filter(|it| it.path().extension().is_none()) {
+            let bytes = fs::read(shard.path()).unwrap_or_default();
+            let old: Vec<OldNote> = serde_json::from_slice(&bytes).unwrap_or_default();
+            // Only the folder's name says for which service and host they were.
+            let is_owners = |it: &Note| {
+                folder.file_name() == former_hasher(&it.label.name, owner).finalize().to_hex()[..32]
+            };
+            notes.extend(old.iter().flat_map(OldNote::converted).filter(is_owners));
+        }
+    }
+    notes.sort_by_key(|it| it.file.written);
+    notes
+}
+
+impl OldNote {
+    fn converted(&self) -> impl Iterator<Item = Note> {
+        let whole_lines = self.lines.saturating_sub(self.is_open.into());
+        self.sightings.iter().map(move |seen| {
+            let (first, seed) = (&self.sightings[0], names::original_name(&seen.name));
+            let marks = self.beside.iter().chain(&self.shared).chain(&self.marks);
+            let label = Label {
+                name: seed.clone(),
+                mark: format!(
+                    "{} {} {:?} {}/{}",
+                    self.digest, first.written, first.born, first.folder, first.name
+                ),
+                lines: 0,
+                former: Some(Former {
+                    lines: self.lines,
+                    marks: marks.cloned().collect(),
+                    misread_until: self.misread_until,
+                }),
+            };
+            // They noted the name of a link, and the inode that it led to.
+            let path = Path::new(&seen.folder).join(&seen.name);
+            let (folder, name) = super::folder_and_name(&path.canonicalize().unwrap_or(path));
+            let file = Sighting {
+                folder,
+                name,
+                seed,
+                inode: seen.inode.unwrap_or(0),
+                born: seen.born,
+                written: seen.written,
+                existed: seen.written.min(seen.born.unwrap_or(u64::MAX)),
+                opening: Opening {
+                    hashes: self
+                        .hashes
+                        .iter()
+                        .take(whole_lines as usize)
+                        .copied()
+                        .collect(),
+                    lines: self.lines,
+                    bytes: self.bytes,
+                    digest: self.digest.clone(),
+                    ..Opening::default()
+                },
+            };
+            Note {
+                file,
+                label,
+                until: None,
+                is_taken: false,
+                is_dropped: false,
+                day: notes::today(),
+            }
+        })
+    }
+}

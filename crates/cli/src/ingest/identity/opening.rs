@@ -1,0 +1,286 @@
+//! The opening of a file: its lines as far as the one that makes its text *distinctive*, or all.
+//!
+//! Text is distinctive once it could not recur by chance: its lines' own times have had
+//! [`FRACTIONS`] different fractions of a second, or [`EVENTS`] lines have each differed from those
+//! counted before both in their time and in the rest. Replicas that cron starts do write the same
+//! few lines, or one line again and again, in the same seconds.
+//!
+//! Text that is not distinctive is *long* from its [`LONG_LINES`]th different line.
+//!
+//! Invariant: where these points lie depends on the text alone, and never changes, since the uids
+//! depend on them. So this has its own notion of a time, and does not use the parser's.
+
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    io::{self, ErrorKind},
+    sync::LazyLock,
+};
+
+use blake3::Hasher;
+use regex::Regex;
+use serde::{Deserialize, Serialize};
+
+use super::former::is_header;
+use crate::ingest::source::{Source, without_break};
+
+const FRACTIONS: usize = 8;
+const EVENTS: usize = 64;
+const LONG_LINES: usize = 256;
+/// So many first lines are hashed one by one, however short the opening is.
+pub const HASHED_LINES_MIN: usize = 256;
+const HASHED_LINES_MAX: usize = 1024;
+/// In plain text, a time that begins further in is part of the message.
+const HEADER_BYTES_MAX: usize = 128;
+
+/// A time of day with any date before it, or a Unix time.
+static TIME: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = concat!(
+        r"(?-u)(?<date>\d{1,4}[-/.]\d\d?[-/.]\d{1,4}(?:T|,? +)|\d\d?[-/ ][A-Z][a-z]{2}[-/ ]\d{4}[: ]",
+        r"|(?:[A-Z][a-z]{2} )?[A-Z][a-z]{2} +\d\d?,? (?:\d{4} )?|[IWEF]\d{4,8} )?",
+        r"\d\d?:\d\d:\d\d(?:[.,](?<fraction>\d+))?",
+        r"|\b(?<unix>1\d{9})(?:\.(?<decimals>\d+)|(?<digits>(?:\d{3}){0,3}))\b"
+    );
+    Regex::new(pattern).expect("the pattern is valid")
+});
+static TIME_KEY: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r#""(?i:@?timestamp|time|ts|@?t|asctime|\$?date|datetime|time_local)" *: *"?"#)
+        .expect("the pattern is valid")
+});
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Opening {
+    /// Of the first whole lines.
+    pub hashes: Vec<u32>,
+    pub lines: u64,
+    /// With one for each line break.
+    pub bytes: u64,
+    /// Of those bytes.
+    pub digest: String,
+    pub is_distinctive: bool,
+    /// How many lines it takes to be long, and their digest.
+    pub long: Option<(u64, String)>,
+    /// How many lines it takes to have one with a date and a time.
+    pub dated_lines: Option<u64>,
+}
+
+/// A line's own time.
+struct Time<'l> {
+    has_date: bool,
+    text: &'l str,
+    /// Without trailing zeros.
+    fraction: &'l str,
+    /// What comes before it, and after.
+    rest: [&'l str; 2],
+}
+
+fn time_of(line: &str) -> Option<Time<'_>> {
+    let parts = if line.starts_with('{') {
+        let key = TIME_KEY.find(line)?;
+        (TIME.captures_at(line, key.end())).filter(|it| it.get_match().start() == key.end())?
+    } else {
+        let head = &line[..line.floor_char_boundary(2 * HEADER_BYTES_MAX)];
+        TIME.captures_iter(head)
+            .find(|parts| match parts.get_match().start() {
+                0 => true,
+                start => {
+                    start < HEADER_BYTES_MAX
+                        && parts.name("unix").is_none()
+                        && is_header(&head[..start])
+                }
+            })?
+    };
+    let any = |names: &[&str]| names.iter().find_map(|it| parts.name(it));
+    let (time, fraction) = (parts.get_match(), any(&["fraction", "decimals", "digits"]));
+    Some(Time {
+        has_date: any(&["date", "unix"]).is_some(),
+        text: time.as_str(),
+        fraction: fraction.map_or("", |it| it.as_str().trim_end_matches('0')),
+        rest: [&line[..time.start()], &line[time.end()..]],
+    })
+}
+
+fn hash_of(line: &[u8]) -> u32 {
+    u32::from_le_bytes(blake3::hash(line).as_bytes().as_chunks().0[0])
+}
+
+fn digest(hasher: &Hasher) -> String {
+    hasher.finalize().to_hex()[..32].to_owned()
+}
+
+/// What makes text distinctive.
+#[derive(Default)]
+struct Variety {
+    fractions: HashSet<String>,
+    times: HashSet<String>,
+    rests: HashSet<blake3::Hash>,
+}
+
+impl Variety {
+    fn add(&mut self, time: &Time) -> bool {
+        if !time.fraction.is_empty() {
+            self.fractions.insert(time.fraction.to_owned());
+        }
+        // A time of day alone recurs each day, unless it is fine.
+        if (time.has_date || !time.fraction.is_empty())
+            && !self.times.contains(time.text)
+            && self
+                .rests
+                .insert(blake3::hash(time.rest.concat().as_bytes()))
+        {
+            self.times.insert(time.text.to_owned());
+        }
+        self.fractions.len() == FRACTIONS || self.times.len() == EVENTS
+    }
+}
+
+/// Calls `visit` with each line, with a plain line break if it has one, and with whether it can no
+/// longer grow, until that returns `false`. A packed file that is cut short ends there.
+fn walk(source: &Source, mut visit: impl FnMut(&[u8], bool) -> bool) -> io::Result<()> {
+    let mut pieces = source.pieces()?;
+    while let Some(piece) = pieces.next() {
+        let mut piece = match piece {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => break,
+            piece => piece?,
+        };
+        let has_break = piece.ends_with(b"\n");
+        piece.truncate(without_break(&piece).len());
+        piece.extend(has_break.then_some(b'\n'));
+        if !visit(&piece, !pieces.has_ended) {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Of the first line, if that is whole.
+pub fn first_hash(source: &Source) -> io::Result<Option<u32>> {
+    let mut hash = None;
+    walk(source, |text, is_whole| {
+        hash = is_whole.then(|| hash_of(text.strip_suffix(b"\n").unwrap_or(text)));
+        false
+    })?;
+    Ok(hash)
+}
+
+/// Of the text's first bytes, for each of the `lengths` that it has.
+pub fn digests(source: &Source, mut lengths: BTreeSet<u64>) -> io::Result<HashMap<u64, String>> {
+    let (mut digests, mut hasher) = (HashMap::new(), Hasher::new());
+    if lengths.is_empty() {
+        return Ok(digests);
+    }
+    walk(source, |text, _| {
+        let start = hasher.count();
+        while let Some(length) = lengths
+            .first()
+            .filter(|it| **it <= start + text.len() as u64)
+        {
+            let part = &text[..(length - start) as usize];
+            digests.insert(*length, digest(hasher.clone().update(part)));
+            lengths.pop_first();
+        }
+        hasher.update(text);
+        !lengths.is_empty()
+    })?;
+    Ok(digests)
+}
+
+impl Opening {
+    pub fn of(source: &Source) -> io::Result<Self> {
+        let (mut this, mut hasher) = (Self::default(), Hasher::new());
+        let (mut variety, mut different) = (Variety::default(), HashSet::new());
+        walk(source, |text, is_whole| {
+            let line = text.strip_suffix(b"\n").unwrap_or(text);
+            if is_whole && this.hashes.len() < HASHED_LINES_MAX {
+                this.hashes.push(hash_of(line));
+            }
+            if !this.is_distinctive {
+                hasher.update(text);
+                this.lines += 1;
+            }
+            if !this.is_distinctive && is_whole {
+                if this.long.is_none()
+                    && different.insert(hash_of(line))
+                    && different.len() == LONG_LINES
+                {
+                    this.long = Some((this.lines, digest(&hasher)));
+                }
+                if let Some(time) = time_of(String::from_utf8_lossy(line).trim_start_matches('\0'))
+                {
+                    this.dated_lines = this.dated_lines.or(time.has_date.then_some(this.lines));
+                    this.is_distinctive = variety.add(&time);
+                }
+            }
+            !this.is_distinctive || this.hashes.len() < HASHED_LINES_MIN
+        })?;
+        (this.bytes, this.digest) = (hasher.count(), digest(&hasher));
+        Ok(this)
+    }
+
+    pub fn first_hash(&self) -> Option<u32> {
+        self.hashes.first().copied()
+    }
+
+    /// Whether no line that both have hashed differs.
+    pub fn is_compatible(&self, other: &Self) -> bool {
+        std::iter::zip(&self.hashes, &other.hashes).all(|(this, other)| this == other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After how many of 400 lines the text is distinctive, and long.
+    #[track_caller]
+    fn check(line: impl Fn(usize, &str) -> String, distinctive: Option<u64>, long: Option<u64>) {
+        let clock = |n| format!("04:{:02}:{:02}", n / 60, n % 60);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text: String = (0..400).map(|n| line(n, &clock(n)) + "\n").collect();
+        std::fs::write(&file, text).unwrap();
+        let it = Opening::of(&Source::open(file.path()).unwrap()).unwrap();
+        let found = (
+            it.is_distinctive.then_some(it.lines),
+            it.long.map(|it| it.0),
+        );
+        assert_eq!(found, (distinctive, long));
+    }
+
+    #[test]
+    fn where_text_becomes_distinctive_never_changes() {
+        check(|n, at| format!("2027-01-01T{at}.{n:03}Z up"), Some(9), None);
+        check(
+            |n, _| format!(r#"{{"level":30,"time":1798776000{n:03}}}"#),
+            Some(9),
+            None,
+        );
+        check(
+            |n, at| format!("1:M 01 Jan 2027 {at}.{n:03} * up"),
+            Some(9),
+            None,
+        );
+        check(
+            |n, at| format!("[Fri Jan 01 {at} 2027] paid {n}"),
+            Some(64),
+            None,
+        );
+        check(
+            |n, at| format!("Jan  1 {at} shop: paid {n}"),
+            Some(64),
+            None,
+        );
+        check(
+            |n, at| format!("::1 - - [01/Jan/2027:{at} +0000] /{n}"),
+            Some(64),
+            None,
+        );
+        check(|n, at| format!("{at}.123 [main] paid {n}"), Some(64), None);
+        check(|n, at| format!("{at} step {n}"), None, Some(256));
+        check(|_, at| format!("2027-01-01 {at} idle"), None, Some(256));
+        check(
+            |n, at| format!("bill {n} is due 2027-01-01 {at}"),
+            None,
+            Some(256),
+        );
+        check(|n, _| format!("frame {}", n % 255), None, None);
+    }
+}

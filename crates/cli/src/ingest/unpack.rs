@@ -1,0 +1,232 @@
+//! Unpacks gzip and zstd, and refuses what is not text once it is unpacked. Taken for text, it would
+//! be nonsense that nobody can delete.
+
+use std::io::{self, BufRead, BufReader, Cursor, ErrorKind, Read};
+
+use flate2::bufread::GzDecoder;
+use itertools::Itertools;
+
+pub const BUFFER_BYTES: usize = 64 << 10;
+/// A rotation that matches its own archives packs them again each time.
+const LAYERS_MAX: usize = 16;
+/// Of a pipe, the first line or so many bytes must do: the rest may be long in coming.
+const HEADER_BYTES: usize = 512;
+/// As `zstd --long=31` needs.
+const WINDOW_LOG_MAX: u32 = 31;
+const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
+/// Where what is not text has which signature, and what makes text of it.
+const CONVERTERS: [(usize, &[u8], &str); 9] = [
+    (0, b"\xfd7zXZ\0", "xzcat"),
+    (0, b"]\0\0", "lzcat"),
+    (0, b"BZh", "bzcat"),
+    (0, b"\x04\x22\x4d\x18", "lz4cat"),
+    (0, b"PK\x03\x04", "unzip -p"),
+    (
+        0,
+        b"LPKSHHRH",
+        "journalctl --output short-iso-precise --file",
+    ),
+    (0, b"\xff\xfe", "iconv -f UTF-16 -t UTF-8"),
+    (0, b"\xfe\xff", "iconv -f UTF-16 -t UTF-8"),
+    (257, b"ustar", "tar -xOf"),
+];
+
+type Stream = Box<dyn BufRead>;
+
+pub fn is_packed(start: &[u8]) -> bool {
+    start.starts_with(GZIP_MAGIC) || is_zstd(start)
+}
+
+/// An ordinary frame, or a skippable one (RFC 8878, 3.1.2).
+fn is_zstd(start: &[u8]) -> bool {
+    matches!(
+        start,
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..]
+    )
+}
+
+/// Reading it fails with [`ErrorKind::UnexpectedEof`] if all is sound up to that point.
+pub fn text_of(raw: impl Read + 'static, is_pipe: bool) -> io::Result<Stream> {
+    let mut stream = buffered(raw);
+    for _ in 0..=LAYERS_MAX {
+        // `copytruncate` leaves such a hole if the program does not open its file to append.
+        let hole = skip_zeros(&mut stream)?;
+        let (sample, error) = sample_of(&mut stream, is_pipe);
+        let rest = Cursor::new(sample.clone())
+            .chain(Failing(error))
+            .chain(stream);
+        stream = if hole == 0 && sample.starts_with(GZIP_MAGIC) {
+            buffered(Members(Some(GzDecoder::new(buffered(rest)))))
+        } else if hole == 0 && is_zstd(&sample) {
+            let mut decoder = zstd::Decoder::new(rest)?;
+            decoder.window_log_max(WINDOW_LOG_MAX)?;
+            buffered(decoder)
+        } else {
+            check_text(&sample)?;
+            return Ok(buffered(io::repeat(0).take(hole).chain(rest)));
+        };
+    }
+    Err(io::Error::other("it is packed too many times over"))
+}
+
+fn buffered(stream: impl Read + 'static) -> Stream {
+    Box::new(BufReader::with_capacity(BUFFER_BYTES, stream))
+}
+
+fn skip_zeros(stream: &mut Stream) -> io::Result<u64> {
+    let mut skipped = 0;
+    loop {
+        match stream.fill_buf()?.iter().take_while(|it| **it == 0).count() {
+            0 => return Ok(skipped),
+            zeros => {
+                stream.consume(zeros);
+                skipped += zeros as u64;
+            }
+        }
+    }
+}
+
+/// With the error that cut it short, if one did.
+fn sample_of(stream: &mut Stream, is_pipe: bool) -> (Vec<u8>, Option<io::Error>) {
+    let mut sample = Vec::new();
+    while sample.len() < BUFFER_BYTES
+        && !(is_pipe && (sample.len() >= HEADER_BYTES || sample.contains(&b'\n')))
+    {
+        let length = match stream.fill_buf() {
+            Ok([]) => break,
+            Ok(more) => {
+                sample.extend(more);
+                more.len()
+            }
+            Err(error) => return (sample, Some(error)),
+        };
+        stream.consume(length);
+    }
+    (sample, None)
+}
+
+/// Text in any encoding that extends ASCII has few control characters, or few kinds of them, such as
+/// a separator of fields. A run of one counts once, since a crash leaves one of zeros.
+fn check_text(sample: &[u8]) -> io::Result<()> {
+    let is_control = |byte: &&u8| matches!(byte, 0..=6 | 14..=26 | 28..=31);
+    let controls = sample.iter().dedup().filter(is_control).collect_vec();
+    let zeros = |bytes: &[u8]| bytes.iter().dedup().filter(|it| **it == 0).count();
+    let first_line = sample.split(|it| *it == b'\n').next().unwrap_or_default();
+    let converter = (CONVERTERS.iter())
+        .find(|(at, magic, _)| sample.get(*at..).is_some_and(|it| it.starts_with(magic)))
+        .filter(|_| !controls.is_empty() || str::from_utf8(sample).is_err());
+
+    // Of random bytes 9% are control characters.
+    let is_random = controls.len() * 20 >= sample.len() && controls.iter().unique().count() >= 4;
+    let is_wide = zeros(sample) >= 2 && zeros(sample) * 5 >= sample.len();
+    let has_binary_header = zeros(&first_line[..first_line.len().min(HEADER_BYTES)]) >= 6;
+    let has_signature = converter.is_some_and(|it| it.0 == 0);
+    if !(is_random || is_wide || has_binary_header || has_signature) {
+        return Ok(());
+    }
+    let command = converter.map_or("CONVERTER", |it| it.2);
+    Err(io::Error::other(format!(
+        "this is not text, so none of it is stored; try: {command} FILE | stratum ingest --service NAME"
+    )))
+}
+
+/// Gives its error once, and then ends.
+struct Failing(Option<io::Error>);
+
+impl Read for Failing {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        self.0.take().map_or(Ok(0), Err)
+    }
+}
+
+/// The members of a gzip file, which zeros may pad.
+struct Members(Option<GzDecoder<Stream>>);
+
+impl Read for Members {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while let Some(mut member) = self.0.take() {
+            let length = member.read(buffer)?;
+            if length > 0 || buffer.is_empty() {
+                self.0 = Some(member);
+                return Ok(length);
+            }
+            let mut rest = member.into_inner();
+            skip_zeros(&mut rest)?;
+            match rest.fill_buf()?.first() {
+                None => {}
+                Some(byte) if *byte == GZIP_MAGIC[0] => self.0 = Some(GzDecoder::new(rest)),
+                Some(_) => {
+                    let message = "what follows its packed text is not gzip";
+                    return Err(io::Error::new(ErrorKind::UnexpectedEof, message));
+                }
+            }
+        }
+        Ok(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    fn gzip(bytes: &[u8]) -> Vec<u8> {
+        let mut packer = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+        packer.write_all(bytes).unwrap();
+        packer.finish().unwrap()
+    }
+
+    fn read(bytes: &[u8], is_pipe: bool) -> io::Result<Vec<u8>> {
+        let mut text = Vec::new();
+        text_of(Cursor::new(bytes.to_vec()), is_pipe)?.read_to_end(&mut text)?;
+        Ok(text)
+    }
+
+    #[test]
+    fn all_valid_gzip_and_zstd_is_read() {
+        let zstd = |bytes| zstd::bulk::compress(bytes, 1).unwrap();
+        let mut long = zstd::Encoder::new(Vec::new(), 1).unwrap();
+        long.window_log(28).unwrap();
+        long.write_all(b"a\nb\n").unwrap();
+        for packed in [
+            [gzip(b"a\n"), gzip(b""), gzip(b"b\n"), vec![0; 512]].concat(),
+            [
+                b"\x5a\x2a\x4d\x18\x01\0\0\0\n".to_vec(),
+                zstd(b"a\n"),
+                zstd(b"b\n"),
+            ]
+            .concat(),
+            gzip(&gzip(&zstd(b"a\nb\n"))),
+            long.finish().unwrap(),
+        ] {
+            for is_pipe in [false, true] {
+                assert_eq!(read(&packed, is_pipe).unwrap(), b"a\nb\n", "{packed:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn only_text_passes() {
+        let check = |bytes: &[u8], is_text| {
+            for bytes in [bytes, &gzip(bytes)] {
+                assert_eq!(read(bytes, false).is_ok(), is_text, "{bytes:?}");
+            }
+        };
+        let hole = [0; 100_000];
+        check(b"", true);
+        check(b"BZh is up\n", true);
+        check(b"gr\xfc\xdfe\x1b[0m\x08\x08\x07\r\n", true);
+        check(&b"8=FIX\x019=5\x0135=0\x01\n".repeat(9), true);
+        check(&[&hole[..], b"up\n", &hole, b"up again\n"].concat(), true);
+
+        let mut random = [0; 4000];
+        blake3::Hasher::new().finalize_xof().fill(&mut random);
+        check(&random, false);
+        check(&[&hole[..], &random].concat(), false);
+        check(b"\r\0\n\0u\0p\0", false);
+        check(b"\xff\xfe\xe5\x65\x2c\x67", false);
+        let header = b"app.log\0\0 644\0 0\0 0\0 17\0 1\0 1\0";
+        check(&[&header[..], &b"up\n".repeat(999)].concat(), false);
+    }
+}

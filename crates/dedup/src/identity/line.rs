@@ -1,0 +1,256 @@
+//! The ids of a line of a file, which must not depend on how the line was read.
+//!
+//! A log with a uid is known by its service, time and body too, so a mended parser would make it
+//! another log. A loader therefore ends the log's attributes with [`KEY`], which is not stored:
+//!
+//! ```text
+//! stratum.line = [name, [uid, time, service, body], ...]
+//! ```
+//!
+//! - `name` alone identifies the log in its tenant. If it is unset, the `log.record.uid` is the
+//!   name. If it is set, a uid is the program's own, and the log has that uid's usual id as well.
+//! - Each further item is a log that an earlier loader may have made of this line. Its id is looked
+//!   up and never stored. A `time` of 0 is none, and an unset `service` or `body` is this log's own.
+
+use ahash::AHashMap;
+use stratum_model::{Log, Nanos, Origin, Rejection, Value};
+
+use super::{
+    Block, IdentityBuilder, PARTS_MAX, Part, Record, Shape, TooManyIds, UID_KEY, first_bytes, id,
+    value_of,
+};
+use crate::{
+    IdKind, LegacyDigest,
+    digest::{Tag, is_blank},
+    evidence::Row,
+};
+
+const KEY: &str = "stratum.line";
+/// Further ones are ignored, so that a request's ids stay in proportion to its records.
+const FORMER_LOGS_MAX: usize = 8;
+
+/// Takes [`KEY`] off a log whose ids have been worked out.
+pub fn strip_line(log: &mut Log) {
+    if Line::of(log).is_some() {
+        log.attributes.pop();
+    }
+}
+
+/// A log that ends with [`KEY`], and has a name.
+pub(super) struct Line<'l, 'a> {
+    log: &'l Log<'a>,
+    name: &'l Value<'a>,
+    own_uid: Option<&'l Value<'a>>,
+    former_logs: &'l [Value<'a>],
+}
+
+impl<'l, 'a> Line<'l, 'a> {
+    pub fn of(log: &'l Log<'a>) -> Option<Self> {
+        let (name, former_logs) = match log.attributes.last()? {
+            (key, Value::Array(items)) if key == KEY => items.split_first()?,
+            _ => return None,
+        };
+        let (name, own_uid) = match value_of(&log.attributes, UID_KEY) {
+            uid if is_blank(name) => (uid?, None),
+            uid => (name, uid),
+        };
+        Some(Self {
+            log,
+            name,
+            own_uid,
+            former_logs,
+        })
+    }
+}
+
+/// The further ids of the lines of one block.
+#[derive(Default)]
+pub(super) struct Aliases(Vec<Alias>);
+
+struct Alias {
+    /// Among the records of the block, refused ones included.
+    place: usize,
+    hash: u128,
+    neighbourhood: u64,
+    time: Option<Nanos>,
+    is_former: bool,
+}
+
+impl Aliases {
+    /// With room for their ids.
+    pub fn memory_bytes(&self) -> usize {
+        self.0.capacity() * (size_of::<Alias>() + size_of::<Part>())
+    }
+}
+
+impl IdentityBuilder {
+    pub(super) fn add_line(
+        &mut self,
+        origin: &Origin,
+        line: &Line,
+        legacy: LegacyDigest,
+        time: Nanos,
+        verdict: Result<(), Rejection>,
+    ) {
+        let (Self { hasher, block, .. }, log) = (&mut *self, line.log);
+        let own = (line.own_uid).map(|uid| (uid, log.time, &Value::Empty, &Value::Empty, false));
+        let former = (line.former_logs.iter().take(FORMER_LOGS_MAX)).filter_map(|it| match it {
+            Value::Array(fields)
+                if let [uid, Value::Int(time @ 0..), service, body] = &fields[..] =>
+            {
+                Some((uid, *time, service, body, true))
+            }
+            _ => None,
+        });
+        let aliases = own.into_iter().chain(former).filter(|_| verdict.is_ok());
+        for (uid, time, service, body, is_former) in aliases {
+            let service = match service {
+                Value::Empty => hasher.service(origin),
+                name => hasher.service_named(name),
+            };
+            let body = if *body == Value::Empty {
+                &log.body
+            } else {
+                body
+            };
+            block.aliases.0.push(Alias {
+                place: block.rows.len(),
+                hash: hasher.uid_with(service, uid, time, body, &log.event_name),
+                neighbourhood: first_bytes(uid),
+                time: (time != 0).then_some(time),
+                is_former,
+            });
+        }
+        let row = Row {
+            time,
+            clock: log.observed_time.unwrap_or(log.time).max(0),
+            is_stamped: log.time == 0 && log.observed_time.is_none(),
+            names_itself: true,
+            ..Row::default()
+        };
+        let record = Record {
+            hash: hasher.line(line.name),
+            neighbourhood: first_bytes(line.name),
+            has_time: false,
+            is_accepted: verdict.is_ok(),
+        };
+        self.add(row, record, legacy, verdict);
+    }
+
+    /// Before the block's rows are added. Its equal logs are numbered, as those with a uid always are.
+    pub(super) fn add_aliases(&mut self, block: &mut Block) -> Result<(), TooManyIds> {
+        if block.aliases.0.is_empty() {
+            return Ok(());
+        }
+        let identity = &mut self.identity;
+        let first_row = identity.rows.len() as u32;
+        let rows = Vec::from_iter(block.records.iter().scan(first_row, |next, record| {
+            Some(std::mem::replace(
+                next,
+                *next + u32::from(record.is_accepted),
+            ))
+        }));
+        let mut occurrences = AHashMap::new();
+        for alias in block.aliases.0.drain(..) {
+            let before: &mut u32 = occurrences
+                .entry((alias.hash, alias.is_former))
+                .or_default();
+            let hash = match std::mem::replace(before, *before + 1) {
+                0 => alias.hash,
+                before => (self.hasher).combine(Tag::Occurrence, [alias.hash, before.into()]),
+            };
+            let kind = alias.time.map_or(IdKind::Block, |_| IdKind::Record);
+            let parts = match alias.is_former {
+                true => &mut identity.legacy_parts,
+                false => &mut identity.parts,
+            };
+            parts.push(Part {
+                kind,
+                id: id(kind, alias.time, alias.neighbourhood, hash),
+                shape: Shape::Named,
+                group: if identity.has_idempotency_key {
+                    0
+                } else {
+                    first_row
+                },
+                rows: rows[alias.place]..rows[alias.place] + 1,
+            });
+        }
+        match identity.legacy_parts.len() > PARTS_MAX {
+            true => Err(TooManyIds),
+            false => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_model::{Signal, Tenant};
+
+    use super::*;
+    use crate::{Ids, Selection};
+
+    fn log(uid: &'static str, time: Nanos, body: &'static str) -> Log<'static> {
+        Log {
+            time,
+            body: body.into(),
+            attributes: vec![("log.record.uid".into(), uid.into())],
+            ..Log::default()
+        }
+    }
+
+    fn line(mut log: Log<'static>, items: Vec<Value<'static>>) -> Log<'static> {
+        log.attributes.push((KEY.into(), Value::Array(items)));
+        log
+    }
+
+    /// Whether each is kept, if they come in turn and only what is asked about is known.
+    fn kept(logs: &[Log]) -> Vec<bool> {
+        let mut stored = Ids::default();
+        let store = |log: &Log| {
+            let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+            let (digest, time) = (LegacyDigest::default(), log.time.max(1));
+            builder.add_log(&Origin::default(), log, digest, time, Ok(()));
+            let requests = [&builder.finish().unwrap()];
+            let asked = Selection::of(&requests, &Ids::default()).question(&requests);
+            let known = Ids::from_fn(|kind| {
+                let items = stored[kind].iter();
+                items.filter(|it| asked[kind].contains(it.0)).collect()
+            });
+            let selection = Selection::of(&requests, &known);
+            stored = Ids::from_fn(|kind| stored[kind].merged(&selection.ids[kind]));
+            selection.kept_rows[0].is_none()
+        };
+        logs.iter().map(store).collect()
+    }
+
+    #[test]
+    fn a_line_is_known_however_it_is_read() {
+        let read = |uid, time, body| line(log(uid, time, body), vec![Value::Empty]);
+        let logs = [read("a", 0, "x"), read("a", 7, "y"), read("b", 7, "y")];
+        assert_eq!(kept(&logs), [true, false, true]);
+    }
+
+    #[test]
+    fn a_line_is_known_by_the_log_that_an_earlier_loader_made_of_it() {
+        for time in [0, 1 << 40] {
+            let former = ["old".into(), Value::Int(time), Value::Empty, "x".into()];
+            let items = vec![Value::Empty, Value::Array(former.into())];
+            let (old, new) = (log("old", time, "x"), line(log("new", 7, "y"), items));
+            let later = line(log("new", 8, "z"), vec![Value::Empty]);
+            assert_eq!(
+                kept(&[old.clone(), new.clone(), later]),
+                [true, false, false]
+            );
+            assert_eq!(kept(&[new, old]), [true, true], "it is not stored");
+        }
+    }
+
+    #[test]
+    fn a_programs_own_uid_counts_as_well() {
+        let read = |name: &'static str, time| line(log("own", time, "x"), vec![name.into()]);
+        let logs = [read("a", 7), read("a", 8), read("b", 7), read("c", 9)];
+        assert_eq!(kept(&logs), [true, false, false, true]);
+        assert_eq!(kept(&[read("a", 7), log("own", 7, "x")]), [true, false]);
+    }
+}
