@@ -3,75 +3,72 @@
 #   HOSTNAME=$(hostname) otelcol-contrib --config collector.yaml --feature-gates stanza.synchronousLogEmitter
 #
 # The tests run this very file, with only its addresses and folders replaced.
+# The queues and the positions are stored under the names of the exporters and of `file_log`. Rename none.
 
 extensions:
-  file_storage:
+  file_storage: &storage
+    # On a volume of its own, of three times what the queues may hold.
+    # If another program fills this disk, the Collector throws away what it had queued.
     directory: /var/lib/otelcol
     create_directory: true
+  # For what the Collector acknowledges, which must outlast a power cut.
+  file_storage/synced:
+    <<: *storage
+    fsync: true
 
 receivers:
   otlp:
     protocols:
+      # 64 MiB, as a node takes.
       grpc:
         endpoint: 127.0.0.1:14317
+        max_recv_msg_size_mib: 64
         include_metadata: true
       http:
         endpoint: 127.0.0.1:14318
+        max_request_body_size: 67108864
         # For the header Idempotency-Key.
         include_metadata: true
   file_log:
-    include: [/var/log/apps/*.log]
+    # With the rotated files, which have what was written since the last poll: those with a counter or a date after
+    # `.log`, and no suffix of a compressor. Rotate with `delaycompress`.
+    include: ["/var/log/apps/*.log", "/var/log/apps/*.log.[0-9]", "/var/log/apps/*.log[._-]*[0-9][0-9]"]
     start_at: beginning
-    # Longer lines are split. A request has 100, and must stay under 64 MiB even if every byte is
-    # invalid and is replaced with three.
+    # Each poll makes a request of each file that grew, and saves every file's fingerprint.
+    poll_interval: 1s
+    # A file that is away for a minute keeps its position.
+    polls_to_archive: 60
+    # A line ends at its newline. A last one that has none waits so long for it.
+    force_flush_period: 1h
+    # Longer lines are split. Stratum takes records of 1 MiB, and an invalid byte is replaced with three.
     max_log_size: 200KiB
-    # Files that agree in so many first bytes are taken for one. A banner can fill the default of 1,000.
-    fingerprint_size: 8KiB
-    # Or such a file that follows a longer one would be skipped until it is as long.
-    on_truncate: read_whole_file
-    # Twice the files, at least. With fewer, two such files could be read again at every poll.
-    max_concurrent_files: 8192
+    # Files that agree in so many first bytes are taken for one.
+    fingerprint_size: 16KiB
+    # The copy that `copytruncate` makes can be shorter than the position. `read_whole_file` would store it again.
+    on_truncate: read_new
+    # Twice the files, rotated ones included. With fewer, two that begin alike could be read again at every poll.
+    max_concurrent_files: 16384
     storage: file_storage
     resource:
       service.name: files
-    # For transform/uid, which takes them off again.
+    # For transform/files, which takes them off again.
     include_file_path: true
     include_file_record_offset: true
-    operators:
-      - {type: move, from: 'attributes["log.file.path"]', to: 'attributes["uid.path"]'}
-      - {type: move, from: 'attributes["log.file.record_offset"]', to: 'attributes["uid.offset"]'}
     retry_on_failure:
       enabled: true
       max_elapsed_time: 0
 
+# Ahead of the queues, so that a log has the same uid in every try. A uid is the name of the log's batch, and its place there.
 processors:
-  # Ahead of the queue, so that a log has the same uid in every try. A uid is the name of the log's
-  # batch, and its place there.
-  transform/uid:
+  transform/programs:
     error_mode: silent
     log_statements:
-      - shared_cache: true
+      - &begin
+        shared_cache: true
         statements:
           - set(log.cache, {"hash":"", "place":0, "digits":0, "stated":{}, "fine":{}, "nanoseconds":{}}) where log.cache["hash"] == nil
-      # After a kill, a file's last batches are read again. Nothing here says which file had that path,
-      # so only their text can tell them from the next file's. It does once its lines have begun with
-      # different times whose fractions have 18 digits in all: six in milliseconds, or three finer ones.
-      # The batch is named by its lines up to there, since it may be longer the second time.
+      # Hashes the batch.
       - shared_cache: true
-        conditions: ['log.attributes["uid.path"] != nil and log.cache["digits"] < 18 and "${env:HOSTNAME:-}" != ""']
-        statements:
-          - set(log.cache["hash"], XXH128(Concat([log.cache["hash"], log.attributes["uid.offset"], log.body], " ")))
-          - set(log.cache["line"], ExtractPatterns(log.body, "^(?:<\\d+>\\d? ?|\\[|(?:time|ts)=\"?|\\{(?:[^{]*,)? ?\"(?:@?timestamp|time|ts|@t)\":\\s?\")?(?:20[2-9]\\d[-/]\\d\\d[-/]\\d\\d[T ]|[A-Z][a-z]{2} [ \\d]\\d )(?P<time>\\d\\d:\\d\\d:\\d\\d[.,](?P<fraction>\\d{2,5}[1-9]))"))
-          - set(log.cache["digits"], log.cache["digits"] + Len(log.cache["line"]["fraction"])) where log.cache["line"]["time"] != nil and log.cache["stated"][log.cache["line"]["time"]] == nil
-          - set(log.cache["stated"][log.cache["line"]["time"]], true) where log.cache["line"]["time"] != nil
-      - shared_cache: true
-        conditions: ['log.attributes["uid.path"] != nil and log.cache["digits"] >= 18']
-        statements:
-          # Neighbours' uids begin alike, and so are looked up together.
-          - set(log.attributes["log.record.uid"], Concat([XXH3(Concat(["${env:HOSTNAME:-}", log.attributes["uid.path"], log.attributes["uid.offset"] / 1000000], " ")), log.cache["hash"], log.attributes["uid.offset"]], "-"))
-      # Hashes a program's batch.
-      - shared_cache: true
-        conditions: ['log.attributes["uid.path"] == nil']
         statements:
           - set(log.cache["before"], log.cache["hash"])
           - set(log.cache["hash"], XXH128(Concat([log.cache["hash"], log.time_unix_nano, log.observed_time_unix_nano, log.severity_number, log.severity_text, log.event_name, log.trace_id.string, log.span_id.string, scope.name, log.body.string, resource.attributes, scope.attributes, log.attributes], " ")))
@@ -84,12 +81,12 @@ processors:
           - set(log.cache["name"], UUID()) where log.cache["hash"] == log.cache["before"]
       # A program that sends a batch again under its key gets the same uids.
       - shared_cache: true
-        conditions: ['log.cache["name"] == nil and log.attributes["uid.path"] == nil']
+        conditions: ['log.cache["name"] == nil']
         statements:
           - set(log.cache["name"], XXH128(Concat([log.cache["hash"], otelcol.client.metadata["idempotency-key"][0]], " "))) where otelcol.client.metadata["idempotency-key"] != nil and otelcol.client.metadata["idempotency-key"][0] != ""
       # So does one whose times are so fine that no other batch can equal it by chance.
       - shared_cache: true
-        conditions: ['log.cache["name"] == nil and log.attributes["uid.path"] == nil']
+        conditions: ['log.cache["name"] == nil']
         statements:
           - set(log.cache["time"], log.observed_time_unix_nano)
           - set(log.cache["time"], log.time_unix_nano) where log.observed_time_unix_nano == 0
@@ -98,7 +95,8 @@ processors:
           - set(log.cache["nanoseconds"][String(log.cache["time"])], true) where log.cache["rest"] > 1000 and log.cache["rest"] < 999000 and log.cache["rest"] / 100 * 100 != log.cache["rest"]
           - set(log.cache["name"], log.cache["hash"]) where Len(log.cache["fine"]) >= 16 or Len(log.cache["nanoseconds"]) >= 3
       # Any other batch has a random name, so that equal events are all kept.
-      - shared_cache: true
+      - &name_at_random
+        shared_cache: true
         conditions: ['log.attributes["log.record.uid"] == nil']
         statements:
           - set(log.cache["name"], UUID()) where log.cache["name"] == nil
@@ -106,9 +104,32 @@ processors:
           # Stratum would store this time anyway. Stated, it makes the uid much quicker to look up.
           - set(log.time_unix_nano, log.observed_time_unix_nano) where log.time_unix_nano == 0
           - set(log.attributes["log.record.uid"], Concat([log.cache["name"], log.cache["place"]], "-"))
-      - conditions: ['log.attributes["uid.path"] != nil']
+  transform/files:
+    error_mode: silent
+    log_statements:
+      - *begin
+      # After a kill, a file's last batches are read again. Nothing here says which file had that path,
+      # so only their text can tell them from the next file's. It does once its lines have begun with
+      # different times whose fractions have 18 digits in all: six in milliseconds, or three finer ones.
+      # The batch is named by its lines up to there, since it may be longer the second time.
+      - shared_cache: true
+        conditions: ['log.cache["digits"] < 18 and "${env:HOSTNAME:-}" != ""']
         statements:
-          - delete_matching_keys(log.attributes, "^uid\\.(path|offset)$$")
+          - set(log.cache["hash"], XXH128(Concat([log.cache["hash"], log.attributes["log.file.record_offset"], log.body], " ")))
+          # Any date, after anything but prose: capitals, digits, punctuation, Jan or Mon, [fields], or a key for the time.
+          - set(log.cache["line"], ExtractPatterns(log.body, "^(?:\\{(?:[^{]*,)? ?\"(?:@?timestamp|time|ts|@t)\":)?(?:[\\t -_]|[A-Z][a-z]{2}|\\[[^]]*]|time=|ts=)*?\\d[T :](?P<time>\\d\\d:\\d\\d:\\d\\d[.,](?P<fraction>\\d{2,5}[1-9]))"))
+          - set(log.cache["digits"], log.cache["digits"] + Len(log.cache["line"]["fraction"])) where log.cache["line"]["time"] != nil and log.cache["stated"][log.cache["line"]["time"]] == nil
+          - set(log.cache["stated"][log.cache["line"]["time"]], true) where log.cache["line"]["time"] != nil
+      - shared_cache: true
+        statements:
+          # A file is the same after its rotation.
+          - replace_pattern(log.attributes["log.file.name"], "\\.log[._-][\\dT._:-]*$$", ".log")
+          - replace_pattern(log.attributes["log.file.path"], "\\.log[._-][\\dT._:-]*$$", ".log")
+          # Neighbours' uids begin alike, and so are looked up together.
+          - set(log.attributes["log.record.uid"], Concat([XXH3(Concat(["${env:HOSTNAME:-}", log.attributes["log.file.path"], log.attributes["log.file.record_offset"] / 1000000], " ")), log.cache["hash"], log.attributes["log.file.record_offset"]], "-")) where log.cache["digits"] >= 18
+          - delete_key(log.attributes, "log.file.path")
+          - delete_key(log.attributes, "log.file.record_offset")
+      - *name_at_random
 
 exporters:
   otlp_grpc: &stratum
@@ -119,35 +140,41 @@ exporters:
     headers:
       authorization: Bearer ${env:STRATUM_KEY:-none}
     compression: zstd
-    # An ack waits for the bucket, and now and then for a new catalog leader. The default for gRPC is 5 s.
-    timeout: 30s
+    # As long as a node waits for a request. All that is in flight must cross the link in this time.
+    timeout: 60s
     retry_on_failure:
       initial_interval: 1s
       max_interval: 10s
       # Never give up: the default drops data after five minutes of outage.
       max_elapsed_time: 0
-    sending_queue:
-      storage: file_storage
-      # Each request waits up to a second for its ack, so this is about the least that is sent in a second.
-      num_consumers: 256
-      queue_size: 100000
+    sending_queue: &queue
+      storage: file_storage/synced
+      sizer: bytes
+      # 4 GiB each for programs' logs, for spans, and for files.
+      queue_size: 4294967296
       block_on_overflow: true
-      # For more than about 40,000 lines a second, add `batch: {}` here.
-  # The same over HTTP: name it in the pipelines instead.
-  otlp_http:
+      # Requests in flight. Each waits up to a second for its ack. A start deletes them from the disk and writes them back.
+      num_consumers: 64
+      # Splits at 4 MiB, which any record that Stratum takes fits. Never joins: that would put thousands of requests in flight.
+      batch: {sizer: bytes, min_size: 0, max_size: 4194304}
+  otlp_grpc/files:
     <<: *stratum
-    endpoint: ${env:STRATUM_HTTP_URL:-http://127.0.0.1:4318}
-    # Or most connections would be closed and opened again between flushes.
-    keepalive:
-      max_idle_conns: 256
-      max_idle_conns_per_host: 256
+    sending_queue:
+      <<: *queue
+      storage: file_storage
+      # A request has at most 100 lines.
+      num_consumers: 256
 
 service:
-  extensions: [file_storage]
+  extensions: [file_storage, file_storage/synced]
   pipelines:
+    logs/files:
+      receivers: [file_log]
+      processors: [transform/files]
+      exporters: [otlp_grpc/files]
     logs:
-      receivers: [otlp, file_log]
-      processors: [transform/uid]
+      receivers: [otlp]
+      processors: [transform/programs]
       exporters: [otlp_grpc]
     traces:
       receivers: [otlp]

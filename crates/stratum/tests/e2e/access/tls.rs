@@ -167,7 +167,7 @@ async fn the_collector_writes_and_adbc_reads_with_keys_over_tls() {
 
     let _running =
         [("otlp_grpc", node.grpc()), ("otlp_http", node.http())].map(|(exporter, address)| {
-            let mut collector = Collector::new(exporter, json!({}));
+            let mut collector = Collector::new(exporter);
             collector.append("app", &format!("{exporter}\n"));
             collector.start(
                 &format!("https://{address}"),

@@ -1,8 +1,11 @@
 //! The OpenTelemetry Collector with the configuration that we recommend, tailing files of numbered
-//! lines. `defaults` runs it with other settings.
+//! lines. `defaults` runs it with other settings, `rotation` moves its files, and `outages` fills
+//! its queues.
 
 mod defaults;
+mod outages;
 mod program;
+mod rotation;
 
 use opentelemetry_proto::tonic::common::v1::{AnyValue, any_value::Value::DoubleValue};
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
@@ -122,7 +125,7 @@ impl Rig {
 }
 
 async fn lines_arrive_once_through_faults(exporter: &str) {
-    let mut rig = Rig::start(exporter, Collector::new(exporter, json!({}))).await;
+    let mut rig = Rig::start(exporter, Collector::new(exporter)).await;
     for victim in INGESTERS {
         // No ingester lives to remember what it stored.
         rig.store_unacknowledged_wave().await;
@@ -199,7 +202,7 @@ async fn restart_with_a_full_queue(rig: &mut Rig) {
 #[tokio::test]
 async fn a_killed_collector_sends_its_queue_again_and_nothing_is_doubled() {
     for exporter in ["otlp_grpc", "otlp_http"] {
-        let mut rig = Rig::start(exporter, Collector::new(exporter, json!({}))).await;
+        let mut rig = Rig::start(exporter, Collector::new(exporter)).await;
         restart_with_a_full_queue(&mut rig).await;
         rig.assert_each_line_once().await;
     }
@@ -208,21 +211,17 @@ async fn a_killed_collector_sends_its_queue_again_and_nothing_is_doubled() {
 /// The queue holds the pieces of batches, and so regroups them when it starts again.
 #[tokio::test]
 async fn batching_in_the_queue_doubles_nothing_after_a_restart() {
-    let mut rig = Rig::start(
-        "otlp_http",
-        Collector::new(
-            "otlp_http",
-            json!({ "batch": { "flush_timeout": "1s", "min_size": 100_000, "sizer": "items" } }),
-        ),
-    )
-    .await;
+    let mut collector = Collector::new("otlp_http");
+    let batch = json!({ "flush_timeout": "1s", "min_size": 100_000, "max_size": 0, "sizer": "items" });
+    collector.set(json!({ "exporters": { "otlp_http/files": { "sending_queue": { "batch": batch } } } }));
+    let mut rig = Rig::start("otlp_http", collector).await;
     restart_with_a_full_queue(&mut rig).await;
     rig.assert_each_line_once().await;
 }
 
 #[tokio::test]
 async fn a_line_without_an_identity_is_stored_once_though_its_reply_is_lost() {
-    let mut rig = Rig::start("otlp_http", Collector::new("otlp_http", json!({}))).await;
+    let mut rig = Rig::start("otlp_grpc", Collector::new("otlp_grpc")).await;
     rig.balancer.lose_replies();
     let line = logs_of("shop", [log(now() / SECOND * SECOND, "marker")]);
     rig.collector.receiver().send(&line).await.unwrap();
@@ -236,8 +235,8 @@ async fn a_line_without_an_identity_is_stored_once_though_its_reply_is_lost() {
 /// How many rows a Collector makes of `batches`, each of which it acknowledges.
 async fn rows_through_a_collector(batches: &[Export], records: u64) -> u64 {
     let bed = Bed::single().await;
-    let mut collector = Collector::new("otlp_http", json!({}));
-    collector.start(&format!("http://{}", bed.cluster.nodes[0].http()), &[]);
+    let mut collector = Collector::new("otlp_grpc");
+    collector.start(&format!("http://{}", bed.cluster.nodes[0].grpc()), &[]);
     let queued = async || collector.queued().await;
     eventually("the Collector is up", queued, Option::is_some).await;
     for batch in batches {
@@ -313,9 +312,9 @@ async fn known_issue_a_batch_with_coarse_times_that_is_sent_to_the_collector_twi
 /// How many rows there are after a Collector on each of `hosts` has read `lines` from their start.
 async fn rows_after_readings(hosts: &[&str], lines: &[&str]) -> u64 {
     let bed = Bed::single().await;
-    let mut collector = Collector::new("otlp_http", json!({}));
+    let mut collector = Collector::new("otlp_grpc");
     collector.append("app", &(lines.join("\n") + "\n"));
-    let url = format!("http://{}", bed.cluster.nodes[0].http());
+    let url = format!("http://{}", bed.cluster.nodes[0].grpc());
     for host in hosts {
         collector.start(&url, &[("HOSTNAME", host)]);
         let sent = async || collector.sent().await;
@@ -323,7 +322,7 @@ async fn rows_after_readings(hosts: &[&str], lines: &[&str]) -> u64 {
         collector.kill();
         collector.forget_positions();
     }
-    let helped = "logs WHERE attributes['uid.path'] IS NOT NULL";
+    let helped = "logs WHERE attributes['log.file.path'] IS NOT NULL";
     assert_eq!(bed.count(helped).await, 0);
     bed.count("logs").await
 }
@@ -348,6 +347,19 @@ async fn lines_with_fine_times_that_are_read_again_are_stored_once_for_each_host
 }
 
 #[tokio::test]
+async fn a_fine_time_counts_whatever_the_layout_of_its_date() {
+    let lines = [
+        "02-Jan-2027 07:00:00.001 INFO up",
+        "01/02/2027 07:00:00.002 up",
+        "I0102 07:00:00.003 1 main.go:1] up",
+        "[Sat Jan 02 07:00:00.004 2027] up",
+        "INFO 2027-01-02 07:00:00,005 up",
+        "[main] 02.01.2027 07:00:00.006 up",
+    ];
+    assert_eq!(rows_after_readings(&["web-1", "web-1"], &lines).await, 6);
+}
+
+#[tokio::test]
 async fn the_lines_of_each_start_of_a_machine_without_a_clock_are_kept() {
     let lines = [
         "1970-01-01 00:00:05 up",
@@ -360,8 +372,8 @@ async fn the_lines_of_each_start_of_a_machine_without_a_clock_are_kept() {
 #[tokio::test]
 async fn a_file_that_is_made_anew_within_a_second_keeps_its_equal_lines() {
     let bed = Bed::single().await;
-    let mut collector = Collector::new("otlp_http", json!({}));
-    let url = format!("http://{}", bed.cluster.nodes[0].http());
+    let mut collector = Collector::new("otlp_grpc");
+    let url = format!("http://{}", bed.cluster.nodes[0].grpc());
     collector.start(&url, &[("HOSTNAME", "web-1")]);
     for start in 1..=2 {
         let up = "2027-01-02T07:00:00";
@@ -385,11 +397,11 @@ async fn known_issue_lines_without_fine_times_that_are_read_again_are_doubled() 
 /// How many lines a Collector stores of two files, which both begin with `opening`.
 async fn rows_of_two_files_that_begin_with(opening: &str) -> u64 {
     let bed = Bed::single().await;
-    let mut collector = Collector::new("otlp_http", json!({}));
+    let mut collector = Collector::new("otlp_grpc");
     for name in ["shop", "bank"] {
         collector.append(name, &format!("{opening}\n{name}\n"));
     }
-    collector.start(&format!("http://{}", bed.cluster.nodes[0].http()), &[]);
+    collector.start(&format!("http://{}", bed.cluster.nodes[0].grpc()), &[]);
     // The second marker is read by a later poll than the files.
     for marker in ["first", "second"] {
         collector.append(marker, &format!("{marker}\n"));
@@ -412,8 +424,8 @@ async fn files_with_one_long_banner_are_both_read() {
 #[tokio::test]
 async fn a_shorter_file_that_follows_one_with_the_same_8_kib_is_read() {
     let bed = Bed::single().await;
-    let mut collector = Collector::new("otlp_http", json!({}));
-    collector.start(&format!("http://{}", bed.cluster.nodes[0].http()), &[]);
+    let mut collector = Collector::new("otlp_grpc");
+    collector.start(&format!("http://{}", bed.cluster.nodes[0].grpc()), &[]);
     for (start, line) in (1..).zip(["the first start", "the next"]) {
         collector.append("app", &format!("{}\n{line}\n", "=".repeat(9000)));
         let stored = async || bed.count("logs").await;
@@ -424,20 +436,20 @@ async fn a_shorter_file_that_follows_one_with_the_same_8_kib_is_read() {
 
 #[tokio::test]
 #[should_panic(expected = "both files are read")]
-async fn known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read() {
-    let rows = rows_of_two_files_that_begin_with(&"=".repeat(9000)).await;
+async fn known_issue_a_file_that_begins_with_the_16_kib_of_another_is_not_read() {
+    let rows = rows_of_two_files_that_begin_with(&"=".repeat(17_000)).await;
     assert_eq!(rows, 4, "both files are read");
 }
 
 /// Of two files that begin alike and are `files_between` apart by name, over several polls.
 async fn assert_neither_is_read_again(mut collector: Collector, files_between: u32) {
-    let (bed, banner) = (Bed::single().await, "=".repeat(9000));
+    let (bed, banner) = (Bed::single().await, "=".repeat(17_000));
     collector.append("a", &format!("{banner}\nthe longer\n"));
     collector.append("z", &format!("{banner}\nshorter\n"));
     for number in 0..files_between {
         collector.append(&format!("m{number}"), &format!("{number}\n"));
     }
-    collector.start(&format!("http://{}", bed.cluster.nodes[0].http()), &[]);
+    collector.start(&format!("http://{}", bed.cluster.nodes[0].grpc()), &[]);
     for marker in ["first", "second", "third"] {
         collector.append(marker, &format!("{marker}\n"));
         let stored = async || bed.count(&format!("logs WHERE body = '{marker}'")).await;
@@ -446,7 +458,7 @@ async fn assert_neither_is_read_again(mut collector: Collector, files_between: u
     // While files are read again, the queue may never be empty.
     let look = async || {
         let is_sent = collector.queued().await == Some(0);
-        let banners = bed.count("logs WHERE length(body) = 9000").await;
+        let banners = bed.count("logs WHERE length(body) = 17000").await;
         assert!(banners <= 2, "no file is read again: {banners} banners");
         is_sent
     };
@@ -455,14 +467,14 @@ async fn assert_neither_is_read_again(mut collector: Collector, files_between: u
 
 #[tokio::test]
 async fn files_that_begin_alike_among_hundreds_are_not_read_at_every_poll() {
-    assert_neither_is_read_again(Collector::new("otlp_http", json!({})), 520).await;
+    assert_neither_is_read_again(Collector::new("otlp_grpc"), 520).await;
 }
 
 /// With a lower limit, so that it takes fewer files.
 #[tokio::test]
 #[should_panic(expected = "no file is read again")]
 async fn known_issue_files_that_begin_alike_in_two_batches_are_read_at_every_poll() {
-    let mut collector = Collector::new("otlp_http", json!({}));
+    let mut collector = Collector::new("otlp_grpc");
     collector.set(json!({ "receivers": { "file_log": { "max_concurrent_files": 4 } } }));
     assert_neither_is_read_again(collector, 4).await;
 }
@@ -471,10 +483,10 @@ async fn known_issue_files_that_begin_alike_in_two_batches_are_read_at_every_pol
 #[tokio::test]
 async fn a_long_hole_in_a_file_costs_none_of_its_lines() {
     let bed = Bed::single().await;
-    let mut collector = Collector::new("otlp_http", json!({}));
+    let mut collector = Collector::new("otlp_grpc");
     let lines: String = (0..1000).map(|number| format!("\n{number}")).collect();
     collector.append("app", &format!("{}{lines}\n", "\0".repeat(70 << 20)));
-    collector.start(&format!("http://{}", bed.cluster.nodes[0].http()), &[]);
+    collector.start(&format!("http://{}", bed.cluster.nodes[0].grpc()), &[]);
     let short_lines = async || bed.count("logs WHERE length(body) < 4").await;
     eventually("the lines are stored", short_lines, |count| *count == 1000).await;
 }

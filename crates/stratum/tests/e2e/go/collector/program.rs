@@ -4,6 +4,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::SocketAddr;
+use std::path::Path;
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
@@ -24,11 +25,15 @@ pub struct Collector {
 }
 
 impl Collector {
-    /// As we recommend it. `queue` is added to the exporter's `sending_queue`.
-    pub fn new(exporter: &str, queue: Value) -> Self {
-        let file = repository().join("deploy/collector.yaml");
-        let settings = json!({ "exporters": { exporter: { "sending_queue": queue } } });
-        let mut collector = Self::on(fs::read_to_string(file).unwrap(), exporter, &settings);
+    /// As we recommend it, which is with the exporter `otlp_grpc`. Any other takes its place, with
+    /// the same settings.
+    pub fn new(exporter: &str) -> Self {
+        let file = fs::read_to_string(repository().join("deploy/collector.yaml")).unwrap();
+        let mut collector = Self::on(&json!({}), |folder| {
+            file.replace("otlp_grpc", exporter)
+                .replace("/var/lib/otelcol", &format!("{folder}/state"))
+                .replace("/var/log/apps", folder)
+        });
         collector
             .arguments
             .push("--feature-gates=stanza.synchronousLogEmitter".into());
@@ -37,22 +42,27 @@ impl Collector {
 
     /// With the least that it takes to tail files and to listen, and with `settings`.
     pub fn at_defaults(exporter: &str, settings: Value) -> Self {
-        let least = json!({
-            "extensions": { "file_storage": { "create_directory": true } },
-            "receivers": { "file_log": { "start_at": "beginning" } },
-            "exporters": {
-                "otlp_grpc": { "endpoint": "${env:STRATUM_GRPC_URL}", "tls": { "insecure": true } },
-                "otlp_http": { "endpoint": "${env:STRATUM_HTTP_URL}" },
-            },
-            "service": { "pipelines": {
-                "logs": { "receivers": ["otlp", "file_log"] },
-                "traces": { "receivers": ["otlp"] },
-            } },
-        });
-        Self::on(least.to_string(), exporter, &settings)
+        Self::on(&settings, |folder| {
+            let storage = json!({ "directory": format!("{folder}/state"), "create_directory": true });
+            let files = json!({ "include": [format!("{folder}/*.log")], "start_at": "beginning" });
+            let least = json!({
+                "extensions": { "file_storage": storage },
+                "receivers": { "file_log": files },
+                "exporters": {
+                    "otlp_grpc": { "endpoint": "${env:STRATUM_GRPC_URL}", "tls": { "insecure": true } },
+                    "otlp_http": { "endpoint": "${env:STRATUM_HTTP_URL}" },
+                },
+                "service": { "pipelines": {
+                    "logs": { "receivers": ["otlp", "file_log"], "exporters": [exporter] },
+                    "traces": { "receivers": ["otlp"], "exporters": [exporter] },
+                } },
+            });
+            least.to_string()
+        })
     }
 
-    fn on(base: String, exporter: &str, settings: &Value) -> Self {
+    /// `base` makes the configuration for a folder, and `settings` override it.
+    fn on(settings: &Value, base: impl FnOnce(&str) -> String) -> Self {
         let (folder, ports) = (
             TempDir::new().unwrap(),
             [(); 3].map(|()| Port::reserve().unwrap()),
@@ -60,16 +70,14 @@ impl Collector {
         let [grpc, http, metrics] = ports.each_ref().map(Port::address);
         let prometheus = json!({ "host": metrics.ip(), "port": metrics.port() });
         let changes = json!({
-            "extensions": { "file_storage": { "directory": folder.path().join("state") } },
             "receivers": {
                 "otlp": { "protocols": { "grpc": { "endpoint": grpc }, "http": { "endpoint": http } } },
-                "file_log": { "include": [folder.path().join("*.log")] },
             },
             "service": {
-                "pipelines": { "logs": { "exporters": [exporter] }, "traces": { "exporters": [exporter] } },
                 "telemetry": { "metrics": { "readers": [{ "pull": { "exporter": { "prometheus": prometheus } } }] } },
             },
         });
+        let base = base(folder.path().to_str().unwrap());
         let configs = [base, changes.to_string(), settings.to_string()];
         let mut arguments = Vec::new();
         for (number, config) in configs.iter().enumerate() {
@@ -124,8 +132,22 @@ impl Collector {
         .await;
     }
 
+    pub fn pid(&self) -> u32 {
+        self.daemon.as_ref().unwrap().process.pid().unwrap()
+    }
+
+    /// What it has logged, in all its runs.
+    pub fn output(&self) -> String {
+        fs::read_to_string(self.folder.path().join("output.txt")).unwrap()
+    }
+
     pub fn assert_running(&mut self) {
         self.daemon.as_mut().unwrap().assert_running();
+    }
+
+    /// Where it looks for files, and keeps its queues under `state`.
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
     }
 
     /// One of the files that it tails.
@@ -142,6 +164,10 @@ impl Collector {
         file.unwrap().write_all(text.as_bytes()).unwrap();
     }
 
+    pub fn grpc_address(&self) -> SocketAddr {
+        self.ports[0].address()
+    }
+
     pub fn http_address(&self) -> SocketAddr {
         self.ports[1].address()
     }
@@ -150,7 +176,7 @@ impl Collector {
         Fleet::new([Client::new(&format!("http://{}", self.http_address()))])
     }
 
-    /// Requests that are waiting or open.
+    /// The size of its queues, with the requests that are open.
     pub async fn queued(&self) -> Option<u64> {
         self.metric("otelcol_exporter_queue_size").await
     }
@@ -163,6 +189,11 @@ impl Collector {
     /// Logs that it has had acknowledged.
     pub async fn sent(&self) -> Option<u64> {
         self.metric("otelcol_exporter_sent_log_records").await
+    }
+
+    /// Spans that it has had acknowledged.
+    pub async fn sent_spans(&self) -> Option<u64> {
+        self.metric("otelcol_exporter_sent_spans").await
     }
 
     /// The sum over all labels, once the Collector tells.
