@@ -1,7 +1,7 @@
 # N: The recommended Collector takes files that begin alike for one
 
 - **State:** partly fixed
-- **Test:** `go::collector::files_with_one_long_banner_are_both_read`, `a_shorter_file_that_follows_one_with_the_same_8_kib_is_read`, `files_that_begin_alike_among_hundreds_are_not_read_at_every_poll`; open: `go::collector::known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read`, `known_issue_files_that_begin_alike_in_two_batches_are_read_at_every_poll`
+- **Test:** `go::collector::files_with_one_long_banner_are_both_read`, `a_shorter_file_that_follows_one_with_the_same_8_kib_is_read`, `files_that_begin_alike_among_hundreds_are_not_read_at_every_poll`; open: `go::collector::known_issue_a_file_that_begins_with_the_16_kib_of_another_is_not_read`, `known_issue_files_that_begin_alike_in_two_batches_are_read_at_every_poll`
 
 ## How it showed
 Two files began with the same long banner, and no line of one of them was stored. A file that was written twice with `job ok` gave one row. docs/collector.md named neither loss.
@@ -20,8 +20,9 @@ A copy that matches `include`, comes first by name and is found half made is tak
 It keeps a descriptor open for each file: 3,015 for 3,000 files, where it had 926.
 
 ## Still open
-Of files that exist at once and agree in their first 8 KiB, the Collector reads one. It takes a new file that begins with all of a recent, shorter one for that file, and skips as much as it had read there. Have each file's first line state a time, or raise `fingerprint_size`.
-Among over 4,096 files, two that agree in 8 KiB may fall into different batches, and are then stored again at every poll. Keep `max_concurrent_files` at twice the number of files.
+[CL5](CL5-the-collector-cuts-and-misses-lines.md) has since raised the fingerprint to 16 KiB and the limit to 16,384, and set `on_truncate: read_new`.
+Of files that exist at once and agree in their first 16 KiB, the Collector reads one. It takes a new file that begins with all of a recent, shorter one for that file, and skips as much as it had read there. Have each file's first line state a time, or raise `fingerprint_size`.
+Among over 8,192 files, two that agree in 16 KiB may fall into different batches, and are then stored again at every poll. Keep `max_concurrent_files` at twice the number of files.
 
 ## Review
 A second engineer found a setting left to try, `on_truncate`. Files with a banner of over 8 KiB were rotated by logrotate's `create` and `copytruncate`, each shorter than the last. Of 10,400 lines, 3,200 were stored without it, and all with it.

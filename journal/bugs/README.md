@@ -214,3 +214,17 @@ The table names one test for each, and its file has the rest. A test named `know
 | [AC6](AC6-keys-are-taken-up-late.md) | A revoked key works while a script adds keys, and `key new` succeeds on an invalid file | fixed | `a_file_that_never_stands_still_is_taken_up` |
 | [AC7](AC7-the-alerts-miss-their-cases.md) | The alerts miss slow acks, exports to a wrong path, and the web UI's failed searches | fixed | `clients::exports_that_are_dropped_or_given_up_are_counted_and_logged` |
 | [N](N-jaeger-misses-what-it-shows.md) | Jaeger's API finds no service of over 255 bytes, nor a tag of `1e+21` | fixed | `tests::clients::jaegers_api_finds_a_trace_by_what_it_shows_of_it` |
+| [CL3](CL3-the-collector-drops-large-batches.md) | The Collector drops a backlog of large spans, and refuses an SDK's batch over 4 MiB | fixed | `go::collector::outages::a_large_batch_is_taken_over_grpc_and_passed_on_in_pieces` |
+| [CL4](CL4-the-collector-loses-its-queue.md) | The Collector loses or outgrows its queue | partly fixed | `go::collector::outages::queues_are_sized_in_bytes_and_a_full_one_of_files_holds_no_program_up` |
+| [CL5](CL5-the-collector-cuts-and-misses-lines.md) | The Collector cuts buffered lines in two, and misses a file that was rotated while it was down | partly fixed | `go::collector::rotation::a_line_that_is_written_in_two_pieces_is_one_log` |
+| [CL6](CL6-the-collector-doubles-lines.md) | The Collector doubles lines with other dates, files that were away, and files with a banner after an upgrade | partly fixed | `go::collector::a_fine_time_counts_whatever_the_layout_of_its_date` |
+| [CL7](CL7-the-collector-on-a-narrow-link.md) | The Collector never drains over a narrow link | partly fixed | `go::collector::outages::a_backlog_is_neither_joined_nor_sent_all_at_once` |
+| [SE1](SE1-find-the-cause-drops-logs.md) | "Find the cause" under a search drops the logs outside listed traces | fixed | `search_layers::logs_outside_traces_are_compared_under_a_search_of_a_busy_system` |
+| [SE2](SE2-dependencies-miss-bursts.md) | `/api/dependencies` misses or doubles a burst, and invents calls for shared ids | fixed | `search_layers::the_calls_of_a_burst_are_counted_and_so_are_those_of_a_quiet_service` |
+| [SE3](SE3-where-after-stats.md) | `where` after `stats` is another language | fixed | `search_layers::a_term_keeps_the_same_groups_before_and_after_stats` |
+| [SE4](SE4-joined-text-reads-differently.md) | A path and a quoted slash make a regular expression, and `address:::1` is a word | fixed | `search_layers::a_patterns_query_finds_its_rows_whatever_was_typed` |
+| [SE5](SE5-follow-and-short-flags.md) | `--since` with `--follow` skips lines unsaid, and `-s1d` is taken for the query | fixed | `cli::answers::a_follower_prints_all_since_a_stated_time_and_else_says_that_it_cut` |
+| [SE6](SE6-samples-and-suspects-mislead.md) | `/difference` blames hosts that do not differ, and suspects judge unfinished traces or show another error | fixed | `search_layers::hosts_that_log_equal_lines_at_whole_seconds_do_not_differ` |
+| [SE7](SE7-a-partial-answer-negates.md) | A partial answer negates what it could not read | fixed | `search_layers::a_partial_answer_negates_nothing_that_it_could_not_read` |
+| [SE10](SE10-commands-leave-things-unsaid.md) | `status` is stale without a warning, `sql --json` repeats a key, and a hint leaves out the range | fixed | `cli::answers::every_command_and_route_says_that_it_is_stale` |
+| [SE11](SE11-lines-that-cannot-be-pasted.md) | Everyday lines get a 400 when they are pasted | fixed | `search_layers::a_line_that_is_no_valid_query_finds_itself` |

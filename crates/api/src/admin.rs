@@ -39,6 +39,9 @@ pub struct Status {
     nodes: Vec<Member>,
     /// The address of the node that leads the catalog.
     leader: Option<String>,
+    /// The leader could not be asked. The numbers are the last that this node heard, and the other
+    /// nodes are not listed.
+    stale: bool,
     /// Of this node's program.
     version: &'static str,
 }
@@ -92,6 +95,7 @@ pub async fn status(State(node): State<Node>, grant: Grant) -> Result<Json<Statu
                 roles: node.roles,
             })
             .collect(),
+        stale: status.leader.is_none(),
         leader: status.leader,
         version: env!("CARGO_PKG_VERSION"),
     }))

@@ -1,27 +1,42 @@
 //! Chooses a bounded sample of whole traces, however many rows a range has.
 //!
 //! 1. Count the range's rows over time, which rollups answer. If they are very many, keep a few
-//!    windows, evenly spaced among the rows. That bounds the rows that are scanned.
+//!    windows, evenly spaced among the rows. That bounds the rows that are scanned. Where a window
+//!    would begin or end within a step, that step is counted again in shorter ones. So the windows'
+//!    rows and their share are measured, however the rows are bunched.
 //! 2. Within those, keep a share of the traces, by a hash of their ids. That bounds the rows that
 //!    are returned, and leaves each trace whole, with its logs.
+
+use std::collections::BTreeMap;
 
 use arrow::{
     array::{AsArray, RecordBatch},
     datatypes::{Int64Type, TimestampNanosecondType},
 };
+use itertools::Itertools;
 use stratum_model::{MINUTE, Nanos, SECOND, Signal, TimeRange};
 use stratum_plan::{Comparison, Fixed, Measure, Output, Predicate, Scalar, ScanRequest};
 use stratum_search::Steps;
+
+use crate::failure::Failure;
 
 /// A sampled row lies in every page, so each row of a window costs about a microsecond.
 const SCANNED_ROWS_MAX: f64 = 1e6;
 /// Of a range that has more rows than can be scanned.
 const WINDOWS: usize = 4;
-/// A trace that outlasts its window is cut, so windows stay this long even if they then hold more
+/// A trace that outlasts its window is cut, so steps stay this long even if they then hold more
 /// rows than [`SCANNED_ROWS_MAX`].
-const WINDOW_MIN: Nanos = SECOND;
+const STEP_MIN: Nanos = SECOND;
 
-/// The times to scan, and what they are expected to hold.
+/// Whatever answers several requests at once, from one snapshot.
+pub trait Counter: Send {
+    fn count(
+        &mut self,
+        requests: Vec<ScanRequest>,
+    ) -> impl Future<Output = Result<Vec<RecordBatch>, Failure>> + Send;
+}
+
+/// The times to scan, and what they hold.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Windows {
     pub times: Vec<TimeRange>,
@@ -30,101 +45,88 @@ pub struct Windows {
     pub share: f64,
 }
 
+/// Some times, and exactly how many rows they have.
+type Step = (TimeRange, f64);
+
 impl Windows {
-    /// `counts` are the answers to [`count`] for `around`, which covers all of `ranges`.
-    pub fn new(ranges: &[TimeRange], around: TimeRange, counts: &[RecordBatch]) -> Self {
-        let mut steps = std::collections::BTreeMap::<Nanos, f64>::new();
-        for table in counts {
-            let starts = table
-                .column(0)
-                .as_primitive::<TimestampNanosecondType>()
-                .values();
-            for (&start, &rows) in starts
-                .iter()
-                .zip(table.column(1).as_primitive::<Int64Type>().values())
-            {
-                *steps.entry(start).or_default() += rows as f64;
+    /// Among the rows of `ranges` that pass `among`. The ranges are in order.
+    pub async fn choose(
+        counter: &mut impl Counter,
+        signals: &[Signal],
+        ranges: &[TimeRange],
+        among: &Predicate,
+    ) -> Result<Self, Failure> {
+        let (mut steps, mut uncounted) = (Vec::<Step>::new(), ranges.to_vec());
+        loop {
+            let requests = uncounted.iter().cartesian_product(signals);
+            let requests = requests.map(|(&times, &signal)| count(signal, times, among));
+            let tables = counter.count(requests.collect()).await?;
+            steps.retain(|step| !uncounted.contains(&step.0));
+            for (&times, tables) in uncounted.iter().zip(tables.chunks(signals.len())) {
+                steps.extend(steps_of(times, tables));
+            }
+            steps.sort_by_key(|it| it.0.min);
+            match Self::of(ranges, &steps) {
+                Ok(windows) => return Ok(windows),
+                Err(too_long) => uncounted = too_long,
             }
         }
-        let step = |(start, rows)| (TimeRange::window(start, step_length(around)), rows);
-        Self::of(ranges, &steps.into_iter().map(step).collect::<Vec<_>>())
     }
 
-    /// `steps` are in order, with their numbers of rows, which are taken to be even within each.
-    fn of(ranges: &[TimeRange], steps: &[(TimeRange, f64)]) -> Self {
-        let within = |ranges: &[TimeRange]| -> Vec<(TimeRange, f64)> {
-            let cut = |&(step, rows): &(TimeRange, f64), range: &TimeRange| {
-                let part = step.intersection(*range);
-                (!part.is_empty()).then(|| (part, rows * length(part) / length(step)))
-            };
-            ranges
-                .iter()
-                .flat_map(|range| steps.iter().filter_map(move |step| cut(step, range)))
-                .collect()
-        };
-        let parts = within(ranges);
-        let all: f64 = parts.iter().map(|it| it.1).sum();
+    /// A window is a run of whole steps. Nothing says where in a step its rows are, so the error has
+    /// the steps that a window would cut, which must be counted in shorter ones.
+    fn of(ranges: &[TimeRange], steps: &[Step]) -> Result<Self, Vec<TimeRange>> {
+        let ends = steps.iter().scan(0.0, |rows, step| {
+            *rows += step.1;
+            Some(*rows)
+        });
+        let ends = Vec::from_iter(ends);
+        let all = ends.last().copied().unwrap_or_default();
         if all <= SCANNED_ROWS_MAX {
-            return Self {
+            return Ok(Self {
                 times: ranges.to_vec(),
                 rows: all,
                 share: 1.0,
-            };
+            });
         }
-        let time_of_row = |mut row: f64| {
-            for &(part, rows) in &parts {
-                if row < rows {
-                    return part.min + (length(part) * row / rows) as Nanos;
-                }
-                row -= rows;
-            }
-            parts[parts.len() - 1].0.max
-        };
-        let windows = (0..WINDOWS).flat_map(|window| {
-            let first = (all * (window as f64 + 0.5) - SCANNED_ROWS_MAX / 2.0) / WINDOWS as f64;
-            let [min, max] = [first, first + SCANNED_ROWS_MAX / WINDOWS as f64].map(time_of_row);
-            let window = TimeRange {
-                min,
-                max: max.max(min + WINDOW_MIN),
-            };
-            ranges
-                .iter()
-                .map(move |range| range.intersection(window))
-                .filter(|it| !it.is_empty())
+        let runs = (0..WINDOWS).map(|window| {
+            let row = (all * (window as f64 + 0.5) - SCANNED_ROWS_MAX / 2.0) / WINDOWS as f64;
+            let first = ends.partition_point(|&end| end <= row);
+            let enough = ends[first] - steps[first].1 + SCANNED_ROWS_MAX / WINDOWS as f64;
+            let last = ends.partition_point(|&end| end < enough);
+            [first, last.min(steps.len() - 1)].map(|it| steps[it].0)
         });
-        let times = joined(windows.collect());
-        let rows: f64 = within(&times).iter().map(|it| it.1).sum();
-        Self {
+        let runs = Vec::from_iter(runs);
+        let too_long = runs.iter().flatten().filter(|it| it.max - it.min >= STEP_MIN);
+        let too_long = Vec::from_iter(too_long.copied().unique_by(|it| it.min));
+        if !too_long.is_empty() {
+            return Err(too_long);
+        }
+        let windows = runs.iter().cartesian_product(ranges);
+        let windows = windows.map(|([first, last], range)| first.hull(*last).intersection(*range));
+        let times = joined(windows.filter(|it| !it.is_empty()).collect());
+        let is_read = |step: &&Step| times.iter().any(|it| it.covers(step.0));
+        let rows: f64 = steps.iter().filter(is_read).map(|it| it.1).sum();
+        Ok(Self {
             times,
             rows,
             share: rows / all,
-        }
+        })
     }
 }
 
-/// All the rows that [`count`] found. A burst may lie wholly in the part of a step that a range has,
-/// so the range may have this many.
-pub fn rows_at_most(counts: &[RecordBatch]) -> f64 {
-    let rows = |table: &RecordBatch| {
-        table
-            .column(1)
-            .as_primitive::<Int64Type>()
-            .values()
-            .iter()
-            .sum::<i64>()
-    };
-    counts.iter().map(rows).sum::<i64>() as f64
-}
-
-/// Whether [`count`] found over `limit` rows, though the range may have fewer: it has only a part of its
-/// first step, and of its last.
-pub fn is_undecided(counts: &[RecordBatch], limit: f64) -> bool {
-    let steps = (counts.iter()).flat_map(|it| it.column(1).as_primitive::<Int64Type>().values());
-    let (all, fullest) = (
-        rows_at_most(counts),
-        steps.max().map_or(0.0, |&it| it as f64),
-    );
-    all > limit && all - 2.0 * fullest <= limit
+/// `tables` are the answers to [`count`] for `times`.
+fn steps_of(times: TimeRange, tables: &[RecordBatch]) -> impl Iterator<Item = Step> {
+    let mut rows = BTreeMap::<Nanos, f64>::new();
+    for table in tables {
+        let starts = table.column(0).as_primitive::<TimestampNanosecondType>();
+        let counts = table.column(1).as_primitive::<Int64Type>();
+        for (&start, &count) in starts.values().iter().zip(counts.values()) {
+            *rows.entry(start).or_default() += count as f64;
+        }
+    }
+    let step = move |start| TimeRange::window(start, step_length(times)).intersection(times);
+    rows.into_iter().map(move |(start, rows)| (step(start), rows))
 }
 
 /// In order, with those that touch or overlap made one.
@@ -138,30 +140,24 @@ pub fn joined(mut ranges: Vec<TimeRange>) -> Vec<TimeRange> {
     ranges
 }
 
-/// The rows in each step of time that `around` touches.
-pub fn count(signal: Signal, around: TimeRange) -> ScanRequest {
-    let width = step_length(around);
-    let [first, last] = [around.min, around.max].map(|time| TimeRange::window(time, width));
-    let keys = vec![Scalar::TimeBucket { width, origin: 0 }];
+/// The rows in each step of `times`.
+fn count(signal: Signal, times: TimeRange, among: &Predicate) -> ScanRequest {
+    let width = step_length(times);
     let output = Output::Groups {
-        keys,
+        keys: vec![Scalar::TimeBucket { width, origin: 0 }],
         measures: vec![Measure::CountRows],
     };
-    ScanRequest::new(signal, first.hull(last), Predicate::TRUE, output)
+    ScanRequest::new(signal, times, among.clone(), output)
 }
 
 /// Whole minutes where the range allows, since those are far fewer cells of a rollup than seconds.
-fn step_length(around: TimeRange) -> Nanos {
-    let least = if around.max - around.min > 10 * MINUTE {
+fn step_length(times: TimeRange) -> Nanos {
+    let least = if times.max - times.min > 10 * MINUTE {
         MINUTE
     } else {
-        5 * SECOND
+        STEP_MIN
     };
-    Steps::covering(around, 1000).length.max(least)
-}
-
-fn length(times: TimeRange) -> f64 {
-    (times.max - times.min) as f64 + 1.0
+    Steps::covering(times, 1000).length.max(least)
 }
 
 /// Passes the rows of these times. One scan for all of them decodes a quiet service's pages once,
@@ -200,7 +196,10 @@ pub fn share_of_traces(signal: Signal, share: f64) -> Predicate {
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
+    use std::{ops::Range, sync::Arc};
+
+    use arrow::array::{ArrayRef, Int64Array, TimestampNanosecondArray};
+    use futures::FutureExt;
 
     use super::*;
 
@@ -211,12 +210,53 @@ mod tests {
         }
     }
 
+    fn length(times: TimeRange) -> f64 {
+        (times.max - times.min) as f64 + 1.0
+    }
+
+    /// Rows that come at one rate, a second, in some times.
+    struct Steady(f64, TimeRange);
+
+    impl Counter for Steady {
+        async fn count(&mut self, requests: Vec<ScanRequest>) -> Result<Vec<RecordBatch>, Failure> {
+            let answer = |request: ScanRequest| {
+                let (times, width) = (request.times.intersection(self.1), step_length(request.times));
+                let starts = (times.min / width..=times.max / width).map(|it| it * width);
+                let starts = Vec::from_iter(starts.filter(|_| !times.is_empty()));
+                let part = |&start: &Nanos| TimeRange::window(start, width).intersection(times);
+                let rows = starts.iter().map(|it| (length(part(it)) / 1e9 * self.0) as i64);
+                let rows: ArrayRef = Arc::new(Int64Array::from_iter_values(rows));
+                let starts: ArrayRef = Arc::new(TimestampNanosecondArray::from(starts));
+                RecordBatch::try_from_iter([("start", starts), ("rows", rows)]).unwrap()
+            };
+            Ok(requests.into_iter().map(answer).collect())
+        }
+    }
+
+    fn choose(mut rows: Steady, ranges: &[TimeRange]) -> Windows {
+        let all = Predicate::TRUE;
+        let windows = Windows::choose(&mut rows, &[Signal::Spans], ranges, &all);
+        windows.now_or_never().unwrap().ok().unwrap()
+    }
+
     /// Of an hour less five minutes, with so many rows a second in the `busy` minutes.
     fn windows(rate: f64, busy: Range<i64>) -> Windows {
-        let steps: Vec<_> = busy
-            .map(|minute| (minutes(minute..minute + 1), rate * 60.0))
-            .collect();
-        Windows::of(&[minutes(0..40), minutes(45..60)], &steps)
+        choose(Steady(rate, minutes(busy)), &[minutes(0..40), minutes(45..60)])
+    }
+
+    #[test]
+    fn a_burst_in_a_long_step_is_found_and_its_share_is_measured() {
+        for (first, seconds) in [(0, 45), (60, 100), (899, 1), (871, 3)] {
+            let burst = TimeRange {
+                min: first * SECOND,
+                max: (first + seconds) * SECOND - 1,
+            };
+            let rate = (2.1e6 / seconds as f64).round();
+            let windows = choose(Steady(rate, burst), &[minutes(0..30 * 1440)]);
+            let read = windows.times.iter().map(|it| it.intersection(burst));
+            let read: f64 = read.filter(|it| !it.is_empty()).map(length).sum();
+            assert!(read > 0.0 && (read / length(burst) - windows.share).abs() < 1e-4);
+        }
     }
 
     #[test]

@@ -21,6 +21,7 @@ use std::process::ExitCode;
 pub use self::{
     client::{Client, Connection},
     failure::Failure,
+    scope::with_flags_apart,
 };
 
 #[derive(clap::Subcommand)]

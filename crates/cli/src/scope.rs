@@ -1,5 +1,7 @@
 //! What `search`, `patterns` and `suspects` all take: a query, a range and a signal.
 
+use std::ffi::OsString;
+
 use serde_json::{Value, json};
 
 use crate::client::Connection;
@@ -43,6 +45,43 @@ impl Scope {
             "timeout_ms": self.timeout.as_millis() as u64,
         })
     }
+
+    /// `--since` and `--until` as they were given, each after a space.
+    pub fn range_flags(&self) -> String {
+        let flag = |(name, moment): (&str, &Option<String>)| {
+            let moment = moment.as_ref()?.trim_start_matches("now-").replace(' ', "");
+            Some(format!(" --{name} {moment}"))
+        };
+        let flags = [("since", &self.since), ("until", &self.until)];
+        flags.into_iter().filter_map(flag).collect()
+    }
+}
+
+/// The program's arguments, with each short flag apart from its value: `-s 1d` for `-s1d`.
+///
+/// A query may start with a minus, so it would take such a word. A word is flags if it is valid as
+/// flags, which `-service:cart` is not.
+pub fn with_flags_apart(program: &clap::Command, arguments: Vec<OsString>) -> Vec<OsString> {
+    let command = arguments.get(1).and_then(|it| program.find_subcommand(it));
+    let has_query = |it: &&clap::Command| it.get_positionals().any(|it| it.get_id() == "query");
+    let Some(command) = command.filter(has_query) else {
+        return arguments;
+    };
+    let strict = command.clone().mut_arg("query", |it| it.allow_hyphen_values(false));
+    let takes_value = |letter: char| {
+        let mut flags = command.get_arguments();
+        flags.any(|it| it.get_short() == Some(letter) && it.get_action().takes_values())
+    };
+    let apart = |word: &OsString| {
+        let word = word.to_str().filter(|it| it.starts_with('-') && !it.starts_with("--"))?;
+        let (flags, value) = word.split_at(word.find(takes_value)? + 1);
+        strict.clone().try_get_matches_from(["", word]).ok()?;
+        Some([flags, value.trim_start_matches('=')].map(OsString::from).to_vec())
+    };
+    let end = arguments.iter().position(|it| it == "--");
+    let (words, rest) = arguments.split_at(end.unwrap_or(arguments.len()));
+    let words = words.iter().flat_map(|word| apart(word).unwrap_or(vec![word.clone()]));
+    words.chain(rest.iter().cloned()).collect()
 }
 
 /// The command that runs a search, as a shell would need it.

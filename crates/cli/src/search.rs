@@ -22,8 +22,8 @@ const SCREEN_ROWS: usize = 100;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// Prints only the newest so many; 0 for all [default: 100 on a terminal or with --follow, else
-    /// all]
+    /// Prints only the newest so many; 0 for all [default: 100 on a terminal, or with --follow and
+    /// no --since; else all]
     #[arg(short = 'n', long)]
     limit: Option<usize>,
     /// Goes on to print each match as it is stored, late ones too
@@ -59,13 +59,11 @@ struct Steps {
 
 pub async fn run(args: Args) -> Result<()> {
     let client = args.scope.connection.open()?;
-    let limit = args
-        .limit
-        .unwrap_or(if args.follow || output::is_terminal() {
-            SCREEN_ROWS
-        } else {
-            0
-        });
+    let is_a_glance = match args.follow {
+        true => args.scope.since.is_none(),
+        false => output::is_terminal(),
+    };
+    let limit = args.limit.unwrap_or(if is_a_glance { SCREEN_ROWS } else { 0 });
     let mut request = args.scope.request();
     let steps: Steps = match args.scope.query.contains('|') {
         true => {
@@ -131,6 +129,11 @@ pub async fn run(args: Args) -> Result<()> {
     };
     args.print(held.iter().rev())?;
     if args.follow {
+        if last.next.is_some() && args.limit.is_none() {
+            output::warn(format!(
+                "earlier rows match than these {count}: give --since to get them all"
+            ));
+        }
         return follow(
             &client,
             &args,
@@ -209,11 +212,12 @@ async fn hints(client: &Client, scope: &Scope) -> Option<String> {
         let [reason, query, signal] =
             ["reason", "query", "signal"].map(|key| hint[key].as_str().unwrap_or_default());
         let command = inert(&search_command(query, signal));
-        let day = hint["time"]
-            .as_str()
-            .map(|time| format!(" --since {time:.10}"))
-            .unwrap_or_default();
-        format!("\n\n{}\n    {command}{day}", inert(reason))
+        // A hint has a time only if it found nothing in the range that was asked.
+        let range = match hint["time"].as_str() {
+            Some(time) => format!(" --since {time:.10}"),
+            None => scope.range_flags(),
+        };
+        format!("\n\n{}\n    {command}{range}", inert(reason))
     };
     Some(answer["hints"].as_array()?.iter().map(lines).collect())
 }

@@ -70,11 +70,12 @@ pub fn print(answer: &Answer, as_json: bool) -> Result<()> {
     if !as_json && output::is_terminal() {
         write_table(&mut out, answer)?;
     } else {
+        let keys = distinct(&answer.columns);
         for row in &answer.rows {
             if as_json {
                 let mut object = Vec::new();
                 serde_json::Serializer::new(&mut object)
-                    .collect_map(answer.columns.iter().zip(row))
+                    .collect_map(keys.iter().zip(row))
                     .map_err(io::Error::from)?;
                 write!(
                     out,
@@ -99,6 +100,19 @@ pub fn print(answer: &Answer, as_json: bool) -> Result<()> {
         &answer.stats,
     );
     Ok(())
+}
+
+/// Of equal keys in an object, readers keep one. So a second `k` becomes `k:1`.
+fn distinct(columns: &[String]) -> Vec<String> {
+    let mut keys = Vec::new();
+    for name in columns {
+        let mut numbered = (1..).map(|number| format!("{name}:{number}"));
+        keys.push(match keys.contains(name) {
+            true => numbered.find(|it| !keys.contains(it) && !columns.contains(it)),
+            false => Some(name.clone()),
+        }.expect("there are more numbers than columns"));
+    }
+    keys
 }
 
 pub fn write_table(out: &mut impl Write, answer: &Answer) -> io::Result<()> {

@@ -45,6 +45,7 @@ pub async fn run(args: Args) -> Result<()> {
         output::size(number("bytes"))
     )?;
     match number("compaction_backlog") {
+        _ if status["stale"] == true => writeln!(out, "Snapshot {}\n", number("snapshot"))?,
         0 => writeln!(out, "Snapshot {}, nothing to compact\n", number("snapshot"))?,
         backlog => writeln!(
             out,

@@ -279,6 +279,13 @@ impl Formula {
     }
 }
 
+/// Which of `values` pass a predicate whose only column stands for them.
+pub fn passing(predicate: &Predicate, values: &ArrayRef, until: &Interrupt) -> Result<Vec<bool>> {
+    let formula = Compiler::new(Arc::default()).predicate(predicate)?;
+    let verdicts = formula.evaluate_on(values, until)?;
+    Ok(Vec::from_iter(only_true(verdicts.as_boolean()).values()))
+}
+
 /// Stands for whichever column is asked for.
 struct OneColumn(ArrayRef);
 

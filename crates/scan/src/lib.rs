@@ -64,6 +64,7 @@ pub use self::{
     counters::Counters,
     cpu_scheduler::{Account, CpuPermit, CpuScheduler},
     error::{QueryError, Result},
+    evaluate::passing,
     execution::{Coverage, Execution, Resources, Stats},
     fair_pool::{FairPool, Holding, Owner},
     fair_semaphore::{FairPermit, FairSemaphore},

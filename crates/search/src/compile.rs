@@ -25,6 +25,8 @@ pub(crate) struct Compiler<'a> {
     answers: std::slice::Iter<'a, Predicate>,
     /// The first relation that had no answer.
     pub unresolved: Option<Relation>,
+    /// Whether a row can pass because a relation does not hold.
+    pub negates_a_relation: bool,
     is_negated: bool,
 }
 
@@ -33,6 +35,7 @@ impl<'a> Compiler<'a> {
         Self {
             answers: answers.iter(),
             unresolved: None,
+            negates_a_relation: false,
             is_negated: false,
         }
     }
@@ -60,6 +63,7 @@ impl<'a> Compiler<'a> {
                 None => free_text(names.signal, term)?,
             },
             &Query::Related(kind, ref spans) => {
+                self.negates_a_relation |= self.is_negated;
                 let filter = self.filter(&Names::new(Signal::Spans), spans)?;
                 self.answers.next().cloned().unwrap_or_else(|| {
                     self.unresolved.get_or_insert(Relation {
@@ -78,18 +82,22 @@ impl<'a> Compiler<'a> {
     }
 }
 
+/// The test that a term puts to a field, before `stats` and after it.
+pub(crate) fn of_field(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
+    let typed = condition(signal, field, term);
+    let Some(unquoted) = term.unquoted() else {
+        return typed;
+    };
+    match (typed, condition(signal, field, &unquoted)) {
+        (Ok(typed), Ok(unquoted)) => Ok(Predicate::any([unquoted, typed])),
+        (typed, unquoted) => unquoted.or(typed),
+    }
+}
+
 /// Nobody who pastes `shard=3` knows whether it was ever made an attribute, so it finds both.
 fn field_or_text(names: &Names, name: &str, term: &Term) -> Result<Predicate> {
     let field = names.field(name);
-    let mut as_field = condition(names.signal, field, term);
-    if let Some(unquoted) = term.unquoted() {
-        let unquoted = condition(names.signal, field, &unquoted);
-        as_field = match (as_field, unquoted) {
-            (Ok(typed), Ok(unquoted)) => Ok(Predicate::any([unquoted, typed])),
-            (typed, unquoted) => unquoted.or(typed),
-        };
-    }
-    let as_field = match as_field {
+    let as_field = match of_field(names.signal, field, term) {
         // A span's duration that lacks its unit is surely a slip.
         Err(_) if term.is_tentative && field != Field::Column(Fixed::Duration) => Predicate::FALSE,
         outcome => outcome?,
@@ -167,25 +175,27 @@ fn has_text(text: Scalar, pattern: &Pattern) -> Predicate {
 /// The rows whose masked text `pattern` matches. Its longest word is looked for first, which is
 /// cheaper than masking, and lets files be skipped.
 fn has_pattern(column: Fixed, pattern: &str) -> Predicate {
-    let (masked, pattern) = (
-        Scalar::from(column).extract(Extraction::Pattern),
-        pattern.replace(LINE_BREAK, "\n"),
-    );
-    let words = pattern
+    let masked = Scalar::from(column).extract(Extraction::Pattern);
+    let lines = pattern.replace(LINE_BREAK, "\n");
+    let words = lines
         .split([' ', '\n'])
         .filter(|it| !it.is_empty() && it.bytes().all(|it| it.is_ascii_alphabetic()));
     let has_word = words
         .max_by_key(|it| it.len())
         .map(|it| Predicate::Matches(column.into(), Pattern::Tokens(it.into())));
-    let matches = match stratum_patterns::regex_of(&pattern) {
+    Predicate::all(has_word.into_iter().chain([is_of_pattern(masked, pattern)]))
+}
+
+fn is_of_pattern(masked: Scalar, pattern: &str) -> Predicate {
+    let pattern = pattern.replace(LINE_BREAK, "\n");
+    match stratum_patterns::regex_of(&pattern) {
         Some(regex) => Predicate::Matches(masked, Pattern::Regex(regex)),
         // A row without a body is counted with those whose body is empty.
         None if pattern.is_empty() => {
             Predicate::NotTrue(Predicate::Not(Predicate::equals(masked, "").into()).into())
         }
         None => Predicate::equals(masked, &*pattern),
-    };
-    Predicate::all(has_word.into_iter().chain([matches]))
+    }
 }
 
 /// How a word, a phrase or a regular expression is looked for within a text.
@@ -253,6 +263,9 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
         ))),
         Field::Column(Fixed::Body) => Ok(has_text(Fixed::Body.into(), &text_pattern(term)?)),
         Field::Pattern(column) if is_match && !is_pattern => Ok(has_pattern(column, &term.value)),
+        Field::Masked(column) if is_match && !is_pattern => {
+            Ok(is_of_pattern(column.into(), &term.value))
+        }
         Field::Column(Fixed::Status) => one_of(
             Fixed::Status,
             SpanStatus::ALL.iter().map(|status| status.name()),
@@ -296,7 +309,7 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
 }
 
 /// The names of the levels that a term such as `level>=warn` means.
-pub(crate) fn levels(term: &Term) -> Result<Vec<&'static str>> {
+fn levels(term: &Term) -> Result<Vec<&'static str>> {
     let message = "the levels are trace, debug, info, warn, error and fatal";
     let level =
         Level::from_text(&term.value).ok_or_else(|| Mistake::new(term.at.clone(), message))?;

@@ -25,6 +25,8 @@ pub(crate) enum Field<'a> {
     Either(&'a str),
     /// The masked text of this column.
     Pattern(Fixed),
+    /// After `stats`, a key that is a masked text already. This column stands for it.
+    Masked(Fixed),
     /// One that a `parse` step has named.
     Parsed(&'a str, &'a Scalar),
     /// After `parse json` or `parse logfmt`, a key may also be in the text, in these formats.
@@ -156,7 +158,7 @@ impl<'a> Field<'a> {
     /// Each place where its value may be.
     pub fn places(self) -> Vec<Scalar> {
         match self {
-            Self::Column(column) => vec![column.into()],
+            Self::Column(column) | Self::Masked(column) => vec![column.into()],
             Self::Attribute(key) => vec![Scalar::attribute(AttributeMap::Attributes, key)],
             Self::Resource("service.name") => vec![Fixed::Service.into()],
             Self::Resource(key) => vec![Scalar::attribute(AttributeMap::Resource, key)],
@@ -181,7 +183,7 @@ impl<'a> Field<'a> {
         'a: 'k,
     {
         match self {
-            Self::Column(_) | Self::Pattern(_) | Self::Parsed(..) => None,
+            Self::Column(_) | Self::Pattern(_) | Self::Masked(_) | Self::Parsed(..) => None,
             Self::Attribute(_) => Some(Field::Attribute(key)),
             Self::Resource(_) => Some(Field::Resource(key)),
             Self::Either(_) => Some(Field::Either(key)),
@@ -191,7 +193,7 @@ impl<'a> Field<'a> {
 
     pub fn key(self) -> &'a str {
         match self {
-            Self::Column(column) | Self::Pattern(column) => column.name(),
+            Self::Column(column) | Self::Pattern(column) | Self::Masked(column) => column.name(),
             Self::Parsed(key, _) | Self::Anywhere(key, ..) => key,
             Self::Attribute(key) | Self::Resource(key) | Self::Either(key) => key,
         }

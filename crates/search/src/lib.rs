@@ -23,6 +23,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod time;
+mod whole_line;
 
 pub use cursor::{Cursor, LastRow, NotACursor, Order, TailCursor};
 pub use field::Source;
@@ -32,5 +33,6 @@ pub use relation::{Link, Relation, RelationKind, in_traces, in_traces_by_reading
 pub use search::Search;
 pub use spell::{spell_pattern, spell_value};
 pub use stats::{Cell, GROUPS_MAX, Stats, TIME_STEPS_MAX};
-pub use tally::{Difference, FieldSummary, Tally, ValueCount};
+pub use tally::{ByService, Difference, FieldSummary, Tally, ValueCount};
 pub use time::{Steps, ending_early, format_time, is_round, parse_time, round_outward};
+pub use whole_line::WholeLine;

@@ -18,6 +18,10 @@ mod steps;
 
 use stratum_plan::RegexBudget;
 
+pub(crate) use self::{
+    lines::{PROSE_WORDS_MIN, has_clock},
+    steps::first_step,
+};
 use crate::{
     compile::compile_regex,
     field::is_column,
@@ -203,7 +207,8 @@ impl Parser<'_> {
         if self.peek(0).is_some_and(char::is_whitespace) {
             return self.spaced_comparison(&name, name_at, scope);
         }
-        if self.sees("://") || self.sees("::") {
+        // A third colon is a field's, as in `address:::1`.
+        if self.sees("://") || self.sees("::") && !self.sees(":::") {
             return Ok(None);
         }
         let (has_colon, is_negated) = (self.take(":"), self.take("!="));

@@ -26,6 +26,7 @@ pub(crate) struct Pipeline {
     pub predicate: Predicate,
     /// The first `in_trace:` or `under:` that has no answer yet.
     pub unresolved: Option<Relation>,
+    pub negates_a_relation: bool,
     /// Of the rows, and whether it descends. If empty, they are by time.
     pub order: Vec<(Scalar, bool)>,
     pub limit: Option<usize>,
@@ -88,11 +89,11 @@ impl Pipeline {
                 }
             }
         }
-        let (predicate, unresolved) = (Predicate::all(filters), compiler.unresolved);
         Ok(Self {
             names,
-            predicate,
-            unresolved,
+            predicate: Predicate::all(filters),
+            unresolved: compiler.unresolved,
+            negates_a_relation: compiler.negates_a_relation,
             order,
             limit,
             fields,

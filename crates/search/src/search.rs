@@ -84,6 +84,11 @@ impl Search {
         !self.answers.is_empty() || self.unresolved().is_some()
     }
 
+    /// Whether a row can match because no span does. Spans that were not read would then add rows.
+    pub fn negates_a_relation(&self) -> bool {
+        self.pipeline.negates_a_relation
+    }
+
     /// The next relation that needs an answer.
     pub fn unresolved(&self) -> Option<&Relation> {
         self.pipeline.unresolved.as_ref()
@@ -123,7 +128,12 @@ impl Search {
         self.pipeline.order.is_empty() && self.pipeline.limit.is_none()
     }
 
-    /// The text of a search for those of the same rows that `term` matches too.
+    /// The text of a search for those of the same rows that `term` matches too. That is a term in
+    /// brackets, or one that ends in a quote.
+    ///
+    /// What follows a typed text can change how it reads: a slash may close a regular expression, and
+    /// an operator take a value. So the term comes first, and the filter in brackets, unless the filter
+    /// has only such characters as cannot reach ahead.
     pub fn narrowed(&self, term: &str) -> String {
         let part = |start: usize, end: usize| {
             String::from_iter(self.text.chars().take(end).skip(start))
@@ -131,9 +141,14 @@ impl Search {
                 .to_owned()
         };
         let filter = part(0, self.statement.filter_end);
-        let mut text = match self.statement.filter {
-            Query::Any(_) => format!("({filter}) {term}"),
-            _ => format!("{filter} {term}").trim_start().to_owned(),
+        let is_inert = |it: char| it.is_alphanumeric() || " _.-@:*".contains(it);
+        let is_closed = filter.chars().all(is_inert)
+            && filter.ends_with(|it: char| it.is_alphanumeric() || it == '*')
+            && !matches!(self.statement.filter, Query::Any(_));
+        let mut text = match (filter.is_empty(), is_closed) {
+            (true, _) => term.to_owned(),
+            (false, true) => format!("{filter} {term}"),
+            (false, false) => format!("{term} ({filter})"),
         };
         for step in &self.statement.steps {
             match step.kind {
@@ -324,9 +339,22 @@ impl Search {
             request.predicate =
                 Predicate::all([request.predicate, Predicate::Sampled { by, below }]);
         }
+        // Rows may share a time, and which of them the limit keeps must not depend on the files.
+        let ties = (1..self.columns().len()).map(SortKey::ascending);
         request
-            .ordered_by([SortKey::descending(0)])
+            .ordered_by([SortKey::descending(0)].into_iter().chain(ties))
             .limited_to(limit)
+    }
+
+    /// A service, and how many of its matches pass `test` too.
+    pub fn counts_by_service(&self, times: TimeRange, test: Predicate) -> ScanRequest {
+        let output = Output::Groups {
+            keys: vec![Fixed::Service.into()],
+            measures: vec![Measure::CountRows],
+        };
+        let mut request = self.request(times, output);
+        request.predicate = Predicate::all([request.predicate, test]);
+        request
     }
 
     /// A step's start, a level or status, and a count.

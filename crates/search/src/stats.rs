@@ -4,22 +4,23 @@
 //! sorts and cuts them in memory. The common `sort -count | limit 10` goes into the scan as well,
 //! and so works however many groups there are.
 
+mod filter;
 mod sql;
 
-use std::{cmp::Ordering, sync::Arc};
+use std::cmp::Ordering;
 
 use itertools::Itertools;
-use stratum_model::{Level, Nanos, SECOND};
+use stratum_model::{Level, Nanos, SECOND, Signal};
 use stratum_plan::{
-    CompiledRegex, Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey,
+    Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey,
 };
 
+use self::filter::{Test, TextKey};
 use crate::{
-    compile,
     field::Names,
     mistake::{Mistake, Result},
     quantity::{self, EXACT_FLOAT_MAX, Number},
-    syntax::{Call, Comparison, Form, Name, Query, Step, StepKind, Term},
+    syntax::{Call, Name, Step, StepKind},
     time::Steps,
 };
 
@@ -41,7 +42,10 @@ pub enum Cell<'a> {
 /// The groups and measures of a query, and what it then does with them.
 #[derive(Clone, Debug)]
 pub struct Stats {
+    signal: Signal,
     keys: Vec<Key>,
+    /// For each key that is text, the field that it is.
+    texts: Vec<Option<TextKey>>,
     measures: Vec<Measure>,
     /// Of the keys, then of the measures.
     names: Vec<String>,
@@ -50,6 +54,8 @@ pub struct Stats {
     /// Which of those are left to be shown.
     shown: Vec<usize>,
     steps: Vec<GroupStep>,
+    /// See [`Self::text_tests`].
+    text_tests: Vec<(usize, Predicate)>,
 }
 
 #[derive(Clone, Debug)]
@@ -64,18 +70,6 @@ enum GroupStep {
     Where(Test),
     Sort(Vec<SortKey>),
     Limit(usize),
-}
-
-/// A filter of groups.
-#[derive(Clone, Debug)]
-enum Test {
-    All(Vec<Test>),
-    Any(Vec<Test>),
-    Not(Box<Test>),
-    Number(usize, Comparison, Number),
-    /// Of a text that has its own unit of time.
-    Length(usize, Comparison, Nanos),
-    Text(usize, Arc<CompiledRegex>),
 }
 
 impl Stats {
@@ -93,6 +87,9 @@ impl Stats {
             (name, None) => names.unit(name),
         };
         Ok(Self {
+            signal: names.signal,
+            texts: groups.iter().map(|call| TextKey::of(names, call)).collect(),
+            text_tests: Vec::new(),
             units: groups.iter().chain(measures).map(unit).collect(),
             keys: groups.iter().map(|call| key(names, call)).try_collect()?,
             measures: measures
@@ -107,7 +104,10 @@ impl Stats {
 
     pub(crate) fn then(&mut self, step: &Step) -> Result<()> {
         match &step.kind {
-            StepKind::Where(filter) => self.steps.push(GroupStep::Where(self.test(filter, step)?)),
+            StepKind::Where(filter) => {
+                let test = self.test(filter, step)?;
+                self.steps.push(GroupStep::Where(test));
+            }
             StepKind::Sort(keys) => {
                 let key = |(name, descending): &(Name, bool)| {
                     Ok(SortKey {
@@ -228,8 +228,9 @@ impl Stats {
         }
     }
 
-    /// The groups that are left after the steps, in their order. `columns` are the scan's answer.
-    pub fn finish(&self, columns: &[Vec<Cell>]) -> Vec<usize> {
+    /// The groups that are left after the steps, in their order. `columns` are the scan's answer,
+    /// and `verdicts` say which of its rows pass each of the [`Self::text_tests`].
+    pub fn finish(&self, columns: &[Vec<Cell>], verdicts: &[Vec<bool>]) -> Vec<usize> {
         let mut rows = (0..columns[0].len()).collect_vec();
         let sort = |rows: &mut Vec<usize>, order: &[SortKey]| {
             rows.sort_by(|&a, &b| {
@@ -254,7 +255,7 @@ impl Stats {
         sort(&mut rows, &self.default_order());
         for step in &self.steps {
             match step {
-                GroupStep::Where(test) => rows.retain(|&row| test.passes(columns, row)),
+                GroupStep::Where(test) => rows.retain(|&row| test.passes(columns, verdicts, row)),
                 GroupStep::Sort(order) => sort(&mut rows, order),
                 GroupStep::Limit(limit) => rows.truncate(*limit),
             }
@@ -291,95 +292,6 @@ impl Stats {
             })
     }
 
-    fn test(&self, filter: &Query, step: &Step) -> Result<Test> {
-        let each = |parts: &[Query]| parts.iter().map(|it| self.test(it, step)).try_collect();
-        Ok(match filter {
-            Query::All(parts) => Test::All(each(parts)?),
-            Query::Any(parts) => Test::Any(each(parts)?),
-            Query::Not(part) => Test::Not(self.test(part, step)?.into()),
-            Query::Term(term) if term.unquoted().is_some() && term.field.is_some() => {
-                let unquoted = term.unquoted().expect("it was just seen");
-                let unquoted = self.test(&Query::Term(unquoted), step)?;
-                let literal = Query::Term(Term {
-                    form: Form::Quoted,
-                    ..term.clone()
-                });
-                Test::Any(
-                    [unquoted]
-                        .into_iter()
-                        .chain(self.test(&literal, step))
-                        .collect(),
-                )
-            }
-            Query::Term(
-                term @ Term {
-                    field: Some(name), ..
-                },
-            ) => {
-                let column = self.column(&Name {
-                    text: name.clone(),
-                    at: term.whole(),
-                })?;
-                if self.is_level(column)
-                    && let Ok(levels) = compile::levels(term)
-                {
-                    let (any, at) = (format!("^({})$", levels.join("|")), term.at.clone());
-                    let regex = compile::compile_regex(&any, at, &Default::default())?;
-                    return Ok(Test::Text(column, regex));
-                }
-                let length = quantity::duration(&term.value);
-                let in_unit = length
-                    .zip(self.units[column])
-                    .map(|(nanos, unit)| Number::of_units(nanos, unit));
-                let is_text = column < self.keys.len() && term.comparison == Comparison::Is;
-                let may_have_unit = matches!(self.keys.get(column),
-                    Some(Key::Value(value)) if value.data_type().is_string());
-                let compared = |number| {
-                    let bare = Test::Number(column, term.comparison, number);
-                    match length.filter(|_| may_have_unit) {
-                        Some(it) => {
-                            Test::Any(vec![bare, Test::Length(column, term.comparison, it)])
-                        }
-                        None => bare,
-                    }
-                };
-                if is_text {
-                    let as_text = Test::Text(column, self.text_regex(column, term)?);
-                    let as_length = in_unit.filter(|_| term.form == Form::Word).map(compared);
-                    return Ok(Test::Any([as_text].into_iter().chain(as_length).collect()));
-                }
-                let message = match length {
-                    Some(_) => format!(
-                        "{} has no known unit of time: compare it with a number, or use a field whose name ends in a unit such as _ms",
-                        self.names[column]
-                    ),
-                    None => "expected a number or a duration".to_owned(),
-                };
-                let number = Number::typed(&term.value).or(in_unit);
-                compared(number.ok_or_else(|| Mistake::new(term.at.clone(), message))?)
-            }
-            _ => {
-                let message = "after `stats`, a filter names a column, as in `where count>10`";
-                return Err(Mistake::new(step.at.clone(), message));
-            }
-        })
-    }
-
-    fn text_regex(&self, column: usize, term: &Term) -> Result<Arc<CompiledRegex>> {
-        // Levels, kinds and statuses are stored in capitals, and typed in any case.
-        let is_label = matches!(&self.keys[column], Key::Value(value)
-            if [Fixed::Level, Fixed::Kind, Fixed::Status].into_iter().any(|it| value.is(it)));
-        let flags = if is_label { "(?si)" } else { "(?s)" };
-        let text = match term.form {
-            Form::Regex => term.value.clone(),
-            Form::Quoted => format!("{flags}^{}$", regex::escape(&term.value)),
-            Form::Word => format!(
-                "{flags}^{}$",
-                term.value.split('*').map(regex::escape).join(".*")
-            ),
-        };
-        compile::compile_regex(&text, term.at.clone(), &Default::default())
-    }
 }
 
 fn key(names: &Names, call: &Call) -> Result<Key> {
@@ -450,40 +362,6 @@ fn measure(names: &Names, call: &Call) -> Result<Measure> {
             Measure::Percentile(float, it / 100.0)
         }),
     })
-}
-
-impl Test {
-    fn passes(&self, columns: &[Vec<Cell>], row: usize) -> bool {
-        stratum_memory::checkpoint();
-        match self {
-            Self::All(parts) => parts.iter().all(|it| it.passes(columns, row)),
-            Self::Any(parts) => parts.iter().any(|it| it.passes(columns, row)),
-            Self::Not(part) => !part.passes(columns, row),
-            Self::Number(column, comparison, bound) => {
-                let ordering = columns[*column][row].number().map(|it| it.order(*bound));
-                ordering.is_some_and(|it| comparison.typed().holds(it))
-            }
-            Self::Length(column, comparison, bound) => match columns[*column][row] {
-                Cell::Text(text) => quantity::duration(text)
-                    .is_some_and(|it| comparison.typed().holds(it.cmp(bound))),
-                _ => false,
-            },
-            Self::Text(column, compiled) => match columns[*column][row] {
-                Cell::Text(text) => is_match(compiled, text),
-                Cell::Integer(number) => is_match(compiled, &number.to_string()),
-                Cell::Null | Cell::Float(_) => false,
-            },
-        }
-    }
-}
-
-/// A long search ends with its request.
-fn is_match(compiled: &CompiledRegex, text: &str) -> bool {
-    let Ok(is_found) = compiled.is_match(text, || {
-        stratum_memory::checkpoint();
-        Ok::<_, std::convert::Infallible>(())
-    });
-    is_found
 }
 
 impl Cell<'_> {

@@ -3,6 +3,9 @@
 //! When one service floods the selection, its version, hosts and routes all become commoner too,
 //! and none of them is news. So a value other than a service is compared within each service, by
 //! the Cochran-Mantel-Haenszel test, and counts only if it explains more than its service does.
+//!
+//! Equal rows are drawn together or not at all, so a sample can mislead whatever its size. It only
+//! proposes values, and [`Difference::confirmed`] judges each by the counts of all the rows.
 
 use std::{
     cmp::Reverse,
@@ -13,8 +16,9 @@ use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::Signal;
+use stratum_plan::{AttributeMap, Fixed, Predicate, Scalar};
 
-use crate::field::{Source, spell};
+use crate::field::{Field, Source, spell};
 
 /// A longer value is of no use in a list, or in a query.
 const VALUE_BYTES_MAX: usize = 256;
@@ -60,6 +64,48 @@ pub struct Difference<'a> {
     pub value: &'a str,
     pub selection: f64,
     pub baseline: f64,
+    /// Passes the rows that have the value.
+    #[serde(skip)]
+    pub test: Predicate,
+    #[serde(skip)]
+    is_service: bool,
+}
+
+/// How many rows each service has, in the selection and in the baseline.
+pub type ByService = HashMap<String, [u64; 2]>;
+
+impl Difference<'_> {
+    /// With its true shares, if those differ too. `having` are the rows that pass its test, of `all`.
+    /// Among millions of rows the least gap is beyond chance, so it must also be one that samples of
+    /// `sizes` rows could have shown.
+    pub fn confirmed(self, having: &ByService, all: &ByService, sizes: [usize; 2]) -> Option<Self> {
+        let total = |of: &ByService| [0, 1].map(|side| of.values().map(|it| it[side]).sum::<u64>());
+        let totals = total(all);
+        let differs = |scale: [f64; 2], gap_min: f64| {
+            let shares = |counts: [u64; 2], rows: [u64; 2]| {
+                [0, 1].map(|side| Share {
+                    count: counts[side] as f64 * scale[side],
+                    rows: rows[side] as f64 * scale[side],
+                })
+            };
+            let of_service = |(service, rows): (&String, &[u64; 2])| {
+                shares(having.get(service).copied().unwrap_or_default(), *rows)
+            };
+            // Scaled down, a service may have less than a row.
+            let within = all.iter().sorted().map(of_service);
+            let within = within.filter(|[here, there]| here.rows + there.rows >= 2.0);
+            standard_errors([shares(total(having), totals)]) >= gap_min
+                && (self.is_service || standard_errors(within) >= gap_min)
+        };
+        let to_samples = [0, 1].map(|side| sizes[side] as f64 / totals[side] as f64);
+        let is_true = differs([1.0; 2], GAP_MIN) && differs(to_samples, GAP_MIN / 2.0);
+        let [selection, baseline] = [0, 1].map(|it| total(having)[it] as f64 / totals[it] as f64);
+        is_true.then_some(Self {
+            selection,
+            baseline,
+            ..self
+        })
+    }
 }
 
 impl<'a> Tally<'a> {
@@ -132,9 +178,9 @@ impl<'a> Tally<'a> {
                         [0, 1].map(|side| Share::of(count(&counts[side]), count(&sizes[side])))
                     }))
                 };
+                let is_service = (source, key) == (Source::Column, "service");
                 if standard_errors([[here, there]]) >= GAP_MIN
-                    && ((source, key) == (Source::Column, "service")
-                        || gap_within_services() >= GAP_MIN)
+                    && (is_service || gap_within_services() >= GAP_MIN)
                 {
                     let (selection, baseline) = (here.ratio(), there.ratio());
                     let difference = Difference {
@@ -142,6 +188,8 @@ impl<'a> Tally<'a> {
                         value,
                         selection,
                         baseline,
+                        test: Predicate::equals(self.as_text(source, key), value),
+                        is_service,
                     };
                     scored.push((here.surprise(there), difference));
                 }
@@ -154,6 +202,17 @@ impl<'a> Tally<'a> {
             .take(DIFFERENCES_MAX)
             .map(|(_, difference)| difference)
             .collect()
+    }
+
+    fn as_text(&self, source: Source, key: &str) -> Scalar {
+        match (source, Field::named(self.signal, key)) {
+            (Source::Resource, _) => Scalar::attribute(AttributeMap::Resource, key),
+            (Source::Column, Field::Column(Fixed::Duration)) => {
+                Scalar::Text(Box::new(Fixed::Duration.into()))
+            }
+            (Source::Column, Field::Column(column)) => column.into(),
+            _ => Scalar::attribute(AttributeMap::Attributes, key),
+        }
     }
 
     fn by_service(&self, rows: impl Iterator<Item = usize>) -> HashMap<&'a str, usize> {

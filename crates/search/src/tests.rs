@@ -232,6 +232,11 @@ fn what_has_two_readings_is_told_by_its_surroundings() {
         r#"(r:"/login" OR "r=/login") (s:"/" OR "s=/")"#,
     );
     same("r:/login | where s:/", r#"r:"/login" s:"/""#);
+    same(r#"r:/ "GET / 200""#, r#"r:"/" "GET / 200""#);
+    same(r#"r:/a -m:"\"GET / 1\" 2""#, r#"r:"/a" -m:"\"GET / 1\" 2""#);
+    same(r#"/a"b/ /c"d/"#, r#"(/a"b/) (/c"d/)"#);
+    check_mistake(Logs, r#"«/\d+ "GET /» 200""#, "in quotes");
+    same("host:::1", r#"host:"::1""#);
     same("/login OR /", r#""/login" OR "/""#);
     for regex in [
         "404 NOT FOUND",
@@ -309,7 +314,7 @@ fn narrowing_keeps_the_steps_that_choose_rows() {
         )
     };
     check("", "x");
-    check("é OR b", "(é OR b) x");
+    check("é OR b", "x (é OR b)");
     check(
         "a|parse json | sort n | where n>1 | stats count() | where count>1",
         "a x | parse json | where n>1",
@@ -498,6 +503,20 @@ fn hostile_text() -> impl Strategy<Value = String> {
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn narrowing_gives_the_rows_of_both(query in hostile_text(), pattern in hostile_text(), exceptions in prop::collection::vec(hostile_text(), 0..2)) {
+        let conjuncts = |search: &Search| Vec::from_iter(search.predicate().conjuncts().iter().map(ToString::to_string));
+        if let Ok(search) = Search::compile(Logs, &query) {
+            let term = crate::spell_pattern(&pattern, &exceptions);
+            let mut both = [conjuncts(&search), conjuncts(&Search::compile(Logs, &term).unwrap())].concat();
+            let narrowed = search.narrowed(&term);
+            let mut found = conjuncts(&Search::compile(Logs, &narrowed).unwrap());
+            both.sort();
+            found.sort();
+            prop_assert_eq!(found, both, "{}", narrowed);
+        }
+    }
 
     #[test]
     fn no_input_escapes_its_literal(query in hostile_text(), field in hostile_text(), is_logs: bool) {

@@ -53,7 +53,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let done = match Command::parse() {
+    let arguments = std::env::args_os().collect();
+    let arguments = stratum_cli::with_flags_apart(&Command::command(), arguments);
+    let done = match Command::parse_from(arguments) {
         Command::Serve(flags) => {
             let own_traces = own_traces::OwnTraces::default();
             let tracing = flags.trace_to.is_some().then(|| {

@@ -15,8 +15,8 @@ use crate::{
     series::{Period, Point},
 };
 
-/// Messages that agree this far are the same. What follows is often a dump of some object.
-const MESSAGE_BYTES_MAX: usize = 200;
+/// A line without a level is judged by the words in so much of it. What follows is often a dump of some object.
+const JUDGED_BYTES_MAX: usize = 200;
 /// Patterns are found among so many error messages, which takes some tens of milliseconds.
 const GROUPED_MESSAGES_MAX: usize = 5000;
 /// An operation is a client's if this share of its spans have just one child, in another service.
@@ -425,13 +425,13 @@ impl<'a> Observer<'a, '_> {
     }
 
     fn event_of(&mut self, line: &Line<'a>) -> Event<'a> {
-        let key = &line.pattern[..line.pattern.floor_char_boundary(MESSAGE_BYTES_MAX)];
-        let message = *self.message_places.entry(key).or_insert_with(|| {
+        let message = *self.message_places.entry(line.pattern).or_insert_with(|| {
             self.seen.messages.push(line.pattern);
             self.seen.messages.len() - 1
         });
         let is_error = line.is_error.unwrap_or_else(|| {
-            let mut words = key.split(|it: char| !it.is_ascii_alphabetic());
+            let start = &line.pattern[..line.pattern.floor_char_boundary(JUDGED_BYTES_MAX)];
+            let mut words = start.split(|it: char| !it.is_ascii_alphabetic());
             words.any(|word| ERROR_WORDS.contains(&word))
         });
         if is_error {

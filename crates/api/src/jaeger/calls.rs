@@ -1,8 +1,8 @@
 //! Counts the calls between services, by joining spans to their parents.
 //!
 //! 1. Join the spans of some windows of time, and of a share of the traces, to each other.
-//! 2. If the windows are not the whole range, some spans are *orphans*: their parents started before
-//!    the window, as behind a queue. The join counts those for each service.
+//! 2. If the sample lacks some times or services, some spans are *orphans*: their parents started before
+//!    the window, as behind a queue, or are of another service. The join counts those for each service.
 //! 3. Look up the parents of a few orphans of each service by their traces, which the index finds
 //!    anywhere in the range. A service's orphans are divided among its callers as those few are.
 
@@ -15,7 +15,7 @@ use arrow::{
 use stratum_model::{Signal, Tenant, TimeRange, Version};
 use stratum_plan::{Fixed, Literal, Output, Predicate, Scalar, ScanRequest};
 use stratum_query::{
-    Answer, Engine, QueryError, QueryOptions, SqlRequest, TIMEOUT_DEFAULT, Table, shown_service,
+    Answer, Engine, QueryError, QueryOptions, SqlRequest, Table,
 };
 use stratum_search::in_traces;
 use tokio::time::Instant;
@@ -36,30 +36,40 @@ pub struct Calls {
 /// By the parent's service and the child's.
 pub type CallsByServices = BTreeMap<(String, String), Calls>;
 
+/// What a sample holds.
+#[derive(Default)]
+pub struct Joined {
+    pub calls: CallsByServices,
+    /// Of each service, with or without a parent.
+    pub spans: BTreeMap<String, f64>,
+}
+
 /// Which spans are joined.
 pub struct Sample<'a> {
     pub engine: &'a Engine,
     pub tenant: &'a Tenant,
     pub snapshot: Version,
+    pub deadline: Instant,
     /// Both spans of a call start in these.
     pub times: TimeRange,
     /// Those of the children, if not all of `times`.
     pub windows: Option<&'a [TimeRange]>,
+    /// Passes the services of the children.
+    pub among: &'a Predicate,
     pub share_of_traces: f64,
 }
 
 impl Sample<'_> {
-    pub async fn calls(&self) -> Result<Answer<CallsByServices>, QueryError> {
-        let deadline = Instant::now() + TIMEOUT_DEFAULT;
+    pub async fn calls(&self) -> Result<Answer<Joined>, QueryError> {
         let counts = format!(
-            "SELECT parent.service, child.service, count(*),
-                    count(CASE WHEN status = 'ERROR' THEN 1 END), avg(duration_ns)
-             FROM {} GROUP BY 1, 2",
+            "SELECT caller, service, count(*), count(CASE WHEN status = 'ERROR' THEN 1 END),
+                    avg(duration_ns), parent_span_id IS NOT NULL
+             FROM ({}) joined GROUP BY 1, 2, 6",
             self.join()
         );
-        let joined = self.sql(counts, deadline).await?;
-        let (mut calls, mut orphans) = (CallsByServices::new(), HashMap::new());
-        for batch in &joined.value.batches {
+        let table = self.sql(counts).await?;
+        let (mut joined, mut orphans) = (Joined::default(), HashMap::new());
+        for batch in &table.value.batches {
             let [parents, children] = [0, 1].map(|it| batch.column(it).as_string_view());
             let [counts, errors] = [2, 3].map(|it| batch.column(it).as_primitive::<Int64Type>());
             for row in 0..batch.num_rows() {
@@ -71,27 +81,26 @@ impl Sample<'_> {
                         mean_nanos: batch.column(4).as_primitive::<Float64Type>().value(row),
                     },
                 );
-                match parents.is_valid(row) {
-                    true => calls.insert((parents.value(row).to_owned(), child), own),
-                    false => orphans.insert(child, own),
-                };
+                *joined.spans.entry(child.clone()).or_default() += own.count;
+                if parents.is_valid(row) {
+                    let calls = joined.calls.entry((parents.value(row).to_owned(), child));
+                    calls.or_default().add(own, 1.0);
+                } else if batch.column(5).as_boolean().value(row) {
+                    orphans.insert(child, own);
+                }
             }
         }
         let mut answer = Answer {
-            value: calls,
-            snapshot: joined.snapshot,
-            partial: joined.partial,
-            progress: joined.progress,
-            stale: joined.stale,
-            stats: joined.stats,
+            value: joined,
+            snapshot: table.snapshot,
+            partial: table.partial,
+            progress: table.progress,
+            stale: table.stale,
+            stats: table.stats,
         };
-        if self.windows.is_some() && !orphans.is_empty() {
-            self.adopt(&orphans, &mut answer, deadline).await?;
-        }
-        for ((parent, child), calls) in std::mem::take(&mut answer.value) {
-            let shown = [parent, child].map(|it| shown_service(&it).to_owned());
-            let entry = answer.value.entry(shown.into());
-            entry.and_modify(|it| it.add(calls, 1.0)).or_insert(calls);
+        let has_all_parents = self.windows.is_none() && *self.among == Predicate::TRUE;
+        if !has_all_parents && !orphans.is_empty() {
+            self.adopt(&orphans, &mut answer).await?;
         }
         Ok(answer)
     }
@@ -100,21 +109,20 @@ impl Sample<'_> {
     async fn adopt(
         &self,
         orphans: &HashMap<String, Calls>,
-        answer: &mut Answer<CallsByServices>,
-        deadline: Instant,
+        answer: &mut Answer<Joined>,
     ) -> Result<(), QueryError> {
         // Every service gets a turn before any gets another.
         let few = format!(
             "SELECT service, trace_id, parent_span_id FROM (
-               SELECT child.service, child.trace_id, parent_span_id,
-                      count(*) OVER (PARTITION BY child.service) AS orphans,
-                      row_number() OVER (PARTITION BY child.service
-                                         ORDER BY md5(parent_span_id || child.trace_id)) AS turn
-               FROM {} WHERE parent.service IS NULL)
+               SELECT service, trace_id, parent_span_id,
+                      count(*) OVER (PARTITION BY service) AS orphans,
+                      row_number() OVER (PARTITION BY service
+                                         ORDER BY md5(parent_span_id || trace_id)) AS turn
+               FROM ({}) joined WHERE caller IS NULL AND parent_span_id IS NOT NULL)
              ORDER BY turn, orphans DESC, service LIMIT {ORPHANS_LOOKED_UP}",
             self.join()
         );
-        let listed = self.sql(few, deadline).await?;
+        let listed = self.sql(few).await?;
         let few = Vec::from_iter(triples(&listed.value));
         let spans = BTreeSet::from_iter(few.iter().map(|it| it[2]));
         let wanted = Predicate::all([
@@ -124,7 +132,7 @@ impl Sample<'_> {
                 spans.into_iter().map(Literal::from).collect(),
             ),
         ]);
-        let columns = [Fixed::Service, Fixed::TraceId, Fixed::SpanId].map(Scalar::from);
+        let columns = [Fixed::Service, Fixed::TraceId, Fixed::SpanId, Fixed::Kind].map(Scalar::from);
         let request = ScanRequest::new(
             Signal::Spans,
             self.times,
@@ -133,20 +141,25 @@ impl Sample<'_> {
         );
         let options = QueryOptions {
             snapshot: Some(self.snapshot),
-            timeout: deadline.saturating_duration_since(Instant::now()),
+            timeout: self.deadline.saturating_duration_since(Instant::now()),
             ..QueryOptions::default()
         };
         let found = self.engine.scan(self.tenant, request, options).await?;
-        let mut parents = HashMap::<_, BTreeSet<_>>::new();
-        for [service, trace, span] in triples(&found.value) {
-            parents.entry([trace, span]).or_default().insert(service);
+        let kinds = found.value.batches.iter();
+        let kinds = kinds.flat_map(|it| it.column(3).as_string_view());
+        let mut parents = HashMap::new();
+        for ([service, trace, span], kind) in triples(&found.value).zip(kinds) {
+            // As in the join, a server span comes first.
+            let candidate = (kind != Some("SERVER"), service);
+            let parent = parents.entry([trace, span]).or_insert(candidate);
+            *parent = candidate.min(*parent);
         }
         let mut looked_up = HashMap::<&str, f64>::new();
         few.iter()
             .for_each(|it| *looked_up.entry(it[0]).or_default() += 1.0);
         for &[child, trace, span] in &few {
-            for &parent in parents.get(&[trace, span]).into_iter().flatten() {
-                let calls = answer.value.entry((parent.to_owned(), child.to_owned()));
+            if let Some(&(_, parent)) = parents.get(&[trace, span]) {
+                let calls = answer.value.calls.entry((parent.to_owned(), child.to_owned()));
                 calls
                     .or_default()
                     .add(orphans[child], 1.0 / looked_up[child]);
@@ -160,24 +173,36 @@ impl Sample<'_> {
         Ok(())
     }
 
-    /// Each span that has a parent's id, with that parent if it is in the sample.
+    /// Each span once, with the service of its parent as `caller` if that is in the sample.
+    ///
+    /// Zipkin's libraries give a call's client span and its server span one id. The client is then the
+    /// server's parent, and the server is the parent of the spans that name the id.
     fn join(&self) -> String {
         let wanted = Predicate::all([
             trace_sample::within(self.windows.unwrap_or(std::slice::from_ref(&self.times))),
             trace_sample::share_of_traces(Signal::Spans, self.share_of_traces),
+            self.among.clone(),
         ]);
         format!(
-            "(SELECT DISTINCT trace_id, span_id, service FROM spans WHERE {wanted}) parent
-             RIGHT JOIN (SELECT trace_id, parent_span_id, service, status, duration_ns
-                         FROM spans WHERE {wanted} AND parent_span_id IS NOT NULL) child
-               ON child.trace_id = parent.trace_id AND child.parent_span_id = parent.span_id"
+            "SELECT coalesce(CASE WHEN child.kind = 'SERVER' THEN twin.client END, parent.owner) AS caller,
+                    child.service, child.trace_id, child.parent_span_id, child.status, child.duration_ns
+             FROM (SELECT trace_id, span_id, min(service) AS client
+                   FROM spans WHERE {wanted} AND kind = 'CLIENT' GROUP BY 1, 2) twin
+             RIGHT JOIN (
+               (SELECT trace_id, span_id,
+                       coalesce(min(CASE WHEN kind = 'SERVER' THEN service END), min(service)) AS owner
+                FROM spans WHERE {wanted} GROUP BY 1, 2) parent
+               RIGHT JOIN (SELECT trace_id, span_id, parent_span_id, service, kind, status, duration_ns
+                           FROM spans WHERE {wanted}) child
+                 ON child.trace_id = parent.trace_id AND child.parent_span_id = parent.span_id
+             ) ON child.trace_id = twin.trace_id AND child.span_id = twin.span_id"
         )
     }
 
-    async fn sql(&self, sql: String, deadline: Instant) -> Result<Answer<Table>, QueryError> {
+    async fn sql(&self, sql: String) -> Result<Answer<Table>, QueryError> {
         let request = SqlRequest {
             sql,
-            timeout: deadline.saturating_duration_since(Instant::now()),
+            timeout: self.deadline.saturating_duration_since(Instant::now()),
             allow_partial: false,
             snapshot: Some(self.snapshot),
         };
@@ -186,7 +211,8 @@ impl Sample<'_> {
 }
 
 impl Calls {
-    fn add(&mut self, other: Self, share: f64) {
+    /// Adds `other`, times `share`.
+    pub fn add(&mut self, other: Self, share: f64) {
         let more = other.count * share;
         self.count += more;
         self.errors += other.errors * share;
@@ -194,7 +220,7 @@ impl Calls {
     }
 }
 
-/// Of a table of three columns of text.
+/// The first three columns of a table, which are text.
 fn triples(table: &Table) -> impl Iterator<Item = [&str; 3]> {
     table.batches.iter().flat_map(|batch| {
         let columns = [0, 1, 2].map(|it| batch.column(it).as_string_view());
@@ -242,11 +268,13 @@ mod tests {
                 engine: &queries.engine,
                 tenant: &Tenant::default(),
                 snapshot,
+                deadline: Instant::now() + stratum_query::TIMEOUT_DEFAULT,
+                among: &Predicate::TRUE,
                 times: TimeRange::since(start),
                 windows: Some(&[window]),
                 share_of_traces: 1.0,
             };
-            let calls = sample.calls().await?.value.into_iter();
+            let calls = sample.calls().await?.value.calls.into_iter();
             let line = |((parent, child), calls): (_, Calls)| {
                 format!("{parent} {child} {:.0}", calls.count)
             };

@@ -1,28 +1,21 @@
 //! Which services call which: a join of spans to their parents.
 //!
-//! Beyond [`SPANS_MAX`] the join is of a sample of the spans, and its counts are scaled up. The
-//! answer's `Stratum-Sampled` header then has the share of the traces that was read.
+//! Of many spans only a sample is joined (`census`). The answer's `Stratum-Sampled` header then has
+//! the share of the spans that was read.
 
 use axum::extract::{RawQuery, State};
 use http::HeaderValue;
 use schemars::JsonSchema;
 use serde::Serialize;
-use stratum_model::{Signal, TimeRange};
-use stratum_query::QueryOptions;
+use stratum_model::TimeRange;
 
 use super::{
-    calls::{CallsByServices, Sample},
+    calls::CallsByServices,
+    census::Census,
     parameters::Parameters,
     reply::{Envelope, JaegerResult, respond},
 };
-use crate::{
-    Node, Queries,
-    access::Caller,
-    trace_sample::{self, Windows},
-};
-
-/// Both sides of the join are in memory.
-const SPANS_MAX: f64 = 500e3;
+use crate::{Node, Queries, access::Caller};
 
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
@@ -55,53 +48,16 @@ pub async fn dependencies(
             max: times.max.min(now).max(times.min),
             ..times
         };
-        let mut counted = queries
-            .engine
-            .scan(
-                &tenant,
-                trace_sample::count(Signal::Spans, past),
-                QueryOptions::default(),
-            )
-            .await?;
-        // That count is of whole steps, and a burst may lie just outside the range.
-        if trace_sample::is_undecided(&counted.value.batches, SPANS_MAX) {
-            let mut request = trace_sample::count(Signal::Spans, past);
-            request.times = past;
-            let options = QueryOptions {
-                snapshot: Some(counted.snapshot),
-                ..QueryOptions::default()
-            };
-            let exact = queries.engine.scan(&tenant, request, options).await?;
-            if trace_sample::rows_at_most(&exact.value.batches) <= SPANS_MAX {
-                counted.value = exact.value;
-            }
-        }
-        let windows = Windows::new(&[past], past, &counted.value.batches);
-        let spans = trace_sample::rows_at_most(&counted.value.batches) * windows.share;
-        let of_traces = (SPANS_MAX / spans).min(1.0);
-        let sample = Sample {
-            engine: &queries.engine,
-            tenant: &tenant,
-            snapshot: counted.snapshot,
-            times,
-            windows: (windows.share < 1.0).then_some(&windows.times),
-            share_of_traces: of_traces,
-        };
-        let mut answer = sample.calls().await?;
-        answer.stale |= counted.stale;
+        let mut census = Census::new(&queries.engine, &tenant, times);
+        let (answer, share) = census.calls(past).await?;
 
         let is_wanted = |one: &Dependency| {
             parameters
                 .get("service")
                 .is_none_or(|name| [one.parent, one.child].contains(&name))
         };
-        let (share, has_details) = (
-            windows.share * of_traces,
-            parameters.get("details") == Some("true"),
-        );
-        let found: Vec<_> = rows(&answer.value, share, has_details)
-            .filter(is_wanted)
-            .collect();
+        let has_details = parameters.get("details") == Some("true");
+        let found = Vec::from_iter(rows(&answer.value, has_details).filter(is_wanted));
         let mut response = respond(&queries, &answer, &Envelope::new(found, 0))?;
         let header = HeaderValue::try_from(format!("{share:.3e}"))
             .ok()
@@ -114,19 +70,14 @@ pub async fn dependencies(
     Ok(node.query(query).await?)
 }
 
-fn rows(
-    calls: &CallsByServices,
-    share: f64,
-    has_details: bool,
-) -> impl Iterator<Item = Dependency<'_>> {
-    let scaled = move |count: f64| (count / share).round() as i64;
+fn rows(calls: &CallsByServices, has_details: bool) -> impl Iterator<Item = Dependency<'_>> {
     calls
         .iter()
         .map(move |((parent, child), calls)| Dependency {
             parent,
             child,
-            call_count: scaled(calls.count),
-            error_count: has_details.then(|| scaled(calls.errors)),
+            call_count: calls.count.round() as i64,
+            error_count: has_details.then(|| calls.errors.round() as i64),
             mean_duration_nanos: has_details.then_some(calls.mean_nanos),
         })
 }

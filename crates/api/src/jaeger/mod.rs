@@ -2,6 +2,7 @@
 
 pub mod about;
 mod calls;
+mod census;
 mod classic;
 mod dependencies;
 mod operation;

@@ -27,7 +27,7 @@ use stratum_model::{HOUR, Nanos, Signal, Tenant, TimeRange, Version};
 use stratum_plan::{Condition, ScanRequest};
 use stratum_query::{Answer, Pick, QueryError, QueryOptions, Stats, Table, Watch};
 use stratum_search::{
-    Mistake, Search, Steps, TIME_STEPS_MAX, ending_early, format_time, is_round, parse_time,
+    Mistake, Search, Steps, TIME_STEPS_MAX, WholeLine, ending_early, format_time, is_round, parse_time,
     round_outward,
 };
 use tokio::time::Instant;
@@ -189,9 +189,12 @@ async fn handle<T: Route>(
             .into_iter()
             .find(|it| it.name() == request.signal.as_deref().unwrap_or("logs"));
         let signal = signal.ok_or_else(|| Failure::invalid("`signal` is \"logs\" or \"spans\""))?;
-        let search = match Search::compile(signal, &request.query) {
-            Ok(search) => search,
-            Err(mistake) => return Ok(point_at(mistake)),
+        let (search, doubt) = match Search::compile(signal, &request.query) {
+            Ok(search) => (search, None),
+            Err(mistake) => match WholeLine::of(signal, &request.query) {
+                Some(line) => (line.search, (!line.is_certain).then_some(mistake)),
+                None => return Ok(point_at(mistake)),
+            },
         };
         let (started, now) = (Instant::now(), queries.engine.now().await?);
         let now = watch.as_ref().map_or(now, |watch| watch.now(now));
@@ -244,13 +247,14 @@ async fn handle<T: Route>(
                 times = ending_early(times, cheap);
             }
         }
+        let allow_partial = request.allow_partial == Some(true) && !search.negates_a_relation();
         let mut context = SearchContext {
             search,
             times,
             is_rounded,
             snapshot: request.snapshot,
             arrived_after: None,
-            allow_partial: request.allow_partial.unwrap_or(false),
+            allow_partial,
             is_preliminary: false,
             deadline,
             wait_until,
@@ -267,6 +271,11 @@ async fn handle<T: Route>(
             stale,
             stats: Stats::default(),
         };
+        if let Some(mistake) = doubt
+            && !context.has_match().await?
+        {
+            return Ok(point_at(mistake));
+        }
         if !T::RESOLVES_ITSELF {
             context.resolve(context.times).await?;
         }
@@ -324,6 +333,19 @@ fn ending_now_unless_told(times: TimeRange, now: Now) -> TimeRange {
 }
 
 impl SearchContext {
+    /// In the newest snapshot, so that the route is still free to choose its own.
+    async fn has_match(&self) -> Result<bool, Failure> {
+        let options = QueryOptions {
+            snapshot: None,
+            watch: None,
+            ..self.options()
+        };
+        let request = self.search.newest_time(self.times);
+        let answer = self.queries.engine.scan(&self.tenant, request, options);
+        let batches = answer.await?.value.batches;
+        Ok(batches.iter().any(|it| it.num_rows() > 0))
+    }
+
     /// For the answers that divide the range, and so need it to have an end.
     pub fn end_now_unless_told(&mut self) {
         self.times = ending_now_unless_told(self.times, self.now);

@@ -12,7 +12,8 @@ use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use stratum_model::{Signal, TimeRange};
-use stratum_search::{Difference, FieldSummary, GROUPS_MAX, Search, Source, Steps, Tally};
+use stratum_plan::Predicate;
+use stratum_search::{ByService, Difference, FieldSummary, GROUPS_MAX, Search, Source, Steps, Tally};
 
 use super::{
     context::{Route, SearchContext, cast_to},
@@ -138,10 +139,21 @@ impl Route for Baseline {
             context.search.keep_services(services);
         }
         let (selection, selection_total) = draw(&mut context, &[selected]).await?;
-        let (baseline, baseline_total) =
-            draw(&mut context, &sides.map(|side| side.intersection(around))).await?;
+        let sides = sides.map(|side| side.intersection(around));
+        let (baseline, baseline_total) = draw(&mut context, &sides).await?;
+        let sizes = [selection.rows, baseline.rows];
+        let sampled = ((sizes[0] + sizes[1]) as u64) < selection_total + baseline_total;
+        let mut differences = selection.tally(signal).differences(&baseline.tally(signal));
+        if sampled && !differences.is_empty() {
+            let tests = differences.iter().map(|it| it.test.clone());
+            let tests = Vec::from_iter([Predicate::TRUE].into_iter().chain(tests));
+            let counts = count_exactly(&mut context, selected, sides, &tests).await?;
+            let proposed = differences.into_iter().zip(&counts[1..]);
+            let confirmed = proposed.filter_map(|(it, rows)| it.confirmed(rows, &counts[0], sizes));
+            differences = confirmed.collect();
+        }
         context.respond(DifferenceReply {
-            differences: selection.tally(signal).differences(&baseline.tally(signal)),
+            differences,
             selection: Coverage {
                 total: selection_total,
                 rows: selection.rows,
@@ -150,10 +162,34 @@ impl Route for Baseline {
                 total: baseline_total,
                 rows: baseline.rows,
             },
-            sampled: ((selection.rows + baseline.rows) as u64) < selection_total + baseline_total,
+            sampled,
             shortlist,
         })
     }
+}
+
+/// For each test, the matches that pass it. `sides` are the baseline.
+async fn count_exactly(
+    context: &mut SearchContext,
+    selected: TimeRange,
+    sides: [TimeRange; 2],
+    tests: &[Predicate],
+) -> Result<Vec<ByService>, Failure> {
+    let mut counts = vec![ByService::new(); tests.len()];
+    let ranges = [(0, selected), (1, sides[0]), (1, sides[1])];
+    for (side, times) in ranges.into_iter().filter(|it| !it.1.is_empty()) {
+        let request = |test: Predicate| move |it: &Search| it.counts_by_service(times, test.clone());
+        let requests = tests.iter().cloned().map(request).collect();
+        let tables = context.scan_all_matches(requests).await?;
+        for (counts, table) in counts.iter_mut().zip(tables) {
+            let rows = table.column(1).as_primitive::<Int64Type>().values();
+            for (service, &rows) in table.column(0).as_string_view().iter().zip(rows) {
+                let service = service.unwrap_or_default().to_owned();
+                counts.entry(service).or_default()[side] += rows as u64;
+            }
+        }
+    }
+    Ok(counts)
 }
 
 /// `ranges` are the selection, and the same with its baseline.

@@ -9,7 +9,7 @@ use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use stratum_query::SCAN_ADVICE;
+use stratum_query::{Interrupt, QueryError, SCAN_ADVICE, passing};
 use stratum_search::{Cell, GROUPS_MAX, Order, Search, Stats, TIME_STEPS_MAX};
 
 use super::{
@@ -91,9 +91,14 @@ async fn groups(context: &mut SearchContext, stats: &Stats) -> Result<RecordBatc
         context.search.replace_stats(stats.clone());
     }
     // Its filters may search long texts with slow patterns.
-    let steps = stats.clone();
-    let finish = move || steps.finish(&Vec::from_iter(columns.iter().map(cells)));
-    let rows = on_own_thread(finish).await?;
+    let (steps, until) = (stats.clone(), Interrupt::at(context.deadline));
+    let finish = move || -> Result<_, QueryError> {
+        let tests = steps.text_tests().iter();
+        let verdicts = tests.map(|(column, test)| passing(test, &columns[*column], &until));
+        let verdicts = verdicts.collect::<Result<Vec<_>, _>>()?;
+        Ok(steps.finish(&Vec::from_iter(columns.iter().map(cells)), &verdicts))
+    };
+    let rows = on_own_thread(finish).await??;
     let rows = UInt64Array::from_iter_values(rows.into_iter().map(|row| row as u64));
     shown(
         &take_record_batch(&table, &rows).map_err(unreadable)?,

@@ -42,7 +42,11 @@ impl Parser<'_> {
             return Ok(None);
         };
         let before = self.text[..start].last().copied();
-        match is_two_terms(&pattern, scope.field, before) {
+        let are_two_terms = match self.ends_in_quoted_term(start) {
+            true => is_path(pattern.split(char::is_whitespace).next()).then_some(true),
+            false => is_two_terms(&pattern, scope.field, before),
+        };
+        match are_two_terms {
             Some(false) => self.checked_regex(start, pattern).map(Some),
             Some(true) => {
                 self.at = start;
@@ -54,6 +58,35 @@ impl Parser<'_> {
             )),
         }
     }
+
+    /// Whether the slash that was just taken is within a quoted text that is a term or a value of its
+    /// own, if what began with the slash at `start` is read as words.
+    fn ends_in_quoted_term(&self, start: usize) -> bool {
+        let mut words = Parser { at: start, ..*self };
+        words.take_while(|it| !ends_word(it));
+        if words.sees("\"") {
+            return false;
+        }
+        loop {
+            words.take_while(|it| it != '"');
+            let opening = words.at;
+            if opening >= self.at || words.quoted().is_err() {
+                return false;
+            }
+            if words.at > self.at {
+                let before = self.text[opening - 1];
+                let ends_term = |next: char| next.is_whitespace() || ")|:=".contains(next);
+                return (before.is_whitespace() || "(-:=".contains(before))
+                    && words.peek(0).is_none_or(ends_term);
+            }
+        }
+    }
+}
+
+/// Of what follows a value's first slash: whether nothing in it is special to a regular expression,
+/// but for dots and a path's wildcards.
+fn is_path(word: Option<&str>) -> bool {
+    word.is_some_and(|it| !it.contains(['\\', '^', '$', '[', '(', '|', '+']) && !it.contains(".*"))
 }
 
 /// Of the text between two slashes, the first of which starts a value of `field` and follows the

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// More words, or pairs such as `a=1`, than people type.
-const PROSE_WORDS_MIN: usize = 4;
+pub(crate) const PROSE_WORDS_MIN: usize = 4;
 /// As in the frame of a stack, `Cart.java:42`.
 #[rustfmt::skip]
 const SOURCE_EXTENSIONS: &[&str] = &[
@@ -251,7 +251,7 @@ fn negates_a_code(query: &Query) -> bool {
         if term.field.is_none() && term.form == Form::Word && is_code(&term.value)))
 }
 
-fn has_clock(word: &str) -> bool {
+pub(crate) fn has_clock(word: &str) -> bool {
     let is_one = |it: &[u8]| matches!(it, [b':', b'0'..=b'5', b'0'..=b'9', b':']);
     word.as_bytes().windows(4).any(is_one)
 }

@@ -54,20 +54,19 @@ impl Parser<'_> {
         }
         let whole = name_at.start..self.at;
         let text = Term::text(String::from_iter(&self.text[whole.clone()]), whole);
-        Ok(Some(match (self.is_after_stats, is_negated) {
-            (true, false) => test,
-            (true, true) => Query::Not(test.into()),
-            (false, false) => Query::Any(vec![test, Query::Term(text)]),
-            // Were rows without the field to match, as for `a!=b`, a pasted `a != b` would find all.
-            (false, true) => {
-                let has_field = Query::Term(Term {
-                    field: Some(name.to_owned()),
-                    form: Form::Word,
-                    ..Term::text("*".to_owned(), name_at)
-                });
-                let differs = Query::All(vec![has_field, Query::Not(test.into())]);
-                Query::Any(vec![differs, Query::Term(text)])
-            }
+        // Were rows without the field to match, as for `a!=b`, a pasted `a != b` would find all.
+        if is_negated {
+            let has_field = Query::Term(Term {
+                field: Some(name.to_owned()),
+                form: Form::Word,
+                ..Term::text("*".to_owned(), name_at)
+            });
+            test = Query::All(vec![has_field, Query::Not(test.into())]);
+        }
+        // A group has no text.
+        Ok(Some(match self.is_after_stats {
+            true => test,
+            false => Query::Any(vec![test, Query::Term(text)]),
         }))
     }
 

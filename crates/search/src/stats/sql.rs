@@ -4,7 +4,7 @@
 
 use itertools::Itertools;
 use stratum_model::Level;
-use stratum_plan::{Literal, Measure, Scalar, SortKey};
+use stratum_plan::{Measure, Scalar, SortKey};
 
 use super::{GroupStep, Stats, Test};
 use crate::{spell::identifier, time::Steps};
@@ -79,7 +79,7 @@ impl Stats {
                 (select.tests, select.limit) = (Vec::new(), None);
             }
             match step {
-                GroupStep::Where(test) => select.tests.push(test.sql(&columns)),
+                GroupStep::Where(test) => select.tests.push(self.test_sql(test, &columns)),
                 GroupStep::Sort(keys) => select.order = [sorted(keys), select.order].concat(),
                 GroupStep::Limit(limit) => select.limit = Some(*limit),
             }
@@ -139,44 +139,39 @@ impl Named {
     }
 }
 
-impl Test {
-    fn sql(&self, columns: &[Named]) -> String {
-        let joined = |parts: &[Self], by| match parts {
-            [only] => only.sql(columns),
-            _ => format!("({})", parts.iter().map(|it| it.sql(columns)).format(by)),
-        };
-        match self {
-            Self::All(parts) => joined(parts, " AND "),
-            Self::Any(parts) => joined(parts, " OR "),
-            Self::Not(part) => format!("({}) IS NOT TRUE", part.sql(columns)),
-            Self::Number(column, comparison, bound) => {
-                let (value, test) = (
-                    columns[*column].value(),
-                    format!("{} {bound}", comparison.symbol()),
-                );
-                match (columns[*column].is_text, bound.large_integer()) {
-                    (false, _) => format!("{value} {test}"),
-                    (true, None) => format!("as_number({value}) {test}"),
-                    (true, Some(_)) => format!(
-                        "coalesce(TRY_CAST({value} AS BIGINT) {test}, as_number({value}) {test})"
-                    ),
-                }
+impl Stats {
+    fn test_sql(&self, test: &Test, columns: &[Named]) -> String {
+        let sql = |part| self.test_sql(part, columns);
+        match test {
+            Test::All(parts) => format!("({})", parts.iter().map(sql).format(" AND ")),
+            Test::Any(parts) => format!("({})", parts.iter().map(sql).format(" OR ")),
+            Test::Not(part) => format!("({}) IS NOT TRUE", sql(part)),
+            Test::Exists(column) => format!("{} IS NOT NULL", columns[*column].name),
+            Test::Number(column, comparison, bound) => {
+                let (value, symbol) = (columns[*column].value(), comparison.symbol());
+                format!("{value} {symbol} {bound}")
             }
-            Self::Length(column, comparison, bound) => format!(
-                "CAST(nanoseconds_text({}) AS BIGINT) {} {bound}",
-                columns[*column].name,
-                comparison.symbol()
-            ),
-            Self::Text(column, regex) => {
-                let (value, regex) = (
-                    columns[*column].value(),
-                    Literal::from(regex.pattern.as_str()),
-                );
-                match columns[*column].is_text {
-                    true => format!("regexp_like({value}, {regex})"),
-                    false => format!("regexp_like(CAST({value} AS VARCHAR), {regex})"),
-                }
+            Test::Text(test) => {
+                let (column, predicate) = &self.text_tests[*test];
+                let key = self.texts[*column].as_ref().expect("only a text has one");
+                let stand_in = key.stand_in().name();
+                renamed(&predicate.to_string(), stand_in, &columns[*column].name)
             }
         }
     }
+}
+
+/// Replaces a word in the SQL of a predicate, whose only quotes are those of its literals.
+fn renamed(sql: &str, old: &str, new: &str) -> String {
+    let is_in_word = |it: char| it.is_ascii_alphanumeric() || it == '_';
+    let mut pieces = sql.split('\'').enumerate().map(|(place, piece)| {
+        if place % 2 == 1 {
+            return piece.to_owned();
+        }
+        let runs = piece.chars().chunk_by(|&it| is_in_word(it));
+        let runs = runs.into_iter().map(|(_, run)| String::from_iter(run));
+        runs.map(|run| if run == old { new.to_owned() } else { run })
+            .collect()
+    });
+    pieces.join("'")
 }

@@ -13,7 +13,7 @@ use crate::search::{ask, cells, line, post};
 
 const MS: u64 = SECOND / 1000;
 
-fn child(trace: u128, id: u64, parent: u64, name: &str, start: u64, lasts: u64) -> Span {
+pub fn child(trace: u128, id: u64, parent: u64, name: &str, start: u64, lasts: u64) -> Span {
     Span {
         parent_span_id: if parent == 0 {
             Vec::new()

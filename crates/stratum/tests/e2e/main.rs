@@ -38,6 +38,7 @@ mod retries;
 mod sdks;
 mod search;
 mod search_corners;
+mod search_layers;
 mod sickness;
 mod sql;
 mod throttling;

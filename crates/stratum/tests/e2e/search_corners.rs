@@ -13,7 +13,7 @@ const MINUTE: u64 = 60 * SECOND;
 const BIG: i64 = 1_234_567_890_123_456_700;
 
 /// Each has a body, and at most one attribute.
-async fn bed_with(logs: &[(&str, &str, &str)]) -> Bed {
+pub async fn bed_with(logs: &[(&str, &str, &str)]) -> Bed {
     let (bed, time) = (Bed::single().await, now() - MINUTE);
     let logs = logs.iter().zip(0..).map(|(&(body, key, value), number)| {
         line(
@@ -27,7 +27,7 @@ async fn bed_with(logs: &[(&str, &str, &str)]) -> Bed {
     bed
 }
 
-async fn check_bodies(bed: &Bed, query: &str, expected: &[&str]) {
+pub async fn check_bodies(bed: &Bed, query: &str, expected: &[&str]) {
     let answer = ask(bed, "", json!({ "query": query, "order": "oldest" })).await;
     assert_eq!(cells(&answer, "/body"), expected, "{query}");
     let by_sql = bed.rows(answer["sql"].as_str().unwrap()).await;
@@ -35,7 +35,7 @@ async fn check_bodies(bed: &Bed, query: &str, expected: &[&str]) {
 }
 
 /// Its SQL must give the same table.
-async fn table(bed: &Bed, signal: &str, query: &str) -> Value {
+pub async fn table(bed: &Bed, signal: &str, query: &str) -> Value {
     let mut answer = ask(bed, "/table", json!({ "query": query, "signal": signal })).await;
     let sql = answer["sql"].as_str().unwrap();
     assert_eq!(bed.rows(sql).await, answer["rows"], "{query}: {sql}");

@@ -87,6 +87,12 @@ impl Route for SuspectsRequest {
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
         context.end_now_unless_told();
         let (selected, around) = (context.times, self.baseline.around(&context)?);
+        // An empty list of suspects would say that nothing stands out.
+        if selected.min > context.now.end - IN_FLIGHT {
+            return Err(Failure::invalid(
+                "the traces of the last 15 seconds may still be arriving: start the selection earlier, or ask again soon",
+            ));
+        }
         context.resolve(selected).await?;
         let is_everything =
             context.search.unresolved().is_none() && *context.search.predicate() == Predicate::TRUE;
@@ -121,7 +127,7 @@ impl Route for SuspectsRequest {
             };
             sample = Sample::choose(&mut context, &sides(selected, further, now), &wanted).await?;
         }
-        sample.list_traces_through(&mut context, &focus).await?;
+        sample.add_traces_through(&mut context, &focus).await?;
         if only_matching {
             sample
                 .list_matching(&mut context, count_in(&matches))
@@ -147,8 +153,7 @@ impl Route for SuspectsRequest {
 
 /// The times of the selection and of the baseline.
 fn sides(selected: TimeRange, around: TimeRange, now: Nanos) -> [Vec<TimeRange>; 2] {
-    // A caller who selects the last few seconds has no use for an empty answer.
-    let settled = TimeRange::until(now - IN_FLIGHT.min((selected.max - selected.min) / 4));
+    let settled = TimeRange::until(now - IN_FLIGHT);
     [&[selected][..], &around.without(selected)].map(|ranges| {
         let ranges = ranges.iter().map(|it| it.intersection(settled));
         ranges.filter(|it| !it.is_empty()).collect()

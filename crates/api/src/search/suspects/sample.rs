@@ -4,7 +4,7 @@
 //! 2. If they are many, and of many services, keep only the services that changed most by their
 //!    counts, and those that the search names.
 //! 3. Keep a few windows of time, and in them a share of the traces (`trace_sample`). Where the
-//!    search names services, it is a share of the traces through those.
+//!    search names quiet services, a larger share of their traces is added.
 
 use std::collections::HashMap;
 
@@ -21,7 +21,7 @@ use super::rows::{self, text};
 use crate::{
     failure::Failure,
     search::context::SearchContext,
-    trace_sample::{self, Windows},
+    trace_sample::{self, Counter, Windows},
 };
 
 /// Of the selection. The baseline may have three times as many.
@@ -47,8 +47,9 @@ pub struct Sample {
     pub is_partial: bool,
     /// For both sides, so that a trace that crosses over stays whole.
     share: f64,
-    /// In place of that share.
-    listed: Option<Vec<String>>,
+    /// Traces, and logs outside any, that are read beside that share.
+    listed: Vec<String>,
+    untraced: Option<Predicate>,
 }
 
 impl Sample {
@@ -86,20 +87,33 @@ impl Sample {
         })
     }
 
-    /// A share of all traces may have few of a quiet service, so this lists that service's own.
-    pub async fn list_traces_through(
+    /// A share of all traces may have few of a quiet service, so this adds a larger share of that
+    /// service's own: of those that its spans name, of those that its logs name, and of its logs
+    /// outside any trace.
+    pub async fn add_traces_through(
         &mut self,
         context: &mut SearchContext,
         focus: &[String],
     ) -> Result<(), Failure> {
-        if self.share < 1.0 && !focus.is_empty() {
-            let (times, among) = self.bounds(Some(focus));
-            let request = |output| ScanRequest::new(Signal::Spans, times, among.clone(), output);
-            let spans = count_in(&context.scan(request(count())).await?);
-            // Logs outside any trace would be lost, so a busy service keeps its share.
-            if spans > 0.0 && spans * self.share < LISTED_TRACES_MAX {
-                let request = a_share_of(request(count()), 2.0 * LISTED_TRACES_MAX / spans);
-                self.listed = Some(ids_in(&context.scan(request).await?));
+        if self.share >= 1.0 || focus.is_empty() {
+            return Ok(());
+        }
+        let (times, among) = self.bounds(Some(focus));
+        for signal in Signal::ALL {
+            let request = ScanRequest::new(signal, times, among.clone(), count());
+            let rows = count_in(&context.scan(request.clone()).await?);
+            if rows == 0.0 || rows * self.share >= LISTED_TRACES_MAX {
+                continue;
+            }
+            let share = 2.0 * LISTED_TRACES_MAX / rows;
+            let listed = context.scan(a_share_of(request, share)).await?;
+            self.listed.extend(ids_in(&listed));
+            if signal == Signal::Logs {
+                self.untraced = Some(Predicate::all([
+                    of_services(Some(focus)),
+                    Predicate::Not(Predicate::Exists(Fixed::TraceId.into()).into()),
+                    trace_sample::share_of_traces(signal, share),
+                ]));
             }
         }
         Ok(())
@@ -131,14 +145,13 @@ impl Sample {
 
     pub fn request(&self, signal: Signal) -> ScanRequest {
         let (times, among) = self.bounds(self.services.as_deref());
-        let listed = self.listed.iter().chain(&self.matching).flatten();
-        let traces = Predicate::any([
-            match self.listed {
-                Some(_) => Predicate::FALSE,
-                None => trace_sample::share_of_traces(signal, self.share),
-            },
+        let listed = self.listed.iter().chain(self.matching.iter().flatten());
+        let traces = [
+            trace_sample::share_of_traces(signal, self.share),
             in_traces_by_reading(listed.map(String::as_str)),
-        ]);
+        ];
+        let untraced = self.untraced.clone().filter(|_| signal == Signal::Logs);
+        let traces = Predicate::any(traces.into_iter().chain(untraced));
         ScanRequest::new(
             signal,
             times,
@@ -160,22 +173,17 @@ async fn windows_of(
     sides: &[Vec<TimeRange>; 2],
     services: Option<&[String]>,
 ) -> Result<[Windows; 2], Failure> {
-    // Each side is counted in steps that suit its own length.
-    let hull = |side: &Vec<TimeRange>| {
-        side.iter()
-            .copied()
-            .reduce(TimeRange::hull)
-            .unwrap_or(TimeRange::at(0))
-    };
-    let hulls = sides.each_ref().map(hull);
-    let count = |times| {
-        Signal::ALL.map(|signal| ScanRequest {
-            predicate: of_services(services),
-            ..trace_sample::count(signal, times)
-        })
-    };
-    let counts = context.scan_all(hulls.map(count).concat()).await?;
-    Ok([0, 1].map(|side| Windows::new(&sides[side], hulls[side], &counts[2 * side..][..2])))
+    let (among, [selection, baseline]) = (of_services(services), sides);
+    Ok([
+        Windows::choose(context, &Signal::ALL, selection, &among).await?,
+        Windows::choose(context, &Signal::ALL, baseline, &among).await?,
+    ])
+}
+
+impl Counter for SearchContext {
+    async fn count(&mut self, requests: Vec<ScanRequest>) -> Result<Vec<RecordBatch>, Failure> {
+        self.scan_all(requests).await
+    }
 }
 
 /// `None` if the services are few enough to read them all.

@@ -1,10 +1,13 @@
 //! In a pipe an answer is whole and in order, or stderr says what it lacks.
 
+use std::process::Stdio;
+
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
-use super::Shell;
-use crate::bed::{Bed, eventually, node};
+use super::{Shell, last_words};
+use crate::bed::{BINARY, Bed, TIMEOUT, eventually, node};
 use crate::records::*;
 
 impl Shell {
@@ -45,6 +48,7 @@ async fn every_command_and_route_says_that_it_is_stale() {
         &["patterns"],
         &["suspects"],
         &["sql", "SELECT 1"],
+        &["status"],
     ] {
         let outcome = shell.run(arguments).await;
         assert_eq!(
@@ -68,6 +72,52 @@ async fn a_search_says_once_how_far_its_relations_looked() {
         assert_eq!(told, 1, "{outcome:?}");
     }
     assert_eq!(shell.run(&["search", "paid"]).await.err, "");
+}
+
+#[tokio::test]
+async fn a_follower_prints_all_since_a_stated_time_and_else_says_that_it_cut() {
+    let shell = Shell::new().await;
+    shell.store_bodies((0..150).map(|it| it.to_string())).await;
+    let follow = async |flags: &[&str]| {
+        let mut command = shell.command(BINARY, &[&["search", "-f"], flags].concat());
+        let command = command.stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut follower = command.spawn().unwrap();
+        let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+        let first = last_words(&lines.next_line().await.unwrap().unwrap());
+        (first, follower)
+    };
+    assert_eq!(follow(&["--since", "1h"]).await.0, "0\n");
+    let (first, mut follower) = follow(&[]).await;
+    let mut warnings = BufReader::new(follower.stderr.take().unwrap()).lines();
+    let warning = tokio::time::timeout(TIMEOUT, warnings.next_line()).await;
+    assert!(first == "50\n" && warning.unwrap().unwrap().unwrap().contains("--since"));
+}
+
+#[tokio::test]
+async fn a_short_flag_with_its_value_is_no_query_and_a_negation_is_no_flag() {
+    let shell = Shell::new().await;
+    let logs = [log(now() - 5 * HOUR, "old"), log(now() - SECOND, "new")];
+    shell.bed.store(&logs_of("web", logs)).await;
+    for (words, expected) in [
+        (&["-s1d"][..], "old\nnew\n"),
+        (&["-s=1d", "-n1"], "new\n"),
+        (&["-s1d", "-new"], "old\n"),
+        (&["-service:cart"], "new\n"),
+        (&["--", "-s1d"], "new\n"),
+    ] {
+        let printed = shell.piped(&[&["search"], words].concat()).await;
+        assert_eq!(last_words(&printed), expected, "{words:?}");
+    }
+    let hinted = shell.on_terminal(&["search", "servce:web old", "-s1d"]).await;
+    assert!(hinted.contains("'service:web old' --since 1d"), "{hinted}");
+}
+
+#[tokio::test]
+async fn each_column_has_a_key_of_its_own_in_json() {
+    let sql = "SELECT a.k, b.k FROM (SELECT 1 AS k) a, (SELECT 2 AS k) b";
+    let printed = Shell::new().await.piped(&["sql", "--json", sql]).await;
+    let row: serde_json::Map<_, _> = serde_json::from_str(&printed).unwrap();
+    assert_eq!(Vec::from_iter(row.values()), [1, 2]);
 }
 
 #[tokio::test]

@@ -146,9 +146,9 @@ async fn known_issue_a_full_disk_empties_the_queue() {
     bed.cluster.nodes[0].kill();
     let collector = listening(Collector::new("otlp_grpc"), &url_of(&bed)).await;
     queue_spans(&collector, 2 * IN_FLIGHT, 10).await;
-    let limit = |bytes| {
+    let limit = |bytes: &str| {
         let process = format!("--pid={}", collector.pid());
-        let status = Command::new("prlimit").args([&process, bytes]).status();
+        let status = Command::new("prlimit").args([&*process, bytes]).status();
         assert!(status.unwrap().success());
     };
     limit("--fsize=0:");

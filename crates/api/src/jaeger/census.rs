@@ -1,0 +1,148 @@
+//! Estimates the calls of a range that has too many spans to join.
+//!
+//! 1. Count each service's spans exactly, which rollups answer.
+//! 2. Join a sample of the spans to their parents (`calls`).
+//! 3. Scale the calls to each service by the share of its own spans that the sample had. So the
+//!    sample only says who called, and a burst weighs what it should, wherever the windows fell.
+//! 4. Do the same again among the services of which the sample had few spans or none.
+
+use std::collections::BTreeMap;
+
+use arrow::{
+    array::{AsArray, RecordBatch},
+    compute::concat_batches,
+    datatypes::Int64Type,
+};
+use futures::future::try_join_all;
+use stratum_model::{Signal, Tenant, TimeRange, Version};
+use stratum_plan::{Fixed, Literal, Measure, Output, Predicate, ScanRequest};
+use stratum_query::{Answer, Engine, QueryError, QueryOptions, TIMEOUT_DEFAULT, shown_service};
+use tokio::time::Instant;
+
+use super::calls::{CallsByServices, Sample};
+use crate::{
+    failure::Failure,
+    trace_sample::{Counter, Windows},
+};
+
+/// Both sides of the join are in memory.
+const SPANS_MAX: f64 = 500e3;
+/// Each may take some seconds.
+const SAMPLES_MAX: usize = 3;
+/// A service that has more spans than this, and fewer in a sample, is sampled again.
+const SAMPLED_SPANS_MIN: f64 = 100.0;
+
+/// The scans for one answer, which share a snapshot and a deadline.
+pub struct Census<'a> {
+    engine: &'a Engine,
+    tenant: &'a Tenant,
+    /// Both spans of a call start in these.
+    times: TimeRange,
+    snapshot: Option<Version>,
+    deadline: Instant,
+}
+
+impl<'a> Census<'a> {
+    pub fn new(engine: &'a Engine, tenant: &'a Tenant, times: TimeRange) -> Self {
+        Self {
+            engine,
+            tenant,
+            times,
+            snapshot: None,
+            deadline: Instant::now() + TIMEOUT_DEFAULT,
+        }
+    }
+
+    /// The calls, and the share of the spans that was read. Windows are chosen within `past`.
+    pub async fn calls(&mut self, past: TimeRange) -> Result<(Answer<CallsByServices>, f64), Failure> {
+        let output = Output::Groups {
+            keys: vec![Fixed::Service.into()],
+            measures: vec![Measure::CountRows],
+        };
+        let request = ScanRequest::new(Signal::Spans, self.times, Predicate::TRUE, output);
+        let counted = self.scan(request).await?;
+        self.snapshot = Some(counted.snapshot);
+        let services = counted.value.column(0).as_string_view().iter();
+        let services = services.map(Option::unwrap_or_default);
+        let counts = counted.value.column(1).as_primitive::<Int64Type>().values();
+        let mut left = BTreeMap::from_iter(services.zip(counts.iter().map(|&it| it as f64)));
+        let (all, mut read) = (left.values().sum::<f64>(), 0.0);
+        let mut answer = Answer {
+            value: CallsByServices::new(),
+            snapshot: counted.snapshot,
+            partial: false,
+            progress: None,
+            stale: counted.stale,
+            stats: counted.stats,
+        };
+        let mut among = Predicate::TRUE;
+        for samples_left in (0..SAMPLES_MAX).rev() {
+            let (mut spans, mut windows) = (left.values().sum::<f64>(), None);
+            if spans > SPANS_MAX {
+                let chosen = Windows::choose(self, &[Signal::Spans], &[past], &among).await?;
+                if chosen.share < 1.0 {
+                    (spans, windows) = (chosen.rows, Some(chosen.times));
+                }
+            }
+            let sample = Sample {
+                engine: self.engine,
+                tenant: self.tenant,
+                snapshot: answer.snapshot,
+                deadline: self.deadline,
+                times: self.times,
+                windows: windows.as_deref(),
+                among: &among,
+                share_of_traces: (SPANS_MAX / spans).min(1.0),
+            };
+            let joined = sample.calls().await?;
+            answer.stats.requests += joined.stats.requests;
+            answer.stats.bytes_read += joined.stats.bytes_read;
+            answer.stale |= joined.stale;
+            let mut scales = BTreeMap::new();
+            for (service, &sampled) in &joined.value.spans {
+                let spans = left[service.as_str()];
+                if sampled >= spans.min(SAMPLED_SPANS_MIN) || samples_left == 0 {
+                    scales.insert(service, spans / sampled);
+                    left.remove(service.as_str());
+                    read += sampled;
+                }
+            }
+            for ((parent, child), calls) in &joined.value.calls {
+                if let Some(&scale) = scales.get(child) {
+                    let shown = [parent, child].map(|it| shown_service(it).to_owned());
+                    answer.value.entry(shown.into()).or_default().add(*calls, scale);
+                }
+            }
+            if left.is_empty() {
+                break;
+            }
+            let names = left.keys().map(|&it| Literal::from(it));
+            among = Predicate::In(Fixed::Service.into(), names.collect());
+        }
+        Ok((answer, if read < all { read / all } else { 1.0 }))
+    }
+
+    async fn scan(&self, request: ScanRequest) -> Result<Answer<RecordBatch>, QueryError> {
+        let options = QueryOptions {
+            snapshot: self.snapshot,
+            timeout: self.deadline.saturating_duration_since(Instant::now()),
+            ..QueryOptions::default()
+        };
+        let answer = self.engine.scan(self.tenant, request, options).await?;
+        Ok(Answer {
+            value: concat_batches(&answer.value.schema, &answer.value.batches)?,
+            snapshot: answer.snapshot,
+            partial: answer.partial,
+            progress: answer.progress,
+            stale: answer.stale,
+            stats: answer.stats,
+        })
+    }
+}
+
+impl Counter for Census<'_> {
+    async fn count(&mut self, requests: Vec<ScanRequest>) -> Result<Vec<RecordBatch>, Failure> {
+        let answers = try_join_all(requests.into_iter().map(|it| self.scan(it))).await?;
+        Ok(answers.into_iter().map(|it| it.value).collect())
+    }
+}

@@ -1,0 +1,137 @@
+//! A `where` after `stats`.
+//!
+//! Invariant: a term keeps the groups of a text key whose rows it would have kept before `stats`.
+//! So it is compiled by the same code, to a predicate of one column, and the scan's evaluator puts
+//! that to the keys. Only the columns of numbers, which rows do not have, are tested here.
+
+use itertools::Itertools;
+use stratum_plan::{Fixed, Predicate, Scalar};
+
+use super::{Cell, Stats};
+use crate::{
+    compile,
+    field::{Field, Names},
+    mistake::{Mistake, Result},
+    quantity::{self, Number},
+    syntax::{Call, Comparison, Form, Name, Query, Step, Term},
+};
+
+/// A filter of groups.
+#[derive(Clone, Debug)]
+pub(super) enum Test {
+    All(Vec<Test>),
+    Any(Vec<Test>),
+    Not(Box<Test>),
+    /// This and the next are of a column of numbers.
+    Exists(usize),
+    Number(usize, Comparison, Number),
+    /// A place in [`Stats::text_tests`].
+    Text(usize),
+}
+
+/// A key that is text, by the rules that its field has.
+#[derive(Clone, Debug)]
+pub(super) enum TextKey {
+    Column(Fixed),
+    Pattern(Fixed),
+    /// An attribute or a parsed field, with the key that may name its unit.
+    Keyed(String),
+}
+
+impl TextKey {
+    pub fn of(names: &Names, call: &Call) -> Option<Self> {
+        let name = &call.name.text;
+        if call.has_brackets || name == "time" || !names.value(name).data_type().is_string() {
+            return None;
+        }
+        Some(match names.field(name) {
+            Field::Column(column) => Self::Column(column),
+            Field::Pattern(column) => Self::Pattern(column),
+            field => Self::Keyed(field.key().to_owned()),
+        })
+    }
+
+    /// The column by which a predicate refers to the key.
+    pub fn stand_in(&self) -> Fixed {
+        match self {
+            Self::Column(column) | Self::Pattern(column) => *column,
+            Self::Keyed(_) => Fixed::Host,
+        }
+    }
+}
+
+impl Stats {
+    /// What the filters ask of the keys that are text: a place in the scan's answer, and a predicate
+    /// whose only column stands for that one.
+    pub fn text_tests(&self) -> &[(usize, Predicate)] {
+        &self.text_tests
+    }
+
+    pub(super) fn test(&mut self, filter: &Query, step: &Step) -> Result<Test> {
+        let mut each = |parts: &[Query]| parts.iter().map(|it| self.test(it, step)).try_collect();
+        Ok(match filter {
+            Query::All(parts) => Test::All(each(parts)?),
+            Query::Any(parts) => Test::Any(each(parts)?),
+            Query::Not(part) => Test::Not(self.test(part, step)?.into()),
+            Query::Term(term) if let Some(name) = &term.field => {
+                let (text, at) = (name.clone(), term.whole());
+                let column = self.column(&Name { text, at })?;
+                let Some(Some(key)) = self.texts.get(column) else {
+                    return self.number_test(column, &term.unquoted().unwrap_or(term.clone()));
+                };
+                let stand_in = Scalar::from(key.stand_in());
+                let field = match key {
+                    TextKey::Column(column) => Field::Column(*column),
+                    TextKey::Pattern(column) => Field::Masked(*column),
+                    TextKey::Keyed(key) => Field::Parsed(key, &stand_in),
+                };
+                let predicate = compile::of_field(self.signal, field, term)?;
+                self.text_tests.push((column, predicate));
+                Test::Text(self.text_tests.len() - 1)
+            }
+            _ => {
+                let message = "after `stats`, a filter names a column, as in `where count>10`";
+                return Err(Mistake::new(step.at.clone(), message));
+            }
+        })
+    }
+
+    fn number_test(&self, column: usize, term: &Term) -> Result<Test> {
+        if (term.comparison, term.form, &*term.value) == (Comparison::Is, Form::Word, "*") {
+            return Ok(Test::Exists(column));
+        }
+        let length = quantity::duration(&term.value);
+        let in_unit = length.zip(self.units[column]);
+        let in_unit = in_unit.map(|(nanos, unit)| Number::of_units(nanos, unit));
+        let number = Number::typed(&term.value).or(in_unit);
+        let number = number.filter(|_| term.form != Form::Regex).ok_or_else(|| {
+            let message = match length {
+                Some(_) => format!(
+                    "{} has no known unit of time: compare it with a number, or use a field whose name ends in a unit such as _ms",
+                    self.names[column]
+                ),
+                None => "expected a number or a duration".to_owned(),
+            };
+            Mistake::new(term.at.clone(), message)
+        })?;
+        Ok(Test::Number(column, term.comparison, number))
+    }
+}
+
+impl Test {
+    pub fn passes(&self, columns: &[Vec<Cell>], verdicts: &[Vec<bool>], row: usize) -> bool {
+        stratum_memory::checkpoint();
+        let passes = |part: &Self| part.passes(columns, verdicts, row);
+        match self {
+            Self::All(parts) => parts.iter().all(passes),
+            Self::Any(parts) => parts.iter().any(passes),
+            Self::Not(part) => !passes(part),
+            Self::Exists(column) => columns[*column][row] != Cell::Null,
+            Self::Number(column, comparison, bound) => {
+                let ordering = columns[*column][row].number().map(|it| it.order(*bound));
+                ordering.is_some_and(|it| comparison.typed().holds(it))
+            }
+            Self::Text(test) => verdicts[*test][row],
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! What lies above the scans must agree with them: filters of groups, searches that an answer
+//! offers, pasted lines, and whatever is drawn from a sample.
+
+use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use opentelemetry_proto::tonic::trace::v1::{Span, Status};
+use serde_json::{Value, json};
+use stratum_lab::client::Export;
+use stratum_lab::cluster::Store;
+use stratum_lab::s3::Family;
+
+use crate::bed::{Bed, node};
+use crate::causes::child;
+use crate::records::*;
+use crate::search::{ask, cells, line, post};
+use crate::search_corners::{bed_with, check_bodies, table};
+
+const MS: u64 = SECOND / 1000;
+
+#[tokio::test]
+async fn a_term_keeps_the_same_groups_before_and_after_stats() {
+    let (bed, time) = (Bed::single().await, now() - SECOND);
+    let logs = [
+        ("info", "user alice logged in", "code", "200"),
+        ("warn", "user bob logged in", "code", "500"),
+        ("", "user carol's host logged in", "took_ms", "1500"),
+        ("error", "panic: boom\n\tat main", "took_ms", "2s"),
+        ("info", "", "code", "1234567890123456789"),
+    ];
+    let logs = logs.iter().zip(0..).map(|(&(level, body, key, value), n)| LogRecord {
+        trace_id: (0x4bf9 + u128::from(n % 2)).to_be_bytes().into(),
+        ..line(time + n, level, body, &[(key, value)])
+    });
+    bed.store(&logs_of("app", logs)).await;
+    let values: [(&str, &[&str]); 6] = [
+        ("pattern", &[r#":"user <_> logged in""#, r#":"panic: boom↵at main""#, r#":"""#, ":user*"]),
+        ("body", &[":alice", ":ALI*", r#":"carol's host""#, ":/^user [ab]/", ":'logged in'"]),
+        ("trace_id", &[":4BF9", ":*4bfa", ":*"]),
+        ("level", &[":Warning", ">=warn", ":(info OR error)", ":*"]),
+        ("code", &[":200", " != 200", "!=200", ">=500", ">1234567890123456788", ":5*"]),
+        ("took_ms", &[":1.5s", ">1s", " > 1600ms", "<=1500"]),
+    ];
+    for (field, tests) in values {
+        for (test, sign) in tests.iter().flat_map(|it| [(it, ""), (it, "-")]) {
+            let (term, stats) = (format!("{sign}{field}{test}"), format!("stats count() by {field}"));
+            let before = table(&bed, "logs", &format!("{term} | {stats}")).await;
+            assert!(sign == "-" || before != json!([]), "{term}");
+            let after = table(&bed, "logs", &format!("| {stats} | where {term}")).await;
+            assert_eq!(after, before, "{term}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_patterns_query_finds_its_rows_whatever_was_typed() {
+    let bed = bed_with(&[
+        (r#"10.0.0.1 "GET / HTTP/1.1" 200 12"#, "route", "/"),
+        ("GET / 200 in 3ms", "route", "/"),
+        ("retry 1 / 5", "route", "/login"),
+        ("x = 'a b' is odd", "address", "::1"),
+    ])
+    .await;
+    for query in ["route:/", "route:/login", "route:/log*", "x =", "'a", "address:::1"] {
+        let answer = ask(&bed, "/patterns", json!({ "query": query })).await;
+        let patterns = answer["patterns"].as_array().unwrap();
+        assert!(!patterns.is_empty(), "{query}");
+        for pattern in patterns {
+            let found = ask(&bed, "/histogram", json!({ "query": pattern["query"] })).await;
+            assert_eq!(found["total"], pattern["count"], "{pattern}");
+        }
+    }
+    check_bodies(&bed, r#"route:/ "GET / 200""#, &["GET / 200 in 3ms"]).await;
+}
+
+#[tokio::test]
+async fn a_line_that_is_no_valid_query_finds_itself() {
+    let lines = [
+        "Dec 10 06:55:46 sshd[24200]: failure; logname= uid=0 ruser= rhost=10.0.0.1",
+        "[error] 31#31: *5 connect() failed (111: Connection refused)",
+        "2027-01-04 08:15:02.114 | INFO     | app.main:run:42 - worker started",
+        "date=2027-01-04 type=traffic level=30 action=accept",
+        r#"level:info a quote " is never closed here"#,
+    ];
+    let bed = bed_with(&lines.map(|it| (it, "", ""))).await;
+    for line in lines {
+        check_bodies(&bed, line, &[line]).await;
+        let counted = table(&bed, "logs", &format!("{line} | stats count()")).await;
+        assert_eq!(counted, json!([[1]]));
+    }
+    check_bodies(&bed, &format!("service:app {}", lines[1]), &[lines[1]]).await;
+    check_bodies(&bed, &format!("service:other {}", lines[2]), &[]).await;
+    for slip in [
+        "level:error | stast count()",
+        "service:app | stats count( by host",
+        "level:eror the connection was refused",
+        "(timeout",
+    ] {
+        assert_eq!(post(&bed, 0, "", json!({ "query": slip })).await.0, 400, "{slip}");
+    }
+}
+
+#[tokio::test]
+async fn a_partial_answer_negates_nothing_that_it_could_not_read() {
+    let bed = Bed::start([node("query"), node("catalog,ingest")]).await;
+    let time = now() - 60 * SECOND;
+    let status = Some(Status {
+        code: 2,
+        ..Status::default()
+    });
+    bed.store(&spans_of("ledger", [Span { status, ..span(1, 1, "debit", time) }])).await;
+    for file in bed.objects(&[Family::Data]).await {
+        let path = file.path.trim_start_matches(Store::S3_PREFIX);
+        bed.put(path, vec![0; 100]).await;
+    }
+    let failed = LogRecord {
+        trace_id: 1u128.to_be_bytes().into(),
+        span_id: 1u64.to_be_bytes().into(),
+        ..log(time, "failed")
+    };
+    bed.store(&logs_of("checkout", [failed])).await;
+    for relation in ["in_trace", "under"] {
+        let request = |sign| {
+            json!({ "query": format!("{sign}{relation}:(status:error)"), "allow_partial": true })
+        };
+        let (status, answer) = post(&bed, 0, "", request("-")).await;
+        assert!(status >= 500, "{answer}");
+        assert_eq!(ask(&bed, "", request("")).await["partial"], true);
+    }
+}
+
+#[tokio::test]
+async fn hosts_that_log_equal_lines_at_whole_seconds_do_not_differ() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    for host in 0..8 {
+        // From the 600th second on, one host logs five times as much.
+        let lines = |second| if host == 3 && second >= 600 { 100 } else { 20 };
+        let at = |second| vec![log(start + second * SECOND, "served"); lines(second)];
+        let resource = [("service.name", "web"), ("host.name", &*format!("web-{host}"))];
+        let resource_logs = vec![resource_logs(&resource, (0..660).flat_map(at).collect())];
+        bed.store(&Export::logs(&ExportLogsServiceRequest { resource_logs })).await;
+    }
+    let differences = async |first: u64| {
+        let [from, to] = [first, first + 60].map(|it| rfc3339(start + it * SECOND));
+        ask(&bed, "/difference", json!({ "from": from, "to": to })).await["differences"].take()
+    };
+    for first in (180..360).step_by(20) {
+        assert_eq!(differences(first).await, json!([]), "{first}");
+    }
+    let exact = json!({ "field": "host", "value": "web-3", "selection": 100.0 / 240.0, "baseline": 0.125 });
+    assert_eq!(differences(600).await, json!([exact]));
+}
+
+async fn suspects(bed: &Bed, query: &str, from: u64, to: u64) -> Value {
+    let request = json!({ "query": query, "from": rfc3339(from), "to": rfc3339(to) });
+    ask(bed, "/suspects", request).await["suspects"].take()
+}
+
+#[tokio::test]
+async fn logs_outside_traces_are_compared_under_a_search_of_a_busy_system() {
+    let (bed, start) = (Bed::single().await, now() - HOUR);
+    let (first, last) = (start + 180 * SECOND, start + 240 * SECOND);
+    let lines = (0..4200).map(|n| match start + n * 100 * MS {
+        time if (first..last).contains(&time) && n % 2 == 0 => line(time, "error", "refused", &[]),
+        time => line(time, "info", "saved", &[]),
+    });
+    bed.store(&logs_of("cart", lines)).await;
+    let checks = (1..84).map(|n| span(n.into(), 1, "GET /health", start + n * 5 * SECOND));
+    bed.store(&spans_of("cart", checks)).await;
+    bed.store(&logs_of("web", (0..140_000).map(|n| log(first + n * 400_000, "served")))).await;
+    for query in ["level:error", "service:cart"] {
+        assert_eq!(suspects(&bed, query, first, last).await[0]["service"], "cart", "{query}");
+    }
+}
+
+#[tokio::test]
+async fn traces_that_may_still_be_arriving_are_not_judged() {
+    let (bed, present) = (Bed::single().await, now());
+    let times = Vec::from_iter((1..).zip((present - 300 * SECOND..present).step_by(100 * MS as usize)));
+    let calls = times.iter().map(|&(trace, at)| child(trace, 1, 0, "call", at, 5 * MS));
+    let arrived = times.iter().filter(|it| it.1 < present - 7 * SECOND);
+    let served = arrived.map(|&(trace, at)| child(trace, 2, 1, "debit", at + MS, 3 * MS));
+    futures::future::join(
+        bed.store(&spans_of("cart", calls)),
+        bed.store(&spans_of("ledger", served)),
+    )
+    .await;
+    let request = json!({ "from": rfc3339(present - 20 * SECOND), "to": rfc3339(present) });
+    let answer = ask(&bed, "/suspects", request).await;
+    // Ten traces a second, up to 15 seconds ago.
+    let settled = (now() + 5 * SECOND + MS - present) / (100 * MS) + 1;
+    assert!(answer["selection"]["traces"].as_u64().unwrap() <= settled, "{answer}");
+    assert_eq!(post(&bed, 0, "/suspects", json!({ "from": "now-5s" })).await.0, 400);
+}
+
+#[tokio::test]
+async fn the_evidence_is_the_new_error_though_an_old_one_begins_alike() {
+    let (bed, start) = (Bed::single().await, now() - HOUR);
+    let opening = "the servlet threw an exception ".repeat(8);
+    let lines = (0..4000).map(|n| {
+        let time = start + n * 300 * MS;
+        match n {
+            _ if n % 50 == 1 => line(time, "error", &format!("{opening}: no coupon"), &[]),
+            3000.. if n % 2 == 0 => line(time, "error", &format!("{opening}: the database is down"), &[]),
+            _ => line(time, "info", "charged", &[]),
+        }
+    });
+    bed.store(&logs_of("pay", lines)).await;
+    let found = suspects(&bed, "", start + 900 * SECOND, start + 1200 * SECOND).await;
+    let shown = json!({ "query": found[0]["query"], "from": rfc3339(start), "limit": 1000 });
+    let bodies = cells(&ask(&bed, "", shown).await, "/body");
+    assert_eq!(bodies.iter().filter(|it| it.ends_with("down")).count(), 500);
+}
+
+/// Each caller, its callee and their count, in the last week.
+async fn calls(bed: &Bed) -> Value {
+    let reply = bed.client(0).get("/api/dependencies?lookback=604800000").send().await;
+    let answer: Value = reply.unwrap().json().await.unwrap();
+    let calls = answer["data"].as_array().unwrap_or_else(|| panic!("{answer}")).iter();
+    Value::from_iter(calls.map(|it| json!([it["parent"], it["child"], it["callCount"]])))
+}
+
+#[tokio::test]
+async fn a_client_and_a_server_span_with_one_id_are_one_call() {
+    let (bed, time) = (Bed::single().await, now() - 60 * SECOND);
+    let (server, client) = (2, 3);
+    // The first call is the root of its trace.
+    for (service, kind, id) in [("web", client, 1), ("api", server, 1), ("api", client, 2), ("db", server, 2)] {
+        let spans = (1..=10).map(|trace| Span { kind, ..child(trace, id, id - 1, "GET", time, MS) });
+        bed.store(&spans_of(service, spans)).await;
+    }
+    let expected = json!([["api", "api", 10], ["api", "db", 10], ["web", "api", 10]]);
+    assert_eq!(calls(&bed).await, expected);
+}
+
+#[tokio::test]
+async fn the_calls_of_a_burst_are_counted_and_so_are_those_of_a_quiet_service() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    for first in (1..550_000).step_by(50_000) {
+        let spans = |id| {
+            let traces = first..first + 50_000;
+            traces.map(move |n: u64| child(n.into(), id, id - 1, "x", start + n * 80_000, MS))
+        };
+        futures::future::join(
+            bed.store(&spans_of("web", spans(1))),
+            bed.store(&spans_of("db", spans(2))),
+        )
+        .await;
+    }
+    let later = (1..=7).map(|trace| child(trace, 3, 1, "send", start + 600 * SECOND, MS));
+    bed.store(&spans_of("mail", later)).await;
+    assert_eq!(calls(&bed).await, json!([["web", "db", 550_000], ["web", "mail", 7]]));
+}

@@ -1,0 +1,21 @@
+# CL5: The Collector cuts buffered lines in two, and misses a file that was rotated while it was down
+
+- **State:** partly fixed
+- **Found by:** a tester of c796b1d
+- **Test:** `go::collector::rotation::a_line_that_is_written_in_two_pieces_is_one_log`, `files_that_were_rotated_while_the_collector_was_down_are_read_to_their_ends`, `a_copy_that_is_shorter_than_what_was_read_is_not_read_again`; open: `known_issue_a_file_that_equals_its_rotated_predecessor_is_not_read`, `known_issue_a_last_line_without_a_newline_goes_with_its_file`
+
+## How it showed
+A program that writes through stdio had one line of each buffer stored as two. Lines that were written between the last poll and a rotation were never stored: 6,158 of 395,000 in a run with restarts and both modes of logrotate.
+
+## Cause
+`force_flush_period` was 500 ms, and `include` named only the live files.
+
+## Fix
+A line waits an hour for its newline. `include` has the rotated files, by counter or by date, and the Collector goes on in them from its position. That needs `on_truncate: read_new`: with `read_whole_file`, one slow `copytruncate` doubled 2,546 lines. Both cases were run again, and hold.
+
+## Cost
+Polls are a second apart, and each saves the fingerprints of the rotated files too. An upgrade needs [four steps](../../docs/collector.md#upgrading-from-the-settings-of-c796b1d-or-earlier).
+
+## Still open
+The fix brings three rarer losses. A file that equals its rotated predecessor is not read. Of a file that shares 16 KiB with a longer predecessor, what the first poll finds is skipped. A last line without a newline is lost if its file goes within the hour.
+The Collector knows a file only by its first bytes. `exclude_older_than` would forget idle live files too, and double them; a second receiver for rotated files cannot share the first one's positions. `compression: auto` compares the position with the compressed length, and so doubles lines. The old settings lost lines at ordinary rotations, which is worse.

@@ -1,0 +1,20 @@
+# CL6: The Collector doubles lines with other dates, files that were away, and files with a banner after an upgrade
+
+- **State:** partly fixed
+- **Found by:** a tester of c796b1d
+- **Test:** `go::collector::a_fine_time_counts_whatever_the_layout_of_its_date`, `rotation::a_file_that_is_away_for_some_polls_keeps_its_position`; open: `rotation::known_issue_a_file_that_is_away_for_long_is_read_again`, `known_issue_an_idle_file_keeps_the_shorter_fingerprint_of_earlier_settings`
+
+## How it showed
+After a kill, lines with Tomcat's, klog's or American dates were stored twice. A folder that was away for 1.5 s was read again from its start. After `fingerprint_size` was raised, a new file with an idle one's banner took its position.
+
+## Cause
+The uids knew a list of dates. A missing file's position was kept for three polls. The Collector lengthens a saved fingerprint only when it reads from that file.
+
+## Fix
+Any date will do before a fine time, after anything but prose. Positions are kept for a minute. The first two cases were run again, and hold.
+
+## Cost
+A deleted file counts as a predecessor of an equal one for a minute.
+
+## Still open
+A file that is away for over a minute is read again; a longer memory would skip new files that equal deleted ones. No setting renews an idle file's fingerprint, so the upgrade has a step for it.
