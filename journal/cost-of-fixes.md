@@ -331,3 +331,4 @@ What each later fix costs, and the formats and replies that it changes.
 - [SE1](bugs/SE1-find-the-cause-drops-logs.md), [SE2](bugs/SE2-dependencies-miss-bursts.md), [SE6](bugs/SE6-samples-and-suspects-mislead.md): `/suspects`, `/api/dependencies` and `/difference` make more scans. `/difference` gives exact shares. `/suspects` refuses a selection within the last 15 s.
 - [SE3](bugs/SE3-where-after-stats.md), [SE4](bugs/SE4-joined-text-reads-differently.md), [SE7](bugs/SE7-a-partial-answer-negates.md): a term that is a mistake before `stats` is one after it. A pattern's `query` may have its term first. A search that negates a relation ignores `allow_partial`.
 - [SE10](bugs/SE10-commands-leave-things-unsaid.md): `/api/v1/status` gains `stale`.
+- [SE8](bugs/SE8-sums-are-not-exact.md): sums of floats are exact, and slower. During an upgrade from c796b1d, old and new nodes do not help with each other's scans or shuffles. A table's column that mixes large integers and fractions has the type `decimal`.

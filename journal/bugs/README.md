@@ -228,3 +228,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [SE7](SE7-a-partial-answer-negates.md) | A partial answer negates what it could not read | fixed | `search_layers::a_partial_answer_negates_nothing_that_it_could_not_read` |
 | [SE10](SE10-commands-leave-things-unsaid.md) | `status` is stale without a warning, `sql --json` repeats a key, and a hint leaves out the range | fixed | `cli::answers::every_command_and_route_says_that_it_is_stale` |
 | [SE11](SE11-lines-that-cannot-be-pasted.md) | Everyday lines get a 400 when they are pasted | fixed | `search_layers::a_line_that_is_no_valid_query_finds_itself` |
+| [SE8](SE8-sums-are-not-exact.md) | Sums differ between runs of one snapshot, and large integers are rounded | fixed | `search_layers::sums_are_exact_in_each_group_and_in_any_order` |

@@ -11,7 +11,7 @@ Of eight equal hosts with times in whole seconds, one was given 20% against 11%.
 Equal rows are drawn together, yet each counted as separate evidence, and the sample's limit broke ties by chance. A short selection left out only a quarter of itself. Messages were keyed by their start.
 
 ## Fix
-A sample only proposes values; each is then counted in all the rows, and the answer has those shares. Ties are broken by every column. The last 15 s are always left out, and a selection within them is a 400. Messages are keyed by their whole pattern.
+A sample only proposes values; each is then counted in all the rows, and the answer has those shares. The more rows were drawn together, the less it takes to be proposed. Ties are broken by every column, for `/fields` too. The last 15 s are always left out, and a selection within them is a 400. Messages are keyed by their whole pattern.
 
 ## Cost
 A sampled `/difference` makes up to 63 more counts, which summaries answer for simple searches.

@@ -97,7 +97,10 @@ impl Windows {
             [first, last.min(steps.len() - 1)].map(|it| steps[it].0)
         });
         let runs = Vec::from_iter(runs);
-        let too_long = runs.iter().flatten().filter(|it| it.max - it.min >= STEP_MIN);
+        let too_long = runs
+            .iter()
+            .flatten()
+            .filter(|it| it.max - it.min >= STEP_MIN);
         let too_long = Vec::from_iter(too_long.copied().unique_by(|it| it.min));
         if !too_long.is_empty() {
             return Err(too_long);
@@ -126,7 +129,8 @@ fn steps_of(times: TimeRange, tables: &[RecordBatch]) -> impl Iterator<Item = St
         }
     }
     let step = move |start| TimeRange::window(start, step_length(times)).intersection(times);
-    rows.into_iter().map(move |(start, rows)| (step(start), rows))
+    rows.into_iter()
+        .map(move |(start, rows)| (step(start), rows))
 }
 
 /// In order, with those that touch or overlap made one.
@@ -220,11 +224,16 @@ mod tests {
     impl Counter for Steady {
         async fn count(&mut self, requests: Vec<ScanRequest>) -> Result<Vec<RecordBatch>, Failure> {
             let answer = |request: ScanRequest| {
-                let (times, width) = (request.times.intersection(self.1), step_length(request.times));
+                let (times, width) = (
+                    request.times.intersection(self.1),
+                    step_length(request.times),
+                );
                 let starts = (times.min / width..=times.max / width).map(|it| it * width);
                 let starts = Vec::from_iter(starts.filter(|_| !times.is_empty()));
                 let part = |&start: &Nanos| TimeRange::window(start, width).intersection(times);
-                let rows = starts.iter().map(|it| (length(part(it)) / 1e9 * self.0) as i64);
+                let rows = starts
+                    .iter()
+                    .map(|it| (length(part(it)) / 1e9 * self.0) as i64);
                 let rows: ArrayRef = Arc::new(Int64Array::from_iter_values(rows));
                 let starts: ArrayRef = Arc::new(TimestampNanosecondArray::from(starts));
                 RecordBatch::try_from_iter([("start", starts), ("rows", rows)]).unwrap()
@@ -241,7 +250,10 @@ mod tests {
 
     /// Of an hour less five minutes, with so many rows a second in the `busy` minutes.
     fn windows(rate: f64, busy: Range<i64>) -> Windows {
-        choose(Steady(rate, minutes(busy)), &[minutes(0..40), minutes(45..60)])
+        choose(
+            Steady(rate, minutes(busy)),
+            &[minutes(0..40), minutes(45..60)],
+        )
     }
 
     #[test]

@@ -67,20 +67,30 @@ pub fn with_flags_apart(program: &clap::Command, arguments: Vec<OsString>) -> Ve
     let Some(command) = command.filter(has_query) else {
         return arguments;
     };
-    let strict = command.clone().mut_arg("query", |it| it.allow_hyphen_values(false));
+    let strict = command
+        .clone()
+        .mut_arg("query", |it| it.allow_hyphen_values(false));
     let takes_value = |letter: char| {
         let mut flags = command.get_arguments();
         flags.any(|it| it.get_short() == Some(letter) && it.get_action().takes_values())
     };
     let apart = |word: &OsString| {
-        let word = word.to_str().filter(|it| it.starts_with('-') && !it.starts_with("--"))?;
+        let word = word
+            .to_str()
+            .filter(|it| it.starts_with('-') && !it.starts_with("--"))?;
         let (flags, value) = word.split_at(word.find(takes_value)? + 1);
         strict.clone().try_get_matches_from(["", word]).ok()?;
-        Some([flags, value.trim_start_matches('=')].map(OsString::from).to_vec())
+        Some(
+            [flags, value.trim_start_matches('=')]
+                .map(OsString::from)
+                .to_vec(),
+        )
     };
     let end = arguments.iter().position(|it| it == "--");
     let (words, rest) = arguments.split_at(end.unwrap_or(arguments.len()));
-    let words = words.iter().flat_map(|word| apart(word).unwrap_or(vec![word.clone()]));
+    let words = words
+        .iter()
+        .flat_map(|word| apart(word).unwrap_or(vec![word.clone()]));
     words.chain(rest.iter().cloned()).collect()
 }
 

@@ -63,7 +63,9 @@ pub async fn run(args: Args) -> Result<()> {
         true => args.scope.since.is_none(),
         false => output::is_terminal(),
     };
-    let limit = args.limit.unwrap_or(if is_a_glance { SCREEN_ROWS } else { 0 });
+    let limit = args
+        .limit
+        .unwrap_or(if is_a_glance { SCREEN_ROWS } else { 0 });
     let mut request = args.scope.request();
     let steps: Steps = match args.scope.query.contains('|') {
         true => {

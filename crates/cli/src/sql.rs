@@ -107,10 +107,13 @@ fn distinct(columns: &[String]) -> Vec<String> {
     let mut keys = Vec::new();
     for name in columns {
         let mut numbered = (1..).map(|number| format!("{name}:{number}"));
-        keys.push(match keys.contains(name) {
-            true => numbered.find(|it| !keys.contains(it) && !columns.contains(it)),
-            false => Some(name.clone()),
-        }.expect("there are more numbers than columns"));
+        keys.push(
+            match keys.contains(name) {
+                true => numbered.find(|it| !keys.contains(it) && !columns.contains(it)),
+                false => Some(name.clone()),
+            }
+            .expect("there are more numbers than columns"),
+        );
     }
     keys
 }

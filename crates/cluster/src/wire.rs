@@ -13,7 +13,8 @@ use stratum_scan::{Result, Split};
 use stratum_wire::{message, oneof};
 
 /// Releases may differ in what a morsel yields, so only nodes of one release help each other.
-pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"));
+pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"), "-2");
+const _: () = assert!(stratum_scan::STATES_VERSION == 2, "the path must name it");
 /// A task that yields more than this is read sooner than its yield is sent.
 pub(crate) const REPLY_BYTES_MAX: usize = 8 << 20;
 

@@ -141,11 +141,14 @@ impl Search {
                 .to_owned()
         };
         let filter = part(0, self.statement.filter_end);
-        let is_inert = |it: char| it.is_alphanumeric() || " _.-@:*".contains(it);
-        let is_closed = filter.chars().all(is_inert)
-            && filter.ends_with(|it: char| it.is_alphanumeric() || it == '*')
-            && !matches!(self.statement.filter, Query::Any(_));
-        let mut text = match (filter.is_empty(), is_closed) {
+        let is_closed = |filter: &str| {
+            filter
+                .chars()
+                .all(|it| it.is_alphanumeric() || " _.-@:*<>".contains(it))
+                && filter.ends_with(|it: char| it.is_alphanumeric() || it == '*')
+        };
+        let may_go_on = is_closed(&filter) && !matches!(self.statement.filter, Query::Any(_));
+        let mut text = match (filter.is_empty(), may_go_on) {
             (true, _) => term.to_owned(),
             (false, true) => format!("{filter} {term}"),
             (false, false) => format!("{term} ({filter})"),
@@ -154,6 +157,9 @@ impl Search {
             match step.kind {
                 StepKind::Stats { .. } => break,
                 StepKind::Sort(_) | StepKind::Limit(_) | StepKind::Fields(_) => {}
+                StepKind::Where(_) if !is_closed(&part(step.at.end, step.end)) => {
+                    text += &format!(" | where ({})", part(step.at.end, step.end));
+                }
                 _ => text += &format!(" | {}", part(step.at.start, step.end)),
             }
         }
@@ -219,15 +225,7 @@ impl Search {
             .limited_to(1)
     }
 
-    /// A matching row, if there is one, that gives one of the [`Stats::rounded`] columns a number
-    /// that is no 64-bit integer.
-    pub fn any_fraction(&self, stats: &Stats, column: usize, times: TimeRange) -> ScanRequest {
-        let mut request = self.newest_time(times);
-        request.predicate = Predicate::all([request.predicate, stats.is_fraction(column)]);
-        request
-    }
-
-    /// For a `stats` step that [measures integers](Stats::measure_integers).
+    /// For a `stats` step that has learnt its [exact columns](Stats::exact_columns).
     pub fn replace_stats(&mut self, stats: Stats) {
         self.pipeline.stats = Some(stats);
     }

@@ -5,21 +5,20 @@
 //! and so works however many groups there are.
 
 mod filter;
+mod integers;
 mod sql;
 
 use std::cmp::Ordering;
 
 use itertools::Itertools;
 use stratum_model::{Level, Nanos, SECOND, Signal};
-use stratum_plan::{
-    Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey,
-};
+use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
 
 use self::filter::{Test, TextKey};
 use crate::{
     field::Names,
     mistake::{Mistake, Result},
-    quantity::{self, EXACT_FLOAT_MAX, Number},
+    quantity::{self, Number},
     syntax::{Call, Name, Step, StepKind},
     time::Steps,
 };
@@ -54,6 +53,8 @@ pub struct Stats {
     /// Which of those are left to be shown.
     shown: Vec<usize>,
     steps: Vec<GroupStep>,
+    /// The columns that are measured as integers too.
+    doubled: Vec<usize>,
     /// See [`Self::text_tests`].
     text_tests: Vec<(usize, Predicate)>,
 }
@@ -89,6 +90,7 @@ impl Stats {
         Ok(Self {
             signal: names.signal,
             texts: groups.iter().map(|call| TextKey::of(names, call)).collect(),
+            doubled: Vec::new(),
             text_tests: Vec::new(),
             units: groups.iter().chain(measures).map(unit).collect(),
             keys: groups.iter().map(|call| key(names, call)).try_collect()?,
@@ -163,7 +165,10 @@ impl Stats {
     }
 
     /// Has the scan drop the groups that the steps would, or else all beyond [`GROUPS_MAX`] + 1.
-    pub(crate) fn bounded(&self, request: ScanRequest) -> ScanRequest {
+    pub(crate) fn bounded(&self, mut request: ScanRequest) -> ScanRequest {
+        if let Output::Groups { measures, .. } = &mut request.output {
+            measures.extend(self.hidden_measures());
+        }
         let (order, limit) = match &self.steps[..] {
             [GroupStep::Limit(limit), ..] => (self.default_order(), *limit),
             [GroupStep::Sort(order), GroupStep::Limit(limit), ..] => (order.clone(), *limit),
@@ -187,44 +192,6 @@ impl Stats {
                 .limited_to(limit)
         } else {
             request.limited_to(GROUPS_MAX + 1)
-        }
-    }
-
-    /// The columns of the scan's answer in which floats may have rounded integers of 64 bits.
-    pub fn rounded(&self, columns: &[Vec<Cell>]) -> Vec<usize> {
-        let size = |cell: &Cell| cell.number().map_or(0.0, |it| it.float.abs());
-        let is_rounded = |&column: &usize| {
-            let largest = columns[column].iter().map(size).fold(0.0, f64::max);
-            let fits = match self.measures[column - self.keys.len()] {
-                // A sum that overflowed would fail, and that of the floats is only near it.
-                Measure::Sum(Scalar::Number(_)) => largest < 0.999 * i64::MAX as f64,
-                Measure::Min(Scalar::Number(_)) | Measure::Max(Scalar::Number(_)) => true,
-                _ => false,
-            };
-            fits && largest >= EXACT_FLOAT_MAX
-        };
-        (self.keys.len()..columns.len())
-            .filter(is_rounded)
-            .collect()
-    }
-
-    /// Passes the rows that give such a column a number that is no 64-bit integer.
-    pub(crate) fn is_fraction(&self, column: usize) -> Predicate {
-        let Some(Scalar::Number(of)) = self.measures[column - self.keys.len()].argument() else {
-            return Predicate::FALSE;
-        };
-        let [number, integer] =
-            [Scalar::Number, Scalar::Integer].map(|it| Predicate::Exists(it(of.clone())));
-        Predicate::all([number, Predicate::Not(integer.into())])
-    }
-
-    /// Makes such a column exact. It then ignores all values but integers.
-    pub fn measure_integers(&mut self, column: usize) {
-        if let Measure::Sum(value) | Measure::Min(value) | Measure::Max(value) =
-            &mut self.measures[column - self.keys.len()]
-            && let Scalar::Number(of) = value
-        {
-            *value = Scalar::Integer(of.clone());
         }
     }
 
@@ -291,7 +258,6 @@ impl Stats {
                 )
             })
     }
-
 }
 
 fn key(names: &Names, call: &Call) -> Result<Key> {

@@ -8,7 +8,7 @@
 //! proposes values, and [`Difference::confirmed`] judges each by the counts of all the rows.
 
 use std::{
-    cmp::Reverse,
+    cmp::{Ordering, Reverse},
     collections::{BTreeMap, HashMap},
 };
 
@@ -29,6 +29,8 @@ const DIFFERENCES_MAX: usize = 20;
 /// In standard errors. Thousands of values are compared, so the customary 2 would list dozens by
 /// chance.
 const GAP_MIN: f64 = 4.0;
+/// In standard errors too: how far a sample's share is taken to be from the true one, at most.
+const STRAY_MAX: f64 = 3.0;
 
 /// The rows of one large trace share its ids, and are one piece of evidence.
 const TRACES_MIN: usize = 3;
@@ -69,12 +71,20 @@ pub struct Difference<'a> {
     pub test: Predicate,
     #[serde(skip)]
     is_service: bool,
+    #[serde(skip)]
+    surprise: f64,
 }
 
 /// How many rows each service has, in the selection and in the baseline.
 pub type ByService = HashMap<String, [u64; 2]>;
 
 impl Difference<'_> {
+    /// The most telling first.
+    pub fn order(&self, other: &Self) -> Ordering {
+        let by_surprise = other.surprise.total_cmp(&self.surprise);
+        by_surprise.then(self.value.cmp(other.value))
+    }
+
     /// With its true shares, if those differ too. `having` are the rows that pass its test, of `all`.
     /// Among millions of rows the least gap is beyond chance, so it must also be one that samples of
     /// `sizes` rows could have shown.
@@ -99,10 +109,12 @@ impl Difference<'_> {
         };
         let to_samples = [0, 1].map(|side| sizes[side] as f64 / totals[side] as f64);
         let is_true = differs([1.0; 2], GAP_MIN) && differs(to_samples, GAP_MIN / 2.0);
-        let [selection, baseline] = [0, 1].map(|it| total(having)[it] as f64 / totals[it] as f64);
+        let [here, there] =
+            [0, 1].map(|it| Share::of(total(having)[it] as usize, totals[it] as usize));
         is_true.then_some(Self {
-            selection,
-            baseline,
+            surprise: here.surprise(there),
+            selection: here.ratio(),
+            baseline: there.ratio(),
             ..self
         })
     }
@@ -154,8 +166,10 @@ impl<'a> Tally<'a> {
     }
 
     /// The values that are commoner here than in `baseline` by more than chance, the most telling
-    /// first.
-    pub fn differences(&self, baseline: &Self) -> Vec<Difference<'a>> {
+    /// first. If rows were drawn `together`, so many at a time, the samples' shares stray further, and
+    /// values are listed that they may be hiding.
+    pub fn differences(&self, baseline: &Self, together: f64) -> Vec<Difference<'a>> {
+        let gap_min = GAP_MIN - STRAY_MAX * (together.sqrt() - 1.0);
         let sizes = [self, baseline].map(|it| it.by_service(0..it.rows.len()));
         let mut scored = Vec::new();
         for (&(source, key), values) in &self.fields {
@@ -179,8 +193,8 @@ impl<'a> Tally<'a> {
                     }))
                 };
                 let is_service = (source, key) == (Source::Column, "service");
-                if standard_errors([[here, there]]) >= GAP_MIN
-                    && (is_service || gap_within_services() >= GAP_MIN)
+                if standard_errors([[here, there]]) >= gap_min
+                    && (is_service || gap_within_services() >= gap_min)
                 {
                     let (selection, baseline) = (here.ratio(), there.ratio());
                     let difference = Difference {
@@ -190,18 +204,15 @@ impl<'a> Tally<'a> {
                         baseline,
                         test: Predicate::equals(self.as_text(source, key), value),
                         is_service,
+                        surprise: here.surprise(there),
                     };
-                    scored.push((here.surprise(there), difference));
+                    scored.push(difference);
                 }
             }
         }
+        scored.sort_by(Difference::order);
+        scored.truncate(DIFFERENCES_MAX);
         scored
-            .sort_by(|(a, first), (b, second)| b.total_cmp(a).then(first.value.cmp(second.value)));
-        scored
-            .into_iter()
-            .take(DIFFERENCES_MAX)
-            .map(|(_, difference)| difference)
-            .collect()
     }
 
     fn as_text(&self, source: Source, key: &str) -> Scalar {
@@ -277,11 +288,13 @@ impl Share {
     }
 
     /// Relative entropy. Unlike a plain gap, it puts a rise from 0 to 20% before one from 40 to
-    /// 65%.
+    /// 65%. It is negative for a fall.
     fn surprise(self, expected: Self) -> f64 {
         let [seen, expected] =
             [self, expected].map(|share| (share.count + 0.5) / (share.rows + 1.0));
-        seen * (seen / expected).ln() + (1.0 - seen) * ((1.0 - seen) / (1.0 - expected)).ln()
+        let entropy =
+            seen * (seen / expected).ln() + (1.0 - seen) * ((1.0 - seen) / (1.0 - expected)).ln();
+        entropy.copysign(seen - expected)
     }
 }
 
@@ -310,7 +323,7 @@ mod tests {
 
     #[track_caller]
     fn check(selection: &[Rows], baseline: &[Rows], expected: &[&str]) {
-        let differences = tally(selection).differences(&tally(baseline));
+        let differences = tally(selection).differences(&tally(baseline), 1.0);
         assert_eq!(
             differences.iter().map(|it| it.value).collect_vec(),
             expected

@@ -502,7 +502,10 @@ fn hostile_text() -> impl Strategy<Value = String> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(20_000))]
+    #![proptest_config(ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..ProptestConfig::with_cases(200_000)
+    })]
 
     #[test]
     fn narrowing_gives_the_rows_of_both(query in hostile_text(), pattern in hostile_text(), exceptions in prop::collection::vec(hostile_text(), 0..2)) {
@@ -517,6 +520,11 @@ proptest! {
             prop_assert_eq!(found, both, "{}", narrowed);
         }
     }
+
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
 
     #[test]
     fn no_input_escapes_its_literal(query in hostile_text(), field in hostile_text(), is_logs: bool) {

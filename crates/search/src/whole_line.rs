@@ -41,7 +41,8 @@ impl WholeLine {
         }
         let is_certain = has_clock(line);
         let is_marked = |word: &str| {
-            word.ends_with([',', ';', ':']) || word.trim_start_matches('(').contains(['(', '[', '{'])
+            word.ends_with([',', ';', ':'])
+                || word.trim_start_matches('(').contains(['(', '[', '{'])
         };
         let mut words = line.split_whitespace();
         if !is_certain && words.clone().count() < PROSE_WORDS_MIN && !words.any(is_marked) {

@@ -14,9 +14,7 @@ use arrow::{
 };
 use stratum_model::{Signal, Tenant, TimeRange, Version};
 use stratum_plan::{Fixed, Literal, Output, Predicate, Scalar, ScanRequest};
-use stratum_query::{
-    Answer, Engine, QueryError, QueryOptions, SqlRequest, Table,
-};
+use stratum_query::{Answer, Engine, QueryError, QueryOptions, SqlRequest, Table};
 use stratum_search::in_traces;
 use tokio::time::Instant;
 
@@ -132,7 +130,8 @@ impl Sample<'_> {
                 spans.into_iter().map(Literal::from).collect(),
             ),
         ]);
-        let columns = [Fixed::Service, Fixed::TraceId, Fixed::SpanId, Fixed::Kind].map(Scalar::from);
+        let columns =
+            [Fixed::Service, Fixed::TraceId, Fixed::SpanId, Fixed::Kind].map(Scalar::from);
         let request = ScanRequest::new(
             Signal::Spans,
             self.times,
@@ -159,7 +158,10 @@ impl Sample<'_> {
             .for_each(|it| *looked_up.entry(it[0]).or_default() += 1.0);
         for &[child, trace, span] in &few {
             if let Some(&(_, parent)) = parents.get(&[trace, span]) {
-                let calls = answer.value.calls.entry((parent.to_owned(), child.to_owned()));
+                let calls = answer
+                    .value
+                    .calls
+                    .entry((parent.to_owned(), child.to_owned()));
                 calls
                     .or_default()
                     .add(orphans[child], 1.0 / looked_up[child]);

@@ -54,7 +54,10 @@ impl<'a> Census<'a> {
     }
 
     /// The calls, and the share of the spans that was read. Windows are chosen within `past`.
-    pub async fn calls(&mut self, past: TimeRange) -> Result<(Answer<CallsByServices>, f64), Failure> {
+    pub async fn calls(
+        &mut self,
+        past: TimeRange,
+    ) -> Result<(Answer<CallsByServices>, f64), Failure> {
         let output = Output::Groups {
             keys: vec![Fixed::Service.into()],
             measures: vec![Measure::CountRows],
@@ -110,7 +113,11 @@ impl<'a> Census<'a> {
             for ((parent, child), calls) in &joined.value.calls {
                 if let Some(&scale) = scales.get(child) {
                     let shown = [parent, child].map(|it| shown_service(it).to_owned());
-                    answer.value.entry(shown.into()).or_default().add(*calls, scale);
+                    answer
+                        .value
+                        .entry(shown.into())
+                        .or_default()
+                        .add(*calls, scale);
                 }
             }
             if left.is_empty() {

@@ -27,8 +27,8 @@ use stratum_model::{HOUR, Nanos, Signal, Tenant, TimeRange, Version};
 use stratum_plan::{Condition, ScanRequest};
 use stratum_query::{Answer, Pick, QueryError, QueryOptions, Stats, Table, Watch};
 use stratum_search::{
-    Mistake, Search, Steps, TIME_STEPS_MAX, WholeLine, ending_early, format_time, is_round, parse_time,
-    round_outward,
+    Mistake, Search, Steps, TIME_STEPS_MAX, WholeLine, ending_early, format_time, is_round,
+    parse_time, round_outward,
 };
 use tokio::time::Instant;
 
@@ -462,6 +462,27 @@ impl SearchContext {
             .into_iter()
             .map(|it| Ok(self.account_for(it)?))
             .collect()
+    }
+
+    /// As [`Self::scan_all_matches`], of requests for the first rows in an order of all their columns.
+    /// Sorting them as a page takes far less memory. Each also says whether its rows' length cut it short.
+    pub async fn first_matches(
+        &mut self,
+        requests: Vec<impl RequestOf>,
+    ) -> Result<Vec<(RecordBatch, bool)>, Failure> {
+        let page = Pick::Page {
+            skip: 0,
+            last: None,
+            rows_max: usize::MAX,
+            bytes_max: self.queries.engine.answer_bytes_max(),
+        };
+        let ask = |it| self.ask_of_matches(it, Some(page.clone()));
+        let answers = try_join_all(requests.into_iter().map(ask)).await?;
+        let with_more = |it: Answer<Table>| {
+            let is_cut = it.value.is_followed;
+            Ok((self.account_for(it)?, is_cut))
+        };
+        answers.into_iter().map(with_more).collect()
     }
 
     async fn ask_of_matches(

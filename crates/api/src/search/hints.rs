@@ -61,7 +61,11 @@ impl Route for HintsRequest {
         let (signal, times) = (context.search.signal(), context.times);
         let everything = Search::everything(signal);
         let rows = context
-            .scan(everything.sample(times, 1.0, VOCABULARY_ROWS))
+            .scan(
+                everything
+                    .sample(times, 1.0, VOCABULARY_ROWS)
+                    .ordered_by([SortKey::descending(0)]),
+            )
             .await?;
         let sample = Sample::of(&[rows])?;
         let tally = sample.tally(signal);

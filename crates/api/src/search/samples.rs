@@ -5,15 +5,17 @@ use std::collections::HashMap;
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, MapArray, RecordBatch},
-    datatypes::{DataType, Int64Type},
+    datatypes::{DataType, Int64Type, TimestampNanosecondType},
 };
 use axum::response::Response;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use stratum_model::{Signal, TimeRange};
+use stratum_model::{Nanos, Signal, TimeRange};
 use stratum_plan::Predicate;
-use stratum_search::{ByService, Difference, FieldSummary, GROUPS_MAX, Search, Source, Steps, Tally};
+use stratum_search::{
+    ByService, Difference, FieldSummary, GROUPS_MAX, Search, Source, Steps, Tally,
+};
 
 use super::{
     context::{Route, SearchContext, cast_to},
@@ -101,13 +103,12 @@ impl Route for FieldsRequest {
 
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
         let times = context.times;
-        let found = context
-            .scan_matches(move |it| it.sample(times, 1.0, FIELDS_ROWS + 1))
-            .await?;
+        let newest = move |it: &Search| it.sample(times, 1.0, FIELDS_ROWS + 1);
+        let (found, is_cut) = context.first_matches(vec![newest]).await?.remove(0);
         let sample = Sample::of(&[found.slice(0, found.num_rows().min(FIELDS_ROWS))])?;
         let (fields, sampled) = (
             sample.tally(context.search.signal()).summaries(),
-            found.num_rows() > FIELDS_ROWS,
+            is_cut || found.num_rows() > FIELDS_ROWS,
         );
         context.respond(FieldsReply {
             fields,
@@ -143,14 +144,20 @@ impl Route for Baseline {
         let (baseline, baseline_total) = draw(&mut context, &sides).await?;
         let sizes = [selection.rows, baseline.rows];
         let sampled = ((sizes[0] + sizes[1]) as u64) < selection_total + baseline_total;
-        let mut differences = selection.tally(signal).differences(&baseline.tally(signal));
+        let together = match sampled {
+            true => selection.drawn_together().max(baseline.drawn_together()),
+            false => 1.0,
+        };
+        let mut differences = selection
+            .tally(signal)
+            .differences(&baseline.tally(signal), together);
         if sampled && !differences.is_empty() {
             let tests = differences.iter().map(|it| it.test.clone());
             let tests = Vec::from_iter([Predicate::TRUE].into_iter().chain(tests));
             let counts = count_exactly(&mut context, selected, sides, &tests).await?;
             let proposed = differences.into_iter().zip(&counts[1..]);
             let confirmed = proposed.filter_map(|(it, rows)| it.confirmed(rows, &counts[0], sizes));
-            differences = confirmed.collect();
+            differences = confirmed.sorted_by(Difference::order).collect();
         }
         context.respond(DifferenceReply {
             differences,
@@ -178,7 +185,8 @@ async fn count_exactly(
     let mut counts = vec![ByService::new(); tests.len()];
     let ranges = [(0, selected), (1, sides[0]), (1, sides[1])];
     for (side, times) in ranges.into_iter().filter(|it| !it.1.is_empty()) {
-        let request = |test: Predicate| move |it: &Search| it.counts_by_service(times, test.clone());
+        let request =
+            |test: Predicate| move |it: &Search| it.counts_by_service(times, test.clone());
         let requests = tests.iter().cloned().map(request).collect();
         let tables = context.scan_all_matches(requests).await?;
         for (counts, table) in counts.iter_mut().zip(tables) {
@@ -257,13 +265,15 @@ async fn draw(context: &mut SearchContext, ranges: &[TimeRange]) -> Result<(Samp
             let rows = (count * DIFFERENCE_ROWS).div_ceil(total).min(count) as usize;
             move |search: &Search| search.sample(times, share, rows)
         });
-    let tables = context.scan_all_matches(requests.collect()).await?;
+    let tables = context.first_matches(requests.collect()).await?;
+    let tables = Vec::from_iter(tables.into_iter().map(|it| it.0));
     Ok((Sample::of(&tables)?, total))
 }
 
 /// Rows, as the texts that a [`Tally`] borrows.
 pub(super) struct Sample {
     rows: usize,
+    times: Vec<Nanos>,
     /// Each with the place of its first row in the sample.
     columns: Vec<(usize, String, ArrayRef)>,
     maps: Vec<(usize, Source, Entries)>,
@@ -281,6 +291,7 @@ impl Sample {
     pub(super) fn of(tables: &[RecordBatch]) -> Result<Self, Failure> {
         let mut sample = Self {
             rows: 0,
+            times: Vec::new(),
             columns: Vec::new(),
             maps: Vec::new(),
         };
@@ -289,7 +300,9 @@ impl Sample {
             sample.rows += table.num_rows();
             for (field, column) in table.schema_ref().fields().iter().zip(table.columns()) {
                 match field.name().as_str() {
-                    "time" => {}
+                    "time" => sample
+                        .times
+                        .extend(column.as_primitive::<TimestampNanosecondType>().values()),
                     "attributes" => {
                         sample
                             .maps
@@ -311,16 +324,22 @@ impl Sample {
         Ok(sample)
     }
 
+    fn column(&self, wanted: &str) -> impl Iterator<Item = Option<&str>> {
+        let parts = self.columns.iter().filter(move |it| it.1 == wanted);
+        parts.flat_map(|(_, _, values)| values.as_string_view())
+    }
+
+    /// How many rows the average row was drawn with, itself included. Logs are drawn by their time,
+    /// host and body, and spans each by itself.
+    fn drawn_together(&self) -> f64 {
+        let draws = izip!(&self.times, self.column("host"), self.column("body")).counts();
+        let companions: usize = draws.values().map(|rows| rows * (rows - 1)).sum();
+        1.0 + companions as f64 / self.rows.max(1) as f64
+    }
+
     pub(super) fn tally(&self, signal: Signal) -> Tally<'_> {
-        let column = |wanted: &'static str| {
-            let parts = self
-                .columns
-                .iter()
-                .filter(move |(_, name, _)| name == wanted);
-            parts.flat_map(|(_, _, values)| values.as_string_view())
-        };
-        let services = column("service").map(Option::unwrap_or_default);
-        let mut tally = Tally::new(signal, services.zip(column("trace_id")).collect());
+        let services = self.column("service").map(Option::unwrap_or_default);
+        let mut tally = Tally::new(signal, services.zip(self.column("trace_id")).collect());
         for (first, name, values) in &self.columns {
             for (row, value) in (*first..).zip(values.as_string_view()) {
                 value

@@ -1,16 +1,20 @@
 //! `/table`: the groups of a query with `stats`, or else its first rows, in SQL's form.
 
+use std::sync::Arc;
+
 use arrow::{
-    array::{ArrayRef, AsArray, RecordBatch, UInt64Array},
+    array::{
+        Array, ArrayRef, AsArray, Float64Array, Int64Array, RecordBatch, UInt64Array, UnionArray,
+    },
     compute::take_record_batch,
-    datatypes::{DataType, Float64Type, Int64Type},
+    datatypes::{DataType, Field, Float64Type, Int64Type},
 };
 use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use stratum_query::{Interrupt, QueryError, SCAN_ADVICE, passing};
-use stratum_search::{Cell, GROUPS_MAX, Order, Search, Stats, TIME_STEPS_MAX};
+use stratum_search::{Cell, GROUPS_MAX, Order, Stats, TIME_STEPS_MAX};
 
 use super::{
     context::{Route, SearchContext, cast_to, on_own_thread, unreadable},
@@ -64,7 +68,10 @@ impl Route for TableRequest {
             columns: fields.iter().map(|field| field.name().as_str()).collect(),
             types: fields
                 .iter()
-                .map(|field| type_name(field.data_type()))
+                .map(|field| match field.data_type() {
+                    DataType::Union(..) => "decimal",
+                    other => type_name(other),
+                })
                 .collect(),
             rows: Rows(std::slice::from_ref(&table)),
             groups: stats.as_ref().map(Stats::group_columns),
@@ -74,20 +81,21 @@ impl Route for TableRequest {
 }
 
 async fn groups(context: &mut SearchContext, stats: &Stats) -> Result<RecordBatch, Failure> {
-    let (mut stats, times) = (stats.clone(), context.times);
+    let mut stats = stats.clone();
     let (mut table, mut columns) = scan_groups(context, &stats).await?;
-    // Few measures are too large for a float, so only those cost these further scans.
-    let mut is_rounded = false;
-    for column in stats.rounded(&Vec::from_iter(columns.iter().map(cells))) {
-        let asked = stats.clone();
-        let fraction = move |it: &Search| it.any_fraction(&asked, column, times);
-        if !context.is_preview() && context.scan_matches(fraction).await?.num_rows() == 0 {
-            stats.measure_integers(column);
-            is_rounded = true;
+    // Few measures are too large for a float, so only those cost a second scan.
+    let again = stats.with_integers(&Vec::from_iter(columns.iter().map(cells)));
+    if let Some(again) = again.filter(|_| !context.is_preview()) {
+        (table, columns) = scan_groups(context, &again).await?;
+        stats = again;
+        let mut shown = table.columns().to_vec();
+        for (place, exact) in stats.exact_columns(&Vec::from_iter(columns.iter().map(cells))) {
+            shown[place] = numbers(&exact)?;
+            columns[place] = shown[place].clone();
         }
-    }
-    if is_rounded {
-        (table, columns) = scan_groups(context, &stats).await?;
+        let named = shown.into_iter().enumerate();
+        let named = named.map(|(place, column)| (place.to_string(), column, true));
+        table = RecordBatch::try_from_iter_with_nullable(named).map_err(unreadable)?;
         context.search.replace_stats(stats.clone());
     }
     // Its filters may search long texts with slow patterns.
@@ -136,6 +144,34 @@ async fn scan_groups(
     Ok((table, columns))
 }
 
+/// A column of integers, or else one in which each cell is an integer or a float.
+fn numbers(cells: &[Cell]) -> Result<ArrayRef, Failure> {
+    let integers = Int64Array::from_iter(cells.iter().map(|cell| match *cell {
+        Cell::Integer(integer) => Some(integer),
+        _ => None,
+    }));
+    let floats = Float64Array::from_iter(cells.iter().map(|cell| match *cell {
+        Cell::Float(float) => Some(float),
+        _ => None,
+    }));
+    if floats.null_count() == floats.len() {
+        return Ok(Arc::new(integers));
+    }
+    let kinds = (0..floats.len()).map(|row| i8::from(floats.is_valid(row)));
+    let kinds = kinds.collect();
+    let parts: Vec<ArrayRef> = vec![Arc::new(integers), Arc::new(floats)];
+    let field = |it: &ArrayRef| {
+        Arc::new(Field::new(
+            type_name(it.data_type()),
+            it.data_type().clone(),
+            true,
+        ))
+    };
+    let fields = (0..).zip(parts.iter().map(field)).collect();
+    let mixed = UnionArray::try_new(fields, kinds, None, parts);
+    Ok(Arc::new(mixed.map_err(unreadable)?))
+}
+
 fn cells(column: &ArrayRef) -> Vec<Cell<'_>> {
     fn each<'a, T>(
         values: impl IntoIterator<Item = Option<T>>,
@@ -149,6 +185,11 @@ fn cells(column: &ArrayRef) -> Vec<Cell<'_>> {
     match column.data_type() {
         DataType::Int64 => each(column.as_primitive::<Int64Type>(), Cell::Integer),
         DataType::Float64 => each(column.as_primitive::<Float64Type>(), Cell::Float),
+        DataType::Union(..) => {
+            let [integers, floats] = [0, 1].map(|it| cells(column.as_union().child(it)));
+            let either = |(integer, float)| if float == Cell::Null { integer } else { float };
+            integers.into_iter().zip(floats).map(either).collect()
+        }
         _ => each(column.as_string_view(), Cell::Text),
     }
 }

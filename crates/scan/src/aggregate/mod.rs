@@ -14,6 +14,7 @@ mod cache;
 mod deduplicate;
 mod distinct;
 mod extremes;
+mod float_sums;
 mod operators;
 mod partial;
 mod percentile;
@@ -38,3 +39,7 @@ pub(crate) use self::{
     rollups::{RollupScan, cells_in},
     summaries::{SummaryScan, Unsettled},
 };
+
+/// Nodes work on one query together only if they agree in this. Raise it when a partial state
+/// changes, or what a function of SQL gives.
+pub const STATES_VERSION: u32 = 2;

@@ -10,7 +10,7 @@ use arrow::{
     datatypes::{Field, Fields, Schema, SchemaRef},
 };
 use datafusion::{
-    functions_aggregate::{average, count},
+    functions_aggregate::count,
     physical_expr::{
         PhysicalExpr,
         aggregate::{AggregateExprBuilder, AggregateFunctionExpr},
@@ -45,7 +45,8 @@ pub(crate) struct Operators {
 
 /// The schema of the partial results of a request for groups, and the columns that each measure
 /// has in it. The keys come first. A count, a sum, a least and a greatest value are one column, of
-/// the type that they have in the answer. Only a sum of integers is wider, as [`super::WIDE_INTEGER`].
+/// the type that they have in the answer. Only a sum is wider: one of integers is a [`super::WIDE_INTEGER`],
+/// and one of floats is bytes.
 pub fn state_schema(request: &ScanRequest) -> Result<(SchemaRef, Vec<Range<usize>>)> {
     Operators::new(&request.output).map(|operators| (operators.states, operators.places))
 }
@@ -122,7 +123,7 @@ fn call(measure: &Measure, argument: Arc<dyn PhysicalExpr>) -> AggregateExprBuil
         Measure::Sum(_) => of(super::sum_function()),
         Measure::Min(_) => of(super::min_function()),
         Measure::Max(_) => of(super::max_function()),
-        Measure::Average(_) => of(average::avg_udaf()),
+        Measure::Average(_) => of(super::average_function().into()),
         Measure::Percentile(_, rank) => AggregateExprBuilder::new(
             super::percentile_function(),
             vec![argument.clone(), lit(*rank)],

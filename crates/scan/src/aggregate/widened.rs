@@ -4,6 +4,7 @@
 //! longer than 2⁶³ nanoseconds. So each value is cast to a wider type first, and DataFusion's own
 //! function works on that, partial states included. Only the result is cast back, and the query
 //! fails if that does not fit. So whether it fails does not depend on the order of the rows.
+//! Nor does a sum of floats (`float_sums`).
 
 use std::{
     collections::HashMap,
@@ -30,6 +31,7 @@ use datafusion::{
     },
 };
 
+use super::float_sums::{self, FloatSums};
 use crate::QueryError;
 
 /// The type of the partial state of a sum of integers.
@@ -118,6 +120,11 @@ impl Widened {
         wide.map(call).transpose()
     }
 
+    fn of_floats(&self, argument: &Field, is_distinct: bool) -> Option<Box<FloatSums>> {
+        let is_of_floats = *argument.data_type() == DataType::Float64 && !is_distinct;
+        is_of_floats.then(|| FloatSums::new(self.name() == "avg"))
+    }
+
     fn wide_of(&self, call: &AccumulatorArgs) -> Result<Option<AggregateFunctionExpr>> {
         self.wide(call.name, &call.expr_fields[0], call.is_distinct)
     }
@@ -149,6 +156,13 @@ impl AggregateUDFImpl for Widened {
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        if self
+            .of_floats(&call.input_fields[0], call.is_distinct)
+            .is_some()
+        {
+            let name = format!("{}[total]", call.name);
+            return Ok(vec![Field::new(name, float_sums::STATE, true).into()]);
+        }
         match self.wide(call.name, &call.input_fields[0], call.is_distinct)? {
             Some(wide) => wide.state_fields(),
             None => self.0.state_fields(call),
@@ -156,6 +170,9 @@ impl AggregateUDFImpl for Widened {
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if let Some(sums) = self.of_floats(&call.expr_fields[0], call.is_distinct) {
+            return Ok(sums);
+        }
         match self.wide_of(&call)? {
             Some(wide) => Ok(Narrowing::of(wide.create_accumulator()?, &call)),
             None => self.0.accumulator(call),
@@ -179,6 +196,9 @@ impl AggregateUDFImpl for Widened {
         &self,
         call: AccumulatorArgs,
     ) -> Result<Box<dyn GroupsAccumulator>> {
+        if let Some(sums) = self.of_floats(&call.expr_fields[0], call.is_distinct) {
+            return Ok(sums);
+        }
         match self.wide_of(&call)? {
             Some(wide) => Ok(Narrowing::of(wide.create_groups_accumulator()?, &call)),
             None => self.0.create_groups_accumulator(call),

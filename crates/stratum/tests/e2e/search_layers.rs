@@ -27,28 +27,93 @@ async fn a_term_keeps_the_same_groups_before_and_after_stats() {
         ("error", "panic: boom\n\tat main", "took_ms", "2s"),
         ("info", "", "code", "1234567890123456789"),
     ];
-    let logs = logs.iter().zip(0..).map(|(&(level, body, key, value), n)| LogRecord {
-        trace_id: (0x4bf9 + u128::from(n % 2)).to_be_bytes().into(),
-        ..line(time + n, level, body, &[(key, value)])
-    });
+    let logs = logs
+        .iter()
+        .zip(0..)
+        .map(|(&(level, body, key, value), n)| LogRecord {
+            trace_id: (0x4bf9 + u128::from(n % 2)).to_be_bytes().into(),
+            ..line(time + n, level, body, &[(key, value)])
+        });
     bed.store(&logs_of("app", logs)).await;
     let values: [(&str, &[&str]); 6] = [
-        ("pattern", &[r#":"user <_> logged in""#, r#":"panic: boom↵at main""#, r#":"""#, ":user*"]),
-        ("body", &[":alice", ":ALI*", r#":"carol's host""#, ":/^user [ab]/", ":'logged in'"]),
+        (
+            "pattern",
+            &[
+                r#":"user <_> logged in""#,
+                r#":"panic: boom↵at main""#,
+                r#":"""#,
+                ":user*",
+            ],
+        ),
+        (
+            "body",
+            &[
+                ":alice",
+                ":ALI*",
+                r#":"carol's host""#,
+                ":/^user [ab]/",
+                ":'logged in'",
+            ],
+        ),
         ("trace_id", &[":4BF9", ":*4bfa", ":*"]),
         ("level", &[":Warning", ">=warn", ":(info OR error)", ":*"]),
-        ("code", &[":200", " != 200", "!=200", ">=500", ">1234567890123456788", ":5*"]),
+        (
+            "code",
+            &[
+                ":200",
+                " != 200",
+                "!=200",
+                ">=500",
+                ">1234567890123456788",
+                ":5*",
+            ],
+        ),
         ("took_ms", &[":1.5s", ">1s", " > 1600ms", "<=1500"]),
     ];
     for (field, tests) in values {
         for (test, sign) in tests.iter().flat_map(|it| [(it, ""), (it, "-")]) {
-            let (term, stats) = (format!("{sign}{field}{test}"), format!("stats count() by {field}"));
+            let (term, stats) = (
+                format!("{sign}{field}{test}"),
+                format!("stats count() by {field}"),
+            );
             let before = table(&bed, "logs", &format!("{term} | {stats}")).await;
             assert!(sign == "-" || before != json!([]), "{term}");
             let after = table(&bed, "logs", &format!("| {stats} | where {term}")).await;
             assert_eq!(after, before, "{term}");
         }
     }
+}
+
+#[tokio::test]
+async fn sums_are_exact_in_each_group_and_in_any_order() {
+    const BIG: i64 = 1_234_567_890_123_456_789;
+    let [big, more, less] = [BIG, BIG + 1, -BIG].map(|it| it.to_string());
+    let bed = bed_with(&[
+        ("alone", "n", &big),
+        ("cancels", "n", &more),
+        ("cancels", "n", &less),
+        ("fraction", "n", "0.5"),
+        ("none", "", ""),
+        ("price", "price", "1e15"),
+        ("price", "price", "0.01"),
+        ("price", "price", "-1e15"),
+    ])
+    .await;
+    let query = "-price | stats sum(n), max(n) by body | sort body";
+    let answer = ask(&bed, "/table", json!({ "query": query })).await;
+    let expected = json!([
+        ["alone", BIG, BIG],
+        ["cancels", 1, BIG + 1],
+        ["fraction", 0.5, 0.5],
+        ["none", null, null]
+    ]);
+    assert_eq!(answer["rows"], expected);
+    assert_eq!(
+        table(&bed, "logs", "cancels | stats sum(n)").await,
+        json!([[1]])
+    );
+    let prices = table(&bed, "logs", "| stats sum(price), avg(price)").await;
+    assert_eq!(prices, json!([[0.01, 0.01 / 3.0]]));
 }
 
 #[tokio::test]
@@ -60,7 +125,14 @@ async fn a_patterns_query_finds_its_rows_whatever_was_typed() {
         ("x = 'a b' is odd", "address", "::1"),
     ])
     .await;
-    for query in ["route:/", "route:/login", "route:/log*", "x =", "'a", "address:::1"] {
+    for query in [
+        "route:/",
+        "route:/login",
+        "route:/log*",
+        "x =",
+        "'a",
+        "address:::1",
+    ] {
         let answer = ask(&bed, "/patterns", json!({ "query": query })).await;
         let patterns = answer["patterns"].as_array().unwrap();
         assert!(!patterns.is_empty(), "{query}");
@@ -95,7 +167,11 @@ async fn a_line_that_is_no_valid_query_finds_itself() {
         "level:eror the connection was refused",
         "(timeout",
     ] {
-        assert_eq!(post(&bed, 0, "", json!({ "query": slip })).await.0, 400, "{slip}");
+        assert_eq!(
+            post(&bed, 0, "", json!({ "query": slip })).await.0,
+            400,
+            "{slip}"
+        );
     }
 }
 
@@ -107,7 +183,14 @@ async fn a_partial_answer_negates_nothing_that_it_could_not_read() {
         code: 2,
         ..Status::default()
     });
-    bed.store(&spans_of("ledger", [Span { status, ..span(1, 1, "debit", time) }])).await;
+    bed.store(&spans_of(
+        "ledger",
+        [Span {
+            status,
+            ..span(1, 1, "debit", time)
+        }],
+    ))
+    .await;
     for file in bed.objects(&[Family::Data]).await {
         let path = file.path.trim_start_matches(Store::S3_PREFIX);
         bed.put(path, vec![0; 100]).await;
@@ -119,9 +202,7 @@ async fn a_partial_answer_negates_nothing_that_it_could_not_read() {
     };
     bed.store(&logs_of("checkout", [failed])).await;
     for relation in ["in_trace", "under"] {
-        let request = |sign| {
-            json!({ "query": format!("{sign}{relation}:(status:error)"), "allow_partial": true })
-        };
+        let request = |sign| json!({ "query": format!("{sign}{relation}:(status:error)"), "allow_partial": true });
         let (status, answer) = post(&bed, 0, "", request("-")).await;
         assert!(status >= 500, "{answer}");
         assert_eq!(ask(&bed, "", request("")).await["partial"], true);
@@ -135,9 +216,13 @@ async fn hosts_that_log_equal_lines_at_whole_seconds_do_not_differ() {
         // From the 600th second on, one host logs five times as much.
         let lines = |second| if host == 3 && second >= 600 { 100 } else { 20 };
         let at = |second| vec![log(start + second * SECOND, "served"); lines(second)];
-        let resource = [("service.name", "web"), ("host.name", &*format!("web-{host}"))];
+        let resource = [
+            ("service.name", "web"),
+            ("host.name", &*format!("web-{host}")),
+        ];
         let resource_logs = vec![resource_logs(&resource, (0..660).flat_map(at).collect())];
-        bed.store(&Export::logs(&ExportLogsServiceRequest { resource_logs })).await;
+        bed.store(&Export::logs(&ExportLogsServiceRequest { resource_logs }))
+            .await;
     }
     let differences = async |first: u64| {
         let [from, to] = [first, first + 60].map(|it| rfc3339(start + it * SECOND));
@@ -146,7 +231,8 @@ async fn hosts_that_log_equal_lines_at_whole_seconds_do_not_differ() {
     for first in (180..360).step_by(20) {
         assert_eq!(differences(first).await, json!([]), "{first}");
     }
-    let exact = json!({ "field": "host", "value": "web-3", "selection": 100.0 / 240.0, "baseline": 0.125 });
+    let exact =
+        json!({ "field": "host", "value": "web-3", "selection": 100.0 / 240.0, "baseline": 0.125 });
     assert_eq!(differences(600).await, json!([exact]));
 }
 
@@ -166,17 +252,28 @@ async fn logs_outside_traces_are_compared_under_a_search_of_a_busy_system() {
     bed.store(&logs_of("cart", lines)).await;
     let checks = (1..84).map(|n| span(n.into(), 1, "GET /health", start + n * 5 * SECOND));
     bed.store(&spans_of("cart", checks)).await;
-    bed.store(&logs_of("web", (0..140_000).map(|n| log(first + n * 400_000, "served")))).await;
+    bed.store(&logs_of(
+        "web",
+        (0..140_000).map(|n| log(first + n * 400_000, "served")),
+    ))
+    .await;
     for query in ["level:error", "service:cart"] {
-        assert_eq!(suspects(&bed, query, first, last).await[0]["service"], "cart", "{query}");
+        assert_eq!(
+            suspects(&bed, query, first, last).await[0]["service"],
+            "cart",
+            "{query}"
+        );
     }
 }
 
 #[tokio::test]
 async fn traces_that_may_still_be_arriving_are_not_judged() {
     let (bed, present) = (Bed::single().await, now());
-    let times = Vec::from_iter((1..).zip((present - 300 * SECOND..present).step_by(100 * MS as usize)));
-    let calls = times.iter().map(|&(trace, at)| child(trace, 1, 0, "call", at, 5 * MS));
+    let times =
+        Vec::from_iter((1..).zip((present - 300 * SECOND..present).step_by(100 * MS as usize)));
+    let calls = times
+        .iter()
+        .map(|&(trace, at)| child(trace, 1, 0, "call", at, 5 * MS));
     let arrived = times.iter().filter(|it| it.1 < present - 7 * SECOND);
     let served = arrived.map(|&(trace, at)| child(trace, 2, 1, "debit", at + MS, 3 * MS));
     futures::future::join(
@@ -188,8 +285,16 @@ async fn traces_that_may_still_be_arriving_are_not_judged() {
     let answer = ask(&bed, "/suspects", request).await;
     // Ten traces a second, up to 15 seconds ago.
     let settled = (now() + 5 * SECOND + MS - present) / (100 * MS) + 1;
-    assert!(answer["selection"]["traces"].as_u64().unwrap() <= settled, "{answer}");
-    assert_eq!(post(&bed, 0, "/suspects", json!({ "from": "now-5s" })).await.0, 400);
+    assert!(
+        answer["selection"]["traces"].as_u64().unwrap() <= settled,
+        "{answer}"
+    );
+    assert_eq!(
+        post(&bed, 0, "/suspects", json!({ "from": "now-5s" }))
+            .await
+            .0,
+        400
+    );
 }
 
 #[tokio::test]
@@ -200,7 +305,12 @@ async fn the_evidence_is_the_new_error_though_an_old_one_begins_alike() {
         let time = start + n * 300 * MS;
         match n {
             _ if n % 50 == 1 => line(time, "error", &format!("{opening}: no coupon"), &[]),
-            3000.. if n % 2 == 0 => line(time, "error", &format!("{opening}: the database is down"), &[]),
+            3000.. if n % 2 == 0 => line(
+                time,
+                "error",
+                &format!("{opening}: the database is down"),
+                &[],
+            ),
             _ => line(time, "info", "charged", &[]),
         }
     });
@@ -213,9 +323,16 @@ async fn the_evidence_is_the_new_error_though_an_old_one_begins_alike() {
 
 /// Each caller, its callee and their count, in the last week.
 async fn calls(bed: &Bed) -> Value {
-    let reply = bed.client(0).get("/api/dependencies?lookback=604800000").send().await;
+    let reply = bed
+        .client(0)
+        .get("/api/dependencies?lookback=604800000")
+        .send()
+        .await;
     let answer: Value = reply.unwrap().json().await.unwrap();
-    let calls = answer["data"].as_array().unwrap_or_else(|| panic!("{answer}")).iter();
+    let calls = answer["data"]
+        .as_array()
+        .unwrap_or_else(|| panic!("{answer}"))
+        .iter();
     Value::from_iter(calls.map(|it| json!([it["parent"], it["child"], it["callCount"]])))
 }
 
@@ -224,8 +341,16 @@ async fn a_client_and_a_server_span_with_one_id_are_one_call() {
     let (bed, time) = (Bed::single().await, now() - 60 * SECOND);
     let (server, client) = (2, 3);
     // The first call is the root of its trace.
-    for (service, kind, id) in [("web", client, 1), ("api", server, 1), ("api", client, 2), ("db", server, 2)] {
-        let spans = (1..=10).map(|trace| Span { kind, ..child(trace, id, id - 1, "GET", time, MS) });
+    for (service, kind, id) in [
+        ("web", client, 1),
+        ("api", server, 1),
+        ("api", client, 2),
+        ("db", server, 2),
+    ] {
+        let spans = (1..=10).map(|trace| Span {
+            kind,
+            ..child(trace, id, id - 1, "GET", time, MS)
+        });
         bed.store(&spans_of(service, spans)).await;
     }
     let expected = json!([["api", "api", 10], ["api", "db", 10], ["web", "api", 10]]);
@@ -248,5 +373,8 @@ async fn the_calls_of_a_burst_are_counted_and_so_are_those_of_a_quiet_service() 
     }
     let later = (1..=7).map(|trace| child(trace, 3, 1, "send", start + 600 * SECOND, MS));
     bed.store(&spans_of("mail", later)).await;
-    assert_eq!(calls(&bed).await, json!([["web", "db", 550_000], ["web", "mail", 7]]));
+    assert_eq!(
+        calls(&bed).await,
+        json!([["web", "db", 550_000], ["web", "mail", 7]])
+    );
 }

@@ -97,7 +97,8 @@ oneof!(Response {
 
 fn build() -> String {
     let (ours, engine) = (env!("CARGO_PKG_VERSION"), datafusion::DATAFUSION_VERSION);
-    format!("{ours} {engine} {}", std::env::consts::ARCH)
+    let states = stratum_scan::STATES_VERSION;
+    format!("{ours}-{states} {engine} {}", std::env::consts::ARCH)
 }
 
 async fn send(to: &mut (impl AsyncWrite + Unpin), message: &impl Message) -> io::Result<()> {

@@ -108,7 +108,9 @@ async fn a_short_flag_with_its_value_is_no_query_and_a_negation_is_no_flag() {
         let printed = shell.piped(&[&["search"], words].concat()).await;
         assert_eq!(last_words(&printed), expected, "{words:?}");
     }
-    let hinted = shell.on_terminal(&["search", "servce:web old", "-s1d"]).await;
+    let hinted = shell
+        .on_terminal(&["search", "servce:web old", "-s1d"])
+        .await;
     assert!(hinted.contains("'service:web old' --since 1d"), "{hinted}");
 }
 

@@ -212,8 +212,11 @@ async fn a_killed_collector_sends_its_queue_again_and_nothing_is_doubled() {
 #[tokio::test]
 async fn batching_in_the_queue_doubles_nothing_after_a_restart() {
     let mut collector = Collector::new("otlp_http");
-    let batch = json!({ "flush_timeout": "1s", "min_size": 100_000, "max_size": 0, "sizer": "items" });
-    collector.set(json!({ "exporters": { "otlp_http/files": { "sending_queue": { "batch": batch } } } }));
+    let batch =
+        json!({ "flush_timeout": "1s", "min_size": 100_000, "max_size": 0, "sizer": "items" });
+    collector.set(
+        json!({ "exporters": { "otlp_http/files": { "sending_queue": { "batch": batch } } } }),
+    );
     let mut rig = Rig::start("otlp_http", collector).await;
     restart_with_a_full_queue(&mut rig).await;
     rig.assert_each_line_once().await;
@@ -450,7 +453,7 @@ async fn assert_neither_is_read_again(mut collector: Collector, files_between: u
         collector.append(&format!("m{number}"), &format!("{number}\n"));
     }
     collector.start(&format!("http://{}", bed.cluster.nodes[0].grpc()), &[]);
-    for marker in ["first", "second", "third"] {
+    for marker in ["first", "second", "third", "fourth", "fifth"] {
         collector.append(marker, &format!("{marker}\n"));
         let stored = async || bed.count(&format!("logs WHERE body = '{marker}'")).await;
         eventually("the marker is stored", stored, |count| *count > 0).await;
@@ -458,8 +461,9 @@ async fn assert_neither_is_read_again(mut collector: Collector, files_between: u
     // While files are read again, the queue may never be empty.
     let look = async || {
         let is_sent = collector.queued().await == Some(0);
-        let banners = bed.count("logs WHERE length(body) = 17000").await;
-        assert!(banners <= 2, "no file is read again: {banners} banners");
+        let of_both = "logs WHERE attributes['log.file.name'] IN ('a.log', 'z.log')";
+        let again = format!("(SELECT body FROM {of_both} GROUP BY 1 HAVING count(*) > 2)");
+        assert_eq!(bed.count(&again).await, 0, "no file is read again");
         is_sent
     };
     eventually("the queue is empty", look, |is_sent| *is_sent).await;

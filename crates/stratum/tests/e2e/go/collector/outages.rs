@@ -173,7 +173,8 @@ async fn known_issue_a_collector_that_is_stopped_as_it_starts_loses_requests() {
         let moved = count_of(&collector, "Moved items");
         collector.start(NOWHERE, &[]);
         let started = Instant::now();
-        while count_of(&collector, "Fetching items left") == before && started.elapsed().as_secs() < 10
+        while count_of(&collector, "Fetching items left") == before
+            && started.elapsed().as_secs() < 10
         {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }

@@ -43,7 +43,8 @@ impl Collector {
     /// With the least that it takes to tail files and to listen, and with `settings`.
     pub fn at_defaults(exporter: &str, settings: Value) -> Self {
         Self::on(&settings, |folder| {
-            let storage = json!({ "directory": format!("{folder}/state"), "create_directory": true });
+            let storage =
+                json!({ "directory": format!("{folder}/state"), "create_directory": true });
             let files = json!({ "include": [format!("{folder}/*.log")], "start_at": "beginning" });
             let least = json!({
                 "extensions": { "file_storage": storage },

@@ -149,7 +149,11 @@ async fn known_issue_a_file_that_equals_its_rotated_predecessor_is_not_read() {
     tail.rename("app.log", "app.log.1");
     tail.settle().await;
     tail.collector.append("app", "job ok\n");
-    assert_eq!(tail.stored().await.len(), 2, "both nights' lines are stored");
+    assert_eq!(
+        tail.stored().await.len(),
+        2,
+        "both nights' lines are stored"
+    );
 }
 
 #[tokio::test]
@@ -176,7 +180,8 @@ async fn known_issue_an_idle_file_keeps_the_shorter_fingerprint_of_earlier_setti
     tail.settle().await;
     tail.collector.terminate().await;
     tail.collector.set(fingerprint("16KiB"));
-    tail.collector.append("job-10", &format!("{banner}\nnewer\n"));
+    tail.collector
+        .append("job-10", &format!("{banner}\nnewer\n"));
     tail.start_collector();
     let stored = tail.stored().await;
     let is_read = stored.iter().any(|line| line.ends_with("newer"));
