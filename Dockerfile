@@ -23,6 +23,8 @@ USER 65532:65532
 WORKDIR /home/nonroot
 # So the node insists on STRATUM_KEYS or STRATUM_NO_AUTH.
 ENV STRATUM_HTTP=0.0.0.0:4318 STRATUM_GRPC=0.0.0.0:4317 STRATUM_PEER=0.0.0.0:4319
+# Empty, so that the node insists on a store. The default folder would go with the container.
+ENV STRATUM_STORE=""
 EXPOSE 4317 4318 4319
 ENTRYPOINT ["stratum"]
 CMD ["serve"]

@@ -332,3 +332,4 @@ What each later fix costs, and the formats and replies that it changes.
 - [SE3](bugs/SE3-where-after-stats.md), [SE4](bugs/SE4-joined-text-reads-differently.md), [SE7](bugs/SE7-a-partial-answer-negates.md): a term that is a mistake before `stats` is one after it. A pattern's `query` may have its term first. A search that negates a relation ignores `allow_partial`.
 - [SE10](bugs/SE10-commands-leave-things-unsaid.md): `/api/v1/status` gains `stale`.
 - [SE8](bugs/SE8-sums-are-not-exact.md): sums of floats are exact, and slower. During an upgrade from c796b1d, old and new nodes do not help with each other's scans or shuffles. A table's column that mixes large integers and fractions has the type `decimal`.
+- [The image](bugs/N-the-image-keeps-records-in-the-container.md) does not start without `STRATUM_STORE`.

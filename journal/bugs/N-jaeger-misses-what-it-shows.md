@@ -1,21 +1,17 @@
-# N: Jaeger's API finds no service of over 255 bytes, nor a tag of `1e+21`
+# N: Jaeger's API does not find a float or a long service as it shows them
 
 - **State:** fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `tests::clients::jaegers_api_finds_a_trace_by_what_it_shows_of_it`
+- **Test:** `tests::clients::jaegers_api_finds_a_trace_by_what_it_shows_of_it`, `jaeger::a_long_service_and_a_float_are_found_as_a_trace_shows_them`, `durations_read_as_in_go`
 
 ## How it showed
-
-A search by the name or the number that a trace showed found nothing.
+A search for the tag `1e+21`, or for a service of 300 bytes, was empty. `minDuration=.5s` was a 400.
 
 ## Cause
-
-The column `service` is cut at 255 bytes, and the number is stored as `1e21`.
+The stored text is `1e21`, the column has only 255 bytes of a service, and durations were not read as Go reads them.
 
 ## Fix
+A float is also looked for as it is stored. A long name is looked for by its start and in the resource. Durations are read as searches read them.
 
-A longer name is sought by its start and in the resource. A number with `e+` is sought in both spellings.
-
-## Evidence
-
-It was found by reading. The test was not run on the old code.
+## Cost
+None.

@@ -229,3 +229,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [SE10](SE10-commands-leave-things-unsaid.md) | `status` is stale without a warning, `sql --json` repeats a key, and a hint leaves out the range | fixed | `cli::answers::every_command_and_route_says_that_it_is_stale` |
 | [SE11](SE11-lines-that-cannot-be-pasted.md) | Everyday lines get a 400 when they are pasted | fixed | `search_layers::a_line_that_is_no_valid_query_finds_itself` |
 | [SE8](SE8-sums-are-not-exact.md) | Sums differ between runs of one snapshot, and large integers are rounded | fixed | `search_layers::sums_are_exact_in_each_group_and_in_any_order` |
+| [N](N-parsed-time-and-unsigned-integers.md) | `stats by time` ignores a parsed `time`, and integers above 2⁶³ are sorted wrongly | fixed | `search_layers::a_parsed_time_is_grouped_by_and_unsigned_integers_are_sorted` |
+| [N](N-fields-differ-on-one-snapshot.md) | `/fields` and `/difference` give several answers on one snapshot | fixed | `search_layers::the_newest_rows_of_one_time_are_the_same_whichever_file_has_them` |
+| [N](N-jaeger-misses-what-it-shows.md) | Jaeger's API does not find a float or a long service as it shows them | fixed | `jaeger::a_long_service_and_a_float_are_found_as_a_trace_shows_them` |
+| [N](N-the-image-keeps-records-in-the-container.md) | The image without a store, or with `s3:/bucket`, acknowledges records into the container | fixed | `deployment::the_images_own_store_and_a_url_that_lost_a_slash_are_refused` |
+| [N](N-an-address-that-leads-back.md) | An advertised address that leads back to the asking node hangs its shuffles | fixed | `a_node_that_two_addresses_lead_to_takes_one_part` |

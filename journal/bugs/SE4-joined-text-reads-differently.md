@@ -11,7 +11,7 @@ Under `http.route:/`, the `query` that `/patterns` gave for an access log's line
 A term was appended to the typed text, whose last slash or operator could reach into it. The parser looked for a second slash without regard to quotes, and took any `::` for a part of a word.
 
 ## Fix
-The added term comes first and the typed filter follows in brackets, unless the filter has only characters that cannot reach ahead. A property test compares the predicates. The typed filter is not printed from its parsed form, since a pasted line's two readings have no other spelling. A slash within a quoted term closes no regular expression. A third colon is a field's.
+The added term comes first and the typed filter follows as a `where`, unless the filter has only characters that cannot reach ahead. A property test compares the predicates. The typed filter is not printed from its parsed form, since a pasted line's two readings have no other spelling. A slash within a quoted term closes no regular expression. A third colon is a field's.
 
 ## Cost
 None.

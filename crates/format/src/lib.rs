@@ -36,5 +36,5 @@ pub use error::FormatError;
 pub use index::{IndexFooter, IndexHit, merge_indexes};
 pub use keys::{Key, KeyClass};
 pub use rollup::{Counts, Grain, RollupBlock, RollupFooter, merge_rollups};
-pub use rows::{Row, Rows, RowsBuilder};
+pub use rows::{Row, Rows, RowsBuilder, SERVICE_BYTES_MAX};
 pub use severity::{Severities, Severity};

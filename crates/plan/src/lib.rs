@@ -40,4 +40,4 @@ pub use stratum_extract::{
     CompiledRegex, Extraction, Extractor, RegexBudget, RegexError, RegexUse,
     UNINTERRUPTED_STEPS_MAX, as_duration, as_number,
 };
-pub use stratum_format::{AttributeMap, Column, Fixed};
+pub use stratum_format::{AttributeMap, Column, Fixed, SERVICE_BYTES_MAX};

@@ -7,10 +7,13 @@ use std::{
 
 use arrow::array::AsArray;
 use futures::TryStreamExt;
-
-use stratum_model::{Signal, Span, SpanKind, StoredSpan, TimeRange, TraceId, UNKNOWN_SERVICE};
+use itertools::Itertools;
+use stratum_model::{
+    Signal, Span, SpanKind, StoredSpan, TimeRange, TraceId, UNKNOWN_SERVICE, Value,
+};
 use stratum_plan::{
-    AttributeMap, Comparison, Fixed, Output, Predicate, Scalar, ScanRequest, SortKey,
+    AttributeMap, Comparison, Fixed, Output, Predicate, SERVICE_BYTES_MAX, Scalar, ScanRequest,
+    SortKey,
 };
 use stratum_scan::{QueryError, Result, Scan};
 
@@ -18,8 +21,6 @@ use crate::session::{Session, Table};
 
 /// For one answer, which is held whole in memory.
 const SPANS_MAX: usize = 500_000;
-/// The column `service` is cut there, but a trace shows the whole name.
-const SERVICE_BYTES_MAX: usize = 255;
 
 #[derive(Clone, Debug)]
 pub struct Trace {
@@ -159,16 +160,15 @@ fn has_tag((key, value): &(String, String)) -> Predicate {
         ("w3c.tracestate", state) => is(Fixed::TraceState, state),
         _ => None,
     };
-    // JSON and JavaScript show as 1e+21 the number that is stored as 1e21.
-    let is_large_number = value.contains("e+") && value.parse::<f64>().is_ok();
-    let is_in = |map| match Scalar::attribute(map, key) {
-        tag if is_large_number => {
-            let as_stored = value.replace("e+", "e");
-            Predicate::In(tag, vec![value.as_str().into(), as_stored.into()])
-        }
-        tag => Predicate::equals(tag, value.as_str()),
-    };
-    let of_maps = [AttributeMap::Attributes, AttributeMap::Resource].map(is_in);
+    // JSON spells a float otherwise than a stored text does, as `1e+21` for `1e21` and `2.0` for `2`.
+    let float = value
+        .parse()
+        .ok()
+        .filter(|_| value.contains("e+") || value.contains("e-") || value.ends_with(".0"));
+    let stored = float.map(|it| Value::Double(it).to_text());
+    let texts = [value.clone()].into_iter().chain(stored).dedup();
+    let of_maps = texts.cartesian_product([AttributeMap::Attributes, AttributeMap::Resource]);
+    let of_maps = of_maps.map(|(text, map)| Predicate::equals(Scalar::attribute(map, key), text));
     Predicate::any(of_field.into_iter().chain(of_maps))
 }
 
@@ -192,11 +192,14 @@ pub fn shown_service(name: &str) -> &str {
 fn is_of_service(shown: &str) -> Predicate {
     match shown {
         UNKNOWN_SERVICE => Predicate::In(Fixed::Service.into(), vec!["".into(), shown.into()]),
+        // A trace shows the whole name, which the resource has. The column has only its start.
         _ if shown.len() > SERVICE_BYTES_MAX => {
-            let cut = &shown[..shown.floor_char_boundary(SERVICE_BYTES_MAX)];
+            let start = &shown[..shown.floor_char_boundary(SERVICE_BYTES_MAX)];
             let whole = Scalar::attribute(AttributeMap::Resource, "service.name");
-            let is_whole = Predicate::equals(whole, shown);
-            Predicate::all([Predicate::equals(Fixed::Service, cut), is_whole])
+            Predicate::all([
+                Predicate::equals(Fixed::Service, start),
+                Predicate::equals(whole, shown),
+            ])
         }
         _ => Predicate::equals(Fixed::Service, shown),
     }

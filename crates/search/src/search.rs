@@ -132,35 +132,33 @@ impl Search {
     /// brackets, or one that ends in a quote.
     ///
     /// What follows a typed text can change how it reads: a slash may close a regular expression, and
-    /// an operator take a value. So the term comes first, and the filter in brackets, unless the filter
-    /// has only such characters as cannot reach ahead.
+    /// an operator take a value. So the term comes first, and the filter follows as a `where`, unless
+    /// it has only such characters as cannot reach ahead.
     pub fn narrowed(&self, term: &str) -> String {
-        let part = |start: usize, end: usize| {
-            String::from_iter(self.text.chars().take(end).skip(start))
-                .trim()
-                .to_owned()
+        let part = |start, end| String::from_iter(self.text.chars().take(end).skip(start));
+        let Statement {
+            filter,
+            filter_end,
+            steps,
+        } = &self.statement;
+        let typed = part(0, *filter_end);
+        let is_inert = |it: char| it.is_alphanumeric() || " _.-@:*".contains(it);
+        let may_go_on = typed.chars().all(is_inert)
+            && (typed.trim_end()).ends_with(|it: char| it.is_alphanumeric() || it == '*')
+            && !matches!(filter, Query::Any(_));
+        let mut text = match (typed.trim(), may_go_on) {
+            ("", _) => term.to_owned(),
+            (closed, true) => format!("{closed} {term}"),
+            (_, false) => format!("{term} | where {typed}"),
         };
-        let filter = part(0, self.statement.filter_end);
-        let is_closed = |filter: &str| {
-            filter
-                .chars()
-                .all(|it| it.is_alphanumeric() || " _.-@:*<>".contains(it))
-                && filter.ends_with(|it: char| it.is_alphanumeric() || it == '*')
-        };
-        let may_go_on = is_closed(&filter) && !matches!(self.statement.filter, Query::Any(_));
-        let mut text = match (filter.is_empty(), may_go_on) {
-            (true, _) => term.to_owned(),
-            (false, true) => format!("{filter} {term}"),
-            (false, false) => format!("{term} ({filter})"),
-        };
-        for step in &self.statement.steps {
+        for step in steps {
             match step.kind {
                 StepKind::Stats { .. } => break,
                 StepKind::Sort(_) | StepKind::Limit(_) | StepKind::Fields(_) => {}
-                StepKind::Where(_) if !is_closed(&part(step.at.end, step.end)) => {
-                    text += &format!(" | where ({})", part(step.at.end, step.end));
+                _ => {
+                    text.extend((!text.ends_with(' ')).then_some(' '));
+                    text += &format!("| {}", part(step.at.start, step.end));
                 }
-                _ => text += &format!(" | {}", part(step.at.start, step.end)),
             }
         }
         text
@@ -456,11 +454,25 @@ fn sorted_forms(value: &Scalar) -> Vec<Scalar> {
             Level::ALL.iter().rev().map(is).collect()
         }
         Some(Column::Fixed(_)) => vec![value.clone()],
-        _ => vec![
-            Scalar::Number(of()),
-            Scalar::Integer(of()),
-            stated_nanoseconds(value.clone()),
-            value.clone(),
-        ],
+        _ => {
+            // Floats tie around 2⁶³ and 10¹⁹. Of integers of one length, the texts are in order.
+            let has_digits = |count| {
+                let digits = Pattern::Regex(format!("^[0-9]{{{count}}}$"));
+                Scalar::Test(Predicate::Matches(value.clone(), digits).into())
+            };
+            let is_integer = Predicate::Exists(Scalar::Integer(of()));
+            let is_too_large = Predicate::all([
+                Predicate::NotTrue(is_integer.into()),
+                Predicate::Matches(value.clone(), Pattern::Regex("^[0-9]{19,}$".into())),
+            ]);
+            vec![
+                Scalar::Number(of()),
+                Scalar::Test(is_too_large.into()),
+                has_digits(20),
+                Scalar::Integer(of()),
+                stated_nanoseconds(value.clone()),
+                value.clone(),
+            ]
+        }
     }
 }

@@ -262,7 +262,7 @@ impl Stats {
 
 fn key(names: &Names, call: &Call) -> Result<Key> {
     match (call.name.text.as_str(), &call.argument) {
-        ("time", None) => Ok(Key::Time(None)),
+        ("time", None) if call.has_brackets || !names.is_parsed("time") => Ok(Key::Time(None)),
         ("time", Some(length)) => match quantity::duration(&length.text) {
             Some(length) if length >= SECOND / 1000 => Ok(Key::Time(Some(length))),
             _ => Err(Mistake::new(

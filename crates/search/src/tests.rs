@@ -314,10 +314,10 @@ fn narrowing_keeps_the_steps_that_choose_rows() {
         )
     };
     check("", "x");
-    check("é OR b", "x (é OR b)");
+    check("é OR b", "x | where é OR b");
     check(
         "a|parse json | sort n | where n>1 | stats count() | where count>1",
-        "a x | parse json | where n>1",
+        "a x | parse json | where n>1 ",
     );
 }
 

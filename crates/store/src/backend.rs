@@ -47,6 +47,13 @@ impl Backend {
                 Self::s3(AmazonS3Builder::from_env(), location, idle_connections_max)
             }
             Some(("file", folder)) => Self::folder(folder),
+            None if url.is_empty() => {
+                Err("set --store or STRATUM_STORE to s3://bucket/prefix, or to a folder that lasts".into())
+            }
+            // As a path library leaves `s3://bucket`. A relative URL cannot start so either.
+            None if url.split('/').next().is_some_and(|it| it.contains(':')) => {
+                Err("write a bucket as s3://bucket/prefix, and a folder with a colon in its name after ./".into())
+            }
             None => Self::folder(url),
             Some(_) => Err(
                 "give a folder or s3://bucket/prefix, and the endpoint in AWS_ENDPOINT_URL".into(),

@@ -197,6 +197,10 @@ impl Parameters {
     }
 
     fn duration(&self, name: &'static str) -> Result<Option<Nanos>, Failure> {
+        let as_in_go = self.get(name).and_then(stratum_plan::as_duration);
+        if let Some(nanos @ 0..) = as_in_go {
+            return Ok(Some(nanos));
+        }
         Ok(self
             .parsed::<humantime::Duration>(name)?
             .map(|duration| stratum_model::nanos(*duration)))
@@ -266,6 +270,8 @@ mod tests {
         check("", None);
         check("0", None);
         check("1.5s", Some(1_500_000_000));
+        check(".5s", Some(500_000_000));
+        check("0.0169h", Some(60_840_000_000));
         check("1m2s", Some(62_000_000_000));
         check("100us", Some(100_000));
         check("100%C2%B5s", Some(100_000));

@@ -15,7 +15,7 @@ use crate::{
 
 /// Footers and indexes list the services. A longer name is whole only in
 /// `resource['service.name']`.
-const SERVICE_BYTES_MAX: usize = 255;
+pub const SERVICE_BYTES_MAX: usize = 255;
 
 pub struct RowsBuilder {
     table: Table,

@@ -10,7 +10,7 @@ mod select;
 mod source;
 mod table;
 
-pub use builder::RowsBuilder;
+pub use builder::{RowsBuilder, SERVICE_BYTES_MAX};
 pub(crate) use order::{RowRef, SortKey, sorted};
 pub use row::Row;
 pub(crate) use source::Source;

@@ -41,7 +41,7 @@ pub(super) enum TextKey {
 impl TextKey {
     pub fn of(names: &Names, call: &Call) -> Option<Self> {
         let name = &call.name.text;
-        if call.has_brackets || name == "time" || !names.value(name).data_type().is_string() {
+        if call.has_brackets || !names.value(name).data_type().is_string() {
             return None;
         }
         Some(match names.field(name) {

@@ -169,3 +169,20 @@ async fn a_store_that_ignores_either_condition_is_refused_at_start() {
         );
     }
 }
+
+/// Either would otherwise name a folder inside the container.
+#[test]
+fn the_images_own_store_and_a_url_that_lost_a_slash_are_refused() {
+    assert!(include_str!("../../../../Dockerfile").contains("ENV STRATUM_STORE=\"\""));
+    for store in ["", "s3:/bucket/prefix"] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut serve = std::process::Command::new("timeout");
+        serve
+            .args(["60", crate::bed::BINARY, "serve"])
+            .current_dir(&folder);
+        serve.args(["--http", "--grpc", "--peer"].map(|it| format!("{it}=127.0.0.1:0")));
+        let said = serve.env("STRATUM_STORE", store).output().unwrap().stderr;
+        let said = String::from_utf8_lossy(&said);
+        assert!(said.contains("s3://bucket/prefix"), "{said}");
+    }
+}

@@ -254,3 +254,38 @@ async fn a_service_with_an_empty_name_is_found_by_the_name_that_its_traces_show(
         json!([{ "parent": "shop", "child": unknown, "callCount": 1 }])
     );
 }
+
+#[tokio::test]
+async fn a_long_service_and_a_float_are_found_as_a_trace_shows_them() {
+    use opentelemetry_proto::tonic::common::v1::{AnyValue, any_value::Value::DoubleValue};
+    let bed = Bed::single().await;
+    let amounts = Vec::from_iter((1..).zip([1e21, 2.0, 1e-6, 1e16]));
+    let service = |trace: u128| format!("{}{trace}", "x".repeat(300));
+    for &(trace, amount) in &amounts {
+        let mut attributes = attributes(&[("amount", "")]);
+        attributes[0].value = Some(AnyValue {
+            value: Some(DoubleValue(amount)),
+        });
+        let paid = Span {
+            attributes,
+            ..span(trace, 1, "pay", now() - SECOND)
+        };
+        bed.store(&spans_of(&service(trace), [paid])).await;
+    }
+    for (trace, _) in amounts {
+        let shown = bed.client(0).trace(&trace_id(trace)).await.unwrap().body;
+        let amount = tag(&shown["data"][0]["spans"][0], "amount").unwrap();
+        for condition in [
+            ("service", service(trace)),
+            ("tag", format!("amount:{amount}")),
+        ] {
+            let found = bed
+                .client(0)
+                .search_traces(&[condition])
+                .await
+                .unwrap()
+                .body;
+            assert_eq!(found["data"], shown["data"], "{amount}");
+        }
+    }
+}

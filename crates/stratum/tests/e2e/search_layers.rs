@@ -117,6 +117,27 @@ async fn sums_are_exact_in_each_group_and_in_any_order() {
 }
 
 #[tokio::test]
+async fn a_parsed_time_is_grouped_by_and_unsigned_integers_are_sorted() {
+    let (edge, power) = (1u64 << 63, 10u64.pow(19));
+    let hashes = [edge - 2, edge - 1, edge, edge + 1, power - 1, power].map(|it| it.to_string());
+    let bed = bed_with(
+        &hashes
+            .each_ref()
+            .map(|it| ("took 10 ms", "hash", it.as_str())),
+    )
+    .await;
+    let grouped = r#"| parse "took * ms" as time | stats count() by time | where time:10"#;
+    let answer = ask(&bed, "/table", json!({ "query": grouped })).await;
+    assert_eq!(answer["rows"], json!([["10", 6]]));
+    let mut expected = hashes.map(|it| [it]);
+    for sign in ["", "-"] {
+        let sorted = table(&bed, "logs", &format!("| sort {sign}hash | fields hash")).await;
+        assert_eq!(sorted, json!(expected));
+        expected.reverse();
+    }
+}
+
+#[tokio::test]
 async fn a_patterns_query_finds_its_rows_whatever_was_typed() {
     let bed = bed_with(&[
         (r#"10.0.0.1 "GET / HTTP/1.1" 200 12"#, "route", "/"),
@@ -234,6 +255,20 @@ async fn hosts_that_log_equal_lines_at_whole_seconds_do_not_differ() {
     let exact =
         json!({ "field": "host", "value": "web-3", "selection": 100.0 / 240.0, "baseline": 0.125 });
     assert_eq!(differences(600).await, json!([exact]));
+}
+
+#[tokio::test]
+async fn the_newest_rows_of_one_time_are_the_same_whichever_file_has_them() {
+    let (bed, time) = (Bed::single().await, now() / SECOND * SECOND - SECOND);
+    for part in [1, 0, 2] {
+        let logs = (0..1500).map(|n| log(time, ["a", "b", "c"][(n + part) % 3]));
+        bed.store(&logs_of("web", logs).with_key(&part.to_string()))
+            .await;
+    }
+    let answer = ask(&bed, "/fields", json!({})).await;
+    let mut fields = answer["fields"].as_array().unwrap().iter();
+    let bodies = fields.find(|it| it["name"] == "body").unwrap();
+    assert_eq!(bodies["values"], json!([{ "value": "a", "count": 1000 }]));
 }
 
 async fn suspects(bed: &Bed, query: &str, from: u64, to: u64) -> Value {

@@ -31,7 +31,8 @@ pub(super) struct Tunnels {
 }
 
 impl Tunnels {
-    /// `dir` is the worker's folder.
+    /// `dir` is the worker's folder. It fails if this node has a part in the shuffle already, as when
+    /// two advertised addresses lead to it: tunnels could reach only one of its workers.
     pub fn open(
         cluster: &Arc<Cluster>,
         invitation: &Invitation,
@@ -52,10 +53,11 @@ impl Tunnels {
                 });
             }
         };
-        cluster
-            .shuffles
-            .lock()
-            .insert(shuffle, (dir.join(WORKER_SOCKET), CancellationToken::new()));
+        let mut shuffles = cluster.shuffles.lock();
+        if shuffles.contains_key(&shuffle) {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        shuffles.insert(shuffle, (dir.join(WORKER_SOCKET), CancellationToken::new()));
         Ok(Self {
             cluster: cluster.clone(),
             shuffle,

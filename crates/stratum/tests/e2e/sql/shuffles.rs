@@ -60,6 +60,26 @@ async fn random_queries_agree_with_postgresql_when_they_are_shuffled() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_two_addresses_lead_to_takes_one_part() {
+    let mut bed = cluster_of(["ingest,query,catalog"]).await;
+    let back = crate::balancer::Balancer::start(vec![bed.cluster.nodes[0].peer()]).await;
+    let other = node("query").flag("advertise", back.address);
+    let other = bed.cluster.add(other).unwrap();
+    other.start().unwrap();
+    other.wait_ready().await.unwrap();
+    for start in (0..10_000).step_by(2000) {
+        bed.store(&numbered(now(), start..start + 2000)).await;
+    }
+    // A node hears of its peers within a second or two.
+    for _ in 0..6 {
+        let grouped = "SELECT count(*) FROM (SELECT body, count(*) FROM logs GROUP BY 1)";
+        let answer = bed.client(0).sql(grouped).await.unwrap();
+        assert_eq!(json!(answer.rows), json!([[10_000]]));
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_node_reads_a_slice_and_the_answer_says_so() {
     let bed = with_rows(cluster().await).await;
     let before = metric(&bed, ANSWERED).await;
