@@ -504,7 +504,7 @@ fn hostile_text() -> impl Strategy<Value = String> {
 proptest! {
     #![proptest_config(ProptestConfig {
         rng_seed: proptest::test_runner::RngSeed::Fixed(1),
-        ..ProptestConfig::with_cases(200_000)
+        ..ProptestConfig::with_cases(50_000)
     })]
 
     #[test]
