@@ -234,3 +234,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-jaeger-misses-what-it-shows.md) | Jaeger's API does not find a float or a long service as it shows them | fixed | `jaeger::a_long_service_and_a_float_are_found_as_a_trace_shows_them` |
 | [N](N-the-image-keeps-records-in-the-container.md) | The image without a store, or with `s3:/bucket`, acknowledges records into the container | fixed | `deployment::the_images_own_store_and_a_url_that_lost_a_slash_are_refused` |
 | [N](N-an-address-that-leads-back.md) | An advertised address that leads back to the asking node hangs its shuffles | fixed | `a_node_that_two_addresses_lead_to_takes_one_part` |
+| [N](N-the-index-misses-an-id-in-an-exceptions-json.md) | Neither an id nor its negation finds a span whose exception's message is JSON | fixed | `search_layers::a_word_or_its_negation_finds_a_span_whose_exception_is_json` |

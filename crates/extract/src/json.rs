@@ -92,5 +92,10 @@ pub(crate) fn exceptions(events: &str) -> Option<String> {
             );
         }
     }
+    // A text that looks like JSON is searched with its escapes decoded too. In `events` those are
+    // escaped twice, so the index lacks such words. A last vertical tab keeps it from looking so.
+    if text.trim_ascii_start().starts_with(['{', '[']) && text.contains('\\') {
+        text.push('\x0b');
+    }
     (!text.is_empty()).then_some(text)
 }

@@ -3,7 +3,7 @@
 
 use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
-use opentelemetry_proto::tonic::trace::v1::{Span, Status};
+use opentelemetry_proto::tonic::trace::v1::{Span, Status, span::Event};
 use serde_json::{Value, json};
 use stratum_lab::client::Export;
 use stratum_lab::cluster::Store;
@@ -135,6 +135,36 @@ async fn a_parsed_time_is_grouped_by_and_unsigned_integers_are_sorted() {
         assert_eq!(sorted, json!(expected));
         expected.reverse();
     }
+}
+
+#[tokio::test]
+async fn a_word_or_its_negation_finds_a_span_whose_exception_is_json() {
+    let (bed, time) = (Bed::single().await, now() - SECOND);
+    let message = r#"{"error":"failed\nord000001ab","order":"ord000002ab"}"#;
+    let events = vec![Event {
+        name: "exception".into(),
+        attributes: attributes(&[("exception.message", message)]),
+        ..Event::default()
+    }];
+    bed.store(&spans_of(
+        "shop",
+        [Span {
+            events,
+            ..span(1, 1, "pay", time)
+        }],
+    ))
+    .await;
+    let count = async |query: &str| {
+        let answer = ask(
+            &bed,
+            "/histogram",
+            json!({ "signal": "spans", "query": query }),
+        )
+        .await;
+        answer["total"].as_u64().unwrap()
+    };
+    assert_eq!(count("ord000001ab").await + count("-ord000001ab").await, 1);
+    assert_eq!(count("ord000002ab").await, 1);
 }
 
 #[tokio::test]
