@@ -213,7 +213,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [AC5](AC5-one-tenant-takes-every-connection.md) | One tenant takes every connection, or stops another's batches with stalled exports | fixed | `access::floods::one_tenants_busy_connections_keep_out_no_other` |
 | [AC6](AC6-keys-are-taken-up-late.md) | A revoked key works while a script adds keys, and `key new` succeeds on an invalid file | fixed | `a_file_that_never_stands_still_is_taken_up` |
 | [AC7](AC7-the-alerts-miss-their-cases.md) | The alerts miss slow acks, exports to a wrong path, and the web UI's failed searches | fixed | `clients::exports_that_are_dropped_or_given_up_are_counted_and_logged` |
-| [N](N-jaeger-misses-what-it-shows.md) | Jaeger's API finds no service of over 255 bytes, nor a tag of `1e+21` | fixed | `tests::clients::jaegers_api_finds_a_trace_by_what_it_shows_of_it` |
 | [CL3](CL3-the-collector-drops-large-batches.md) | The Collector drops a backlog of large spans, and refuses an SDK's batch over 4 MiB | fixed | `go::collector::outages::a_large_batch_is_taken_over_grpc_and_passed_on_in_pieces` |
 | [CL4](CL4-the-collector-loses-its-queue.md) | The Collector loses or outgrows its queue | partly fixed | `go::collector::outages::queues_are_sized_in_bytes_and_a_full_one_of_files_holds_no_program_up` |
 | [CL5](CL5-the-collector-cuts-and-misses-lines.md) | The Collector cuts buffered lines in two, and misses a file that was rotated while it was down | partly fixed | `go::collector::rotation::a_line_that_is_written_in_two_pieces_is_one_log` |

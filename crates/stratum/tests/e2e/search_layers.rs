@@ -292,7 +292,7 @@ async fn the_newest_rows_of_one_time_are_the_same_whichever_file_has_them() {
     let (bed, time) = (Bed::single().await, now() / SECOND * SECOND - SECOND);
     for part in [1, 0, 2] {
         let logs = (0..1500).map(|n| log(time, ["a", "b", "c"][(n + part) % 3]));
-        bed.store(&logs_of("web", logs).with_key(&part.to_string()))
+        bed.store(&logs_of("web", logs).with_key(part.to_string()))
             .await;
     }
     let answer = ask(&bed, "/fields", json!({})).await;
