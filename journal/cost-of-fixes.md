@@ -333,3 +333,12 @@ What each later fix costs, and the formats and replies that it changes.
 - [SE10](bugs/SE10-commands-leave-things-unsaid.md): `/api/v1/status` gains `stale`.
 - [SE8](bugs/SE8-sums-are-not-exact.md): sums of floats are exact, and slower. During an upgrade from c796b1d, old and new nodes do not help with each other's scans or shuffles. A table's column that mixes large integers and fractions has the type `decimal`.
 - [The image](bugs/N-the-image-keeps-records-in-the-container.md) does not start without `STRATUM_STORE`.
+- Keys of maps are sorted before they are hashed. In an upgraded or recovered store, logs from before two days after that are hashed twice and have up to twice the ids. The catalog's head and the heartbeat gain a field ([WR1](bugs/WR1-keys-in-another-order.md)).
+- Neighbouring logs over a minute apart have two more ids ([WR12](bugs/WR12-a-cut-retry-and-the-horizon.md)). A file's lineage lists equal lines, and a cut piece that begins and ends with one has it doubled ([equal lines](bugs/N-one-stored-line-cancels-two.md)).
+- A retry of a block whose times show a clock's ticks is counted in `partial_success` ([a cached clock](bugs/N-a-cached-clock-passes-for-certain.md)).
+- While the bucket's clock is behind, a request with a record that is beyond the retention by no more than that gets a 503 from every node ([a leader that stays ahead](bugs/N-a-leader-that-stays-ahead-rejects-records.md)).
+- A HEAD of an absent object takes two requests, and a bucket must say `NoSuchKey` ([WR4](bugs/WR4-a-gateways-404.md)). A slow upload or request of the catalog is sent twice ([WR6](bugs/WR6-dead-connections-stop-acks.md)).
+  Writes are refused for as long as the reads of their ids time out ([WR2](bugs/WR2-a-narrow-link-doubles-retries.md)).
+- A folder refuses writes once less than a twentieth of its disk, or 256 MiB, is free ([WR9](bugs/WR9-a-full-disk-frees-nothing.md)). Its clock's last step back is a new field of the head and the heartbeat ([WR10](bugs/WR10-a-folders-clock-steps-back.md)).
+- `partial_success` has a new reason, for records that are older than some that were dropped ([WR8](bugs/WR8-a-longer-retention.md)).
+- After a stall, a flush with a log without an identity waits up to 200 ms ([WR7](bugs/WR7-a-paused-ingester-commits.md)). A stale answer waits up to 100 ms for peers, with a new call that earlier releases refuse ([a freeze](bugs/N-a-clock-set-back-at-a-freeze.md)).

@@ -1,7 +1,7 @@
 # N: Equal lines of two writers on a cached clock are left out in silence
 
-- **State:** open
-- **Test:** `known_issue_equal_lines_of_two_workers_on_a_cached_clock_are_left_out_in_silence`
+- **State:** partly fixed
+- **Test:** `a_match_of_times_that_show_ticks_is_never_silent`, which failed with the fix switched off; open: `known_issue_equal_lines_of_two_workers_on_a_cached_clock_are_left_out_in_silence`
 
 ## How it showed
 Two processes read `CLOCK_REALTIME_COARSE`, which advances every 4 ms and has digits down to the nanosecond. Each noted a time about every 4 ms for 5 s, and made a block each second.
@@ -16,15 +16,16 @@ But all who read a cached clock within one tick get the same nanosecond. So a ru
 None can keep these lines. In one history a block is stored, and a Collector sends a piece of it again. In the other, a second writer logs that line at those ticks. The node gets the same bytes,
 and one history wants the rows once and the other twice.
 
-The silence could be ended only by a weaker promise: counting a match as rejected whenever its times are about a multiple of some tick apart. A program that logs on a timer has such times too,
-and the guarantees promise its retries a plain 200. That was not built.
+But the silence can be ended where a block shows the ticks (`shows_ticks`): all its times lie whole steps of 1 to 17 ms apart, to within 20 ns a step, and some share a step or skip one. No time of such a block is certain,
+so a match is counted as rejected. A timer's wake-ups are microseconds off, and do not pass that test.
 
 ## Cost
-None.
+A true retry of such a block is counted in `partial_success`, and is still stored once.
 
 ## Still open
-If two writers have the same resource and scope, read the same cached or coarse clock whose times have digits below the microsecond, and log the very same line at the same three or more ticks in a row,
-the second's lines are left out with a plain 200. So is a whole block that has the same lines at the same ticks as the first's, in any order. An observed time from a fine clock prevents it, and so does a `service.instance.id` for each writer, or a `log.record.uid` for each log.
+A writer that logs exactly once at each tick has evenly spaced times. Forty readings of `CLOCK_REALTIME_COARSE` were 4,000,000 ns apart, but for one at 3,999,999. A sender that computes its times has the same, and is promised a plain 200.
+A clock that a timer caches has the timer's jitter, and shows no ticks either. In both cases, if two writers have the same resource and scope and log the very same line at the same three or more ticks in a row,
+the second's lines are left out with a plain 200. An observed time from a fine clock prevents it, and so does a `service.instance.id` for each writer, or a `log.record.uid` for each log.
 
 ## Review
 A second engineer checked the argument, and it holds: the bytes are the same, and a retry may come through any Collector and any node, so its connection tells nothing.

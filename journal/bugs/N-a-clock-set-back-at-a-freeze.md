@@ -30,17 +30,19 @@ The simulation showed a second way. A freeze was seen only by the bucket's dates
 - The lease carries a stopwatch, which runs on its holder's monotonic clock and is handed on at a takeover (`catalog/src/running_time.rs`). Heartbeats state its reading too.
   The read of the lease before a stale answer compares the two, and rules that answer out if they are more than `--stale-limit` apart. That rests on no wall clock. It decides nothing about who leads.
 
-Each of the two tests was seen to fail with its half of the fix switched off. `woken` failed in one run of one with both halves off. It held in two runs with only the first on, and in two with both: 16 clusters a run.
+- The node also asks three peers for the stopwatch, which each has carried on by its own clock. That covers a time in which nobody led. `a_peers_stopwatch_shows_a_freeze_during_which_nobody_led` failed with it switched off.
+
+Each of the first two tests was seen to fail with its half of the fix switched off. `woken` failed in one run of one with both halves off. It held in two runs with only the first on, and in two with both: 16 clusters a run.
 
 ## Cost
-No more requests. The lease and the heartbeat each gain a field, which earlier releases ignore. Under a leader of an earlier release only the dates count.
+A stale answer waits up to 100 ms for those peers. The lease and the heartbeat each gain a field, which earlier releases ignore. Under a leader of an earlier release only the dates count.
 After a real suspension, a reply to a request that left before the first date arrived is distrusted, as after a freeze. By the code that can cost one more read of the lease, or one more heartbeat.
 
 ## Still open
-The stopwatch stands still while nobody renews the lease, loses a second or two at a takeover, and is not read if the bucket is silent. If a node is frozen with all its clocks *and* the bucket's clock is set back, a stale answer can pass the limit by the time that it missed.
+The stopwatch stands still while nobody renews the lease, loses a second or two at a takeover, and is not read if the bucket is silent. If a node is frozen with all its clocks *and* the bucket's clock is set back *and* no such peer replies, a stale answer can pass the limit by the time that it missed.
 
 No fix is possible that keeps stale answers when no peer is left. In one run a follower misses a commit, the leader dies, and a query comes. In another the follower is also frozen for an hour before the query, while the bucket's clock goes back by an hour.
-Its memory, its clocks, the lease and the date are the same in both, and a stale answer is promised in the first. A peer that ran throughout could tell them apart, but peers are asked only when the bucket is slow, and only for the date.
+Its memory, its clocks, the lease and the date are the same in both, and a stale answer is promised in the first. Only a peer that ran throughout, and replies, tells them apart.
 Have the hypervisor set the guest's clock when it resumes it. Flight SQL is never stale, and other clients can discard answers that say `"stale": true`.
 
 ## Review

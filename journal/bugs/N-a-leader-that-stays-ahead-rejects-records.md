@@ -1,7 +1,7 @@
 # N: A leader whose clock stays ahead rejects records after the bucket's is set right
 
 - **State:** partly fixed
-- **Test:** `simulation::suspension::a_node_whose_clock_sides_with_the_buckets_rejects_nothing_by_the_leaders`; open: `known_issue_a_leader_that_stays_ahead_rejects_records_after_the_buckets_clock_is_set_right`
+- **Test:** `simulation::suspension::a_node_whose_clock_sides_with_the_buckets_rejects_nothing_by_the_leaders` and `a_leader_that_stays_ahead_rejects_no_record_after_the_buckets_clock_is_set_right`, which failed on c796b1d; open: `known_issue_a_leader_that_stays_ahead_hides_records_after_the_buckets_clock_is_set_right`
 
 ## How it showed
 In the review of [another fix](N-too-old-while-the-clock-is-behind.md), which caused it. A store with a retention of 30 days was created while the bucket's clock and the leader's were both 40 days ahead, so it rejected current logs as too old.
@@ -11,19 +11,20 @@ The bucket's clock was then set right, and the leader's was not. 646a48f answere
 The bucket's clock has gone back, and all three of the leader's other times are later, so they outvote it. They are wrong, since two of them were taken from the bucket and the leader while both were ahead.
 
 ## Fix
-The node that takes a request has a clock too. While the bucket's is outvoted, it rejects for good only what is also too old by its own (`catalog/src/catalog/clock.rs`). A request with any other record that seems too old gets a 503, which says to set the clocks right.
-
-## Cost
-While the bucket's clock and an ingester's are both behind, a request with a record that is beyond the retention by no more than that gets a 503 from that ingester.
-
-## Still open
-A node whose own clock is as far ahead as the leader's, such as the leader itself, goes on rejecting by the wrong time, until the leader's clock is set or the grace has passed. Stored records stay hidden by that time for as long, but none is dropped by it.
-It needs both clocks to have been ahead for a whole grace, or since the store was created. Those records were being rejected before the bucket's clock was set, too, and `partial_success` counts them. Set the leader's clock right first, or both together.
+While the bucket's clock is outvoted, a record is rejected for good only if it is too old by the bucket's too (`catalog/src/catalog/clock.rs`). A request with any other record that seems too old gets a 503, which says to set the clocks right.
+A first fix went by the ingester's own clock, which left the loss on any node that was as far ahead as the leader.
 
 No rule can both spare those records and reject an old one while the bucket's clock is behind. Take a store on one node. In one run all is right until the bucket's clock goes back by 40 days, and a log of 40 days ago arrives.
 In the other, both clocks are 40 days ahead from the start until the bucket's is set right, and a current log arrives. Every reading of every clock and the log's time are the same in both.
-The other fix was kept because the first run needs one wrong clock for a moment, and in the second no rejection begins that was not under way.
+So two tests that demanded the rejection now demand that the log is not stored.
 
-## Review
+## Cost
+While the bucket's clock is behind, a request with a record that is beyond the retention by no more than that gets a 503.
+
+## Still open
+Stored records stay hidden by the wrong time until the leader's clock is set or the grace has passed, though none is dropped by it. To show them would show expired records in the first run.
+It needs both clocks to have been ahead for a whole grace, or since the store was created. Set the leader's clock right first, or both together.
+
+## Review of the first fix
 Another engineer sent logs of five ages to an ingester under seven mixes of wrong clocks, on real nodes. With the leader 40 or 400 days ahead and the bucket set right, an ingester whose clock was right or behind gave a 503 for each log within the retention.
 With only the bucket behind, or an ingester too, those logs were stored, and were there once the clocks were right. The open case shows in proportion: with an ingester 5 days ahead as well, a log of 29 days was rejected.

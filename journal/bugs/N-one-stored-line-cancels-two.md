@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Test:** `a_piece_cancels_no_more_records_than_it_has_if_a_pair_occurs_twice_in_its_block`, `a_row_of_a_piece_is_not_repeated_by_two_equal_rows_of_its_block`,
-  `known_issue_a_recovery_can_keep_too_few_equal_lines_of_a_block_and_its_piece`
+  `no_stored_line_cancels_two`, `a_recovery_keeps_all_the_equal_lines_of_a_block_beside_its_piece`; open: `known_issue_a_piece_that_equals_part_of_another_is_taken_for_its_retry`
 
 ## How it showed
 In a random test of `dedup`, with no node. A piece `a b c` is stored, and then its block `a b a b c` comes, whose `a`s are equal in every field, as are its `b`s. Only one `a` was added, so a `b` was lost.
@@ -26,19 +26,18 @@ No line ever vanished altogether. The histories that kept too few copies of a li
 | by a recovery that ranks the files at random, with cut tries | 26 | 10 |
 | the same, with shuffled tries, cut or not | 37 | 33 |
 
-What is left would need to know which of two equal lines a stored one is, and nothing that was sent says so. Taking no equal line for a retry would end it, but would double the repeated lines of every cut retry.
+What was left is cured by counting (`spare_surplus`). A line counts as stored only as often as it begins a known pair, or ends one, or once more than it follows itself. Its other copies are kept, by commits and recoveries alike.
+The third test tries 130,000 pairs of blocks, and failed with that switched off. The fourth failed on c796b1d. A first attempt kept every later copy of a line, and the simulation showed that to double plain cut retries.
 
 ## Cost
 If a block comes after its pieces, and a pair occurs on both sides of a cut, a few more of its lines may be stored twice. A flushed file's lineage gains a field, which earlier releases skip.
-An ingester sorts the pairs that repeat within a block. The time was not measured.
+A cut piece that begins and ends with the same line has that line stored once too often. An ingester sorts the pairs that repeat within a block. The time was not measured.
 
 ## Still open
-If a block holds logs without a uid that are equal in every field, their times included, fewer copies of such a log than were sent may be kept, though never none. It takes tries of the block that were
-cut in overlapping ways or reordered, or a recovery that compares the block's file with that of its piece. Give each log a `log.record.uid`.
+Pieces of one block may look alike. With `a b` stored, the next piece `a b c` is taken for its retry, as [the rule](../../docs/guarantees.md) says of any equal records with an identity. The reply counts the two as rejected,
+unless their times are certain. A retry of the first piece with a log joined to it has the same bytes, so no rule can keep them. Give each log a `log.record.uid`.
 
-Pieces need not overlap for that, if they look alike. With `a b` stored, the next piece `a b c` is taken for its retry, as [the rule](../../docs/guarantees.md) says of any equal records with an identity. The reply counts the two as rejected.
-
-## Review
+## Review of the first fix
 A second engineer sent 900 blocks of 4 to 40 logs, with fine times and many equal lines, to real nodes of this build and of 3207f60. There were 150 of each kind, and a cut block had three pieces.
 
 | tries | 3207f60: too few; too many | now |

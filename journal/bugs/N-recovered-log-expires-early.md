@@ -1,7 +1,7 @@
 # N: A recovered log without a time may expire early
 
-- **State:** fixed
-- **Test:** `rebuild::tests::of_two_tries_the_one_that_was_committed_is_kept`, `of_two_tries_that_overlapped_the_later_stamp_is_kept`, and the oracle of `simulation::salvage`
+- **State:** partly fixed
+- **Test:** `rebuild::tests::of_two_tries_the_one_that_was_committed_is_kept`, `of_two_tries_that_overlapped_the_later_stamp_is_kept`, and the oracle of `simulation::salvage`; open: `known_issue_without_commits_a_recovery_can_keep_the_earlier_stamp_of_a_log`
 
 ## How it showed
 

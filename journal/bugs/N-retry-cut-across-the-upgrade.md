@@ -1,7 +1,7 @@
 # N: A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled
 
-- **State:** fixed
-- **Test:** `a_retry_that_is_regrouped_across_the_upgrade_from_e3ae1b8_is_stored_once`, `a_retry_that_is_cut_across_the_upgrade_is_known`, `legacy_ids_of_blocks_and_records_last_an_hour_whatever_their_times`
+- **State:** partly fixed
+- **Test:** `a_retry_that_is_regrouped_across_the_upgrade_from_e3ae1b8_is_stored_once`, `a_retry_that_is_cut_across_the_upgrade_is_known`, `legacy_ids_of_blocks_and_records_last_an_hour_whatever_their_times`; open: `known_issue_a_cut_retry_of_what_e3ae1b8_stored_long_ago_is_doubled`
 
 ## How it showed
 e3ae1b8 stored 20 spans. After the upgrade 10 of them came again, which made 30 rows.

@@ -1,7 +1,7 @@
 # N: The list of id segments grows with every record that is kept
 
-- **State:** fixed
-- **Test:** `the_manifest_grows_far_slower_than_the_ids`, those in `index::tests::lists`, and the simulation's `the_invariants_hold_while_lists_of_ids_are_lost`
+- **State:** partly fixed
+- **Test:** `the_manifest_grows_far_slower_than_the_ids`, those in `index::tests::lists`, and the simulation's `the_invariants_hold_while_lists_of_ids_are_lost`; open: `known_issue_ids_are_missed_while_a_lost_list_takes_over_20_s_to_make_again`
 
 ## How it showed
 By computation: the manifest took 90 bytes for each million ids. At 100,000 records a second for 14 days the leader would rewrite 11 MB every few seconds, and at 1.9M a second the manifest would outgrow it within a day.

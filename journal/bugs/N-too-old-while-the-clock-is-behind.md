@@ -1,7 +1,7 @@
 # N: While the bucket's clock is behind, a log that is beyond the retention is stored
 
 - **State:** fixed
-- **Test:** `accidents::clock::a_log_that_is_too_old_is_rejected_while_the_clock_is_behind`; `simulation::suspension::the_retention_holds_while_the_buckets_clock_is_behind` and `no_row_is_dropped_by_a_time_that_outvotes_the_buckets`; `cluster_clock::tests::a_clock_that_is_behind_is_outvoted_only_by_a_time_that_all_others_have_reached`
+- **Test:** `accidents::clock::a_log_that_is_too_old_is_not_stored_while_the_clock_is_behind`; `simulation::suspension::the_retention_holds_while_the_buckets_clock_is_behind` and `no_row_is_dropped_by_a_time_that_outvotes_the_buckets`; `cluster_clock::tests::a_clock_that_is_behind_is_outvoted_only_by_a_time_that_all_others_have_reached`
 
 ## How it showed
 In a check from outside. The bucket's clock was 40 days behind, and the retention 30 days. A log of 40 days ago got a plain 200 and was shown, where it should have been counted as rejected.
@@ -16,6 +16,8 @@ If the bucket's is over five minutes behind all three, the retention is counted 
 Nothing is dropped by that time: dropping still goes by the bucket's, and waits a whole grace once that is right.
 
 No one wrong clock can make that time too late, since it is the least of three. Nor can two that are wrong for less than the grace, since the cluster's own time then stays right, but for the drift of the leader's monotonic clock, as it does while the bucket's is ahead.
+
+Such a log is now [refused with a 503](N-a-leader-that-stays-ahead-rejects-records.md), and no longer rejected.
 
 ## Cost
 One more field in the heartbeat, which earlier releases skip. They keep the old rule.

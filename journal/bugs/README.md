@@ -97,7 +97,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [U11](U11-floods-and-unfinished-bodies.md) | Many attribute keys, gzip bombs and an unfinished Flight body | partly fixed | `catalog::tests::known_issue_one_tenants_ids_can_fill_the_leaders_room` |
 | [U12](U12-zstd-bombs-and-forged-addresses.md) | zstd bombs take a small node past its memory; forged `X-Forwarded-For` | fixed | `otlp::compression::tests::a_large_window_is_charged` |
 | [N](N-a-bare-key-is-misread.md) | A bare key of `USING` is taken from an outer query, or has no type | fixed | `sql::scripts::joins` |
-| [N](N-a-cached-clock-passes-for-certain.md) | Equal lines of two writers on a cached clock are left out in silence | open | `known_issue_equal_lines_of_two_workers_on_a_cached_clock_are_left_out_in_silence` |
+| [N](N-a-cached-clock-passes-for-certain.md) | Equal lines of two writers on a cached clock are left out in silence | partly fixed | `known_issue_equal_lines_of_two_workers_on_a_cached_clock_are_left_out_in_silence` |
 | [N](N-a-clock-set-back-at-a-freeze.md) | A leader whose clock is set back as it is frozen gives answers older than the stale limit | partly fixed | `known_issue_the_buckets_clock_hides_a_freeze_during_which_nobody_led` |
 | [N](N-a-clock-that-is-wrong-for-two-graces.md) | A bucket's clock that is ahead for two graces drops records | fixed | `accidents::clock::the_buckets_clock_alone_loses_no_record_however_long_it_is_ahead` |
 | [N](N-a-duration-with-its-unit-is-not-compared.md) | `took>1s` finds nothing where the value is `3s` | fixed | `search_corners::a_value_with_its_own_unit_is_compared_and_sorted_as_a_length_of_time` |
@@ -109,7 +109,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-guard-does-not-guard.md) | `FILTER` and `CASE` do not keep a cast from the rows that they rule out | fixed | `sql::scripts::functions` |
 | [N](N-a-half-written-line-is-doubled.md) | `stratum ingest` stores half a line, and later the whole of it | partly fixed | `cli::files::known_issue_half_a_line_whose_writer_cannot_be_seen_is_stored_too` |
 | [N](N-a-killed-recovery-leaves-a-manifest.md) | A recovery that follows a killed one says that two stores were mixed | fixed | `simulation::recoveries::a_recovery_adopts_the_manifest_that_a_killed_one_had_sent` |
-| [N](N-a-leader-that-stays-ahead-rejects-records.md) | A leader whose clock stays ahead rejects records after the bucket's is set right | partly fixed | `known_issue_a_leader_that_stays_ahead_rejects_records_after_the_buckets_clock_is_set_right` |
+| [N](N-a-leader-that-stays-ahead-rejects-records.md) | A leader whose clock stays ahead rejects records after the bucket's is set right | partly fixed | `known_issue_a_leader_that_stays_ahead_hides_records_after_the_buckets_clock_is_set_right` |
 | [N](N-a-leaderless-node-gives-an-unknown-snapshot.md) | A node without a leader gives a snapshot that the leader calls unknown | fixed | `simulation::sickness::a_node_without_a_leader_gives_no_snapshot_that_the_leader_calls_unknown` |
 | [N](N-a-line-that-the-collector-reads-again.md) | A line that the recommended Collector reads again after a kill is stored twice | partly fixed | `go::collector::known_issue_lines_without_fine_times_that_are_read_again_are_doubled` |
 | [N](N-a-long-phrase-misses-its-rows.md) | A phrase of over 64 bytes can miss the rows that have it | fixed | `search_corners::a_long_phrase_is_found_wherever_it_starts` |
@@ -173,7 +173,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-logfmt-takes-a-urls-parameter.md) | `parse logfmt` takes a URL's parameter for the line's own pair | fixed | `tests::logfmt` |
 | [N](N-long-spans-share-a-bucket.md) | `bucket(duration)` puts every span of over two hours at 7,000 s | fixed | `search_corners::a_span_of_a_day_has_its_own_bucket` |
 | [N](N-no-room-to-spill-is-final.md) | A query that finds too little room to spill is told never to try again | fixed | `worker::serve::run::tests::a_statement_that_finds_no_room_to_spill_may_be_tried_again` |
-| [N](N-one-stored-line-cancels-two.md) | One stored line can cancel two equal lines of a block | partly fixed | `known_issue_a_recovery_can_keep_too_few_equal_lines_of_a_block_and_its_piece` |
+| [N](N-one-stored-line-cancels-two.md) | One stored line can cancel two equal lines of a block | partly fixed | `known_issue_a_piece_that_equals_part_of_another_is_taken_for_its_retry` |
 | [N](N-other-languages-syntax-is-misread.md) | Syntax from other search languages gets a plausible, wrong answer | fixed | `search_corners::a_value_may_be_in_single_quotes` |
 | [N](N-random-uids-without-a-time.md) | Logs with random uids and no stated time slow writes down as they accumulate | partly fixed | `known_issue_random_uids_cost_more_reads_once_their_filters_outgrow_the_cache` |
 | [N](N-rare-statements-fail-unnamed.md) | A few valid statements fail in DataFusion's words | partly fixed | `sql::scripts::known_issue_a_test_with_a_subquery_and_a_division_does_not_guard_another` |
@@ -182,11 +182,11 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-recover-forgets-a-try-in-the-same-file.md) | After `recover`, a retry doubles a record if two tries of its request were flushed together | fixed | `file_ids::tests::two_tries_in_one_file_have_the_receipts_that_their_commit_stored` |
 | [N](N-recover-forgets-part-of-a-receipt.md) | After `recover`, a retry doubles a record that only one of two tries accepted | fixed | `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost` |
 | [N](N-recover-keeps-a-refused-upload.md) | A recovery doubles a log without an identity whose first try was uploaded and refused | partly fixed | `rebuild::tests::known_issue_a_killed_ingesters_upload_without_an_identity_is_kept_beside_its_retry` |
-| [N](N-recovered-log-expires-early.md) | A recovered log without a time may expire early | fixed | `rebuild::tests::of_two_tries_the_one_that_was_committed_is_kept` |
+| [N](N-recovered-log-expires-early.md) | A recovered log without a time may expire early | partly fixed | `known_issue_without_commits_a_recovery_can_keep_the_earlier_stamp_of_a_log` |
 | [N](N-refused-commits-on-a-very-slow-bucket.md) | On a very slow bucket, repeated batches hold up a new file for over 12 s | fixed | `simulation::sickness::refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket` |
 | [N](N-rejected-by-an-old-retention.md) | An ingester that was paused rejects records by a retention that has since been raised | fixed | `retention::an_ingester_that_was_paused_rejects_nothing_by_the_old_retention` |
 | [N](N-retention-exits-with-1.md) | `stratum retention` exits with 1 whatever went wrong | fixed | `cli::a_key_is_taken_from_its_flag_or_the_environment` |
-| [N](N-retry-cut-across-the-upgrade.md) | A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled | fixed | `a_retry_that_is_regrouped_across_the_upgrade_from_e3ae1b8_is_stored_once` |
+| [N](N-retry-cut-across-the-upgrade.md) | A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled | partly fixed | `known_issue_a_cut_retry_of_what_e3ae1b8_stored_long_ago_is_doubled` |
 | [N](N-right-answers-became-refusals.md) | SQL that e3ae1b8 answered rightly was refused | partly fixed | `sql::scripts::known_issue_a_draw_within_two_correlated_subqueries_is_refused` |
 | [N](N-seccomp-kills-the-worker.md) | A seccomp filter that kills for Landlock makes SQL fail | fixed | `serve::confine::tests::a_filter_that_kills_for_landlock_leaves_the_worker_alive` |
 | [N](N-slow-reads-stop-commits.md) | A bucket whose reads take four seconds takes no more writes | fixed | `sickness::a_bucket_whose_reads_take_four_seconds_still_takes_writes` |
@@ -200,8 +200,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-the-collector-takes-two-files-for-one.md) | The recommended Collector takes files that begin alike for one | partly fixed | `go::collector::known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read` |
 | [N](N-the-description-needs-no-key.md) | `/api/v1/openapi.json` needs no key | fixed | `access::keys::every_route_needs_a_key_with_its_scope` |
 | [N](N-the-leader-grows-in-a-soak.md) | The leader's memory does not level off within an hour's soak | partly fixed | `allocator::tests::known_issue_the_room_of_small_blocks_is_not_used_for_larger_ones` |
-| [N](N-the-list-of-id-segments-grows.md) | The list of id segments grows with every record that is kept | fixed | `the_manifest_grows_far_slower_than_the_ids` |
-| [N](N-too-old-while-the-clock-is-behind.md) | While the bucket's clock is behind, a log that is beyond the retention is stored | fixed | `accidents::clock::a_log_that_is_too_old_is_rejected_while_the_clock_is_behind` |
+| [N](N-the-list-of-id-segments-grows.md) | The list of id segments grows with every record that is kept | partly fixed | `known_issue_ids_are_missed_while_a_lost_list_takes_over_20_s_to_make_again` |
+| [N](N-too-old-while-the-clock-is-behind.md) | While the bucket's clock is behind, a log that is beyond the retention is stored | fixed | `accidents::clock::a_log_that_is_too_old_is_not_stored_while_the_clock_is_behind` |
 | [N](N-two-tests-fail-by-chance.md) | Two end-to-end tests fail by chance | fixed | `retries::regrouped_and_cut_retries_are_stored_once_on_any_node` |
 | [CL1](CL1-the-wrong-port-says-yes.md) | HTTP to the gRPC port gets a 200 and stores nothing | fixed | `clients::nothing_looks_like_success_unless_it_is` |
 | [CL2](CL2-older-sdks-drop-a-batch-on-429.md) | Python's SDK before 1.45 drops a batch on our 429 | fixed | `access::limits::writes_beyond_the_rate_wait_for_it` |
@@ -234,3 +234,18 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-the-image-keeps-records-in-the-container.md) | The image without a store, or with `s3:/bucket`, acknowledges records into the container | fixed | `deployment::the_images_own_store_and_a_url_that_lost_a_slash_are_refused` |
 | [N](N-an-address-that-leads-back.md) | An advertised address that leads back to the asking node hangs its shuffles | fixed | `a_node_that_two_addresses_lead_to_takes_one_part` |
 | [N](N-the-index-misses-an-id-in-an-exceptions-json.md) | Neither an id nor its negation finds a span whose exception's message is JSON | fixed | `search_layers::a_word_or_its_negation_finds_a_span_whose_exception_is_json` |
+| [N](N-jaeger-misses-what-it-shows.md) | Jaeger's API finds no service of over 255 bytes, nor a tag of `1e+21` | fixed | `tests::clients::jaegers_api_finds_a_trace_by_what_it_shows_of_it` |
+| [WR1](WR1-keys-in-another-order.md) | A retry is doubled if the keys of a map come in another order | fixed | `no_id_depends_on_the_order_of_keys_or_on_a_value_that_a_later_one_replaces` |
+| [WR2](WR2-a-narrow-link-doubles-retries.md) | On a narrow link the leader takes its own timeout for lost ids | fixed | `a_segment_is_never_passed_over_because_its_reads_time_out` |
+| [WR3](WR3-one-missed-lease.md) | One missed read of the lease stops all writes | fixed | `simulation::vanishing::a_lone_leader_goes_on_after_a_read_has_missed_its_lease` |
+| [WR4](WR4-a-gateways-404.md) | A gateway's 404 makes sound ids count as lost | fixed | `only_the_buckets_own_404_says_that_an_object_is_absent` |
+| [WR5](WR5-a-narrow-link-stops-compaction.md) | On a narrow link a merge is uploaded and given up for ever | fixed | `an_upload_on_a_narrow_link_is_not_given_up_while_the_bucket_answers` |
+| [WR6](WR6-dead-connections-stop-acks.md) | Acks stop for 11 s if the leader's connections die in silence | fixed | `a_write_on_a_connection_that_has_died_in_silence_is_sent_over_a_new_one` |
+| [WR7](WR7-a-paused-ingester-commits.md) | A paused ingester commits a log whose client had left | fixed | `stalls::tests::only_a_stall_delays_a_commit` |
+| [WR8](WR8-a-longer-retention.md) | A longer retention lets no older record in | fixed | `a_longer_retention_lets_in_all_that_is_newer_than_what_was_dropped` |
+| [WR9](WR9-a-full-disk-frees-nothing.md) | A full disk never gets its expired space back | fixed | `an_upload_may_not_take_the_last_bytes_of_a_disk` |
+| [WR10](WR10-a-folders-clock-steps-back.md) | After a folder's clock is set back, recent ranges miss logs in silence | fixed | `accidents::present::a_step_back_of_a_folders_clock_hides_no_recent_log_in_silence` |
+| [WR11](WR11-two-mounts-two-leaders.md) | Two mounts that share no locks make two leaders | fixed | `whoever_takes_a_lock_that_seems_free_puts_a_new_file_in_its_place` |
+| [WR12](WR12-a-cut-retry-and-the-horizon.md) | A cut retry is doubled if its tries differ in which logs are too old | fixed | `a_cut_retry_is_known_whichever_neighbours_its_tries_refused` |
+| [WR13](WR13-read-only-mounts-and-lost-and-found.md) | A read-only mount never finds the leader, and `lost+found` stops every start | fixed | `a_folders_listing_enters_only_what_stratum_could_have_made` |
+| [WR14](WR14-the-log-after-a-suspension.md) | After a suspension the catalog's log is not collected | fixed | `it_catches_up_with_a_time_that_both_other_clocks_have_reached` |

@@ -74,6 +74,8 @@ pub enum Request {
     Confirm,
     /// Asks any node for the bucket's time: see `node::dates`.
     Date,
+    /// Asks any node for its last heartbeat, with the running time carried on by its own clock.
+    Stopwatch,
 }
 oneof!(Request {
     1 Apply(operation),
@@ -91,6 +93,7 @@ oneof!(Request {
     30 ReadBack { 1 nonce },
     50 Confirm,
     70 Date,
+    110 Stopwatch,
 });
 
 #[derive(Clone, Debug)]
@@ -203,6 +206,10 @@ pub struct Heartbeat {
     pub date: Nanos,
     /// The lease's running time, or zero. See `running_time`.
     pub running: Duration,
+    /// As in [`Head`](crate::state::Head).
+    pub former_ids_before: Option<Nanos>,
+    /// Logs may have been stamped up to this time by a folder's clock that has since been set back.
+    pub stamped_until: Nanos,
 }
 // Field 8 said whether single records got ids.
 message!(Heartbeat {
@@ -229,6 +236,8 @@ message!(Heartbeat {
     70 outvoting,
     71 disputing,
     90 running,
+    110 former_ids_before,
+    111 stamped_until,
 });
 
 #[derive(Clone, Debug)]

@@ -1,7 +1,7 @@
 //! Hashes of records, from which ids are made: 128 bits of keyed BLAKE3.
 //!
 //! What is hashed is the decoded record, so the hash does not depend on how a sender spelled it:
-//! JSON or protobuf, with its fields in any order. Every field of variable length is preceded by its
+//! JSON or protobuf, with its fields and the keys of its maps in any order. Every field of variable length is preceded by its
 //! length, and every message by a tag, so different records never give the same input.
 //!
 //! Stored ids depend on every byte of this. `ids_never_change` holds some.
@@ -21,7 +21,17 @@ pub(crate) enum Tag {
     Occurrence = 8,
     Block = 9,
     Request = 10,
+    HalfPair = 11,
     Line = 20,
+}
+
+/// In which order the entries of maps are hashed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum KeyOrder {
+    /// By key. A record whose keys were sent in that order has the same hash either way.
+    Sorted,
+    /// As releases up to commit c796b1d did.
+    AsSent,
 }
 
 /// Whether a sender has left `value` unset, whichever type it gave it.
@@ -37,10 +47,14 @@ pub(crate) fn is_blank(value: &Value) -> bool {
 }
 
 /// Hashes the records of one request.
+#[derive(Clone)]
 pub(crate) struct Hasher {
     /// A hash of the tenant, the signal and the idempotency key.
     key: [u8; 32],
     input: Vec<u8>,
+    pub order: KeyOrder,
+    /// A stack of the positions of the entries of the maps that are being hashed.
+    positions: Vec<usize>,
 }
 
 impl Hasher {
@@ -48,6 +62,8 @@ impl Hasher {
         let mut hasher = Self {
             key: [0; 32],
             input: Vec::new(),
+            order: KeyOrder::Sorted,
+            positions: Vec::new(),
         };
         hasher
             .text(tenant.as_str())
@@ -58,7 +74,7 @@ impl Hasher {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.input.capacity()
+        self.input.capacity() + self.positions.capacity() * size_of::<usize>()
     }
 
     /// The hash of a list of other hashes or numbers.
@@ -89,9 +105,18 @@ impl Hasher {
             .attributes(&origin.resource)
             .number(origin.resource_dropped_attributes)
             .text(&origin.resource_schema_url);
-        for entity in &origin.entity_refs {
-            self.text(&entity.schema_url).text(&entity.kind);
-            for keys in [&entity.id_keys, &entity.description_keys] {
+        let mut entities = Vec::from_iter(origin.entity_refs.iter().map(|it| {
+            let keys = [&it.id_keys, &it.description_keys].map(Vec::from_iter);
+            (&it.schema_url, &it.kind, keys)
+        }));
+        if self.order == KeyOrder::Sorted {
+            let keys = entities.iter_mut().flat_map(|it| &mut it.2);
+            keys.for_each(|keys| keys.sort_unstable());
+            entities.sort_unstable();
+        }
+        for (schema_url, kind, keys) in entities {
+            self.text(schema_url).text(kind);
+            for keys in keys {
                 self.length(keys.len());
                 for key in keys {
                     self.text(key);
@@ -224,11 +249,33 @@ impl Hasher {
         self.bytes(text.as_bytes())
     }
 
+    /// Of a repeated key only the last value is stored, and so only that is hashed.
     fn attributes(&mut self, attributes: &Attributes) -> &mut Self {
-        self.length(attributes.len());
-        for (key, value) in attributes {
+        self.entries(attributes, false)
+    }
+
+    /// The values of a repeated key stay in the order in which they were sent.
+    fn entries(&mut self, entries: &Attributes, keeps_repeats: bool) -> &mut Self {
+        let start = self.positions.len();
+        self.positions.extend(0..entries.len());
+        if self.order == KeyOrder::Sorted {
+            self.positions[start..].sort_unstable_by_key(|&at| (&entries[at].0, at));
+            if !keeps_repeats {
+                debug_assert_eq!(start, 0, "attributes lie in no other map");
+                self.positions.dedup_by(|later, kept| {
+                    let is_repeat = entries[*later].0 == entries[*kept].0;
+                    *kept = if is_repeat { *later } else { *kept };
+                    is_repeat
+                });
+            }
+        }
+        let end = self.positions.len();
+        self.length(end - start);
+        for at in start..end {
+            let (key, value) = &entries[self.positions[at]];
             self.text(key).value(value);
         }
+        self.positions.truncate(start);
         self
     }
 
@@ -245,7 +292,7 @@ impl Hasher {
             Value::Array(items) => items
                 .iter()
                 .fold(self.length(7).length(items.len()), Self::value),
-            Value::Map(entries) => self.length(8).attributes(entries),
+            Value::Map(entries) => self.length(8).entries(entries, true),
         }
     }
 }

@@ -17,9 +17,12 @@
 //! - they have 16 different times that are each over a microsecond from a whole millisecond; or
 //! - they have 3 such times that are no multiple of 100 ns, the tick of Windows' clocks.
 //!
+//! No time counts towards that if its block shows a clock that advances by ticks, since all who read
+//! such a clock within one tick get the same nanosecond.
+//!
 //! A log's time here is its observed time, if it has one.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use ahash::AHashSet;
 use itertools::Itertools;
@@ -31,6 +34,10 @@ const TIMES_NEEDED_OF_ONE_INSTANCE: usize = 2;
 const NANOSECOND_TIMES_NEEDED: usize = 3;
 const MICROSECOND: Nanos = 1000;
 const MILLISECOND: Nanos = 1_000_000;
+/// Kernels tick 60 to 1,000 times a second.
+const TICKS: RangeInclusive<Nanos> = 900 * MICROSECOND..=17 * MILLISECOND;
+/// By how much a tick differs from the next. A timer's wake-ups differ by microseconds.
+const TICK_JITTER: Nanos = 20;
 
 /// What the rule, and a receipt, need to know of a record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,6 +51,29 @@ pub(crate) struct Row {
     pub names_itself: bool,
     pub names_instance: bool,
     pub equals_previous: bool,
+    /// See [`shows_ticks`].
+    pub is_on_a_tick: bool,
+}
+
+/// Whether the times of a block were read from a clock that advances by ticks: they lie whole ticks
+/// apart, and some share a tick or skip one. Times that are all one step apart do not show that,
+/// since a sender that computes its times has those too.
+pub(crate) fn shows_ticks(rows: &[Row]) -> bool {
+    let times = rows.iter().map(|row| row.clock).filter(|&time| time != 0);
+    let is_within_a_tick = |(a, b): (Nanos, Nanos)| a != b && (a - b).abs() < *TICKS.start();
+    if times.clone().tuple_windows().any(is_within_a_tick) {
+        return false;
+    }
+    let gaps = times.sorted_unstable().tuple_windows().map(|(a, b)| b - a);
+    let gaps = gaps.collect_vec();
+    let tick = gaps.iter().copied().filter(|&gap| gap > 0).min();
+    tick.filter(|it| TICKS.contains(it)).is_some_and(|tick| {
+        let ticks = |gap: Nanos| gap.saturating_add(tick / 2) / tick;
+        let is_whole = |&gap: &Nanos| {
+            (gap % tick).min(tick - gap % tick) <= ticks(gap).saturating_mul(TICK_JITTER)
+        };
+        gaps.iter().all(is_whole) && gaps.iter().any(|&gap| ticks(gap) != 1)
+    })
 }
 
 pub(crate) fn has_identity(rows: &[Row]) -> bool {
@@ -66,23 +96,22 @@ pub(crate) fn is_certain(rows: &[Row]) -> bool {
     let is_fine =
         |time| (MICROSECOND + 1..MILLISECOND - MICROSECOND).contains(&(time % MILLISECOND));
     let has_nanoseconds = |time| is_fine(time) && time % 100 != 0;
+    let fine_rows = rows.iter().filter(|row| !row.is_on_a_tick);
     rows.iter().any(|row| row.names_itself)
-        || has_different_times(rows, NANOSECOND_TIMES_NEEDED, has_nanoseconds)
-        || has_different_times(rows, TIMES_NEEDED, is_fine)
+        || has_different_times(fine_rows.clone(), NANOSECOND_TIMES_NEEDED, has_nanoseconds)
+        || has_different_times(fine_rows, TIMES_NEEDED, is_fine)
 }
 
-/// The pieces of stored blocks that are among `rows`. `known_pairs` are the neighbouring rows that
-/// are neighbours in a stored block too, in order. They are joined into runs, and a run counts if it
-/// has an identity by itself.
+/// Joins `known_pairs` into runs. Those are the neighbouring rows that are neighbours in a stored
+/// block too, in order. A run is a piece of that block if it has an identity by itself.
 ///
 /// A `scattered` pair counts only if its last occurrence is known. A stored piece that has fewer of
 /// them may have been cut from any of their places, so its row could cancel an equal one as well as
 /// itself.
-pub(crate) fn cut_pieces(
-    rows: &[Row],
+pub(crate) fn runs_of(
     mut known_pairs: Vec<Range<usize>>,
     scattered: &[(u32, u32)],
-) -> impl Iterator<Item = Range<usize>> {
+) -> impl Iterator<Item = Range<usize>> + use<> {
     let is_known = |row| (known_pairs.binary_search_by_key(&row, |it| it.start)).is_ok();
     let misplaced = scattered.iter().filter(|it| !is_known(it.1 as usize));
     let misplaced = AHashSet::from_iter(misplaced.map(|it| it.0 as usize));
@@ -94,13 +123,43 @@ pub(crate) fn cut_pieces(
             Err((run, pair))
         }
     };
-    let runs = known_pairs.into_iter().coalesce(join);
-    runs.filter(|run| has_identity(&rows[run.clone()]))
+    known_pairs.into_iter().coalesce(join)
 }
 
-fn has_different_times(rows: &[Row], needed: usize, counts: impl Fn(Nanos) -> bool) -> bool {
+/// Takes back from `is_matched` the equal rows that outnumber the stored ones. A stored `x a y` matches
+/// both `a`s of `x a a y`, one by each of its pairs. So a line counts as stored only as often as it begins
+/// a known pair, or as often as it ends one, or once more than it follows itself.
+///
+/// `twins` is as in `Identity::twins`. `known_pairs` are in order.
+pub(crate) fn spare_surplus(
+    is_matched: &mut [bool],
+    known_pairs: &[Range<usize>],
+    twins: &[(u32, u32)],
+) {
+    let is_known = |start: usize, end: usize| {
+        (known_pairs.binary_search_by_key(&(start, end), |it| (it.start, it.end))).is_ok()
+    };
+    for of_line in twins.chunk_by(|a, b| a.0 == b.0) {
+        let rows = of_line.iter().map(|it| it.1 as usize);
+        let rows = rows.filter(|&row| is_matched[row]).collect_vec();
+        let begins = rows.iter().filter(|&&row| is_known(row, row + 2));
+        let ends = (rows.iter()).filter(|&&row| row > 0 && is_known(row - 1, row + 1));
+        let neighbours = rows.iter().tuple_windows();
+        let follows = neighbours.filter(|&(&a, &b)| b == a + 1 && is_known(a, b + 1));
+        let stored = begins.count().max(ends.count()).max(follows.count() + 1);
+        for &row in rows.iter().skip(stored) {
+            is_matched[row] = false;
+        }
+    }
+}
+
+fn has_different_times<'a>(
+    rows: impl IntoIterator<Item = &'a Row>,
+    needed: usize,
+    counts: impl Fn(Nanos) -> bool,
+) -> bool {
     let (mut seen, mut found) = ([0; TIMES_NEEDED], 0);
-    let times = rows.iter().map(|row| row.clock);
+    let times = rows.into_iter().map(|row| row.clock);
     times.filter(|&time| counts(time)).any(|time| {
         if !seen[..found].contains(&time) {
             seen[found] = time;

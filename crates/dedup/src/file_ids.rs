@@ -29,7 +29,7 @@ use stratum_wire::{Error, convert, message};
 
 use crate::{
     Id, IdKind, Identity, Ids, Part, Receipt, Selection, Shape,
-    evidence::{Row, cut_pieces},
+    evidence::{Row, has_identity, runs_of, spare_surplus},
     set::{join_hashes, split_hashes, steps, sums},
 };
 
@@ -64,8 +64,13 @@ struct RequestIds {
     ranks: Vec<u32>,
     /// As in [`Identity::scattered_pairs`].
     scattered_pairs: Vec<(u32, u32)>,
+    /// As in [`Identity::twins`].
+    twins: Vec<(u32, u32)>,
+    /// Those of `twins` that lie in a pair which was stored already, in order. If the file has such a
+    /// row, it is one more than the stored one, and must not pass for that.
+    surplus: Vec<u32>,
 }
-message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs });
+message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus });
 
 /// A request's parts, after its own id as if that were a block's. Their groups are not kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -177,6 +182,7 @@ impl Rows {
                 | u8::from(row.names_itself) << 1
                 | u8::from(row.names_instance) << 2
                 | u8::from(row.equals_previous) << 3
+                | u8::from(row.is_on_a_tick) << 4
         };
         let rows = self.0.iter();
         (
@@ -194,6 +200,7 @@ impl Rows {
             names_itself: flags & 1 << 1 != 0,
             names_instance: flags & 1 << 2 != 0,
             equals_previous: flags & 1 << 3 != 0,
+            is_on_a_tick: flags & 1 << 4 != 0,
         };
         Ok(Self(izip!(sums(&steps), offsets, flags).map(row).collect()))
     }
@@ -238,6 +245,8 @@ impl FileIds {
                 legacy_ids: Parts(legacy.into_iter().map(whole).chain(legacy_parts).collect()),
                 ranks: request.ranks.clone(),
                 scattered_pairs: request.scattered_pairs.clone(),
+                twins: request.twins.clone(),
+                surplus: twins_in_stored_pairs(request, &selection.ids),
             }
         };
         let requests = izip!(requests, &selection.kept_rows, &selection.equal_rows);
@@ -354,6 +363,7 @@ impl FileIds {
             let records = request.rows as usize + request.refused.len();
             let is_sound = [0, request.rows as usize].contains(&request.kept.len())
                 && request.ranks.iter().all(|&rank| (rank as usize) < records)
+                && request.twins.iter().all(|it| it.1 < request.rows)
                 && request.all_ids().all(is_sound);
             let left_out = request.kept.iter().filter(|is_kept| !**is_kept).count();
             is_sound.then(|| u64::from(request.rows) - left_out as u64)
@@ -361,6 +371,19 @@ impl FileIds {
         self.requests.is_empty()
             || self.requests.iter().map(count).sum::<Option<u64>>() == Some(rows)
     }
+}
+
+/// `new` are the ids that the commit of `request` adds.
+fn twins_in_stored_pairs(request: &Identity, new: &Ids) -> Vec<u32> {
+    if request.twins.is_empty() {
+        return Vec::new();
+    }
+    let twins = request.twins.iter().map(|it| it.1).sorted().collect_vec();
+    let pairs = request.parts.iter().filter(|it| it.shape == Shape::Pair);
+    let stored = pairs.filter(|it| !new[it.kind].contains(it.id));
+    let rows = stored.flat_map(|it| it.rows.clone()).dedup();
+    rows.filter(|row| twins.binary_search(row).is_ok())
+        .collect()
 }
 
 /// For its receipt, or for the rule on runs.
@@ -472,8 +495,11 @@ impl HeldRows {
                     continue;
                 };
                 for (row, place) in request.places(part, &mut twins) {
+                    let is_surplus = part.shape == Shape::Pair
+                        && request.surplus.binary_search(&(row as u32)).is_ok();
+                    let is_here = request.is_kept(row) && !is_gone(row) && !is_surplus;
                     of_id.resize(of_id.len().max(place + 1), false);
-                    of_id[place] |= held[row] || (request.is_kept(row) && !is_gone(row));
+                    of_id[place] |= held[row] || is_here;
                 }
             }
         }
@@ -487,269 +513,28 @@ impl HeldRows {
         });
         let pairs = known.clone().filter(|(part, _)| part.shape == Shape::Pair);
         let mut is_in_piece = vec![false; request.rows as usize];
-        let pairs = pairs.map(|(part, _)| part.range()).collect();
-        for piece in cut_pieces(&request.details.0, pairs, &request.scattered_pairs) {
+        let pairs = pairs.map(|(part, _)| part.range()).collect_vec();
+        let runs = runs_of(pairs.clone(), &request.scattered_pairs);
+        for piece in runs.filter(|run| has_identity(&request.details.0[run.clone()])) {
             is_in_piece[piece].fill(true);
         }
-        let mut held = vec![false; request.rows as usize];
+        let [mut held, mut by_pairs] = [(); 2].map(|()| vec![false; request.rows as usize]);
         let mut twins = Twins::default();
         for (part, of_id) in known {
             for (row, place) in request.places(part, &mut twins) {
-                let counts = part.shape != Shape::Pair || is_in_piece[row];
-                held[row] |= counts && of_id.get(place) == Some(&true);
+                let is_held = of_id.get(place) == Some(&true);
+                match part.shape {
+                    Shape::Pair => by_pairs[row] |= is_held && is_in_piece[row],
+                    _ => held[row] |= is_held,
+                }
             }
         }
-        held
+        spare_surplus(&mut by_pairs, &pairs, &request.twins);
+        std::iter::zip(held, by_pairs)
+            .map(|it| it.0 || it.1)
+            .collect()
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use stratum_model::{Signal, Tenant};
-
-    use super::*;
-    use crate::{
-        IdentityBuilder,
-        identity::tests::{identity, identity_in},
-    };
-
-    /// Each file is a request, and what was stored when it was flushed. Its repeats are marked `-`.
-    fn check(files: &[(&str, &str)], expected: &[&str]) {
-        let files = files.iter().map(|(request, stored)| {
-            let stored = Selection::of(&[&identity(stored)], &Ids::default()).ids;
-            let requests = [&identity(request)];
-            let file = FileIds::of(&requests, &Selection::of(&requests, &stored), None);
-            assert_eq!(
-                stratum_wire::decode(&stratum_wire::encode(&file)).as_ref(),
-                Ok(&file)
-            );
-            file
-        });
-        let files = files.collect_vec();
-        let mut held = HeldRows::of_ids_in(&files, Nanos::MIN);
-        let marks = files.iter().map(|file| {
-            let repeats = held.add(file);
-            repeats
-                .iter()
-                .map(|&it| if it { '-' } else { '+' })
-                .collect::<String>()
-        });
-        assert_eq!(marks.collect::<Vec<_>>(), expected);
-    }
-
-    #[test]
-    fn a_repeat_is_known_by_its_request_its_block_or_a_neighbour() {
-        check(&[("x@1000 | a@1", ""), ("x@1000 | a@1", "")], &["++", "--"]);
-        check(&[("x@1000 | a@1", ""), ("a@1 | x@1000", "")], &["++", "-+"]);
-        check(&[("a@1 b@2 c@3", ""), ("b@2 c@3 d@4", "")], &["+++", "--+"]);
-    }
-
-    #[test]
-    fn tries_that_had_different_records_refused_share_only_the_others() {
-        check(&[("a@1 b@2!", ""), ("a@1 b@2", "")], &["+", "-+"]);
-        check(&[("!a@1 b@2", ""), ("a@1 b@2", "")], &["+", "+-"]);
-        check(&[("a@1 b@2", ""), ("!a@1 b@2", "")], &["++", "-"]);
-        check(&[("a@1 b@2 c@3!", ""), ("!a@1 b@2 c@3", "")], &["++", "-+"]);
-    }
-
-    #[test]
-    fn a_block_is_known_whichever_of_its_records_were_refused() {
-        let (first, second) = ("!x@1 | !a@2 b@3 c@9! d@5", "a@2 b@3 c@9 d@5 | y@6");
-        check(&[(first, ""), (second, "")], &["++", "+-+-+"]);
-    }
-
-    #[test]
-    fn a_repeat_is_known_in_a_block_that_is_reordered() {
-        let orders = [
-            "a@1001 b@1002 c@1003",
-            "c@1003 b@1002 a@1001",
-            "b@1002 a@1001 c@1003",
-        ];
-        for pair in orders.iter().permutations(2) {
-            check(&[(pair[0], ""), (pair[1], "")], &["+++", "---"]);
-        }
-        // The first file lacks two rows, which only the second has.
-        let (first, second) = (
-            "x@1 | c@1003 d@1004 a@1001 b@1002",
-            "d@1004 b@1002 c@1003 a@1001",
-        );
-        check(&[(first, "c@1003 d@1004"), (second, "")], &["+++", "+-+-"]);
-        let (first, second) = (
-            "c@1003 !a@1001 d@1004 b@1002",
-            "b@1002 d@1004! a@1001 c@1003",
-        );
-        check(&[(first, ""), (second, "")], &["+++", "-+-"]);
-    }
-
-    /// Each try is shuffled, has other records refused, and may know of the one before it.
-    #[test]
-    fn whatever_the_order_of_its_tries_a_recovery_keeps_each_record_of_a_block_once() {
-        let records = [("a", 1001), ("b", 1002), ("c", 1002), ("d", 1003)];
-        let orders = records.iter().permutations(records.len());
-        let tries = orders.cartesian_product([1001..=1003, 1002..=1003, 1001..=1002]);
-        let tries = tries.map(|(order, accepted)| {
-            let text = order.iter().map(|(body, time)| match time {
-                _ if time < accepted.start() => format!("!{body}@{time}"),
-                _ if time > accepted.end() => format!("{body}@{time}!"),
-                _ => format!("{body}@{time}"),
-            });
-            let rows = order.iter().filter(|it| accepted.contains(&it.1));
-            let rows = rows.map(|it| it.0).collect_vec();
-            (identity(&{ text }.join(" ")), rows)
-        });
-        let tries = tries.collect_vec();
-        for (first, second, knows) in itertools::iproduct!(&tries, &tries, [false, true]) {
-            let (mut stored, mut files, mut rows) = (Ids::default(), Vec::new(), Vec::new());
-            for (request, bodies) in [first, second] {
-                let selection = Selection::of(&[request], &stored);
-                let file = FileIds::of(&[request], &selection, None);
-                let kept = (0..bodies.len()).filter(|&row| file.requests[0].is_kept(row));
-                rows.push(kept.map(|row| bodies[row]).collect_vec());
-                assert!(file.fits(rows[files.len()].len() as u64));
-                files.push(file);
-                if knows {
-                    stored = Ids::clone(&selection.ids);
-                }
-            }
-            let sent = first.1.iter().chain(&second.1).copied().sorted().dedup();
-            let sent = sent.collect_vec();
-            if knows {
-                assert_eq!(rows.concat().into_iter().sorted().collect_vec(), sent);
-            }
-            for order in [[0, 1], [1, 0]] {
-                let mut held = HeldRows::of_ids_in(&files, Nanos::MIN);
-                let rows = order.map(|at| std::iter::zip(&rows[at], held.add(&files[at])));
-                let kept = rows.into_iter().flatten().filter(|it| !it.1);
-                assert_eq!(kept.map(|it| *it.0).sorted().collect_vec(), sent);
-            }
-        }
-    }
-
-    #[test]
-    fn a_file_whose_ranks_are_damaged_does_not_fit() {
-        let requests = [&identity("c@1003 b@1002 a@1001")];
-        let mut file = FileIds::of(&requests, &Selection::of(&requests, &Ids::default()), None);
-        for (ranks, fits) in [
-            (&[2, 1, 0][..], true),
-            (&[2, 1], false),
-            (&[3, 1, 0], false),
-        ] {
-            file.requests[0].ranks = ranks.to_vec();
-            assert_eq!(file.fits(3), fits);
-        }
-    }
-
-    #[test]
-    fn a_row_of_a_piece_is_not_repeated_by_two_equal_rows_of_its_block() {
-        let (piece, block) = ("a@1 b@1 c@2", "a@1 b@1 a@1 b@1 c@2");
-        check(&[(piece, ""), (block, "")], &["+++", "+++--"]);
-        check(&[(block, ""), (piece, "")], &["+++++", "---"]);
-    }
-
-    /// The block's file lacks its last `a`, since the piece was stored. It is ranked first all the same.
-    #[test]
-    #[should_panic(expected = "each of the equal lines is kept")]
-    fn known_issue_a_recovery_can_keep_too_few_equal_lines_of_a_block_and_its_piece() {
-        let (piece, block) = (identity("a@1 a@1 c@2"), identity("a@1 a@1 a@1 c@2"));
-        let first = Selection::of(&[&piece], &Ids::default());
-        let second = Selection::of(&[&block], &first.ids);
-        let files = [(&block, &second), (&piece, &first)];
-        let files = files.map(|(request, selection)| FileIds::of(&[request], selection, None));
-        let mut held = HeldRows::of_ids_in(&files, Nanos::MIN);
-        let repeats = files.iter().flat_map(|file| held.add(file));
-        let kept = repeats.filter(|is_repeat| !is_repeat).count();
-        assert!(kept >= 4, "each of the equal lines is kept");
-    }
-
-    #[test]
-    fn neighbours_without_an_identity_are_no_repeats() {
-        let (first, second) = ("a@1000 b@2000 x@1", "a@1000 b@2000 y@1");
-        check(&[(first, ""), (second, first)], &["+++", "+++"]);
-    }
-
-    #[test]
-    fn a_legacy_file_repeats_only_the_rows_that_a_newer_one_holds() {
-        let file = |request, key: Option<&[u8]>, stored| {
-            let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, key);
-            let requests = [&identity_in(builder.with_legacy_parts(true), request)];
-            let stored = Selection::of(&[&identity(stored)], &Ids::default()).ids;
-            let file = FileIds::of(&requests, &Selection::of(&requests, &stored), None);
-            stratum_wire::decode::<FileIds>(&stratum_wire::encode(&file)).unwrap()
-        };
-        let check = |newer: FileIds, mut legacy: FileIds, expected: &str| {
-            let request = &mut legacy.requests[0];
-            request.ids.0 = std::mem::take(&mut request.legacy_ids.0);
-            let mut held = HeldRows::of_ids_in(std::slice::from_ref(&legacy), Nanos::MIN);
-            held.add(&newer);
-            let mark = |is_repeat| if is_repeat { '-' } else { '+' };
-            let marks = String::from_iter(held.add(&legacy).into_iter().map(mark));
-            assert_eq!(marks, expected);
-        };
-        let plain = |request| file(request, None, "");
-        check(plain("a@1 | x@1000"), plain("a@1 | x@1000"), "--");
-        check(plain("!a@1 b@2"), plain("a@1 b@2"), "+-");
-        check(plain("b@2 c@3 d@4"), plain("a@1 b@2 c@3"), "+--");
-        check(plain("span@2"), plain("span@1 span@2"), "+-");
-        check(plain("x@1000"), plain("x@1000"), "+");
-        check(plain("span@1"), plain("span@1 span@1"), "-+");
-        check(plain("a@1 b@2"), plain("a@1 b@2 a@1 b@2"), "--++");
-        check(plain("span@1 span@1 span@2"), plain("span@1 span@1"), "--");
-        check(file("a@1 | b@2", None, "b@2"), plain("a@1 | b@2"), "-+");
-        let keyed = |key| file("a@0 b@1", Some(key), "");
-        check(keyed(b"k"), keyed(b"k"), "--");
-        check(keyed(b"l"), keyed(b"k"), "++");
-    }
-
-    #[test]
-    fn two_tries_in_one_file_have_the_receipts_that_their_commit_stored() {
-        let tries = ["!a@1 b@2 c@3", "a@1 b@2 c@3!", "!a@1 b@2 c@3!"].map(identity);
-        let reordered = [
-            "!a@1001 b@1002 c@1003",
-            "c@1003! b@1002 a@1001",
-            "b@1002 !a@1001 c@1003",
-        ]
-        .map(identity);
-        for requests in tries.iter().chain(&reordered).permutations(2) {
-            let selection = Selection::of(&requests, &Ids::default());
-            let ids = FileIds::of(&requests, &selection, None).to_ids();
-            assert_eq!(ids, *selection.ids);
-        }
-    }
-
-    #[test]
-    fn a_request_is_forgotten_if_a_row_of_it_is_left_out() {
-        let requests = ["a@1 | b@2", "c@3 d@4", "e@5"].map(identity);
-        let stored = Selection::of(&[&identity("a@1")], &Ids::default()).ids;
-        let selection = Selection::of(&requests.each_ref(), &stored);
-        for (row, forgotten) in [(0, 0), (1, 1), (2, 1), (3, 2)] {
-            let mut file = FileIds::of(&requests.each_ref(), &selection, None);
-            file.forget_requests(|it| it == row);
-            let ids = file.to_ids();
-            let is_gone = |it: &Identity| !ids[IdKind::Request].contains(it.request.unwrap());
-            assert!(requests.iter().positions(is_gone).eq([forgotten]));
-        }
-    }
-
-    #[test]
-    fn a_row_is_under_a_stored_id_only_if_the_stored_try_had_it() {
-        let check = |request, stored, expected: &str| {
-            let requests = [&identity(request)];
-            let file = FileIds::of(&requests, &Selection::of(&requests, &Ids::default()), None);
-            let stored = Selection::of(&[&identity(stored)], &Ids::default()).ids;
-            let mark = |is_stored| if is_stored { '-' } else { '+' };
-            let marks = String::from_iter(file.rows_under(&stored).into_iter().map(mark));
-            assert_eq!(marks, expected, "{request}");
-        };
-        check("a@1 | x@1000", "a@1 | x@1000", "--");
-        check("a@1 | x@1000 | b@2", "a@1 | x@1000", "-++");
-        check("span@1 span@2", "span@2", "+-");
-        check("a@1 b@2", "a@1 b@2!", "++");
-        check("x@1000", "x@1000", "+");
-    }
-
-    #[test]
-    fn an_id_stands_only_for_the_rows_that_its_file_holds() {
-        let (both, one) = ("a@1 | b@2", "b@2");
-        check(&[(both, one), (both, ""), (one, "")], &["+", "-+", "-"]);
-    }
-}
+mod tests;

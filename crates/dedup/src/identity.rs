@@ -11,16 +11,20 @@
 //! 5. So that it is known if its records come in another order, a block that is out of order also
 //!    has the id that it would have if it were sorted by time. It has that only if a match would be
 //!    certain (`evidence`), since replicas log the same lines in different orders.
+//! 6. Of two neighbours whose times are far apart, one try may refuse one and the next accept both. So
+//!    each has an id for its *half* of the pair, whatever becomes of the other.
 //!
 //! A record or a pair that occurs again in its block gets another id each time. So a stored one
 //! cancels only one of them, and a line that is meant twice is kept twice.
 //!
 //! Every id covers the tenant, the signal and the key. None covers which records were refused as too
 //! old or too new: a receipt tells that.
+//!
+//! Releases up to commit c796b1d hashed the keys of maps in the order in which they were sent. A record
+//! that one of those may have stored has its *former* ids too, where they differ.
 
 use std::ops::{Range, RangeInclusive};
 
-use ahash::AHashMap;
 use stratum_model::{
     Attributes, Log, Nanos, Origin, Rejection, Signal, Span, Tenant, Value, attribute,
 };
@@ -28,9 +32,12 @@ use stratum_model::{
 use crate::{
     Id, IdKind, Item, LegacyDigest, Receipt,
     digest::{Hasher, Tag, is_blank},
-    evidence::{Row, has_identity, is_certain},
+    evidence::{Row, has_identity, is_certain, shows_ticks},
     legacy::LegacyIds,
 };
+
+mod former;
+mod pairs;
 
 const UID_KEY: &str = "log.record.uid";
 const INSTANCE_KEY: &str = "service.instance.id";
@@ -51,6 +58,8 @@ pub struct Identity {
     /// Rows that would be stored twice if their block came again in another request. None if there
     /// is a key.
     pub doubtful_rows: u32,
+    /// Looked up and stored as `parts` are, but not kept in files. The request's is among them.
+    pub(crate) former_parts: Vec<Part>,
     pub(crate) legacy_request: Option<Id>,
     pub(crate) legacy_parts: Vec<Part>,
     pub(crate) has_idempotency_key: bool,
@@ -64,6 +73,9 @@ pub struct Identity {
     /// The pairs that occur in several places of their block, other than in one run of equal records:
     /// the first row of each occurrence, with that of the last occurrence.
     pub(crate) scattered_pairs: Vec<(u32, u32)>,
+    /// The logs without a uid that occur several times in their block: each row after the first row
+    /// that equals it, in order.
+    pub(crate) twins: Vec<(u32, u32)>,
     pub(crate) too_old: u32,
     /// The times between those of the records that were too old and too new.
     pub(crate) accepted: RangeInclusive<Nanos>,
@@ -87,7 +99,8 @@ pub struct Part {
 pub enum Shape {
     /// A record that names itself. It is stored.
     Named,
-    /// Two neighbours. They are stored if they lie in a run of such pairs that has an identity.
+    /// Two neighbours. They are stored if they lie in a run of such pairs that has an identity. With
+    /// one row, it is that row's half of a pair.
     Pair,
     /// The rows that its receipt covers are stored.
     Block {
@@ -115,6 +128,11 @@ impl Identity {
         self.rows.len()
     }
 
+    /// Every part whose id is looked up and stored.
+    pub(crate) fn all_parts(&self) -> impl Iterator<Item = &Part> {
+        self.parts.iter().chain(&self.former_parts)
+    }
+
     /// How many rows the sender must be told were not stored, if the whole request is left out.
     /// `told_before` is what the try that was stored was told.
     pub fn equal_rows_of_retry(&self, told_before: u32) -> u32 {
@@ -132,11 +150,13 @@ impl Identity {
 
     pub fn memory_bytes(&self) -> usize {
         capacity_bytes(&self.parts)
+            + capacity_bytes(&self.former_parts)
             + capacity_bytes(&self.legacy_parts)
             + capacity_bytes(&self.rows)
             + capacity_bytes(&self.refused)
             + capacity_bytes(&self.ranks)
             + capacity_bytes(&self.scattered_pairs)
+            + capacity_bytes(&self.twins)
     }
 }
 
@@ -144,6 +164,7 @@ impl Identity {
 pub struct IdentityBuilder {
     hasher: Hasher,
     legacy: LegacyIds,
+    former: former::FormerIds,
     /// Of the blocks that have ended.
     block_hashes: Vec<u128>,
     newest: Option<Nanos>,
@@ -160,9 +181,37 @@ struct Block {
     records: Vec<Record>,
     aliases: line::Aliases,
     names_instance: bool,
+    origin: OriginHashes,
+}
+
+#[derive(Default)]
+struct OriginHashes {
     service: Option<u128>,
     resource: Option<u128>,
     scope: Option<u128>,
+}
+
+impl OriginHashes {
+    fn service(&mut self, hasher: &mut Hasher, origin: &Origin) -> u128 {
+        *self.service.get_or_insert_with(|| hasher.service(origin))
+    }
+
+    /// The hash of a log, and its [`Record::neighbourhood`].
+    fn log(
+        &mut self,
+        hasher: &mut Hasher,
+        origin: &Origin,
+        log: &Log,
+        uid: Option<&Value>,
+    ) -> (u128, u64) {
+        if let Some(uid) = uid {
+            let service = self.service(hasher, origin);
+            return (hasher.log_with_uid(service, uid, log), first_bytes(uid));
+        }
+        let resource = *self.resource.get_or_insert_with(|| hasher.resource(origin));
+        let scope = *(self.scope).get_or_insert_with(|| hasher.scope(resource, origin));
+        (hasher.log(scope, log), resource as u64)
+    }
 }
 
 impl Block {
@@ -216,9 +265,18 @@ struct Record {
 impl IdentityBuilder {
     pub fn new(tenant: &Tenant, signal: Signal, idempotency_key: Option<&[u8]>) -> Self {
         let key = idempotency_key.unwrap_or_default();
+        Self::of(
+            Hasher::new(tenant, signal, idempotency_key),
+            LegacyIds::new(tenant.as_str(), signal.name(), key),
+            idempotency_key.is_some(),
+        )
+    }
+
+    fn of(hasher: Hasher, legacy: LegacyIds, has_idempotency_key: bool) -> Self {
         Self {
-            hasher: Hasher::new(tenant, signal, idempotency_key),
-            legacy: LegacyIds::new(tenant.as_str(), signal.name(), key),
+            hasher,
+            legacy,
+            former: former::FormerIds::default(),
             block_hashes: Vec::new(),
             newest: None,
             has_block_with_identity: false,
@@ -227,13 +285,15 @@ impl IdentityBuilder {
                 request: None,
                 parts: Vec::new(),
                 doubtful_rows: 0,
+                former_parts: Vec::new(),
                 legacy_request: None,
                 legacy_parts: Vec::new(),
-                has_idempotency_key: idempotency_key.is_some(),
+                has_idempotency_key,
                 rows: Vec::new(),
                 refused: Vec::new(),
                 ranks: Vec::new(),
                 scattered_pairs: Vec::new(),
+                twins: Vec::new(),
                 too_old: 0,
                 accepted: Nanos::MIN..=Nanos::MAX,
             },
@@ -251,7 +311,7 @@ impl IdentityBuilder {
 
     /// Must come before a record whose scope is not that of the last one.
     pub fn change_scope(&mut self) {
-        self.block.scope = None;
+        (self.block.origin.scope, self.former.origin.scope) = (None, None);
     }
 
     /// `log.time` is as it was sent: 0 if the log states none. `time` is that of its row.
@@ -277,20 +337,13 @@ impl IdentityBuilder {
             is_stamped: log.time == 0 && log.observed_time.is_none(),
             names_itself: uid.is_some(),
             names_instance: block.names_instance,
-            equals_previous: false,
+            ..Row::default()
         };
-        let (hash, neighbourhood, has_time) = if let Some(uid) = uid {
-            let service = *block.service.get_or_insert_with(|| hasher.service(origin));
-            let hash = hasher.log_with_uid(service, uid, log);
-            (hash, first_bytes(uid), log.time != 0)
+        let (hash, neighbourhood) = block.origin.log(hasher, origin, log, uid);
+        let has_time = if uid.is_some() {
+            log.time != 0
         } else {
-            let resource = *block
-                .resource
-                .get_or_insert_with(|| hasher.resource(origin));
-            let scope = *block
-                .scope
-                .get_or_insert_with(|| hasher.scope(resource, origin));
-            (hasher.log(scope, log), resource as u64, !row.is_stamped)
+            !row.is_stamped
         };
         let record = Record {
             hash,
@@ -299,6 +352,7 @@ impl IdentityBuilder {
             is_accepted: verdict.is_ok(),
         };
         self.add(row, record, legacy, verdict);
+        self.add_former_log(origin, log, uid);
     }
 
     /// `time` is that of its row.
@@ -311,7 +365,7 @@ impl IdentityBuilder {
         verdict: Result<(), Rejection>,
     ) {
         let Self { hasher, block, .. } = self;
-        let service = *block.service.get_or_insert_with(|| hasher.service(origin));
+        let service = block.origin.service(hasher, origin);
         let row = Row {
             time,
             clock: span.start.max(0),
@@ -337,6 +391,7 @@ impl IdentityBuilder {
     pub fn end_block(&mut self) -> Result<(), TooManyIds> {
         let mut block = std::mem::take(&mut self.block);
         if !block.rows.is_empty() {
+            self.add_former_block(&block)?;
             self.add_block(&mut block)?;
         }
         (self.block.rows, self.block.records) = (block.rows, block.records);
@@ -353,6 +408,7 @@ impl IdentityBuilder {
         self.identity.memory_bytes()
             + self.hasher.memory_bytes()
             + self.legacy.memory_bytes()
+            + self.former.memory_bytes()
             + capacity_bytes(&self.block_hashes)
             + capacity_bytes(rows)
             + capacity_bytes(records)
@@ -364,6 +420,7 @@ impl IdentityBuilder {
         self.end_block()?;
         let has_id = self.identity.has_idempotency_key || self.has_block_with_identity;
         if has_id {
+            self.finish_former();
             let hash = self.hasher.combine(Tag::Request, self.block_hashes);
             self.identity.request = Some(id(IdKind::Request, self.newest, hash as u64, hash));
             let (request, parts) = self.legacy.finish();
@@ -407,6 +464,10 @@ impl IdentityBuilder {
         let all_name_themselves = block.rows.iter().all(|row| row.names_itself);
         let is_known_in_any_order = !all_name_themselves && is_certain(&block.rows);
         let sorted = is_known_in_any_order.then(|| block.sorted(&mut self.hasher));
+        if !all_name_themselves && shows_ticks(&block.rows) {
+            (block.rows.iter_mut()).for_each(|row| row.is_on_a_tick = true);
+        }
+        let halves = pairs::halves(&mut self.hasher, block, block_has_identity);
         self.block_hashes.push(hash);
         self.newest = self.newest.max(newest);
         self.has_block_with_identity |= block_has_identity;
@@ -443,7 +504,7 @@ impl IdentityBuilder {
             ranks.resize(rows.start as usize, 0);
             ranks.extend(own_ranks);
         }
-        self.add_records(&block.records, rows.start, group)
+        self.add_records(&block.records, halves, rows.start, group)
     }
 
     /// Makes rows of the block's accepted records, and leaves only those in `block.records`.
@@ -464,72 +525,6 @@ impl IdentityBuilder {
         }
         block.records.retain(|record| record.is_accepted);
         first_row..rows.len() as u32
-    }
-
-    /// Gives ids to those of a block's `records` that name themselves, and to the other pairs.
-    fn add_records(
-        &mut self,
-        records: &[Record],
-        first_row: u32,
-        group: u32,
-    ) -> Result<(), TooManyIds> {
-        let Identity { rows, parts, .. } = &mut self.identity;
-        let rows = &rows[first_row as usize..];
-        let mut occurrences = AHashMap::with_capacity(records.len().min(PARTS_MAX));
-        let mut repeats = Vec::new();
-        for last in 0..records.len() {
-            let pair = last.checked_sub(1).map(|first| (Shape::Pair, first));
-            let pair =
-                pair.filter(|&(_, first)| !(rows[first].names_itself && rows[last].names_itself));
-            let named = rows[last].names_itself.then_some((Shape::Named, last));
-            for (shape, first) in pair.into_iter().chain(named) {
-                let (records, rows) = (&records[first..=last], &rows[first..=last]);
-                let mut hash = match records {
-                    [record] => record.hash,
-                    _ => (self.hasher).combine(Tag::Pair, records.iter().map(|it| it.hash)),
-                };
-                let start = first_row + first as u32;
-                let entry = occurrences.entry(hash.to_le_bytes());
-                let (before, earliest) = entry.or_insert((0u32, start));
-                if *before > 0 {
-                    hash = (self.hasher).combine(Tag::Occurrence, [hash, (*before).into()]);
-                    repeats.extend((shape == Shape::Pair).then_some((*earliest, start)));
-                }
-                *before += 1;
-                let times = std::iter::zip(records, rows).filter(|(record, _)| record.has_time);
-                let newest = times.map(|(_, row)| row.time).max();
-                let kind = if records.iter().all(|record| record.has_time) {
-                    IdKind::Record
-                } else {
-                    IdKind::Block
-                };
-                parts.push(Part {
-                    kind,
-                    id: id(kind, newest, records[0].neighbourhood, hash),
-                    shape,
-                    group,
-                    rows: start..first_row + last as u32 + 1,
-                });
-            }
-            if parts.len() > PARTS_MAX {
-                return Err(TooManyIds);
-            }
-        }
-        self.note_scattered_pairs(repeats);
-        Ok(())
-    }
-
-    /// `repeats` has the first rows of a pair's earliest occurrence and of a later one, for each of those.
-    fn note_scattered_pairs(&mut self, mut repeats: Vec<(u32, u32)>) {
-        repeats.sort_unstable();
-        for of_pair in repeats.chunk_by(|a, b| a.0 == b.0) {
-            let (earliest, last) = of_pair[of_pair.len() - 1];
-            if (last - earliest) as usize > of_pair.len() {
-                let starts = std::iter::once(earliest).chain(of_pair.iter().map(|it| it.1));
-                let scattered = starts.map(|start| (start, last));
-                self.identity.scattered_pairs.extend(scattered);
-            }
-        }
     }
 }
 

@@ -39,6 +39,7 @@ impl LegacyDigest {
 }
 
 /// Works out a request's legacy ids.
+#[derive(Default)]
 pub(crate) struct LegacyIds {
     cipher_key: [u8; 16],
     request: Run,

@@ -14,7 +14,7 @@ use stratum_wire::message;
 
 use crate::{
     Id, IdKind, IdSet, Identity, Ids, Item, Part, Receipt, Shape,
-    evidence::{Row, cut_pieces},
+    evidence::{Row, has_identity, runs_of, spare_surplus},
     legacy,
 };
 
@@ -48,8 +48,7 @@ impl Known {
             .request
             .is_some_and(|id| self.held[IdKind::Request].contains(id))
             || identity
-                .parts
-                .iter()
+                .all_parts()
                 .any(|part| self.held[part.kind].contains(part.id))
     }
 }
@@ -127,13 +126,14 @@ fn distinct_ids(requests: &[&Identity]) -> Option<Ids> {
     let mut are_distinct = true;
     let ids = Ids::from_fn(|kind| {
         let parts = requests.iter().flat_map(|request| {
-            let parts = request.parts.iter().filter(move |part| part.kind == kind);
+            let parts = request.all_parts().filter(move |part| part.kind == kind);
             parts.map(|part| part.item(&request.rows))
         });
         let own = |request: &&Identity| Some((request.request?, Some(Receipt::of(&request.rows))));
         let mut count = 0;
         let set = match kind {
             IdKind::Request => (requests.iter().filter_map(own))
+                .chain(parts)
                 .inspect(|_| count += 1)
                 .collect(),
             IdKind::Block => parts.inspect(|_| count += 1).collect(),
@@ -163,6 +163,51 @@ enum Fate {
     Retry,
 }
 
+impl Identity {
+    fn fate_of_match(&self, evidence: &[Row]) -> Fate {
+        if self.is_certain(evidence) {
+            Fate::Retry
+        } else {
+            Fate::Equal
+        }
+    }
+}
+
+/// Judges the rows that lie in pieces of stored blocks. Such a piece is a run of `known` pairs. Where
+/// logs of very different ages take turns, only halves of pairs may be known. Then the runs of a block
+/// that have one make a piece together.
+fn leave_out_pieces(request: &Identity, mut known: Vec<&Part>, fates: &mut [Fate]) {
+    if known.is_empty() {
+        return;
+    }
+    let rows = &request.rows;
+    known.sort_by_key(|pair| (pair.rows.start, pair.rows.end));
+    let pairs = Vec::from_iter(known.iter().map(|it| it.range()));
+    known.retain(|part| part.rows.len() == 1);
+    let group_of_halves = |run: &Range<usize>| {
+        let first = known.get(known.partition_point(|it| it.range().start < run.start))?;
+        run.contains(&first.range().start).then_some(first.group)
+    };
+    let runs = Vec::from_iter(runs_of(pairs.clone(), &request.scattered_pairs));
+    let go_together =
+        |a: &_, b: &_| group_of_halves(a).is_some_and(|it| group_of_halves(b) == Some(it));
+    let mut verdicts = vec![Fate::Kept; rows.len()];
+    for piece in runs.chunk_by(go_together) {
+        let places = piece.iter().cloned().flatten();
+        let evidence = Vec::from_iter(places.clone().map(|at| rows[at]));
+        if !has_identity(&evidence) {
+            continue;
+        }
+        let fate = request.fate_of_match(&evidence);
+        places.for_each(|at| verdicts[at] = fate);
+    }
+    let mut is_matched = Vec::from_iter(verdicts.iter().map(|it| *it != Fate::Kept));
+    spare_surplus(&mut is_matched, &pairs, &request.twins);
+    for at in (0..rows.len()).filter(|&at| is_matched[at]) {
+        fates[at] = fates[at].max(verdicts[at]);
+    }
+}
+
 /// A batch in which some ids are stored, or come twice. Its requests are taken in turn.
 struct Batch<'a> {
     stored: &'a Ids,
@@ -188,11 +233,7 @@ impl Batch<'_> {
         let rows = &request.rows;
         let mut fates = vec![Fate::Kept; rows.len()];
         let mut leave_out = |range: Range<usize>, receipt: Option<Receipt>| {
-            let fate = if request.is_certain(&rows[range.clone()]) {
-                Fate::Retry
-            } else {
-                Fate::Equal
-            };
+            let fate = request.fate_of_match(&rows[range.clone()]);
             for at in range.filter(|&at| receipt.is_none_or(|it| it.covers(&rows[at]))) {
                 fates[at] = fates[at].max(fate);
             }
@@ -211,7 +252,8 @@ impl Batch<'_> {
             leave_out(0..rows.len(), Some(receipt));
         }
         let mut known_pairs = Vec::new();
-        for part in &request.parts {
+        let mut told_before = earlier.map_or(0, |receipt| receipt.notes.equal_rows);
+        for part in request.all_parts() {
             let widen = |receipt| match part.shape {
                 Shape::Block { .. } | Shape::Sorted => widen(receipt, &rows[part.range()]),
                 Shape::Named | Shape::Pair => receipt,
@@ -220,8 +262,9 @@ impl Batch<'_> {
             match (known, part.shape) {
                 (None, _) => {}
                 (Some(_), Shape::Named) => leave_out(part.range(), None),
-                (Some(_), Shape::Pair) => known_pairs.push(part.range()),
+                (Some(_), Shape::Pair) => known_pairs.push(part),
                 (Some((_, receipt)), Shape::Block { .. } | Shape::Sorted) => {
+                    told_before = told_before.max(receipt.map_or(0, |it| it.notes.equal_rows));
                     leave_out(part.range(), receipt)
                 }
             }
@@ -229,17 +272,14 @@ impl Batch<'_> {
         let is_stored = |part: &&Part| self.stored[part.kind].contains(part.id);
         for part in request.legacy_parts.iter().filter(is_stored) {
             match part.shape {
-                Shape::Pair => known_pairs.push(part.range()),
+                Shape::Pair => known_pairs.push(part),
                 Shape::Named | Shape::Block { .. } | Shape::Sorted => leave_out(part.range(), None),
             }
         }
-        known_pairs.sort_by_key(|pair| pair.start);
-        cut_pieces(rows, known_pairs, &request.scattered_pairs)
-            .for_each(|piece| leave_out(piece, None));
+        leave_out_pieces(request, known_pairs, &mut fates);
 
         let count = |fate| fates.iter().filter(|it| **it == fate).count() as u32;
         let left_out = rows.len() as u32 - count(Fate::Kept);
-        let told_before = earlier.map_or(0, |receipt| receipt.notes.equal_rows);
         let equal_rows = count(Fate::Equal).max(told_before.min(left_out));
         let own = request.request.map(|id| (IdKind::Request, id));
         if let Some(receipt) = own.and_then(|own| self.seen.get_mut(&own)?.receipt.as_mut())

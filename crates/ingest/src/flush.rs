@@ -38,7 +38,7 @@ use tracing::{Instrument, Span};
 
 use crate::{
     Ack, WriteError, copies::Promise, cpu_pool::CpuPool, intake::Request, pressure::Pressure,
-    time_check::TimeCheck,
+    stalls::Stalls, time_check::TimeCheck,
 };
 
 /// No round begins later than this: by then clients have given up, and will send their requests
@@ -77,6 +77,8 @@ struct Flush {
     refused: Vec<ObjectName>,
     /// The files that have requests without an id, none of which has been acknowledged.
     unacknowledged: Vec<ObjectName>,
+    /// `None` unless a client's leaving would withdraw its request.
+    stalls: Option<Stalls>,
 }
 
 impl Flush {
@@ -109,6 +111,10 @@ impl Flusher {
         let mut flush = Flush {
             holder: self.catalog.new_holder(),
             started: Instant::now(),
+            stalls: batch
+                .iter()
+                .any(Member::could_be_doubled)
+                .then(Stalls::watch),
             groups: vec![batch],
             refused: Vec::new(),
             unacknowledged: Vec::new(),
@@ -221,7 +227,12 @@ impl Flusher {
         }
         let outcome = match file {
             Some(file) => match self.upload(object.clone(), file).await {
-                Ok(entry) => self.commit(entry, flush, &members, selection.ids).await,
+                Ok(entry) => {
+                    if let Some(stalls) = &flush.stalls {
+                        stalls.settle().await;
+                    }
+                    self.commit(entry, flush, &members, selection.ids).await
+                }
                 Err(error) => Err(error),
             },
             None => (self.catalog.commit_ids(selection.ids).await).map_err(WriteError::unavailable),

@@ -197,7 +197,8 @@ impl Ingester {
             envelope.signal,
             envelope.idempotency_key.as_deref(),
         )
-        .with_legacy_parts(self.batcher.flusher.catalog.has_legacy_ids());
+        .with_legacy_parts(self.batcher.flusher.catalog.has_legacy_ids())
+        .with_former_ids(self.batcher.flusher.catalog.former_ids_before());
         let signal = envelope.signal;
         let job = move || {
             let mut intake = Intake::new(signal, clock, identity, memory);

@@ -4,7 +4,7 @@
 use stratum_catalog::Clock;
 use stratum_dedup::{Identity, IdentityBuilder, LegacyDigest, TooManyIds};
 use stratum_format::{Rows, RowsBuilder};
-use stratum_model::{Log, Nanos, Origin, Rejection, Rejections, Signal, Span};
+use stratum_model::{Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span};
 
 use crate::{Reservation, WriteError, cpu_limit::CpuLimit};
 
@@ -173,12 +173,19 @@ impl Intake {
         })
     }
 
-    /// Fails the whole request, for a retry, if the clock is too doubtful for a verdict.
+    /// Counts a rejection. Fails the whole request, for a retry, if the clock is too doubtful for one.
     fn judge(&mut self, time: Nanos) -> Result<Result<(), Rejection>, WriteError> {
         if (self.clock.oldest_retryable..self.clock.oldest_accepted).contains(&time) {
             return Err(WriteError::unavailable(AGE_IS_IN_DOUBT));
         }
         let verdict = judge(time, &self.clock);
+        // The two limits differ by a few seconds at any time, since the store's is set by ticks.
+        let is_retained = time > self.clock.oldest_retained.saturating_add(MINUTE);
+        match verdict {
+            Err(Rejection::TooOld) if is_retained => self.rejections.add(Rejection::AmongDropped),
+            Err(rejection) => self.rejections.add(rejection),
+            Ok(()) => {}
+        }
         if verdict == Err(Rejection::TooOld) {
             self.newest_too_old = self.newest_too_old.max(Some(time));
         }
@@ -192,8 +199,7 @@ impl Intake {
         push_row: impl FnOnce(&mut RowsBuilder),
     ) -> Result<(), WriteError> {
         self.cpu_limit.check(!self.builder_has_scope)?;
-        if let Err(rejection) = verdict {
-            self.rejections.add(rejection);
+        if verdict.is_err() {
             return self.charge();
         }
         if !self.builder_has_resource {
@@ -276,9 +282,11 @@ mod tests {
             is_in_doubt: false,
             oldest_accepted: 70 * DAY,
             oldest_retryable: 70 * DAY,
+            oldest_retained: 70 * DAY,
             newest_accepted: 101 * DAY,
             corroborated: 100 * DAY,
             jumped: 0,
+            stamped_until: 0,
             at: tokio::time::Instant::now(),
         };
         let check = |time, expected| assert_eq!(judge(stated(time).unwrap(), &clock), expected);

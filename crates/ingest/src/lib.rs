@@ -22,6 +22,7 @@ mod intake;
 mod linger;
 mod memory;
 mod pressure;
+mod stalls;
 mod time_check;
 
 pub use ack::Ack;

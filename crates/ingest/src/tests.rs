@@ -558,6 +558,7 @@ async fn a_retry_stores_what_earlier_attempts_refused_and_nothing_else() {
     ] {
         let clock = Clock {
             oldest_retryable: accepted.start,
+            oldest_retained: accepted.start,
             oldest_accepted: accepted.start,
             newest_accepted: accepted.end - 1,
             ..clock

@@ -12,21 +12,25 @@ pub enum Rejection {
     EqualIsStored,
     /// It, its resource or its scope has a value of the wrong type, or one that is nested too deep.
     Unreadable,
+    /// It is within the retention, but that was shorter once, and records as new were dropped.
+    AmongDropped,
 }
 
 impl Rejection {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::TooOld,
         Self::TooNew,
         Self::TooLarge,
         Self::InvalidIds,
         Self::EqualIsStored,
         Self::Unreadable,
+        Self::AmongDropped,
     ];
 
     pub fn reason(self) -> &'static str {
         match self {
             Self::TooOld => "older than the retention",
+            Self::AmongDropped => "older than records that a shorter retention dropped for good",
             Self::TooNew => "over a day in the future",
             Self::TooLarge => "over 1 MiB in size",
             Self::InvalidIds => "without valid trace and span ids",

@@ -5,17 +5,19 @@ use std::{sync::Arc, time::Duration};
 use object_store::{
     BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum},
-    client::{ReqwestConnector, SpawnedReqwestConnector},
+    client::{HttpConnector, ReqwestConnector, SpawnedReqwestConnector},
     path::Path,
     prefix::PrefixStore,
 };
 use tokio::runtime::Handle;
 
 use crate::{
+    absence::{Check404, CheckHeads},
     date::{LastDate, NoteDate},
     error::{Result, StoreError},
     folder::{Folder, Root},
     foreign::SkipForeignKeys,
+    transfer::Transfers,
 };
 
 pub(crate) struct Backend {
@@ -112,10 +114,8 @@ impl Backend {
                     max_retries,
                     retry_timeout: Duration::from_secs(5),
                 };
-                Ok(Arc::new(PrefixStore::new(
-                    builder.with_retry(retry).build()?,
-                    prefix.clone(),
-                )))
+                let objects = PrefixStore::new(builder.with_retry(retry).build()?, prefix.clone());
+                Ok(Arc::new(CheckHeads(Arc::new(objects))))
             };
         let builder = verifying_uploads(builder)
             .with_bucket_name(bucket)
@@ -123,17 +123,21 @@ impl Backend {
         // A connection is served by the runtime that opened it, and a lease must not meet one of a
         // busier runtime.
         let last_date = LastDate::default();
-        let listings = SkipForeignKeys(ReqwestConnector::default());
+        let transfers = |connector, is_for_data| {
+            Check404(Transfers {
+                connector,
+                is_for_data,
+            })
+        };
+        let connector: Arc<dyn HttpConnector> = match Handle::try_current() {
+            Ok(runtime) => Arc::new(SpawnedReqwestConnector::new(runtime)),
+            Err(_) => Arc::new(ReqwestConnector::default()),
+        };
+        let listings = SkipForeignKeys(transfers(connector, false));
         let dated = NoteDate(listings, last_date.clone());
-        let mut control = builder.clone().with_http_connector(dated);
-        if let Ok(runtime) = Handle::try_current() {
-            let listings = SkipForeignKeys(SpawnedReqwestConnector::new(runtime));
-            control = control.with_http_connector(NoteDate(listings, last_date.clone()));
-        }
-        let control = client(control, 3)?;
-        // Requests for data have deadlines that fit their size.
+        let control = client(builder.clone().with_http_connector(dated), 3)?;
         let builder = builder
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
+            .with_http_connector(transfers(Arc::new(ReqwestConnector::default()), true))
             .with_config(
                 AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost),
                 idle_connections_max.to_string(),
@@ -284,5 +288,63 @@ mod tests {
         }
         let reused = tokio::select! { head = backend.data.head(&path) => head.is_ok(), _ = listener.accept() => false };
         assert!(reused);
+    }
+
+    /// Gives each request what `reply` makes of the number of its connection and of its text, if
+    /// anything.
+    async fn served_by(reply: fn(usize, &str) -> Option<(u16, &'static str)>) -> Backend {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let builder = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_skip_signature(true);
+        let serve = move |number, mut connection: tokio::net::TcpStream| async move {
+            let mut bytes = [0; 4096];
+            while let Ok(length @ 1..) = connection.read(&mut bytes).await {
+                let request = String::from_utf8_lossy(&bytes[..length]);
+                if let Some((status, body)) = reply(number, &request) {
+                    let body = if request.starts_with("HEAD") {
+                        ""
+                    } else {
+                        body
+                    };
+                    let length = body.len();
+                    let head = format!("etag: \"1\"\r\ncontent-length: {length}");
+                    let reply = format!("HTTP/1.1 {status} X\r\n{head}\r\n\r\n{body}");
+                    connection.write_all(reply.as_bytes()).await.ok();
+                }
+            }
+        };
+        tokio::spawn(async move {
+            for number in 0.. {
+                tokio::spawn(serve(number, listener.accept().await.unwrap().0));
+            }
+        });
+        Backend::s3(builder, "bucket", 4).unwrap()
+    }
+
+    #[tokio::test]
+    async fn only_the_buckets_own_404_says_that_an_object_is_absent() {
+        let gateway = served_by(|_, _| Some((404, "404 page not found"))).await;
+        let bucket = served_by(|_, _| Some((404, "<Error><Code>NoSuchKey</Code></Error>"))).await;
+        let path = Path::from("object");
+        for (backend, is_absent) in [(gateway, false), (bucket, true)] {
+            for client in [backend.data, backend.control] {
+                let (get, head) = (client.get(&path).await, client.head(&path).await);
+                for error in [get.unwrap_err(), head.unwrap_err()] {
+                    let says_absent = matches!(error, object_store::Error::NotFound { .. });
+                    assert_eq!(says_absent, is_absent, "{error}");
+                    assert_eq!(crate::is_unanswered(&error), !is_absent, "{error}");
+                }
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_write_on_a_connection_that_has_died_in_silence_is_sent_over_a_new_one() {
+        let first_is_dead = |number, _: &str| (number > 0).then_some((200, ""));
+        let (client, path) = (served_by(first_is_dead).await.control, Path::from("log"));
+        let put = client.put_opts(&path, "".into(), object_store::PutMode::Create.into());
+        let put = tokio::time::timeout(Duration::from_secs(25), put).await;
+        put.expect("it waits for the dead connection").unwrap();
     }
 }

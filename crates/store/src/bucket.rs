@@ -1,7 +1,7 @@
 //! Requests for data objects, each with a deadline and bounded retries. Names are never reused, so
 //! all can be repeated.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -9,6 +9,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use object_store::{GetOptions, GetResultPayload, ObjectStoreExt, path::Path};
+use parking_lot::Mutex;
 use stratum_model::{Kind, ObjectName};
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -19,14 +20,12 @@ use crate::{
     hedge::Hedger,
     losses::Losses,
     reads::Reads,
-    retry::{Failure, retry, within},
+    retry::{Failure, TIMEOUTS_MAX, retry, within},
     throttle::Throttle,
+    transfer::{Link, transfer_time_max},
 };
 
-/// A first attempt may be this slow, which is about a quarter of what S3 gives one request.
-const BYTES_PER_SECOND_MIN: f64 = 20e6;
-/// A body that keeps arriving may take this many times longer: it is sharing a full network, and a
-/// retry would too.
+/// A reply that keeps arriving may take this many times longer, or as long as on the narrowest link.
 const SLOW_BODY_FACTOR: u32 = 16;
 /// Large enough that transfer outweighs the wait for the first byte.
 pub(crate) const PART_BYTES: u64 = 8 << 20;
@@ -43,6 +42,7 @@ pub(crate) struct Bucket {
     pub losses: Losses,
     gets_in_flight: Semaphore,
     hedger: Hedger,
+    link: Mutex<Link>,
 }
 
 impl Bucket {
@@ -50,6 +50,7 @@ impl Bucket {
         Self {
             gets_in_flight: Semaphore::new(backend.gets_in_flight_max),
             hedger: Hedger::default(),
+            link: Mutex::default(),
             throttle: Arc::default(),
             budget: Arc::default(),
             losses: Losses::default(),
@@ -57,15 +58,37 @@ impl Bucket {
         }
     }
 
+    /// An attempt that is late may be on a dead connection or on a narrow link. So the first three
+    /// are cut off and repeated, and the last goes on for as long as the bucket answers a HEAD.
     pub async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
-        let path = path(object);
+        if let Some(folder) = &self.backend.folder {
+            let has_room = folder.check_room(bytes.len() as u64);
+            has_room.map_err(|error| StoreError::Unavailable(error.to_string()))?;
+        }
+        let (path, bytes) = (&path(object), &bytes);
         // A PUT takes about twice as long as a GET.
-        let timeout = self.backend.timeout * 3 / 2 + transfer_time(bytes.len() as u64);
-        retry("PUT", timeout, |timeout| {
-            let put = self.backend.data.put(&path, bytes.clone().into());
-            async move { Ok(within(timeout, put).await??) }
-        })
-        .await?;
+        let first_timeout =
+            self.backend.timeout * 3 / 2 + self.link.lock().upload_time(bytes.len());
+        let attempt = |timeout: Duration| async move {
+            let began = Instant::now();
+            let mut put = pin!(self.backend.data.put(path, bytes.clone().into()));
+            let is_last = timeout >= first_timeout * (1 << (TIMEOUTS_MAX - 1));
+            let put = loop {
+                match within(timeout, &mut put).await {
+                    Err(_) if is_last && began.elapsed() < transfer_time_max(bytes.len()) => {}
+                    put => break put?,
+                }
+                let head = within(first_timeout, self.backend.data.head(path));
+                tokio::select! {
+                    put = &mut put => break put,
+                    head = head => drop(head?),
+                }
+            };
+            put?;
+            self.link.lock().observe(bytes.len(), began.elapsed());
+            Ok(())
+        };
+        retry("PUT", first_timeout, attempt).await?;
         metrics::counter!("stratum_store_written_bytes_total").increment(bytes.len() as u64);
         Ok(())
     }
@@ -82,8 +105,8 @@ impl Bucket {
             async move {
                 self.budget.spend(reads).await?;
                 let _permit = self.gets_in_flight.acquire().await;
-                let deadline =
-                    (timeout + transfer_time(range.end - range.start)) * SLOW_BODY_FACTOR;
+                let deadline = timeout * SLOW_BODY_FACTOR
+                    + transfer_time_max((range.end - range.start) as usize);
                 within(deadline, self.get_once(object, range, timeout, reads)).await?
             }
         };
@@ -210,8 +233,4 @@ impl Bucket {
 
 fn path(object: &ObjectName) -> Path {
     object.to_string().into()
-}
-
-fn transfer_time(bytes: u64) -> Duration {
-    Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN)
 }

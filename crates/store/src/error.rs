@@ -3,6 +3,7 @@
 use stratum_model::ObjectName;
 
 pub(crate) const NO_CONDITIONS: &str = "does not honour conditional PUTs";
+pub(crate) const NO_BUCKET: &str = "<Code>NoSuchBucket<";
 
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
 
@@ -47,9 +48,11 @@ impl From<object_store::Error> for StoreError {
         use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
         let cause = without_echo(&error.to_string());
         match error {
-            NotFound { .. } => Self::Config(format!(
-                "the bucket does not exist: create it, or correct --store and AWS_ENDPOINT_URL ({cause})"
-            )),
+            _ if matches!(error, NotFound { .. }) || cause.contains(NO_BUCKET) => {
+                Self::Config(format!(
+                    "the bucket does not exist: create it, or correct --store and AWS_ENDPOINT_URL ({cause})"
+                ))
+            }
             PermissionDenied { .. } | Unauthenticated { .. } => Self::Config(format!(
                 "the object store denied access: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and that they \
                  may get, put, list and delete under the prefix ({cause})"
@@ -58,6 +61,13 @@ impl From<object_store::Error> for StoreError {
             _ => Self::Unavailable(cause),
         }
     }
+}
+
+/// Whether the bucket gave no answer of its own, so that `error` says nothing of any object.
+pub fn is_unanswered(error: &object_store::Error) -> bool {
+    let error: &(dyn std::error::Error + 'static) = error;
+    std::iter::successors(Some(error), |it| it.source())
+        .any(|it| it.is::<object_store::client::HttpError>())
 }
 
 /// The client gives a reply's status and code only as text. A 503 with another code is an outage.

@@ -26,6 +26,7 @@ use futures::{
     StreamExt, TryStreamExt, future,
     stream::{self, BoxStream},
 };
+use nix::sys::statvfs::statvfs;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
@@ -37,6 +38,8 @@ use crate::folder_listing::FolderListing;
 
 /// Any one of them may be lost, or be set aside by a recovery.
 const MAIN_DIRECTORIES: [&str; 3] = ["cluster", "catalog", "data"];
+/// A disk keeps a twentieth of its bytes for the catalog, up to this.
+const RESERVE_BYTES_MAX: u64 = 256 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Folder {
@@ -82,6 +85,27 @@ impl Directory {
     }
 }
 
+struct Disk {
+    /// Zero if its file system states no size.
+    bytes: u128,
+    free: u128,
+}
+
+impl Disk {
+    fn check_room(&self, path: &std::path::Path, bytes: u64) -> io::Result<()> {
+        let reserve = (self.bytes / 20).min(RESERVE_BYTES_MAX.into());
+        if self.bytes > 0 && self.free < reserve + u128::from(bytes) {
+            return Err(io::Error::other(format!(
+                "No space left on device: the disk of {} is full, but for up to {} MiB that are \
+                 kept for the catalog. Make room, or shorten the retention",
+                path.display(),
+                reserve.div_ceil(1 << 20),
+            )));
+        }
+        Ok(())
+    }
+}
+
 impl Root {
     pub fn check(&self) -> io::Result<()> {
         if !self.itself.is_in_place()? || self.is_emptied()? {
@@ -99,6 +123,17 @@ impl Root {
             }
         }
         Ok(())
+    }
+
+    /// Fails if a data file or a derived object of so many `bytes` would take the disk's reserve. Only
+    /// writes of the catalog, the ids and a checkpoint can make room, by expiring files.
+    pub fn check_room(&self, bytes: u64) -> io::Result<()> {
+        let Ok(disk) = statvfs(&self.path) else {
+            return Ok(());
+        };
+        let in_bytes = |blocks| u128::from(blocks) * u128::from(disk.fragment_size());
+        let [all, free] = [disk.blocks(), disk.blocks_available()].map(in_bytes);
+        Disk { bytes: all, free }.check_room(&self.path, bytes)
     }
 
     fn is_emptied(&self) -> io::Result<bool> {
@@ -340,5 +375,18 @@ mod tests {
         for above in ["", "new", "new/store", "new/store/data"] {
             assert!(SYNCED.lock().contains(&top.join(above)), "{above}");
         }
+    }
+
+    #[test]
+    fn an_upload_may_not_take_the_last_bytes_of_a_disk() {
+        let disk = |free| Disk {
+            bytes: 40 << 20,
+            free,
+        };
+        assert!(disk(3 << 20).check_room("store".as_ref(), 1 << 20).is_ok());
+        let refusal = disk(3 << 20)
+            .check_room("store".as_ref(), 2 << 20)
+            .unwrap_err();
+        assert!(refusal.to_string().contains("is full"), "{refusal}");
     }
 }

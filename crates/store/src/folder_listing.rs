@@ -1,7 +1,9 @@
-//! Lists a folder in place of `LocalFileSystem`, whose listings fall short in two ways:
+//! Lists a folder in place of `LocalFileSystem`, whose listings fall short in three ways:
 //!
 //! - they end with an error at the first name that is no valid path, such as macOS's `Icon\r`. Stratum
 //!   writes no such names, so here they are passed over;
+//! - they enter every folder, and fail at one that may not be read, such as `lost+found`, or at a link
+//!   that leads back up. Here only folders that Stratum could have made are entered;
 //! - they hide `NAME#1`, the file to which a PUT writes before it renames it. A node that is killed
 //!   leaves that behind, and [`remove_unfinished`] finds it.
 
@@ -21,6 +23,7 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, path::Path,
 };
+use stratum_model::{Kind, Tenant};
 
 #[derive(Debug)]
 pub(crate) struct FolderListing {
@@ -81,16 +84,23 @@ async fn read_folder(root: PathBuf, folder: Path) -> Result<ListResult> {
             objects: Vec::new(),
             extensions: Default::default(),
         };
-        let entries = unless_gone(fs::read_dir(root.join(folder.as_ref())))?;
+        let path = root.join(folder.as_ref());
+        let entries = unless_gone(fs::read_dir(&path)).map_err(naming(&path))?;
         for entry in entries.into_iter().flatten() {
-            let entry = entry?;
+            let entry = entry.map_err(naming(&path))?;
             let parse = |name| Path::parse(format!("{folder}/{name}")).ok();
             let Some(location) = entry.file_name().into_string().ok().and_then(parse) else {
                 continue;
             };
             // It follows links, and one that leads nowhere is gone.
-            match unless_gone(fs::metadata(entry.path()))? {
-                Some(it) if it.is_dir() => found.common_prefixes.push(location),
+            let metadata = match unless_gone(fs::metadata(entry.path())) {
+                Err(_) if !could_be_own_folder(&location) && entry.path().is_symlink() => continue,
+                metadata => metadata.map_err(naming(&entry.path()))?,
+            };
+            match metadata {
+                Some(it) if it.is_dir() && could_be_own_folder(&location) => {
+                    found.common_prefixes.push(location)
+                }
                 Some(it) if it.is_file() => found.objects.push(ObjectMeta {
                     location,
                     last_modified: it.modified()?.into(),
@@ -105,6 +115,28 @@ async fn read_folder(root: PathBuf, folder: Path) -> Result<ListResult> {
         Ok(found)
     })
     .await
+}
+
+/// Objects of a [`Kind`] lie in `kind/xx/tenant/`. The names of all other folders have only what a
+/// tenant's may have, and they lie not much deeper.
+fn could_be_own_folder(path: &Path) -> bool {
+    const DEPTH_MAX: usize = 6;
+    let is_name = |name: &str| name.parse::<Tenant>().is_ok();
+    let parts = Vec::from_iter(path.as_ref().split('/'));
+    if !Kind::ALL.iter().any(|kind| kind.folder() == parts[0]) {
+        return parts.len() <= DEPTH_MAX && parts.into_iter().all(is_name);
+    }
+    let is_spread = |name: &str| name.len() == 2 && name.bytes().all(|it| it.is_ascii_hexdigit());
+    match parts[1..] {
+        [] => true,
+        [spread] => is_spread(spread),
+        [spread, tenant] => is_spread(spread) && is_name(tenant),
+        _ => false,
+    }
+}
+
+fn naming(path: &std::path::Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
 fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {

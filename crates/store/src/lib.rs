@@ -7,6 +7,7 @@
 //! (few GETs) and `bucket` (one patient request), which keeps to the `budget` of a bucket that has
 //! said to slow down. Nothing here knows what an object holds.
 
+mod absence;
 mod backend;
 mod bucket;
 mod budget;
@@ -25,6 +26,7 @@ mod reader;
 mod reads;
 mod retry;
 mod throttle;
+mod transfer;
 mod wait_clock;
 
 use std::{fmt, path::Path, sync::Arc, time::Duration};
@@ -42,7 +44,7 @@ use crate::{
 };
 pub use crate::{
     cache::CacheConfig,
-    error::{Result, StoreError, without_echo},
+    error::{Result, StoreError, is_unanswered, without_echo},
     reads::Reads,
     wait_clock::WaitClock,
 };

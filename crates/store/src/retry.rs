@@ -10,7 +10,7 @@ use crate::error::{Result, StoreError};
 pub(crate) const ATTEMPTS_MAX: u32 = 10;
 /// The timeout doubles with each, so a silent outage is reported after fifteen times the first
 /// timeout.
-const TIMEOUTS_MAX: u32 = 4;
+pub(crate) const TIMEOUTS_MAX: u32 = 4;
 /// More than the time slices that it takes to connect, send a request and read its reply.
 const TIMEOUT_STEPS: u32 = 15;
 const PAUSE_FIRST: Duration = Duration::from_millis(10);

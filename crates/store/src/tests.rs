@@ -385,3 +385,34 @@ async fn a_large_query_that_stops_polling_its_reads_holds_up_no_other() {
         tokio::time::timeout(Duration::from_secs(60), store.read(&name, &extents, &other)).await;
     assert_eq!(read.unwrap().unwrap(), expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_on_a_narrow_link_is_not_given_up_while_the_bucket_answers() {
+    let (faults, store, object) = faulty().await;
+    let narrow = Fault::Delay(Duration::from_secs(40));
+    faults.inject([narrow; 4]);
+    store.put(&name(2), object.clone()).await.unwrap();
+    // The next is not cut off at all.
+    faults.inject([narrow; 2]);
+    store.put(&name(3), object).await.unwrap();
+    assert_eq!(faults.faults_left(), 1);
+}
+
+#[tokio::test]
+async fn a_folders_listing_enters_only_what_stratum_could_have_made() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path().to_str().unwrap()).unwrap();
+    store.put(&name(1), noise(1)).await.unwrap();
+    let data = dir.path().join("data");
+    std::fs::create_dir(data.join("lost+found")).unwrap();
+    std::fs::write(data.join("lost+found/file"), "").unwrap();
+    for (link, target) in [("data", "."), ("loop", "loop")] {
+        std::os::unix::fs::symlink(target, data.join(link)).unwrap();
+    }
+    let listed: Vec<_> = store.raw().list(None).try_collect().await.unwrap();
+    assert_eq!(listed.len(), 1, "{listed:?}");
+
+    std::os::unix::fs::symlink("3f", data.join("3f")).unwrap();
+    let error = store.list(Kind::Data).try_next().await.unwrap_err();
+    assert!(error.to_string().contains("data/3f"), "{error}");
+}

@@ -1,8 +1,7 @@
 //! What time it is, and which records that allows.
 //!
 //! The cluster may have two times and not know which is right: see `state::cluster_clock`. A record
-//! is turned away for good only if it is out of range by both, or the earlier one is outvoted and this
-//! node's own clock does not side with it.
+//! is turned away for good only if it is out of range by both.
 
 use stratum_model::{DAY, Nanos, SECOND, nanos};
 use tokio::time::Instant;
@@ -27,12 +26,17 @@ pub struct Clock {
     /// Older records are beyond the retention. Any between this and `oldest_accepted` may only seem
     /// old because a clock was wrong, so their senders must keep them.
     pub oldest_retryable: Nanos,
+    /// Records between this and `oldest_accepted` are within the retention, but older than some that
+    /// were dropped before it was raised.
+    pub oldest_retained: Nanos,
     /// Newer records have a wrong time.
     pub newest_accepted: Nanos,
     /// The last time on which the bucket and a leader agreed, carried on.
     pub corroborated: Nanos,
     /// How far the bucket's clock has been seen to jump since then.
     pub jumped: Nanos,
+    /// Logs may have been stamped up to this time, before a folder's clock was set back.
+    pub stamped_until: Nanos,
     /// When it said all that, by this node's monotonic clock.
     pub at: Instant,
 }
@@ -50,13 +54,8 @@ pub struct Now {
 }
 
 impl Clock {
-    /// Of a heartbeat that is taken to have been true `then`, on a node whose own clock says `wall_clock`.
-    pub(super) fn carried_on(
-        heartbeat: &Heartbeat,
-        then: Instant,
-        at: Instant,
-        wall_clock: Nanos,
-    ) -> Self {
+    /// Of a heartbeat that is taken to have been true `then`.
+    pub(super) fn carried_on(heartbeat: &Heartbeat, then: Instant, at: Instant) -> Self {
         let elapsed = at.saturating_duration_since(then);
         let [now, earliest, corroborated] =
             [heartbeat.now, heartbeat.earliest, heartbeat.corroborated]
@@ -67,14 +66,13 @@ impl Clock {
             .saturating_sub(nanos(heartbeat.retention));
         let oldest_accepted = oldest_retained.max(heartbeat.expired_before);
         // The outvoting time is wrong if the bucket's clock has been set right and the leader's has not.
-        let dissent = heartbeat
-            .outvoting
-            .map(|_| wall_clock.max(heartbeat.earliest));
+        let dissent = heartbeat.outvoting.map(|_| heartbeat.earliest);
         Self {
             now,
             earliest,
             is_in_doubt,
             oldest_accepted,
+            oldest_retained,
             oldest_retryable: match heartbeat.disputing.or(dissent) {
                 Some(time) => oldest_retained.min(time.saturating_sub(nanos(heartbeat.retention))),
                 None if heartbeat.clock_went_back => oldest_retained,
@@ -83,6 +81,7 @@ impl Clock {
             newest_accepted: now.saturating_add(if is_in_doubt { FUTURE_IN_DOUBT } else { DAY }),
             corroborated,
             jumped: heartbeat.jumped,
+            stamped_until: heartbeat.stamped_until,
             at,
         }
     }
@@ -131,7 +130,11 @@ impl Clock {
         };
         Now {
             time,
-            latest: time.max(self.now),
+            latest: (time.max(self.now)).max(match self.stamped_until {
+                // Records that are further ahead than any may be are no part of the present.
+                stamp if stamp > time.saturating_add(DAY) => time,
+                stamp => stamp,
+            }),
             is_known,
         }
     }

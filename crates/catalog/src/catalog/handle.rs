@@ -195,8 +195,7 @@ impl Catalog {
     /// leader as a commit does.
     pub async fn confirmed_clock(&self) -> Result<Clock> {
         let it = self.heard_afresh(DEADLINE).await?;
-        let own = self.link.around.host.wall_clock();
-        Ok(Clock::carried_on(&it.heartbeat, it.asked, it.asked, own))
+        Ok(Clock::carried_on(&it.heartbeat, it.asked, it.asked))
     }
 
     /// Unlike that of [`Catalog::settings`], it is never one that was changed before this call.
@@ -229,12 +228,7 @@ impl Catalog {
 
     fn carry_on(&self, heard: Heard) -> Clock {
         let host = &self.link.around.host;
-        Clock::carried_on(
-            &heard.heartbeat,
-            heard.answered,
-            host.now(),
-            host.wall_clock(),
-        )
+        Clock::carried_on(&heard.heartbeat, heard.answered, host.now())
     }
 
     /// The current snapshot, or an earlier one again. If the leader cannot be reached, the current

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use stratum_dedup::{Ids, Known};
+use stratum_model::Nanos;
 
 use super::handle::Catalog;
 use crate::{
@@ -25,6 +26,13 @@ impl Catalog {
     /// an hour after an upgrade.
     pub fn has_legacy_ids(&self) -> bool {
         (self.latest().ok()).is_none_or(|heard| heard.heartbeat.has_legacy_ids)
+    }
+
+    /// Logs before this time may be stored under the ids that an earlier release gave them. `None` in
+    /// a store that no such release has led.
+    pub fn former_ids_before(&self) -> Option<Nanos> {
+        let stated = (self.latest().ok()).and_then(|heard| heard.heartbeat.former_ids_before);
+        Some(stated.unwrap_or(Nanos::MAX)).filter(|&time| time > Nanos::MIN)
     }
 
     /// Tells which of `ids` are stored or held by others, and holds the rest for a few seconds. It

@@ -534,7 +534,13 @@ impl<'a> Rebuilt<'a> {
         let mut timeline = Timeline::starting_at(version, remains.dropped_before());
         let time = state.head().clock.time(Duration::ZERO).min(now);
         let expire_before = time.saturating_sub(nanos(retention));
-        timeline.tick(version, Duration::ZERO, expire_before, &settings);
+        timeline.tick(
+            version,
+            Duration::ZERO,
+            expire_before,
+            Nanos::MIN,
+            &settings,
+        );
         state.seal(Arc::new(Head {
             version,
             next_entry: live.len() as u64,

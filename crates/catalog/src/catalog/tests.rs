@@ -21,6 +21,8 @@ use crate::{
     Catalog, CatalogError, CommitOutcome, Config, Settings, Snapshot, SwapOutcome, Totals,
 };
 
+mod folder;
+
 async fn join(store: &Store, config: Config) -> Catalog {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config = Config {
@@ -534,6 +536,25 @@ async fn no_node_leads_after_a_late_write_has_overwritten_the_log() {
             assert_eq!(live(&next).await.len(), 3);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_longer_retention_lets_in_all_that_is_newer_than_what_was_dropped() {
+    let mut config = Config::default();
+    config.new_store.grace = Duration::from_mins(1);
+    let catalog = join(&Store::in_memory(), config).await;
+    let oldest_accepted_with = async |days: u64| {
+        tokio::time::sleep(Duration::from_mins(5)).await;
+        let retention = Duration::from_hours(24 * days);
+        catalog.set_retention(retention).await.unwrap();
+        let clock = catalog.confirmed_clock().await.unwrap();
+        (clock.now - clock.oldest_accepted + HOUR) / DAY
+    };
+    assert_eq!(oldest_accepted_with(90).await, 90);
+    commit(&catalog, &entry(&catalog, 45 * DAY), &[1]).await;
+    assert_eq!(oldest_accepted_with(1).await, 1);
+    assert_eq!(oldest_accepted_with(90).await, 45);
+    assert_eq!(live(&catalog).await, []);
 }
 
 /// The leader has a runtime of its own, which is paused for as long as nothing drives it.

@@ -5,8 +5,10 @@
 //! that before each thing that it does. That takes two `stat` calls and no clock. So a rival may
 //! put a file of its own there at any moment, and need not wait afterwards.
 //!
-//! A rival does so only if the leader is paused. It finds that out by creating an empty *challenge*,
-//! which a leader that runs soon deletes.
+//! Whoever takes the lead does so, since two mounts of a folder may not share their locks. A lock is
+//! therefore only a hint that the leader is alive, which a node no longer trusts once it has been deposed
+//! by a rival whose lock it cannot see. A node that is in doubt creates an empty *challenge*, which a leader
+//! that runs soon deletes.
 //!
 //! The leader locks the folder as well, so that deleting the file does not by itself free the lead.
 //!
@@ -68,6 +70,10 @@ pub struct Lock {
     was_blocked: bool,
     /// The last that this node saw, and since when.
     challenge: Option<(Challenge, Instant)>,
+    /// Whether a lock that is free means that nobody leads.
+    trusts_locks: bool,
+    /// Whether this node has said that it may not write the file.
+    has_complained: bool,
 }
 
 /// Lets go of a `file` that is no longer the one at `path`.
@@ -76,6 +82,11 @@ fn is_still_at(file: &mut Option<File>, path: &Path) -> bool {
     let there = inode(fs::metadata(path));
     file.take_if(|file| there.is_none() || there != inode(file.metadata()));
     file.is_some()
+}
+
+fn is_forbidden(error: &io::Error) -> bool {
+    use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
+    matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem)
 }
 
 fn deposed() -> io::Error {
@@ -91,6 +102,8 @@ impl Lock {
             held: None,
             was_blocked: false,
             challenge: None,
+            trusts_locks: true,
+            has_complained: false,
         }
     }
 
@@ -122,6 +135,12 @@ impl Lock {
 
     fn is_held(&self) -> bool {
         (self.held.as_ref()).is_some_and(|(_, file)| is_still_at(&mut file.lock(), &self.path))
+    }
+
+    /// Whether the file names another node. Some mounts number their files by name, and so show no
+    /// other sign that it was replaced.
+    fn is_taken(&self) -> bool {
+        (self.read()).is_some_and(|it| it.address != self.around.config.advertise)
     }
 
     /// Brings the file up to date, if it is not, and returns its version.
@@ -171,18 +190,26 @@ impl Lock {
     }
 
     fn try_take(&mut self) -> io::Result<Option<Leadership>> {
-        let (folder, mut file) = (File::open(&self.folder)?, self.open()?);
-        match folder.try_lock().and_then(|()| file.try_lock()) {
-            Ok(()) => {}
+        self.let_go();
+        let (folder, old) = (File::open(&self.folder)?, self.open()?);
+        let file = match folder.try_lock().and_then(|()| old.try_lock()) {
+            Ok(()) if self.trusts_locks => {
+                let mut old = Some(old);
+                match self.replace(|| is_still_at(&mut old, &self.path)) {
+                    Err(error) if error.kind() == io::ErrorKind::StorageFull => old.ok_or(error)?,
+                    file => file?,
+                }
+            }
             Err(TryLockError::Error(error)) => return Err(error),
-            Err(TryLockError::WouldBlock) => {
+            Ok(()) | Err(TryLockError::WouldBlock) => {
                 let Some(challenge) = self.ignored_challenge() else {
                     return Ok(None);
                 };
-                file = self.replace(|| self.find_challenge() == Some(challenge))?;
+                let file = self.replace(|| self.find_challenge() == Some(challenge))?;
                 tracing::warn!("taking the lead from a node that seems to be paused");
+                file
             }
-        }
+        };
         let (file, path) = (Arc::new(Mutex::new(Some(file))), self.path.clone());
         // The leader may have replaced it since it was opened.
         if !is_still_at(&mut file.lock(), &path) {
@@ -198,6 +225,19 @@ impl Lock {
         Ok(Some(leadership))
     }
 
+    /// Ends a term. A rival that has taken over holds its file's lock, so if that seems free, the two
+    /// share no locks.
+    fn let_go(&mut self) {
+        let Some((_, file)) = self.held.take() else {
+            return;
+        };
+        let was_deposed = !is_still_at(&mut file.lock(), &self.path) || self.is_taken();
+        drop(file);
+        if was_deposed && File::open(&self.path).is_ok_and(|it| it.try_lock_shared().is_ok()) {
+            self.trusts_locks = false;
+        }
+    }
+
     fn failed(&self, error: io::Error) -> CatalogError {
         CatalogError::Unavailable(format!("{}: {error}", self.path.display()))
     }
@@ -207,10 +247,15 @@ impl Lock {
 impl Elector for Lock {
     async fn look(&mut self, claim: Claim) -> Result<Found> {
         self.around.bucket.check_in_place()?;
-        if claim != Claim::Nothing
-            && let Some(leadership) = self.try_take().map_err(|error| self.failed(error))?
-        {
-            return Ok(Found::Won(Box::new(leadership)));
+        match (claim != Claim::Nothing).then(|| self.try_take()) {
+            None | Some(Ok(None)) => {}
+            Some(Ok(Some(leadership))) => return Ok(Found::Won(Box::new(leadership))),
+            Some(Err(error)) if is_forbidden(&error) && self.read().is_some() => {
+                if !std::mem::replace(&mut self.has_complained, true) {
+                    tracing::warn!(error = %self.failed(error), "this node cannot lead, and only follows");
+                }
+            }
+            Some(Err(error)) => return Err(self.failed(error)),
         }
         Ok(self.read().map_or(Found::Nobody, |content| Found::Holder {
             address: content.address,
@@ -224,7 +269,7 @@ impl Elector for Lock {
             sleep(UPDATE_PERIOD).await;
             leadership.time_led();
             self.around.bucket.check_in_place()?;
-            if !self.is_held() {
+            if !self.is_held() || self.is_taken() {
                 return Ok(());
             }
             self.update().ok();
@@ -232,9 +277,13 @@ impl Elector for Lock {
     }
 
     async fn leave(&mut self) -> Result<()> {
-        let updated = (self.around.bucket.check_in_place())
-            .and_then(|()| self.update().map_err(|error| self.failed(error)));
-        self.held = None;
-        updated.map(drop)
+        let updated = self.around.bucket.check_in_place().and_then(|()| {
+            if self.is_taken() {
+                return Ok(());
+            }
+            self.update().map(drop).map_err(|error| self.failed(error))
+        });
+        self.let_go();
+        updated
     }
 }

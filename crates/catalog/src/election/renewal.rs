@@ -249,6 +249,10 @@ impl Renewal<'_> {
             }
             (self.sound_serial, self.lease.seen) = (content.serial, Some((tag, now)));
             self.landed = now;
+        } else if content.serial == self.sound_serial && !is_overtaken {
+            // An earlier read may have missed it, and one that was put back may have another tag.
+            self.lease.seen.take_if(|(seen, _)| *seen != tag);
+            self.lease.seen.get_or_insert((tag, now));
         }
         if is_overtaken {
             return Ok(true);

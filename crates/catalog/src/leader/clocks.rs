@@ -4,11 +4,14 @@
 //! The bucket's clock is read now and then, and carried on by the monotonic one in between. After a
 //! suspension that is far behind, so the leader answers nobody until it has read the bucket's again.
 //! That takes a write. While the bucket refuses those, the dates of its replies stand in.
+//!
+//! A folder's clock is the machine's, so it is read again when that is set back, too. Logs may have been
+//! stamped by the time that it had reached, which is therefore remembered.
 
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use stratum_model::{MINUTE, Nanos, nanos};
+use stratum_model::{DAY, MINUTE, Nanos, nanos};
 use tokio::{sync::Notify, time::Instant};
 
 use super::{leadership::Leadership, surroundings::Surroundings};
@@ -31,6 +34,7 @@ pub const SUSPENSION_IGNORED: Duration = Duration::from_secs(1);
 pub struct Reading {
     pub time: Nanos,
     arrived: Instant,
+    is_of_folder: bool,
 }
 
 impl Reading {
@@ -40,7 +44,11 @@ impl Reading {
         if host.age(asked) > READING_TIME_MAX {
             return Err(CatalogError::unavailable("the bucket's time came too late"));
         }
-        Ok(Self { time, arrived })
+        Ok(Self {
+            time,
+            arrived,
+            is_of_folder: around.bucket.folder().is_some(),
+        })
     }
 }
 
@@ -55,8 +63,11 @@ pub struct Clocks {
     best: Mutex<Reading>,
     /// See [`Observation::jumped`].
     jumped: Mutex<Nanos>,
-    /// When the last attempt at a reading began, whether or not it succeeded.
-    attempted: Watched<Option<Instant>>,
+    /// See [`Observation::stamped_until`].
+    stamped_until: Mutex<Nanos>,
+    /// When the last attempt at a reading began, whether or not it succeeded, and what the machine's
+    /// clock said as it ended, carried back to then.
+    attempted: Watched<Option<(Instant, Nanos)>>,
     /// Told when a reading is needed at once.
     pub outdated: Notify,
 }
@@ -76,12 +87,14 @@ impl Clocks {
             latest: (reading, head.uptime).into(),
             best: reading.into(),
             jumped: head.clock.jumped_by(offset, was_following).into(),
+            stamped_until: head.clock.stamped_until.into(),
             attempted: Watched::default(),
             outdated: Notify::new(),
             host,
             leadership,
         };
         clocks.note_attempt(reading.arrived);
+        clocks.note_step(head.clock.last_observed(head.uptime), &reading);
         clocks
     }
 
@@ -92,7 +105,10 @@ impl Clocks {
     }
 
     pub fn note_attempt(&self, began: Instant) {
-        self.attempted.update(|it| *it = Some(began));
+        let wall_clock = self
+            .wall_clock()
+            .saturating_sub(nanos(self.host.since(began)));
+        self.attempted.update(|it| *it = Some((began, wall_clock)));
     }
 
     /// Whether the machine has not been suspended since the bucket's clock was last read.
@@ -100,10 +116,14 @@ impl Clocks {
         self.is_since_waking(self.latest.lock().0.arrived)
     }
 
-    /// Waits for an attempt to read the bucket's clock, if there has been none since a suspension.
+    /// Waits for an attempt to read the bucket's clock, if there has been none since a suspension,
+    /// or since a folder's was set back.
     pub async fn until_attempted(&self) {
-        let has_been = |attempted: &Option<Instant>| {
-            let has_been = attempted.is_some_and(|began| self.is_since_waking(began));
+        let is_folder = self.latest.lock().0.is_of_folder;
+        let has_been = |attempted: &Option<(Instant, Nanos)>| {
+            let has_been = attempted.is_some_and(|(began, wall_clock)| {
+                self.is_since_waking(began) && !(is_folder && self.is_set_back(began, wall_clock))
+            });
             if !has_been {
                 self.outdated.notify_one();
             }
@@ -114,6 +134,27 @@ impl Clocks {
 
     fn is_since_waking(&self, moment: Instant) -> bool {
         self.host.suspended_since(moment) <= SUSPENSION_IGNORED
+    }
+
+    /// Whether the machine's clock has been set back since it said `wall_clock`, at `moment`.
+    fn is_set_back(&self, moment: Instant, wall_clock: Nanos) -> bool {
+        let expected = wall_clock.saturating_add(nanos(self.host.since(moment)));
+        expected.saturating_sub(self.wall_clock()) > READING_LAG_MAX
+    }
+
+    /// For a `reading` that was `expected` to give that time or a later one.
+    fn note_step(&self, expected: Nanos, reading: &Reading) {
+        if reading.is_of_folder && expected.saturating_sub(reading.time) > READING_LAG_MAX {
+            let mut until = self.stamped_until.lock();
+            let is_over_a_day_ahead = *until > reading.time.saturating_add(DAY);
+            if is_over_a_day_ahead || *until < expected {
+                *until = expected;
+            }
+        }
+    }
+
+    pub fn stamped_until(&self) -> Nanos {
+        *self.stamped_until.lock()
     }
 
     pub fn jumped(&self) -> Nanos {
@@ -163,12 +204,14 @@ impl Clocks {
             offset: time.saturating_sub(nanos(self.uptime())),
             is_corroborated: self.agrees_with_wall_clock(time),
             jumped: self.jumped(),
+            stamped_until: self.stamped_until(),
             uptime,
         }
     }
 
     pub fn adjust(&self, reading: Reading) {
         let time = reading.time;
+        self.note_step(self.best_carried_on(), &reading);
         let (before, _) = std::mem::replace(&mut *self.latest.lock(), (reading, self.uptime()));
         let jump = time.saturating_sub(self.best_carried_on());
         let slept = nanos(self.host.slept_since(before.arrived));

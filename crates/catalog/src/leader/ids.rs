@@ -1,7 +1,7 @@
 //! The leader's side of telling retries from new data: it ties `stratum_dedup`'s index to the
 //! ledger.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, pin::pin, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
@@ -33,6 +33,9 @@ const MANIFEST_COPY_PATH: &str = "ids/manifest";
 const COPY_TIMEOUT: Duration = Duration::from_secs(2);
 /// With the commit itself, within the time that its sender allows for one attempt.
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(3);
+/// Half of what an ingester waits.
+const SLOW_LOOK_UP: Duration = Duration::from_secs(2);
+const CARRY_ON_TIMEOUT: Duration = Duration::from_mins(5);
 const ROOM_LOOK_PERIOD: Duration = Duration::from_millis(100);
 /// Of the ids in calls that are being answered. Within this range, it is a quarter of the index's
 /// memory. The least is two million ids.
@@ -45,6 +48,7 @@ pub struct StoredIds {
     in_flight_bytes_max: usize,
     /// Has a permit for each of those bytes.
     in_flight: Arc<Semaphore>,
+    carrying_on: Arc<Semaphore>,
 }
 
 impl StoredIds {
@@ -60,6 +64,7 @@ impl StoredIds {
             holds: Mutex::default(),
             in_flight_bytes_max,
             in_flight: Arc::new(Semaphore::new(in_flight_bytes_max)),
+            carrying_on: Arc::new(Semaphore::new(1)),
         }
     }
 
@@ -114,11 +119,19 @@ impl StoredIds {
     }
 
     /// An id that another batch commits after the look-up is still held by that batch.
-    pub async fn hold(&self, holder: u64, ids: &Ids, clocks: &Clocks) -> Reply {
+    pub async fn hold(&self, holder: u64, ids: &Arc<Ids>, clocks: &Clocks) -> Reply {
         let Some(_admitted) = self.admit(ids) else {
             return Reply::Overloaded;
         };
-        let Some(stored) = logged(self.index.find(ids, self.dropped_before()).await) else {
+        let mut find = pin!(self.index.find(ids, self.dropped_before()));
+        let found = match timeout(SLOW_LOOK_UP, &mut find).await {
+            Ok(found) => found,
+            Err(_) => {
+                self.carry_on(ids.clone());
+                find.await
+            }
+        };
+        let Some(stored) = logged(found) else {
             return Reply::Overloaded;
         };
         let held = self
@@ -126,6 +139,21 @@ impl StoredIds {
             .lock()
             .take(holder, ids, &stored, clocks.uptime());
         Reply::Known(Box::new(Known { stored, held }))
+    }
+
+    /// Repeats a slow look-up for the cache's sake, one at a time. On a narrow link a single read may
+    /// take longer than any caller waits, and would otherwise be begun again for ever.
+    fn carry_on(&self, ids: Arc<Ids>) {
+        let Ok(turn) = self.carrying_on.clone().try_acquire_owned() else {
+            return;
+        };
+        let (index, dropped_before) = (self.index.clone(), self.dropped_before());
+        self.around.host.spawn(Box::pin(async move {
+            timeout(CARRY_ON_TIMEOUT, index.find(&ids, dropped_before))
+                .await
+                .ok();
+            drop(turn);
+        }));
     }
 
     /// Archives the ids up to `through`, since the files that name them are about to be deleted.

@@ -207,6 +207,7 @@ impl Leader {
             Request::Peers => Reply::Peers(self.membership.lock().peers.clone()),
             Request::PingLeader
             | Request::Date
+            | Request::Stopwatch
             | Request::TimeBucket { .. }
             | Request::ReadBack { .. } => Reply::NotLeader,
             Request::Totals(tenant) => Reply::Totals(self.state().snapshot().totals(&tenant)),
@@ -237,6 +238,7 @@ impl Leader {
             outvoting: clock.outvoting(bucket_time, wall_clock, uptime),
             disputing: clock.disputing(stored.earliest, wall_clock, uptime),
             jumped: self.clocks.jumped(),
+            stamped_until: self.clocks.stamped_until(),
             commits_per_second: self.commits.lock().per_second(self.clocks.uptime()),
             holder: self.leadership.holder,
             term: self.epochs.own_id,
@@ -280,6 +282,8 @@ impl Heartbeat {
             is_merely_slow: false,
             peers_digest: 0,
             has_legacy_ids: true,
+            former_ids_before: head.former_ids_before,
+            stamped_until: head.clock.stamped_until,
         }
     }
 }

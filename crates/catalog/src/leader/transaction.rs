@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use stratum_model::{DAY, Entry, Nanos, ObjectName, TimeRange, Version, nanos};
+use stratum_model::{DAY, Entry, Nanos, ObjectName, SECOND, TimeRange, Version, nanos};
 
 use super::{rederive, rows};
 use crate::{
@@ -18,9 +18,26 @@ use crate::{
 const UNCOMPACTED_FILES_MAX: u64 = 200_000;
 /// Keeps a shortened retention from holding up the commits of one group for long.
 const EXPIRIES_PER_VERSION_MAX: usize = 4096;
+/// A day for all nodes to be upgraded, and the day by which a record's time may be ahead.
+const UPGRADE_TIME: Nanos = 2 * DAY;
 
 pub fn is_backlogged(state: &State) -> bool {
     state.file_index().uncompacted >= UNCOMPACTED_FILES_MAX
+}
+
+/// A time after every entry that has a row before `expired_before`, and after the ids of its rows,
+/// whose times are rounded up.
+fn end_of_expired_entries(state: &State, expired_before: Nanos) -> Nanos {
+    let expired = TimeRange::until(expired_before.saturating_sub(1));
+    let sets = state.file_index().all();
+    let mut end = Nanos::MIN;
+    for (_, entry) in sets.flat_map(|it| it.overlapping(expired)) {
+        end = end.max(entry.times.hull().max.saturating_add(SECOND));
+        if end >= expired_before {
+            break;
+        }
+    }
+    end
 }
 
 /// What a tick needs from outside the state.
@@ -188,9 +205,14 @@ impl Transaction {
             if drop_before < expire_before {
                 timeline.put_off_dropping(drop_before, uptime, &settings);
             }
-            timeline.tick(version, uptime, expire_before, &settings);
+            let rows_end = end_of_expired_entries(&self.state, next);
+            timeline.tick(version, uptime, expire_before, rows_end, &settings);
             timeline.collected = timeline.collected.max(tick.collected);
             self.ticked = true;
+            self.head.former_ids_before.get_or_insert(match version {
+                Version(1) => Nanos::MIN,
+                _ => latest.max(tick.wall_clock).saturating_add(UPGRADE_TIME),
+            });
             self.expire_classes(undisputed.saturating_sub(nanos(settings.grace)));
         }
     }

@@ -4,7 +4,8 @@
 //! Before a stale answer the node *looks*: it reads the lease for the `Date` of the reply, which
 //! `freezes` compares with the date in the leader's last heartbeat. If the bucket is slow, it also asks a
 //! few peers for the date. The bucket's clock may have been set back, so the node compares the lease's
-//! running time with the heartbeat's as well.
+//! running time with the heartbeat's as well. That stands still while nobody leads, so it also asks a
+//! few peers, whose own clocks have carried it on.
 //!
 //! The leader may reach another of the bucket's servers, with another clock. So while a follower is in
 //! touch it measures how far its own server leads, which would otherwise pass for a freeze.
@@ -13,7 +14,7 @@ use std::{pin::pin, time::Duration};
 
 use futures::{
     StreamExt,
-    future::{Either, join_all, select},
+    future::{Either, join, join_all, select},
     stream,
 };
 use stratum_model::{Nanos, SECOND, nanos};
@@ -34,6 +35,8 @@ const LOOK_PERIOD: Duration = Duration::from_millis(25);
 pub(super) const LOOK_TIMEOUT: Duration = Duration::from_millis(500);
 /// Before peers are asked.
 const BUCKET_HEAD_START: Duration = Duration::from_millis(40);
+/// A stale answer waits no longer for peers' stopwatches.
+const STOPWATCH_TIMEOUT: Duration = Duration::from_millis(100);
 const PEERS_ASKED: usize = 3;
 const MEASURE_PERIOD: Duration = Duration::from_secs(45);
 const MEASURE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -86,6 +89,16 @@ pub(super) fn tell(link: &Link) -> Nanos {
     latest.map_or(0, |heard| carried_on(link, &heard))
 }
 
+/// For a peer: the leader's last heartbeat, whose running time has gone on since it came.
+pub(super) fn tell_stopwatch(link: &Link) -> Reply {
+    let Some(heard) = link.contact.read(|contact| contact.latest) else {
+        return Reply::Done(false);
+    };
+    let mut heartbeat = heard.heartbeat;
+    heartbeat.running += link.around.host.since(heard.answered);
+    Reply::Heartbeat(heartbeat, None)
+}
+
 fn carried_on(link: &Link, heard: &Heard) -> Nanos {
     let elapsed = link.around.host.since(heard.answered);
     heard.heartbeat.date.saturating_add(nanos(elapsed))
@@ -102,7 +115,8 @@ async fn serve_looks(link: &Link) {
     });
     let look = |turn: u64| async move {
         let bucket = async {
-            let Some(running) = look_for_freeze(&link.around).await else {
+            let lease = look_for_freeze(&link.around);
+            let (Some(running), ()) = join(lease, ask_for_stopwatches(link)).await else {
                 return std::future::pending().await;
             };
             let limit = link.around.settings.stale_limit;
@@ -130,6 +144,24 @@ async fn ask_peers(link: &Link) {
         if let Some(Reply::Date(date)) = link.ask(&peer, Request::Date, LOOK_TIMEOUT).await {
             rule_out(link, |it| {
                 it.date != 0 && date.saturating_sub(it.date) > limit
+            });
+        }
+    };
+    join_all(link.some_peers(PEERS_ASKED, |_| true).into_iter().map(ask)).await;
+}
+
+/// That of a peer which has not heard of this node's leader says nothing: the running time fell behind
+/// it when that leader took over.
+async fn ask_for_stopwatches(link: &Link) {
+    let limit = link.around.settings.stale_limit;
+    let ask = |peer| async move {
+        let reply = link.ask(&peer, Request::Stopwatch, STOPWATCH_TIMEOUT).await;
+        if let Some(Reply::Heartbeat(theirs, _)) = reply {
+            rule_out(link, |own| {
+                let is_comparable = theirs.term == own.term || theirs.version > own.version;
+                // Two monotonic clocks may differ by 8%.
+                let age = theirs.running.saturating_sub(own.running) * 12 / 13;
+                is_comparable && !own.running.is_zero() && age > limit
             });
         }
     };

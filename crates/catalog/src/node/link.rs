@@ -289,6 +289,7 @@ impl Link {
         match call.request {
             // A caller that was frozen may have an old token.
             Request::Date => Reply::Date(dates::tell(self)),
+            Request::Stopwatch => dates::tell_stopwatch(self),
             _ if call.place != token && leads => Reply::Elsewhere(token),
             _ if call.place != token => Reply::NotLeader,
             Request::ReadBack { nonce } if leads => {

@@ -235,6 +235,17 @@ fn of_two_tries_that_overlapped_the_later_stamp_is_kept() {
     assert!(kept.times.hull().max == 20, "the earlier stamp is kept");
 }
 
+/// The earlier try's file has a newer row of another request, and `commits/` is lost.
+#[test]
+#[should_panic(expected = "the earlier stamp is kept")]
+fn known_issue_without_commits_a_recovery_can_keep_the_earlier_stamp_of_a_log() {
+    let mut earlier = try_of_a_request("1:a", 10);
+    Arc::make_mut(&mut earlier.entry).times = TimeRange { min: 10, max: 30 }.into();
+    let survey = survey_of([earlier, try_of_a_request("2:a", 20)]);
+    let kept = &plan_of(None, &survey).files[0].entry;
+    assert!(kept.times.hull().min == 20, "the earlier stamp is kept");
+}
+
 /// The other may have another request's rows, of any time.
 #[test]
 fn of_two_tries_the_one_that_was_committed_is_kept() {

@@ -34,4 +34,5 @@ mod sickness;
 mod suspension;
 mod two_leaders;
 mod universe;
+mod vanishing;
 mod workload;

@@ -523,8 +523,13 @@ impl Oracle {
             .rev()
             .take_while(|truth| truth.uptime >= long_ago);
         let due = since.map(|truth| truth.expired_before).min();
+        let is_overdue = |entry: &Arc<Entry>| {
+            let rows = self.objects[&entry.object].iter();
+            rows.map(|row| row.time)
+                .any(|time| time >= last.dropped_before && Some(time) < due)
+        };
         assert!(
-            Some(last.dropped_before) >= due,
+            !last.live.values().any(is_overdue),
             "kept expired rows long past the grace"
         );
     }

@@ -11,6 +11,7 @@ use super::{
     accidents::LEASE,
     cluster::{Cluster, Role},
     faults::put_to_work,
+    oracle::Row,
     scenarios::{INGEST, LEADER, QUERY, STANDBY, check, check_with, seconds, soon_collected},
     sickness::slow_down,
     universe::Place,
@@ -210,7 +211,7 @@ fn the_retention_holds_while_the_buckets_clock_is_behind() {
         let clock = catalog.confirmed_clock().await.unwrap();
         let hidden = catalog.fresh_snapshot().await.unwrap().expired_before();
         assert!(clock.is_in_doubt);
-        for horizon in [clock.oldest_retryable, hidden] {
+        for horizon in [clock.oldest_accepted, hidden] {
             let lag = universe.true_time() - 30 * DAY - horizon;
             assert!((-(drift as Nanos) * SECOND..HOUR).contains(&lag), "{lag}");
         }
@@ -255,10 +256,20 @@ fn a_node_whose_clock_sides_with_the_buckets_rejects_nothing_by_the_leaders() {
 
 /// Every clock that it can read is as it would be if the bucket's had gone back from the true time.
 #[test]
-#[should_panic(expected = "a current record is rejected")]
-fn known_issue_a_leader_that_stays_ahead_rejects_records_after_the_buckets_clock_is_set_right() {
+fn a_leader_that_stays_ahead_rejects_no_record_after_the_buckets_clock_is_set_right() {
     check_with(with_a_short_grace(), 1, |cluster| {
         judge_once_only_the_buckets_clock_is_set_right(cluster, LEADER)
+    });
+}
+
+#[test]
+#[should_panic(expected = "current records are hidden")]
+fn known_issue_a_leader_that_stays_ahead_hides_records_after_the_buckets_clock_is_set_right() {
+    check_with(with_a_short_grace(), 1, |cluster| async move {
+        judge_once_only_the_buckets_clock_is_set_right(cluster.clone(), LEADER).await;
+        let snapshot = cluster.member(LEADER).worker.catalog.fresh_snapshot().await;
+        let is_shown = snapshot.unwrap().expired_before() < cluster.universe.true_time();
+        assert!(is_shown, "current records are hidden");
     });
 }
 
@@ -270,6 +281,18 @@ fn no_row_is_dropped_by_a_time_that_outvotes_the_buckets() {
             let state = catalog.link.around.replica.get().unwrap();
             state.head().timeline.dropped_before()
         };
+        // A row expires every few seconds.
+        let worker = cluster.member(LEADER).worker;
+        let first = cluster.universe.true_time() - 30 * DAY;
+        let rows = (1..200).map(|number| Row {
+            event: u64::MAX - number as u64,
+            time: first + number * 5 * SECOND,
+        });
+        let file = worker.upload(rows.collect(), Default::default()).await;
+        catalog
+            .commit(file.unwrap(), Default::default())
+            .await
+            .unwrap();
         sleep(seconds(400)).await;
         cluster.universe.stored.lock().clock_shift = -40 * DAY;
         while !catalog.clock().unwrap().is_in_doubt {
@@ -569,23 +592,32 @@ fn a_step_back_of_the_buckets_clock_hides_no_freeze() {
     });
 }
 
+async fn freeze_while_nobody_leads(cluster: Cluster, is_a_peer_left: bool) {
+    let frozen = cluster.member(QUERY);
+    cluster.member(STANDBY).process.kill();
+    frozen.process.pause();
+    sleep(seconds(1)).await;
+    cluster.expect_service(INGEST, seconds(12)).await;
+    cluster.member(LEADER).process.kill();
+    sleep(seconds(70)).await;
+    if !is_a_peer_left {
+        cluster.member(INGEST).process.kill();
+    }
+    cluster.universe.stored.lock().clock_shift = -70 * SECOND;
+    frozen.process.resume(true);
+    frozen.worker.query().await.ok();
+}
+
+#[test]
+fn a_peers_stopwatch_shows_a_freeze_during_which_nobody_led() {
+    check(20, |cluster| freeze_while_nobody_leads(cluster, true));
+}
+
 /// The lease and the date are what they would be if the leader had died a moment ago.
 #[test]
 #[should_panic(expected = "stale: true, misses")]
 fn known_issue_the_buckets_clock_hides_a_freeze_during_which_nobody_led() {
-    check(5, |cluster| async move {
-        let frozen = cluster.member(QUERY);
-        cluster.member(STANDBY).process.kill();
-        frozen.process.pause();
-        sleep(seconds(1)).await;
-        cluster.expect_service(INGEST, seconds(12)).await;
-        cluster.member(LEADER).process.kill();
-        sleep(seconds(70)).await;
-        cluster.member(INGEST).process.kill();
-        cluster.universe.stored.lock().clock_shift = -70 * SECOND;
-        frozen.process.resume(true);
-        frozen.worker.query().await.ok();
-    });
+    check(5, |cluster| freeze_while_nobody_leads(cluster, false));
 }
 
 /// Nothing tells it from a node that has only just been cut off, whose stale answer is promised.

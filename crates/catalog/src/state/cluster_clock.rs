@@ -36,6 +36,8 @@ pub struct Observation {
     pub is_corroborated: bool,
     /// The sum of the jumps that the bucket's clock has been seen to make, since it last agreed with a leader's.
     pub jumped: Nanos,
+    /// See [`ClusterClock::stamped_until`].
+    pub stamped_until: Nanos,
 }
 
 /// Stored with every version.
@@ -51,8 +53,10 @@ pub struct ClusterClock {
     /// Of the last observation. Zero if there was none.
     last_offset: Nanos,
     jumped: Nanos,
+    /// The time that a folder's clock had reached when it was last set back, if ever.
+    pub stamped_until: Nanos,
 }
-message!(ClusterClock { 1 offset, 2 behind_since, 3 furthest, 4 corroborated, 30 last_offset, 31 jumped });
+message!(ClusterClock { 1 offset, 2 behind_since, 3 furthest, 4 corroborated, 30 last_offset, 31 jumped, 110 stamped_until });
 
 /// The time, as far as the cluster can tell.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -93,6 +97,7 @@ impl ClusterClock {
             self.corroborated = offset;
         }
         (self.last_offset, self.jumped) = (offset, observation.jumped);
+        self.stamped_until = observation.stamped_until;
         self.offset.propose(offset, uptime, grace);
         if Some(offset.saturating_add(READING_LAG_MAX)) >= self.offset.settled() {
             self.behind_since = None;
@@ -115,6 +120,11 @@ impl ClusterClock {
             last if last != 0 && has_jumped => self.jumped.saturating_add(jump),
             _ => self.jumped,
         }
+    }
+
+    /// The bucket's time by the last observation, carried on to `uptime`.
+    pub fn last_observed(&self, uptime: Duration) -> Nanos {
+        self.last_offset.saturating_add(nanos(uptime))
     }
 
     /// The time to expire rows by, given the bucket's.
@@ -178,6 +188,7 @@ mod tests {
                     uptime,
                     is_corroborated: *days == 0,
                     jumped: 0,
+                    stamped_until: 0,
                 },
                 Duration::from_hours(3),
             );
@@ -204,6 +215,7 @@ mod tests {
                 uptime,
                 is_corroborated: bucket == wall,
                 jumped: 0,
+                stamped_until: 0,
             };
             clock.observe(observation, Duration::from_hours(3));
             let time = clock.outvoting(offset + nanos(uptime), wall * DAY + nanos(uptime), uptime);

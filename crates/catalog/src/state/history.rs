@@ -40,8 +40,11 @@ pub struct Head {
     pub totals: Totals,
     /// Of the leader that wrote this version. Zero if that is not known.
     pub epoch: u64,
+    /// Logs before this time may be stored under the ids of releases up to commit c796b1d. `None` if
+    /// one of those or a recovery wrote the head: the next tick then sets it.
+    pub former_ids_before: Option<Nanos>,
 }
-message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch });
+message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 110 former_ids_before });
 
 /// A version of one history. A store that is restored from a backup uses the same numbers again,
 /// but under other epochs.

@@ -22,7 +22,7 @@ pub struct Timeline {
     pub commit_floor: Version,
     /// The objects of the entries that were removed up to this version have been deleted.
     pub collected: Version,
-    /// The least `expired_before` of the last grace period.
+    /// The least `expired_before` of the last grace period, as far as there were rows to drop.
     dropped_before: Delayed,
 }
 message!(Timeline { 1 marks, 2 read_floor, 3 commit_floor, 4 collected, 5 dropped_before });
@@ -100,16 +100,19 @@ impl Timeline {
         self.dropped_before.propose(time, uptime, settings.grace);
     }
 
+    /// Rows are dropped no further than to `rows_end`, which is just after the last that has expired.
+    /// So a longer retention still lets older records in, unless some as new have been dropped.
     pub fn tick(
         &mut self,
         version: Version,
         uptime: Duration,
         expire_before: Nanos,
+        rows_end: Nanos,
         settings: &Settings,
     ) {
         let expired_before = self.next_expired_before(expire_before);
         self.dropped_before
-            .propose(expired_before, uptime, settings.grace);
+            .propose(expired_before.min(rows_end), uptime, settings.grace);
         self.marks.push(Mark {
             version,
             uptime,
@@ -158,6 +161,7 @@ mod tests {
                 version,
                 Duration::from_mins(minute),
                 minute as Nanos,
+                Nanos::MAX,
                 &Settings::default(),
             );
         }
@@ -207,7 +211,13 @@ mod tests {
         let check = |minutes, expected| {
             let (mut timeline, version) = (after(minutes), Version(10 * minutes + 2));
             let uptime = Duration::from_mins(minutes + 1);
-            timeline.tick(version, uptime, -stratum_model::DAY, &Settings::default());
+            timeline.tick(
+                version,
+                uptime,
+                -stratum_model::DAY,
+                Nanos::MAX,
+                &Settings::default(),
+            );
             assert_eq!(timeline.expired_before(version), expected);
         };
         check(5, -stratum_model::DAY);

@@ -38,7 +38,12 @@ impl IdSegments {
 }
 
 fn unavailable(error: Error) -> Unavailable {
-    Unavailable(stratum_store::without_echo(&error.to_string()))
+    let cause = stratum_store::without_echo(&error.to_string());
+    if stratum_store::is_unanswered(&error) {
+        Unavailable::unanswered(cause)
+    } else {
+        Unavailable(cause)
+    }
 }
 
 #[async_trait]

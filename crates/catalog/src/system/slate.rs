@@ -45,6 +45,8 @@ const PREFETCH_LIFETIME: Duration = Duration::from_secs(5);
 
 pub struct Slate {
     db: Db,
+    store: Store,
+    clock: Arc<SlateClock>,
     damage: Arc<Damage>,
     obsolete: ObsoleteRows,
     unflushed: Mutex<Unflushed>,
@@ -146,6 +148,8 @@ impl Slate {
         let _evicting = AbortOnDropHandle::new(tokio::spawn(table_cache::evict_merged(db.clone())));
         let slate = Self {
             db,
+            store,
+            clock: clock.clone(),
             damage,
             obsolete,
             unflushed,
@@ -219,6 +223,7 @@ impl Ledger for Slate {
     }
 
     async fn write(&self, batch: Batch) -> Result<()> {
+        self.clock.catch_up(self.store.last_date());
         let mut rows = WriteBatch::new();
         for (key, value) in batch {
             match value {

@@ -38,6 +38,14 @@ impl SlateClock {
         self.at_start.fetch_max(at_start, Relaxed);
     }
 
+    /// Makes up for time that the monotonic clock has missed, as in a suspension. Otherwise SlateDB's
+    /// collector would find every new object too young. It never goes back, so the machine's clock and
+    /// the `bucket_date` must both have got there. A folder gives no date.
+    pub fn catch_up(&self, bucket_date: Option<Nanos>) {
+        let bucket = bucket_date.map_or(i64::MAX, |date| date / 1_000_000);
+        self.pass(Utc::now().timestamp_millis().min(bucket));
+    }
+
     pub fn pass_tables(&self, manifest: &VersionedManifest) {
         self.pass(manifest.last_l0_clock_tick());
         let live = manifest.all_sst_views().map(|view| view.sst.id.value());
@@ -76,5 +84,23 @@ impl SystemClock for SlateClock {
 
     fn ticker(&self, duration: Duration) -> SystemClockTicker<'_> {
         SystemClockTicker::new(self, duration)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_model::HOUR;
+
+    use super::*;
+
+    #[test]
+    fn it_catches_up_with_a_time_that_both_other_clocks_have_reached() {
+        let now = Utc::now().timestamp_nanos_opt().unwrap();
+        for (date, hours_behind) in [(None, 0), (Some(now + 9 * HOUR), 0), (Some(0), 16)] {
+            let clock = SlateClock::starting_at(now - 16 * HOUR);
+            clock.catch_up(date);
+            let behind = now - clock.now().timestamp_nanos_opt().unwrap();
+            assert_eq!((behind + HOUR / 2).div_euclid(HOUR), hours_behind);
+        }
     }
 }

@@ -1,10 +1,11 @@
-use stratum_model::{SpanId, SpanKind, TraceId};
+use proptest::prelude::*;
+use stratum_model::{EntityRef, SpanId, SpanKind, TraceId};
 
 use super::*;
 
 /// Blocks are separated by `|`, and records by spaces. A record is a body, `@` and a time in
 /// nanoseconds. These bodies are special: `span`; `uid`, a log that has one; `instance`, a log of a
-/// resource that names its instance; and `seen`, a log that was observed at 5,000. A log that is too
+/// resource that names its instance; `map`, a log whose keys are out of order; and `seen`, a log that was observed at 5,000. A log that is too
 /// old has `!` before it, and one that is too new has it after. One at 0 is stamped at 500.
 pub(crate) fn identity_in(mut builder: IdentityBuilder, request: &str) -> Identity {
     for block in request.split('|') {
@@ -34,7 +35,9 @@ pub(crate) fn identity_in(mut builder: IdentityBuilder, request: &str) -> Identi
                     time,
                     observed_time: (body == "seen").then_some(5000),
                     body: body.into(),
-                    attributes: only_for("uid", UID_KEY),
+                    attributes: [("uid", UID_KEY), ("map", "z"), ("map", "y")]
+                        .map(|(name, key)| only_for(name, key))
+                        .concat(),
                     ..Log::default()
                 };
                 let time = if time == 0 { 500 } else { time };
@@ -48,6 +51,13 @@ pub(crate) fn identity_in(mut builder: IdentityBuilder, request: &str) -> Identi
 
 pub(crate) fn identity(request: &str) -> Identity {
     identity_in(builder(), request)
+}
+
+/// As commit c796b1d worked it out.
+pub(crate) fn former_identity(request: &str) -> Identity {
+    let mut builder = builder();
+    builder.hasher.order = crate::digest::KeyOrder::AsSent;
+    identity_in(builder, request)
 }
 
 /// Logs whose times are `step` apart, from `first`.
@@ -354,4 +364,55 @@ fn a_request_has_all_its_ids_or_is_refused() {
     };
     assert_eq!(parts_of(300_000), Ok(300_000));
     assert_eq!(parts_of(PARTS_MAX + 1), Err(TooManyIds));
+}
+
+/// A map, and another spelling of it. Its keys differ, at every depth.
+fn spellings() -> impl Strategy<Value = [Attributes<'static>; 2]> {
+    fn maps(
+        values: impl Strategy<Value = [Value<'static>; 2]>,
+    ) -> impl Strategy<Value = [Attributes<'static>; 2]> {
+        let maps = prop::collection::btree_map("[a-d]{0,2}", values, 0..5);
+        maps.prop_flat_map(|map| {
+            [0, 1].map(|side| {
+                let entries = (map.iter()).map(|(key, it)| (key.clone().into(), it[side].clone()));
+                Just(Vec::from_iter(entries)).prop_shuffle()
+            })
+        })
+    }
+    let scalar = any::<i64>().prop_map(|number| [(); 2].map(|()| Value::Int(number)));
+    maps(scalar.prop_recursive(3, 16, 4, |inner| {
+        prop_oneof![
+            maps(inner.clone()).prop_map(|it| it.map(Value::Map)),
+            inner.prop_map(|it| it.map(|item| Value::Array(vec![item]))),
+        ]
+    }))
+}
+
+proptest! {
+    #[test]
+    fn no_id_depends_on_the_order_of_keys_or_on_a_value_that_a_later_one_replaces(
+        maps in [spellings(), spellings(), spellings(), spellings()],
+        has_uid: bool,
+    ) {
+        let [one, other] = [0, 1].map(|side| {
+            let [resource, scope_attributes, mut attributes, body] =
+                maps.clone().map(|it| it[side].clone());
+            let replaced = attributes.first().map(|(key, _)| (key.clone(), Value::Bool(true)));
+            attributes.splice(..0, replaced);
+            attributes.extend(has_uid.then(|| pair(UID_KEY, "7")));
+            let mut origin = Origin { resource, scope_attributes, ..Origin::default() };
+            for kind in [["host", "pod"], ["pod", "host"]][side] {
+                let id_keys = [["a", "b"], ["b", "a"]][side].map(Into::into).to_vec();
+                origin.entity_refs.push(EntityRef { kind: kind.into(), id_keys, ..EntityRef::default() });
+            }
+            let (mut builder, body) = (builder(), Value::Map(body));
+            let log = Log { body, attributes, ..Log::default() };
+            for time in [1001, 1003, 1002] {
+                add_log(&mut builder, &origin, &Log { time, ..log.clone() });
+            }
+            let identity = builder.finish().unwrap();
+            (identity.request, identity.parts)
+        });
+        prop_assert_eq!(one, other);
+    }
 }

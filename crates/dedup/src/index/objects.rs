@@ -14,6 +14,20 @@ pub(super) const LIST_OR_DELETE_TIMEOUT: Duration = Duration::from_mins(1);
 #[error("{0}")]
 pub struct Unavailable(pub String);
 
+impl Unavailable {
+    const UNANSWERED: &str = "no answer from the bucket: ";
+
+    /// For a timeout, a broken connection or a gateway's reply, none of which says anything of an
+    /// object.
+    pub fn unanswered(cause: impl fmt::Display) -> Self {
+        Self(format!("{}{cause}", Self::UNANSWERED))
+    }
+
+    pub(super) fn is_unanswered(&self) -> bool {
+        self.0.starts_with(Self::UNANSWERED)
+    }
+}
+
 pub(crate) type Result<T> = std::result::Result<T, Unavailable>;
 
 /// Names are never reused. `Display` gives the path in the bucket.
@@ -110,7 +124,7 @@ pub(crate) async fn within<T>(
     request: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let timed_out = |_| {
-        Unavailable(format!(
+        Unavailable::unanswered(format!(
             "a request for {}/ took over {limit:?}",
             SegmentName::FOLDER
         ))

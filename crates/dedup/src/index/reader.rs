@@ -7,6 +7,7 @@
 //!
 //! An error proves no damage, so it fails the look-up. But if a section gives only errors for long,
 //! while the bucket answers other reads, its segment is passed over until it can be read again.
+//! Only the bucket's own errors count towards that: a timeout or a broken connection never does.
 
 use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
@@ -35,7 +36,8 @@ pub const BULK_GETS_IN_FLIGHT_MAX: usize = GETS_IN_FLIGHT_MAX - GETS_IN_FLIGHT_R
 const ATTEMPTS: u32 = 3;
 /// For the first attempt at a section: five times S3's p99.
 const TIMEOUT: Duration = Duration::from_millis(750);
-const BYTES_PER_SECOND_MIN: f64 = 5e6;
+/// The store gives up on a transfer that falls silent. This only bounds one that never ends.
+const BYTES_PER_SECOND_MIN: f64 = 20e3;
 const WIDE_PAGE_FACTOR: u64 = 32;
 
 pub struct Reader {
@@ -79,7 +81,8 @@ impl Reader {
         let uploads = (self.stores().into_iter())
             .map(|store| store.put(segment.name, bytes.clone()))
             .collect_vec();
-        let uploaded = within(4 * timeout_for(2 * segment.bytes()), try_join_all(uploads)).await;
+        let timeout = 3 * TIMEOUT + timeout_for(2 * segment.bytes());
+        let uploaded = within(timeout, try_join_all(uploads)).await;
         uploaded.inspect_err(|_| self.forget(&HashSet::from([segment.name])))?;
         (self.footers).insert((segment.name, segment.footer.offset), footer);
         Ok(segment)
@@ -215,7 +218,7 @@ impl Reader {
         extent: Extent,
         is_listed: &(dyn Fn() -> bool + Sync),
     ) -> Result<Option<T>> {
-        let mut failure = None;
+        let (mut failure, mut silence) = (None, None);
         for attempt in 1..=ATTEMPTS {
             for (copy, store) in self.stores().into_iter().enumerate() {
                 match self.get(store, name, extent.range(), attempt).await {
@@ -235,16 +238,17 @@ impl Reader {
                         )));
                     }
                     Ok(_) => {}
+                    Err(error) if error.is_unanswered() => silence = Some(error),
                     Err(error) => failure = Some(Unavailable(format!("{name}: {error}"))),
                 }
             }
             // After each attempt, since the caller may not wait for the last.
-            if let Some(error) = &failure {
-                let bucket_answers = self.does_bucket_answer().await;
+            if let Some(error) = failure.as_ref().or(silence.as_ref()) {
+                let bucket_answers = silence.is_none() && self.does_bucket_answer().await;
                 (self.troubles).note_failure(name, extent.offset, bucket_answers, error);
             }
         }
-        failure.map_or(Ok(None), Err)
+        failure.or(silence).map_or(Ok(None), Err)
     }
 
     pub async fn does_bucket_answer(&self) -> bool {

@@ -24,6 +24,8 @@ struct Bucket {
     gets_open: Mutex<usize>,
     most_gets_open: Mutex<usize>,
     is_down: Mutex<bool>,
+    /// For the bytes of an object that is there.
+    transfer_time: Mutex<Duration>,
     /// Reads of these fail until they are written again.
     unreadable: Mutex<Vec<SegmentName>>,
     copies: Option<Box<Bucket>>,
@@ -75,6 +77,10 @@ impl SegmentStore for Bucket {
             .lock()
             .get(&name)
             .map(|bytes| bytes.slice(range.start as usize..range.end as usize));
+        let transfer_time = *self.transfer_time.lock();
+        if bytes.is_some() && !transfer_time.is_zero() {
+            tokio::time::sleep(transfer_time).await;
+        }
         if *self.is_down.lock() || self.unreadable.lock().contains(&name) {
             Err(Unavailable("down".into()))
         } else {
@@ -406,6 +412,19 @@ async fn a_segment_that_stays_unreadable_is_passed_over_unless_the_whole_bucket_
     for _ in 0..3 {
         leader.commit(&Ids::default(), 1).await;
     }
+    assert_eq!(leader.find(&ids(0..100)).await.0, [100; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_is_never_passed_over_because_its_reads_time_out() {
+    let mut leader = Leader::new(1 << 30);
+    leader.commit(&ids(0..100), 300).await;
+    let leader = leader.restart();
+    *leader.bucket.transfer_time.lock() = Duration::from_hours(1);
+    for _ in 0..60 {
+        leader.index.find(&ids(0..100), 0).await.unwrap_err();
+    }
+    *leader.bucket.transfer_time.lock() = Duration::ZERO;
     assert_eq!(leader.find(&ids(0..100)).await.0, [100; 3]);
 }
 

@@ -4,7 +4,7 @@ use stratum_model::{Nanos, Signal, Tenant};
 use super::*;
 use crate::{
     IdentityBuilder, Notes,
-    identity::tests::{identity, identity_in, lines},
+    identity::tests::{former_identity, identity, identity_in, lines},
 };
 
 const MILLISECOND: Nanos = 1_000_000;
@@ -165,7 +165,21 @@ fn lines_that_are_all_scattered_over_a_stored_block_may_be_new() {
     check(&[&busy, &quiet], &[&"+".repeat(60), &"+".repeat(20)]);
 }
 
-/// Here both workers log at every tick for a while, so the second's block is a piece of the first's.
+/// Each worker shares or skips some ticks, and for a while the two log at the same ones.
+#[test]
+fn a_match_of_times_that_show_ticks_is_never_silent() {
+    let at = |ticks: &[Nanos]| {
+        let time = |tick| 317_222_469 + tick * 4 * MILLISECOND - tick / 5;
+        (ticks.iter().map(|&tick| format!("a@{}", time(tick)))).join(" ")
+    };
+    let (first, skips, shares) = (at(&[1, 2, 3, 4, 6]), at(&[2, 3, 4, 7]), at(&[1, 2, 3, 3]));
+    check(&[&first, &first], &["+++++", "-----5"]);
+    check(&[&first, &skips, &shares], &["+++++", "---+3", "---+3"]);
+    let on_a_timer = "a@1234567 a@5301234 a@9377777 a@17440001";
+    check(&[on_a_timer, on_a_timer], &["++++", "----"]);
+}
+
+/// Here both workers log once at every tick, so their times are merely evenly spaced.
 #[test]
 #[should_panic(expected = "each line is stored or counted as rejected")]
 fn known_issue_equal_lines_of_two_workers_on_a_cached_clock_are_left_out_in_silence() {
@@ -194,6 +208,78 @@ fn a_piece_cancels_no_more_records_than_it_has_if_a_pair_occurs_twice_in_its_blo
     check(&[piece, block], &["+++", "+++--2"]);
     check(&[block, piece], &["+++++", "---3"]);
     check(&[block, &format!("{block} d@3")], &["+++++", "-----+5"]);
+}
+
+/// Pairs of blocks of up to six lines of three kinds, in both orders.
+#[test]
+fn no_stored_line_cancels_two() {
+    let kinds = ["a@1001", "b@1002", "c@1003"];
+    let of_length = |length| (0..length).map(|_| kinds).multi_cartesian_product();
+    let blocks = (3..=6).flat_map(of_length).step_by(3);
+    let blocks = blocks.map(|it| (identity(&it.join(" ")), it)).collect_vec();
+    for (first, first_lines) in &blocks {
+        let stored = Selection::of(&[first], &Ids::default()).ids;
+        for (second, lines) in &blocks {
+            let selection = Selection::of(&[second], &stored);
+            let Some(kept) = &selection.kept_rows[0] else {
+                continue;
+            };
+            let left_out = std::iter::zip(lines, kept).filter(|it| !it.1);
+            let left_out = left_out.counts_by(|it| it.0);
+            let missing = left_out.into_iter().map(|(line, count)| {
+                count.saturating_sub(first_lines.iter().filter(|it| *it == line).count())
+            });
+            assert_eq!(missing.sum::<usize>(), 0, "{first_lines:?} {lines:?}");
+        }
+    }
+}
+
+/// The block `a b c a b c d` is cut after its third log. Its second piece is what a retry of the first
+/// would be, had a Collector joined a log to that.
+#[test]
+#[should_panic(expected = "both pieces are kept")]
+fn known_issue_a_piece_that_equals_part_of_another_is_taken_for_its_retry() {
+    let pieces = ["a@1001 b@1002 c@1003", "a@1001 b@1002 c@1003 d@1004"].map(identity);
+    let marks = store(&mut Ids::default(), &pieces);
+    assert_eq!(marks, ["+++", "++++"], "both pieces are kept");
+}
+
+#[test]
+fn a_cut_retry_is_known_whichever_neighbours_its_tries_refused() {
+    let block = |numbers: Range<Nanos>, old: &str| {
+        let pair = |it| format!("a@{} {old}b@{}", stratum_model::DAY + 1001 + it, 1001 + it);
+        numbers.map(pair).join(" ")
+    };
+    let (new, all) = (|it| block(it, "!"), |it| block(it, ""));
+    check(
+        &[&new(0..6), &all(0..3), &all(3..6), &all(1..5)],
+        &["++++++", "-+-+-+", "-+-+-+", "--------"],
+    );
+    check(
+        &[&all(0..6), &new(0..3), &new(3..6)],
+        &["++++++++++++", "---", "---"],
+    );
+}
+
+#[test]
+fn a_retry_of_what_was_stored_with_its_keys_unsorted_is_known_in_both_directions() {
+    let [former, newer]: [fn(&str) -> Identity; 2] = [former_identity, |request| {
+        let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+        identity_in(builder.with_former_ids(Some(2000)), request)
+    }];
+    let request = "x@1000 | map@1001 map@1002 map@1003 a@1004";
+    for (retry, expected) in [
+        (request, "-----"),
+        ("map@1001 map@1002 map@1003 a@1004 | y@1000", "----+"),
+        ("y@1000 | map@1002 map@1003 a@1004", "+---"),
+    ] {
+        for (first, second) in [(former, newer), (newer, former)] {
+            let mut stored = Ids::default();
+            store(&mut stored, &[first(request)]);
+            assert_eq!(store(&mut stored, &[second(retry)]), [expected]);
+        }
+    }
+    assert_eq!(newer("map@2001 map@2002").former_parts, []);
 }
 
 #[test]
@@ -296,6 +382,17 @@ fn a_retry_that_is_cut_across_the_upgrade_is_known() {
     check("uid@0 a@0", "b@0 uid@0", "+-");
     check("a@1000 b@2000", "a@1000 b@2000 | c@1", "+++");
     check("a@1 b@2!", "a@1 b@2", "++");
+}
+
+/// That release kept the ids of records for five minutes, so only the request's is left.
+#[test]
+#[should_panic(expected = "the piece is left out")]
+fn known_issue_a_cut_retry_of_what_e3ae1b8_stored_long_ago_is_doubled() {
+    let (request, mut stored) = (identity("span@1 span@2 span@3"), Ids::default());
+    let receipt = Some(Receipt::of(&request.rows));
+    stored[IdKind::Request] = IdSet::from_iter([(request.legacy_request.unwrap(), receipt)]);
+    let marks = store(&mut stored, &[with_legacy_parts("span@1 span@2")]);
+    assert_eq!(marks, ["--"], "the piece is left out");
 }
 
 #[test]

@@ -257,3 +257,22 @@ async fn leaders_whose_terms_are_short_sweep_and_mend_the_whole_bucket_between_t
     assert!(!has(&leader.bucket, orphan));
     assert_eq!(leader.buckets().map(|it| has(it, uncopied)), [true; 2]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "stored ids are taken for new")]
+async fn known_issue_ids_are_missed_while_a_lost_list_takes_over_20_s_to_make_again() {
+    let (mut leader, wanted) = (small_leader(), ids(0..1500));
+    leader.fill(0..1500).await;
+    let mut lists = leader.entries().await;
+    lists.retain(|it| it.height() > 0);
+    for (bucket, list) in itertools::iproduct!(leader.buckets(), &lists) {
+        bucket.objects.lock().remove(&list.name);
+    }
+    let leader = leader.restart();
+    for _ in 0..600 {
+        let found = leader.index.find(&wanted, 0).await;
+        let is_right = found.is_err() || found == Ok(wanted.clone());
+        assert!(is_right, "stored ids are taken for new");
+        tokio::time::advance(Duration::from_secs(1)).await;
+    }
+}

@@ -1,5 +1,6 @@
 /* Preloaded into each node under test. It shifts the wall clock, and no other, by the nanoseconds in the file
- * $SHIM_CLOCK, and makes connections to loopback come from $SHIM_SOURCE, so that a proxy knows who is calling. */
+ * $SHIM_CLOCK, and makes connections to loopback come from $SHIM_SOURCE, so that a proxy knows who is calling.
+ * With $SHIM_FILES set it shifts the times of files too, as setting a machine's clock would have. */
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <dlfcn.h>
@@ -8,6 +9,7 @@
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -16,6 +18,7 @@
 
 static int (*real_clock_gettime)(clockid_t, struct timespec *);
 static const volatile int64_t *shift_ns;
+static int shifts_files;
 static struct sockaddr_in source = {.sin_family = AF_INET};
 
 __attribute__((constructor)) static void set_up(void) {
@@ -25,6 +28,7 @@ __attribute__((constructor)) static void set_up(void) {
     /* A fault that silently did nothing would pass for one survived. */
     if (mapped == MAP_FAILED || inet_pton(AF_INET, getenv("SHIM_SOURCE"), &source.sin_addr) != 1) abort();
     shift_ns = mapped;
+    shifts_files = getenv("SHIM_FILES") != NULL;
     close(file);
 }
 
@@ -36,6 +40,12 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
         int64_t shifted = time->tv_sec * SECOND_NS + time->tv_nsec + *shift_ns;
         *time = (struct timespec){shifted / SECOND_NS, shifted % SECOND_NS};
     }
+    return result;
+}
+
+int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
+    int result = syscall(SYS_statx, folder, path, flags, mask, found);
+    if (result == 0 && shifts_files) found->stx_mtime.tv_sec += *shift_ns / SECOND_NS;
     return result;
 }
 

@@ -46,7 +46,11 @@ impl Shim {
 
     /// Takes effect at once, and outlasts restarts.
     pub fn shift_clock(&self, node: usize, hours: i64) -> std::io::Result<()> {
-        let shift_ns = hours * 3600 * 1_000_000_000;
+        self.shift_clock_by_seconds(node, hours * 3600)
+    }
+
+    pub fn shift_clock_by_seconds(&self, node: usize, seconds: i64) -> std::io::Result<()> {
+        let shift_ns = seconds * 1_000_000_000;
         File::options()
             .write(true)
             .open(self.clock(node))?

@@ -116,7 +116,8 @@ async fn after_two_wrong_clocks_outlasted_the_grace_writes_are_refused_and_not_d
     let shim = Shim::build().unwrap();
     let spec = shim.preload(node_with_grace("all", "1s"), 0).unwrap();
     let mut bed = Bed::start([spec]).await;
-    store_batch(&bed, 0).await;
+    // Records are dropped only as far as there are any.
+    bed.store(&numbered(now() + DAY / 2, 0..10)).await;
     shim.shift_clock(0, 40 * 24).unwrap();
     bed.bucket.shift_clock(40 * DAY_SECONDS).await.unwrap();
     eventually(
@@ -167,7 +168,7 @@ async fn now_stays_right_after_a_wrong_clock_outlasted_the_grace() {
 }
 
 #[tokio::test]
-async fn a_log_that_is_too_old_is_rejected_while_the_clock_is_behind() {
+async fn a_log_that_is_too_old_is_not_stored_while_the_clock_is_behind() {
     let bed = Bed::start([node_with_grace("all", "1h")]).await;
     store_batch(&bed, 0).await;
     bed.bucket.shift_clock(-40 * DAY_SECONDS).await.unwrap();
@@ -175,8 +176,13 @@ async fn a_log_that_is_too_old_is_rejected_while_the_clock_is_behind() {
     let old = logs_of("shop", [log(now() - 40 * DAY, "old")]);
     // The ingester may take a moment to hear of the jump.
     for _ in 0..50 {
-        let ack = bed.cluster.fleet("ingest").send(&old).await.unwrap();
-        assert!(ack.rejected == 1, "a log beyond the retention was taken");
+        match bed.cluster.fleet("ingest").pick().send(&old).await {
+            Ok(ack) => assert!(ack.rejected == 1, "a log beyond the retention was taken"),
+            Err(error) => assert!(
+                error.to_string().contains("set the clocks right"),
+                "{error}"
+            ),
+        }
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
 }

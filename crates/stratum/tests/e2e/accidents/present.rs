@@ -2,9 +2,10 @@
 
 use serde_json::json;
 use stratum_lab::check::Shim;
+use stratum_lab::cluster::{Cluster, Store};
 
 use super::{node_with_grace, stop, until_logged};
-use crate::bed::{Bed, node};
+use crate::bed::{BINARY, Bed, node};
 use crate::records::{SECOND, log, logs_of, now};
 use crate::search::{ask, cells};
 
@@ -45,6 +46,26 @@ async fn a_range_that_ends_now_finds_logs_that_were_stamped_by_a_later_clock() {
     };
     // The first is as on a folder, whose clock is the machine's.
     tokio::join!(check(-1, -1), check(1, 0));
+}
+
+#[tokio::test]
+async fn a_step_back_of_a_folders_clock_hides_no_recent_log_in_silence() {
+    let check = async |seconds_back: u64| {
+        let (shim, dir) = (Shim::build().unwrap(), tempfile::tempdir().unwrap());
+        let spec = shim.preload(node("all").env("SHIM_FILES", "1"), 0).unwrap();
+        let cluster = Cluster::start(BINARY, Store::folder(dir.path()), [spec]);
+        let cluster = cluster.await.unwrap();
+        let (fleet, before) = (cluster.fleet("ingest"), logs_of("app", [log(0, "stamped")]));
+        fleet.send(&before).await.unwrap();
+        (shim.shift_clock_by_seconds(0, -(seconds_back as i64))).unwrap();
+        let after = logs_of("app", [log(now() - seconds_back * SECOND, "current")]);
+        fleet.send(&after).await.unwrap();
+        // The node has heard from its leader since the step.
+        fleet.sql("SELECT count(*) FROM logs").await.unwrap();
+        let answer = fleet.sql(RECENT).await.unwrap();
+        assert_eq!((json!(answer.rows), answer.stale), (json!([[1]]), true));
+    };
+    tokio::join!(check(180), check(3600));
 }
 
 #[tokio::test]

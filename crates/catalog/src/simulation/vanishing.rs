@@ -1,0 +1,32 @@
+//! The lease is gone for a moment, and then back as it was.
+
+use tokio::time::sleep;
+
+use super::{
+    accidents::LEASE,
+    scenarios::{INGEST, STANDBY, check, seconds},
+    universe::Universe,
+};
+
+/// Puts it back, unless a node has written another.
+async fn hide_the_lease(universe: &Universe) {
+    let lease = universe.stored.lock().control.remove(LEASE);
+    sleep(universe.millis(1..120)).await;
+    if let Some(lease) = lease {
+        let stored = &mut *universe.stored.lock();
+        stored.control.entry(LEASE.into()).or_insert(lease);
+    }
+}
+
+#[test]
+fn a_lone_leader_goes_on_after_a_read_has_missed_its_lease() {
+    check(50, |cluster| async move {
+        cluster.member(STANDBY).process.kill();
+        for _ in 0..20 {
+            hide_the_lease(&cluster.universe).await;
+            sleep(cluster.universe.millis(100..1500)).await;
+        }
+        sleep(seconds(10)).await;
+        cluster.expect_service(INGEST, seconds(5)).await;
+    });
+}

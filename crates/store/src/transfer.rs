@@ -1,0 +1,208 @@
+//! Sends one request to the bucket, and tells a dead connection from a slow link.
+//!
+//! 1. The request goes over a pooled connection.
+//! 2. If its reply has not begun by when it should have, it is sent again over a new connection,
+//!    and the first reply counts. Nothing is cut off for that, so a narrow link only costs time.
+//! 3. If the new connection wins, the pool is replaced. A firewall that has forgotten one connection
+//!    has forgotten them all.
+//! 4. A reply's body is given up only when it falls silent.
+//!
+//! The client does not show how much of an upload has left, so that is given up only once it would
+//! have ended on the narrowest link.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use futures::{
+    FutureExt, TryStreamExt,
+    future::{Either, select},
+};
+use http::{Method, StatusCode};
+use object_store::{
+    ClientOptions,
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    },
+};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::retry::within;
+
+/// Five times S3's p99 for a first byte.
+const PATIENCE_MIN: Duration = Duration::from_millis(750);
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// About a quarter of what S3 gives one request.
+const BYTES_PER_SECOND_USUAL: f64 = 20e6;
+const BYTES_PER_SECOND_MIN: f64 = 20e3;
+/// The time that a smaller upload takes says little of the link's width.
+const TELLING_BYTES: usize = 256 << 10;
+/// A new pool costs a handshake for each of its connections.
+const POOL_AGE_MIN: Duration = Duration::from_secs(5);
+
+/// How long a request takes, by those that were answered last.
+#[derive(Debug)]
+pub(crate) struct Link {
+    round_trip: Duration,
+    bytes_per_second: f64,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self {
+            round_trip: Duration::ZERO,
+            bytes_per_second: BYTES_PER_SECOND_USUAL,
+        }
+    }
+}
+
+impl Link {
+    /// For the bytes of an upload, with room to spare.
+    pub fn upload_time(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_second)
+    }
+
+    fn patience(&self, bytes: usize) -> Duration {
+        PATIENCE_MIN.max(self.round_trip * 2) + self.upload_time(bytes)
+    }
+
+    /// A request with a body of so many `bytes` was answered, and `took` so long.
+    pub fn observe(&mut self, bytes: usize, took: Duration) {
+        if bytes < TELLING_BYTES {
+            self.round_trip = took;
+        } else {
+            let half_rate = bytes as f64 / 2.0 / took.saturating_sub(PATIENCE_MIN).as_secs_f64();
+            self.bytes_per_second = half_rate.clamp(BYTES_PER_SECOND_MIN, BYTES_PER_SECOND_USUAL);
+        }
+    }
+}
+
+/// For so many bytes on the narrowest link that is served.
+pub(crate) fn transfer_time_max(bytes: usize) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN)
+}
+
+/// Makes clients that send their requests in this way.
+#[derive(Debug)]
+pub(crate) struct Transfers {
+    pub connector: Arc<dyn HttpConnector>,
+    /// Whether the caller times its reads and its large uploads itself, and repeats them.
+    pub is_for_data: bool,
+}
+
+impl HttpConnector for Transfers {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let options = options.clone().with_timeout_disabled();
+        let unpooled = options.clone().with_pool_max_idle_per_host(0);
+        Ok(HttpClient::new(Client {
+            pool: Arc::new(Mutex::new((self.connector.connect(&options)?, None))),
+            unpooled: self.connector.connect(&unpooled)?,
+            link: Mutex::default(),
+            connector: self.connector.clone(),
+            is_for_data: self.is_for_data,
+            options,
+        }))
+    }
+}
+
+#[derive(Debug)]
+struct Client {
+    /// With when it was last replaced.
+    pool: Arc<Mutex<(HttpClient, Option<Instant>)>>,
+    unpooled: HttpClient,
+    link: Mutex<Link>,
+    connector: Arc<dyn HttpConnector>,
+    options: ClientOptions,
+    is_for_data: bool,
+}
+
+type Reply = Result<HttpResponse, HttpError>;
+
+#[async_trait]
+impl HttpService for Client {
+    async fn call(&self, request: HttpRequest) -> Reply {
+        let (method, bytes) = (request.method().clone(), request.body().content_length());
+        if self.is_for_data && (method != Method::PUT || bytes >= 32 * TELLING_BYTES) {
+            return self.pooled().execute(request).await;
+        }
+        let reply = within(SILENCE_MAX + transfer_time_max(bytes), self.race(request)).await;
+        let (parts, body) = reply.map_err(|_| silence())??.into_parts();
+        let (mut chunks, mut body) = (body.bytes_stream(), Vec::new());
+        while let Some(chunk) =
+            (within(SILENCE_MAX, chunks.try_next()).await).map_err(|_| silence())??
+        {
+            body.extend_from_slice(&chunk);
+        }
+        Ok(HttpResponse::from_parts(parts, body.into()))
+    }
+}
+
+impl Client {
+    fn pooled(&self) -> HttpClient {
+        self.pool.lock().0.clone()
+    }
+
+    /// Until the reply begins.
+    async fn race(&self, request: HttpRequest) -> Reply {
+        let bytes = request.body().content_length();
+        let attempt = async |client: HttpClient, request| {
+            let began = Instant::now();
+            let reply = client.execute(request).await?;
+            self.link.lock().observe(bytes, began.elapsed());
+            Ok(reply)
+        };
+        // Each POST would begin an upload of its own.
+        if request.method() == Method::POST {
+            return self.pooled().execute(request).await;
+        }
+        let mut first = pin!(attempt(self.pooled(), request.clone()));
+        let patience = self.link.lock().patience(bytes);
+        if let Ok(reply) = within(patience, &mut first).await {
+            return reply;
+        }
+        metrics::counter!("stratum_store_hedges_total").increment(1);
+        let second = pin!(attempt(self.unpooled.clone(), request));
+        let (reply, other) = match select(first, second).await {
+            Either::Left((reply, second)) => (reply, second.left_future()),
+            Either::Right((reply, first)) => {
+                if reply.is_ok() {
+                    self.replace_pool();
+                }
+                (reply, first.right_future())
+            }
+        };
+        if is_final(&reply) {
+            return reply;
+        }
+        // A conditional PUT may have been refused because of its twin.
+        match within(patience, other).await {
+            Ok(other) if is_final(&other) || reply.is_err() => other,
+            _ => reply,
+        }
+    }
+
+    fn replace_pool(&self) {
+        let replaced = &mut self.pool.lock().1;
+        if replaced.is_some_and(|it| it.elapsed() < POOL_AGE_MIN) {
+            return;
+        }
+        *replaced = Some(Instant::now());
+        let (pool, connector) = (self.pool.clone(), self.connector.clone());
+        let options = self.options.clone();
+        // It reads the machine's certificates.
+        tokio::task::spawn_blocking(move || {
+            if let Ok(client) = connector.connect(&options) {
+                pool.lock().0 = client;
+            }
+        });
+    }
+}
+
+fn is_final(reply: &Reply) -> bool {
+    let status = reply.as_ref().map(HttpResponse::status);
+    status.is_ok_and(|it| it != StatusCode::CONFLICT && it != StatusCode::PRECONDITION_FAILED)
+}
+
+fn silence() -> HttpError {
+    HttpError::new_boxed(HttpErrorKind::Timeout, "the bucket fell silent".into())
+}
