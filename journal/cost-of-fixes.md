@@ -342,3 +342,5 @@ What each later fix costs, and the formats and replies that it changes.
 - A folder refuses writes once less than a twentieth of its disk, or 256 MiB, is free ([WR9](bugs/WR9-a-full-disk-frees-nothing.md)). Its clock's last step back is a new field of the head and the heartbeat ([WR10](bugs/WR10-a-folders-clock-steps-back.md)).
 - `partial_success` has a new reason, for records that are older than some that were dropped ([WR8](bugs/WR8-a-longer-retention.md)).
 - After a stall, a flush with a log without an identity waits up to 200 ms ([WR7](bugs/WR7-a-paused-ingester-commits.md)). A stale answer waits up to 100 ms for peers, with a new call that earlier releases refuse ([a freeze](bugs/N-a-clock-set-back-at-a-freeze.md)).
+- A store leaves `.stratum-owner` in each directory that it links to, and one whose link leads into another store is refused ([a linked folder](bugs/N-a-copy-shares-a-linked-folder.md)).
+- Commits wait behind a large one for as long as its upload takes ([a large commit](bugs/N-a-large-commit-ends-the-term.md)). The heartbeat says whether a slow leader still commits ([slow PUTs](bugs/N-slow-puts-refuse-every-write.md)).

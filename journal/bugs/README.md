@@ -237,7 +237,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-jaeger-misses-what-it-shows.md) | Jaeger's API finds no service of over 255 bytes, nor a tag of `1e+21` | fixed | `tests::clients::jaegers_api_finds_a_trace_by_what_it_shows_of_it` |
 | [WR1](WR1-keys-in-another-order.md) | A retry is doubled if the keys of a map come in another order | fixed | `no_id_depends_on_the_order_of_keys_or_on_a_value_that_a_later_one_replaces` |
 | [WR2](WR2-a-narrow-link-doubles-retries.md) | On a narrow link the leader takes its own timeout for lost ids | fixed | `a_segment_is_never_passed_over_because_its_reads_time_out` |
-| [WR3](WR3-one-missed-lease.md) | One missed read of the lease stops all writes | fixed | `simulation::vanishing::a_lone_leader_goes_on_after_a_read_has_missed_its_lease` |
+| [WR3](WR3-one-missed-lease.md) | One missed read of the lease stops all writes | fixed | `simulation::odd_buckets::a_lone_leader_goes_on_after_a_read_has_missed_its_lease` |
 | [WR4](WR4-a-gateways-404.md) | A gateway's 404 makes sound ids count as lost | fixed | `only_the_buckets_own_404_says_that_an_object_is_absent` |
 | [WR5](WR5-a-narrow-link-stops-compaction.md) | On a narrow link a merge is uploaded and given up for ever | fixed | `an_upload_on_a_narrow_link_is_not_given_up_while_the_bucket_answers` |
 | [WR6](WR6-dead-connections-stop-acks.md) | Acks stop for 11 s if the leader's connections die in silence | fixed | `a_write_on_a_connection_that_has_died_in_silence_is_sent_over_a_new_one` |
@@ -249,3 +249,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [WR12](WR12-a-cut-retry-and-the-horizon.md) | A cut retry is doubled if its tries differ in which logs are too old | fixed | `a_cut_retry_is_known_whichever_neighbours_its_tries_refused` |
 | [WR13](WR13-read-only-mounts-and-lost-and-found.md) | A read-only mount never finds the leader, and `lost+found` stops every start | fixed | `a_folders_listing_enters_only_what_stratum_could_have_made` |
 | [WR14](WR14-the-log-after-a-suspension.md) | After a suspension the catalog's log is not collected | fixed | `it_catches_up_with_a_time_that_both_other_clocks_have_reached` |
+| [N](N-a-copy-shares-a-linked-folder.md) | A node on a copy with a linked `data/` deletes the original's files | fixed | `a_copy_whose_data_is_a_link_to_the_originals_is_refused` |
+| [N](N-a-moved-folder-is-made-again.md) | A folder that is moved under load is made again | fixed | `a_write_makes_no_directory` |
+| [N](N-a-large-commit-ends-the-term.md) | One large commit on a narrow link ends the leader's term | fixed | `a_large_commit_whose_copy_takes_long_to_upload_ends_no_term` |
+| [N](N-slow-puts-refuse-every-write.md) | PUTs of 1.8 s get every write refused | fixed | `simulation::odd_buckets::writes_are_taken_while_each_put_outlasts_a_renewals_timeout` |
+| [N](N-a-disk-fills-in-mid-commit.md) | A disk that fills in the middle of a commit stops all queries | fixed | `a_store_counts_as_full_without_room_to_write_its_pending_commit_again` |

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of c796b1d, on real processes
-- **Test:** `simulation::vanishing::a_lone_leader_goes_on_after_a_read_has_missed_its_lease`. It was seen to fail with the fix switched off.
+- **Test:** `simulation::odd_buckets::a_lone_leader_goes_on_after_a_read_has_missed_its_lease`. It was seen to fail with the fix switched off.
 
 ## How it showed
 A gateway answered 404 for half a second, or the lease was deleted and put back. The only `catalog` node then refused every write until it was restarted.

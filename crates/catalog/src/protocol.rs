@@ -194,6 +194,8 @@ pub struct Heartbeat {
     pub is_read_only: bool,
     /// Whether it only seems to, because they time out and then land.
     pub is_merely_slow: bool,
+    /// Whether, besides, its ledger is sound, so that a commit would succeed.
+    pub still_commits: bool,
     /// Changes with the answer to [`Request::Peers`].
     pub peers_digest: u64,
     /// Of the leader that wrote `version`.
@@ -238,6 +240,7 @@ message!(Heartbeat {
     90 running,
     110 former_ids_before,
     111 stamped_until,
+    112 still_commits,
 });
 
 #[derive(Clone, Debug)]

@@ -159,3 +159,9 @@ pub async fn within<T>(
         .await
         .map_err(timed_out)?
 }
+
+/// What a write of so many `bytes` may take beyond a small one, as on a link of 100 kB a second. The
+/// store gives up on one that falls silent.
+pub fn transfer_time(bytes: usize) -> Duration {
+    Duration::from_micros(10 * bytes.saturating_sub(64 << 10) as u64)
+}

@@ -1,7 +1,7 @@
 //! A folder as a store. It is the folder that was opened, and not whatever has its path later.
 //!
-//! Files are reached by path, and a PUT creates its missing parents. So if the folder were moved,
-//! deleted or unmounted, writes would be acknowledged into a new, empty one, and if a copy took its
+//! Files are reached by path. So if the folder were
+//! unmounted, writes would be acknowledged into a new, empty one, and if a copy took its
 //! place, files would be deleted from that. Hence every request but a read that succeeds is made only
 //! while the path leads to the same inode, and counts only if it still does afterwards.
 //!
@@ -29,12 +29,12 @@ use futures::{
 use nix::sys::statvfs::statvfs;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
     local::LocalFileSystem, path::Path,
 };
 use parking_lot::Mutex;
 
-use crate::folder_listing::FolderListing;
+use crate::{folder_links, folder_listing::FolderListing, folder_write};
 
 /// Any one of them may be lost, or be set aside by a recovery.
 const MAIN_DIRECTORIES: [&str; 3] = ["cluster", "catalog", "data"];
@@ -153,6 +153,7 @@ impl Folder {
     pub fn open(path: &str) -> Result<Self, Box<dyn std::error::Error>> {
         fs::create_dir_all(path)?;
         let path = fs::canonicalize(path)?;
+        folder_links::check(&path)?;
         // Any of them may be new. One that may not be read, or cannot be written, is not.
         for above in path.ancestors().skip(1) {
             match sync_directory(above) {
@@ -197,7 +198,11 @@ impl Folder {
         let unsynced = file.ancestors().skip(1).map(PathBuf::from);
         let unsynced = Vec::from_iter(unsynced.take_while(|it| !self.synced.lock().contains(it)));
         for directory in unsynced.into_iter().rev() {
+            let root = self.root.clone();
             let prepare = move || {
+                if directory.parent() == Some(&root.path) {
+                    folder_links::claim(&root.path)?;
+                }
                 match fs::create_dir(&directory) {
                     Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
                     _ => directory.parent().map_or(Ok(()), sync_directory),
@@ -214,6 +219,24 @@ impl Folder {
             }
         }
         Ok(())
+    }
+
+    async fn write(&self, object: &Path, payload: PutPayload, may_replace: bool) -> Result<String> {
+        self.prepare_directories(object).await?;
+        let file = self.root.path.join(object.as_ref());
+        let write = move || {
+            folder_write::write(&file, &payload, may_replace).map_err(|error| {
+                let path = file.display().to_string();
+                match error.kind() {
+                    io::ErrorKind::AlreadyExists => Error::AlreadyExists {
+                        path,
+                        source: error.into(),
+                    },
+                    kind => failed(io::Error::new(kind, format!("{path}: {error}"))),
+                }
+            })
+        };
+        tokio::task::spawn_blocking(write).await?
     }
 }
 
@@ -238,11 +261,27 @@ impl ObjectStore for Folder {
         payload: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
-        self.in_place(async {
-            self.prepare_directories(path).await?;
-            self.files.put_opts(path, payload, options).await
+        if matches!(options.mode, PutMode::Update(_)) || !options.attributes.is_empty() {
+            return Err(Error::NotImplemented {
+                operation: "a PUT with attributes, or on the condition of a tag".into(),
+                implementer: self.to_string(),
+            });
+        }
+        let write = || self.write(path, payload.clone(), options.mode == PutMode::Overwrite);
+        let file = self.root.path.join(path.as_ref());
+        let tag = match self.in_place(write()).await {
+            // A directory has been deleted since it was last written to.
+            Err(_) if file.parent().is_some_and(|it| !it.exists()) => {
+                *self.synced.lock() = [self.root.path.clone()].into();
+                self.in_place(write()).await?
+            }
+            tag => tag?,
+        };
+        Ok(PutResult {
+            e_tag: Some(tag),
+            version: None,
+            extensions: Default::default(),
         })
-        .await
     }
 
     /// Only the catalog's tables come this way. They count once a PUT of its manifest lists them.

@@ -45,7 +45,8 @@ impl Catalog {
 
     /// Fails while a write is known to be hopeless.
     pub fn check_writable(&self) -> Result<()> {
-        if self.link.is_read_only() {
+        let still_commits = || self.latest().is_ok_and(|it| it.heartbeat.still_commits);
+        if self.link.is_read_only() && !still_commits() {
             return Err(CatalogError::unavailable(match self.link.is_refused() {
                 true => "the bucket refuses the leader's writes, as it would at its quota",
                 false => "the bucket fails the leader's writes, or takes too long over them",

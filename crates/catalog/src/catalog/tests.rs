@@ -22,6 +22,7 @@ use crate::{
 };
 
 mod folder;
+mod large_commits;
 
 async fn join(store: &Store, config: Config) -> Catalog {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

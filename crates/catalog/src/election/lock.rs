@@ -228,11 +228,7 @@ impl Lock {
     /// Ends a term. A rival that has taken over holds its file's lock, so if that seems free, the two
     /// share no locks.
     fn let_go(&mut self) {
-        let Some((_, file)) = self.held.take() else {
-            return;
-        };
-        let was_deposed = !is_still_at(&mut file.lock(), &self.path) || self.is_taken();
-        drop(file);
+        let was_deposed = self.held.take().is_some() && self.is_taken();
         if was_deposed && File::open(&self.path).is_ok_and(|it| it.try_lock_shared().is_ok()) {
             self.trusts_locks = false;
         }

@@ -43,7 +43,7 @@ use crate::{
     settings::Settings,
     state::{Head, Position, State},
     watched::Watched,
-    world::{Bucket, Condition, within},
+    world::{Bucket, Condition, transfer_time, within},
 };
 
 const FOLDER: &str = "commits";
@@ -148,7 +148,9 @@ impl CopyName {
         bytes.extend(checksum(&bytes).to_le_bytes());
         let bytes = bytes::Bytes::from(bytes);
         let write = || bucket.write(&path, bytes.clone(), Condition::Always);
-        with_retries("copying a commit", write).await.map(drop)
+        with_retries("copying a commit", bytes.len(), write)
+            .await
+            .map(drop)
     }
 
     /// `None` if it is damaged.
@@ -169,17 +171,18 @@ impl CopyName {
     }
 }
 
-async fn with_retries<T, F>(what: &str, request: impl Fn() -> F) -> Result<T>
+async fn with_retries<T, F>(what: &str, bytes: usize, request: impl Fn() -> F) -> Result<T>
 where
     F: Future<Output = Result<T>>,
 {
+    let limit = |attempt| REQUEST_TIMEOUT * attempt + transfer_time(bytes);
     for attempt in 1..ATTEMPTS_MAX {
-        if let Ok(reply) = within(REQUEST_TIMEOUT * attempt, what, request()).await {
+        if let Ok(reply) = within(limit(attempt), what, request()).await {
             return Ok(reply);
         }
         sleep(RETRY_PAUSE * attempt).await;
     }
-    within(REQUEST_TIMEOUT * ATTEMPTS_MAX, what, request()).await
+    within(limit(ATTEMPTS_MAX), what, request()).await
 }
 
 /// Like [`with_retries`], but a first request that is slow may still answer. Giving up on one after
@@ -188,7 +191,7 @@ async fn with_hedging<T, F>(what: &str, request: impl Fn() -> F) -> Result<T>
 where
     F: Future<Output = Result<T>>,
 {
-    let (mut first, others) = (pin!(request()), pin!(with_retries(what, &request)));
+    let (mut first, others) = (pin!(request()), pin!(with_retries(what, 0, &request)));
     match timeout(REQUEST_TIMEOUT, &mut first).await {
         Ok(Ok(reply)) => Ok(reply),
         Ok(Err(_)) => others.await,

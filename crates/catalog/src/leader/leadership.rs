@@ -191,9 +191,14 @@ impl Leadership {
     }
 
     pub fn is_merely_slow(&self) -> bool {
-        let is_sound = !self.ledger_failed.is_cancelled();
-        let is_slow = |it: Confirmation| it.renewals_are_late || is_sound && it.renewals_land;
-        self.confirmation.read(|it| it.is_some_and(is_slow))
+        self.still_commits()
+            || (self.confirmation).read(|it| it.is_some_and(|it| it.renewals_are_late))
+    }
+
+    /// Whether the ledger is sound and renewals land, even if they time out first.
+    pub fn still_commits(&self) -> bool {
+        !self.ledger_failed.is_cancelled()
+            && (self.confirmation).read(|it| it.is_some_and(|it| it.renewals_land))
     }
 
     /// A lease can be kept while writes are too slow for any node to take one.

@@ -26,7 +26,7 @@ use crate::{
     protocol::Outcome,
     settings::Settings,
     state::{Head, Replica, State},
-    world::{Ledger, within},
+    world::{Ledger, transfer_time, within},
 };
 
 const GROUP_OPERATIONS_MAX: usize = 1024;
@@ -112,12 +112,15 @@ impl Sequencer {
         let refused = std::mem::take(&mut transaction.refused);
         if let Some((state, mut batch)) = transaction.finish() {
             batch.extend(self.watermark.epochs.rows(state.version()));
+            // The copy is about as large.
+            let bytes: usize = batch.values().flatten().map(|row| row.len()).sum();
+            let limit = WRITE_TIMEOUT + transfer_time(2 * bytes);
             let copy = self.copies.write(&state, applied);
             // A recovery does not fence the old ledger, and a frozen machine trusts its old lease.
             let lease = self.leadership.until_seen_afresh().map(Ok);
             let last = self.copies.check_last_is_there(self.state.head());
             let write = futures::future::try_join4(self.ledger.write(batch), copy, lease, last);
-            within(WRITE_TIMEOUT, "writing the catalog", write).await?;
+            within(limit, "writing the catalog", write).await?;
             log_retention(self.state.head(), state.head(), self.settings.grace);
             // If the bucket ignores conditions, a deposed leader's write is not fenced.
             self.leadership.until_valid().await?;

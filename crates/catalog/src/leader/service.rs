@@ -246,6 +246,7 @@ impl Leader {
             running: (self.leadership.running).map_or(Duration::ZERO, |it| it.read(host.now())),
             is_read_only: self.leadership.is_read_only(),
             is_merely_slow: self.leadership.is_merely_slow(),
+            still_commits: self.leadership.still_commits(),
             peers_digest: self.membership.lock().peers_digest,
             has_legacy_ids: self.ids.has_legacy_parts(),
             ..stored
@@ -280,6 +281,7 @@ impl Heartbeat {
             running: Duration::ZERO,
             is_read_only: false,
             is_merely_slow: false,
+            still_commits: false,
             peers_digest: 0,
             has_legacy_ids: true,
             former_ids_before: head.former_ids_before,

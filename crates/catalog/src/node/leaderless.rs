@@ -83,8 +83,9 @@ pub async fn watch_for_full_bucket(link: &Link) {
 }
 
 async fn refuses_writes(link: &Link) -> bool {
+    let bytes = room::needed_to_lead(&link.around).await;
     for _ in 0..REFUSALS_MIN {
-        if room::probe(&link.around).await.is_ok() {
+        if room::probe_with(&link.around, bytes).await.is_ok() {
             return false;
         }
     }

@@ -178,10 +178,7 @@ async fn a_log_that_is_too_old_is_not_stored_while_the_clock_is_behind() {
     for _ in 0..50 {
         match bed.cluster.fleet("ingest").pick().send(&old).await {
             Ok(ack) => assert!(ack.rejected == 1, "a log beyond the retention was taken"),
-            Err(error) => assert!(
-                error.to_string().contains("set the clocks right"),
-                "{error}"
-            ),
+            refusal => assert_eq!(status_of(refusal), 503),
         }
         tokio::time::sleep(Duration::from_millis(200)).await;
     }

@@ -1,4 +1,4 @@
-//! The lease is gone for a moment, and then back as it was.
+//! A bucket that loses nothing, but is slow or hides an object for a moment.
 
 use tokio::time::sleep;
 
@@ -28,5 +28,18 @@ fn a_lone_leader_goes_on_after_a_read_has_missed_its_lease() {
         }
         sleep(seconds(10)).await;
         cluster.expect_service(INGEST, seconds(5)).await;
+    });
+}
+
+#[test]
+fn writes_are_taken_while_each_put_outlasts_a_renewals_timeout() {
+    check(10, |cluster| async move {
+        let worker = cluster.member(INGEST).worker;
+        cluster.universe.stored.lock().slow_writes = Some(1800..1801);
+        sleep(seconds(10)).await;
+        for _ in 0..5 {
+            assert_eq!(worker.catalog.check_writable(), Ok(()));
+            worker.ingest().await.unwrap();
+        }
     });
 }

@@ -1,0 +1,117 @@
+//! Keeps two stores from sharing a directory through links.
+//!
+//! `data/` may be a link to a larger disk. `cp -a` copies the link, so a node on the copy would merge and
+//! delete the original's files. Hence a store leaves its path in each directory that it links to, and
+//! refuses one that is another store's.
+
+use std::{
+    ffi::OsStr,
+    fs, io,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    path::{Path, PathBuf},
+};
+
+const OWNER: &str = ".stratum-owner";
+
+/// Fails if a link in `root` leads to a directory of another store.
+pub(crate) fn check(root: &Path) -> io::Result<()> {
+    links(root)
+        .iter()
+        .try_for_each(|link| check_link(root, link))
+}
+
+/// The same, and then marks those directories as this store's.
+pub(crate) fn claim(root: &Path) -> io::Result<()> {
+    for link in links(root) {
+        check_link(root, &link)?;
+        if owner(&link).as_deref() != Some(root) {
+            // It may be somebody else's link, to where nothing can be written.
+            fs::write(link.join(OWNER), root.as_os_str().as_bytes()).ok();
+        }
+    }
+    Ok(())
+}
+
+/// Those that a store could follow.
+fn links(root: &Path) -> Vec<PathBuf> {
+    const OWN: [&str; 13] = [
+        "data",
+        "index",
+        "rollup",
+        "summary",
+        "catalog",
+        "checkpoints",
+        "cluster",
+        "commits",
+        "ids",
+        "id-copies",
+        "spare",
+        "unlisted",
+        "watermark",
+    ];
+    let paths = OWN.iter().map(|name| root.join(name));
+    paths.filter(|it| it.is_symlink() && it.is_dir()).collect()
+}
+
+fn owner(link: &Path) -> Option<PathBuf> {
+    Some(OsStr::from_bytes(&fs::read(link.join(OWNER)).ok()?).into())
+}
+
+fn check_link(root: &Path, link: &Path) -> io::Result<()> {
+    let inode = |path: &Path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+    let (target, name) = (
+        fs::canonicalize(link)?,
+        link.file_name().unwrap_or_default(),
+    );
+    // A store has a catalog, and one that shares this store's is this store.
+    let is_rival = |other: &PathBuf| {
+        inode(&other.join(name)) == inode(&target)
+            && inode(&other.join("catalog"))
+                .is_some_and(|it| Some(it) != inode(&root.join("catalog")))
+    };
+    let mut others = owner(link)
+        .into_iter()
+        .chain(target.parent().map(PathBuf::from));
+    match others.find(is_rival) {
+        None => Ok(()),
+        Some(other) => Err(io::Error::other(format!(
+            "{} is a link to a directory of the store at {}, and each would delete the other's \
+             files. Give a copy its own files, as `cp -aL` does. If that store is no longer \
+             wanted, move it away",
+            link.display(),
+            other.display(),
+        ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use object_store::ObjectStoreExt;
+
+    use super::*;
+    use crate::Store;
+
+    #[tokio::test]
+    async fn a_copy_whose_data_is_a_link_to_the_originals_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = |name: &str| dir.path().join(name);
+        let open = |name| Store::open(path(name).to_str().unwrap());
+        for name in ["disk/data", "plain/data", "plain/catalog"] {
+            fs::create_dir_all(path(name)).unwrap();
+        }
+        for (name, data) in [("original", "disk"), ("copy", "disk"), ("linked", "plain")] {
+            fs::create_dir_all(path(name).join("catalog")).unwrap();
+            symlink(path(data).join("data"), path(name).join("data")).unwrap();
+        }
+        let original = open("original").unwrap().raw();
+        original.put(&"probe/x".into(), "".into()).await.unwrap();
+        for name in ["copy", "linked"] {
+            let refusal = open(name).unwrap_err().to_string();
+            assert!(refusal.contains("would delete the other's"), "{refusal}");
+        }
+        fs::rename(path("original"), path("moved")).unwrap();
+        open("moved").unwrap();
+    }
+}

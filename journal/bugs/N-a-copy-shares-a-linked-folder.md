@@ -1,0 +1,20 @@
+# N: A node on a copy with a linked `data/` deletes the original's files
+
+- **State:** fixed
+- **Found by:** a tester of c796b1d, on real processes
+- **Test:** `a_copy_whose_data_is_a_link_to_the_originals_is_refused`. It was seen to fail with the fix switched off.
+
+## How it showed
+A store's `data/` was a link to a larger disk. A node on a `cp -a` of it merged a shared file and deleted it.
+
+## Cause
+Links were followed, and nothing said whose their target was.
+
+## Fix
+Before its first write a node leaves its store's path in each linked directory, as `.stratum-owner`. A store is refused if one of its links leads to a directory of another that still exists (`store/src/folder_links.rs`).
+
+## Cost
+A store with such a link must be reached by paths that show the same `catalog/`, and so not through FUSE as well.
+
+## Limits
+The original must have been written to by this release first. A directory that is shared by a mount is not noticed.
