@@ -12,14 +12,14 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
 
-.PHONY: build ui test test-ui fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go node chromium
+.PHONY: build ui test test-ui fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go node chromium postgresql
 
 build: toolchain
 	@$(MAKE) --no-print-directory ui || rm -rf $(dir $(UI))
 	cargo build --release --locked --workspace
 	@test -f $(UI) || echo "The server is built, but its web UI is left out. Run 'make ui' to see why." >&2
 
-test: linters deny tools ui chromium
+test: linters deny tools ui chromium postgresql
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace --no-fail-fast
@@ -47,7 +47,7 @@ fuzz: toolchain
 
 # Random SQL, with DuckDB and PostgreSQL as the references.
 FUZZ_QUERIES ?= 100000
-fuzz-sql: toolchain .venv/installed
+fuzz-sql: toolchain .venv/installed postgresql
 	STRATUM_FUZZ_QUERIES=$(FUZZ_QUERIES) STRATUM_FUZZ_SEED=$$(date +%s)000000 \
 		cargo test --release --locked --workspace --test e2e _agree_with_ -- --show-output
 
@@ -109,6 +109,10 @@ node:
 	@node --version 2>/dev/null | awk '{ print "20.19"; print substr($$1, 2) } END { if (!NR) print "1\n0" }' \
 		| sort -C -t. -k1,1n -k2,2n && npm --version >/dev/null 2>&1 \
 		|| $(call missing,Node.js 20.19 or newer and npm for the web UI. See https://nodejs.org)
+
+postgresql:
+	@ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || command -v initdb >/dev/null \
+		|| $(call missing,PostgreSQL as the reference for SQL's answers. On Debian: apt-get install postgresql)
 
 chromium:
 	@command -v "$${CHROMIUM:-chromium}" >/dev/null \

@@ -20,6 +20,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [scan-request.md](scan-request.md) | one typed way into stored data, and what becomes of SQL that it cannot say |
 | [progress.md](progress.md) | answers so far, by running a query again over what its scans have yielded |
 | [sql-answers.md](sql-answers.md) | where DataFusion answers wrongly, and how DuckDB showed it |
+| [sql-lists.md](sql-lists.md) | closed lists of functions, casts and rules for SQL |
 | [rows-by-counts.md](rows-by-counts.md) | finding the newest and the slowest rows through summaries |
 | [shuffles.md](shuffles.md) | Large joins and groups on all nodes, and spilling on one |
 | [own-traces.md](own-traces.md) | How Stratum traces itself |

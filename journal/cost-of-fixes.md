@@ -344,3 +344,6 @@ What each later fix costs, and the formats and replies that it changes.
 - After a stall, a flush with a log without an identity waits up to 200 ms ([WR7](bugs/WR7-a-paused-ingester-commits.md)). A stale answer waits up to 100 ms for peers, with a new call that earlier releases refuse ([a freeze](bugs/N-a-clock-set-back-at-a-freeze.md)).
 - A store leaves `.stratum-owner` in each directory that it links to, and one whose link leads into another store is refused ([a linked folder](bugs/N-a-copy-shares-a-linked-folder.md)).
 - Commits wait behind a large one for as long as its upload takes ([a large commit](bugs/N-a-large-commit-ends-the-term.md)). The heartbeat says whether a slow leader still commits ([slow PUTs](bugs/N-slow-puts-refuse-every-write.md)).
+- **SQL's optimiser runs only listed rules** ([SQ1](bugs/SQ1-a-subquery-beside-attributes-is-dropped.md)). A repeated expression is worked out each time, a top ten of groups holds all the groups, and a `LIMIT` does not stop a window or a `DISTINCT` early. An order is asked for again wherever it is needed, which can cost a second sort ([SQ2](bugs/SQ2-a-top-n-or-an-offset-takes-other-rows.md), [SQ10](bugs/SQ10-a-window-drops-a-subquerys-order.md)).
+- **Some SQL answers have another form.** A list as text is `{a,b}`, and bytes as text are `\x61`. A sum or an average of differences of times is an interval. `round` of an integer is a float or a decimal. The column of `generate_series(…) AS n` is `n`. [Casts that are not listed](bugs/SQ3-lists-get-arrows-casts.md) are refused, and so are [functions](sql-lists.md).
+- A statement whose worker is killed for its memory by both plans is [tried a third time](bugs/SQ12-a-distinct-count-does-not-spill.md) before it is refused.

@@ -37,6 +37,15 @@ And four after those, each with a test that was seen to fail with 3207f60:
 | Seed 32031638 of `postgres_random.py`: a `string_agg` that is ordered by its own computed argument | The argument reads the projected key too |
 | Seed 20439 of `postgres_names.py`: a set operation whose first query has two outputs of one name, such as `a.x` and `d.x` | The second is called `x:1` |
 
+And two after c796b1d, on whose server `sql::scripts::grammar` fails:
+
+| | fix |
+|---|---|
+| `x IN ((SELECT ...), y)` was a syntax error, since the parser took the first item for the whole list | Our grammar parses that list |
+| Two outputs without an alias that the planner calls alike, as in `SELECT 1::int, 1::float` or `SELECT NULL, NULL` | The statement is planned again, with each such output called after its text |
+
+Three tests had been loosened around these refusals, and are as they were again: `null_lists.slt` has no alias, `joins.slt` has its filter, and 500 statements with ambiguous names are compared.
+
 ## Cost
 A plan in which DataFusion does not recognise its own sort is now refused by name. The differential scripts count it among the refusals, and no longer as a failure.
 
@@ -47,8 +56,6 @@ Each is a 400.
 |---|---|
 | A test of `CASE` that has a subquery or `random()` does not guard a correlated subquery if the test can itself fail, by a division or a cast from text. Nor does it within another correlated subquery or a recursion. No test guards a subquery that lies in a later test. The error is "Divide by zero", or that of the cast | Divide by `nullif(k, 0)`, or use `TRY_CAST` |
 | Seed 31011061 of `differential.py`: in the plan for little memory, the input of a merge join is not sorted as DataFusion's check requires. It is refused by name | Read fewer rows, so that the usual plan fits |
-| `x IN ((SELECT ...), y)` is a syntax error, since the parser takes the first item for the whole list | Put another item first |
-| Two outputs without an alias that differ only in a cast, as in `SELECT 1::int, 1::float`. Outside a set operation, two that are the same, as in `SELECT NULL, NULL` | Give each an alias, as the error says |
 
 About one in 1,000 statements of `postgres_names.py` used to fail with a "Schema error", and not all were traced. Of 4,000 from seed 41,000,000 none does, but nor does any with 3207f60.
 

@@ -254,3 +254,15 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-large-commit-ends-the-term.md) | One large commit on a narrow link ends the leader's term | fixed | `a_large_commit_whose_copy_takes_long_to_upload_ends_no_term` |
 | [N](N-slow-puts-refuse-every-write.md) | PUTs of 1.8 s get every write refused | fixed | `simulation::odd_buckets::writes_are_taken_while_each_put_outlasts_a_renewals_timeout` |
 | [N](N-a-disk-fills-in-mid-commit.md) | A disk that fills in the middle of a commit stops all queries | fixed | `a_store_counts_as_full_without_room_to_write_its_pending_commit_again` |
+| [SQ1](SQ1-a-subquery-beside-attributes-is-dropped.md) | A subquery beside `attributes['k']` is not worked out | fixed | `sql::scripts::map_keys` |
+| [SQ2](SQ2-a-top-n-or-an-offset-takes-other-rows.md) | A top-N goes by another column, and a subquery's `OFFSET` skips other rows | fixed | `sql::scripts::orders` |
+| [SQ3](SQ3-lists-get-arrows-casts.md) | A text that is cast to a list becomes one item, and lists get Arrow's casts | fixed | `sql::scripts::lists` |
+| [SQ4](SQ4-to-timestamp-loses-the-zone-or-the-time.md) | `to_timestamp` loses the zone of a column, or the time of day | fixed | `sql::scripts::time_types` |
+| [SQ5](SQ5-a-year-matches-nothing.md) | A test of the year matches nothing, and `count(DISTINCT t.*)` is 1 | fixed | `sql::scripts::time_types` |
+| [SQ6](SQ6-rows-and-json-members-are-misread.md) | `ROW(a, b)` takes NULL for a value, and `->>` reads the first of two equal keys | fixed | `sql::scripts::rows` |
+| [SQ7](SQ7-results-have-other-types.md) | A sum of gaps loses its days, a date moves the wrong way in a zone, and `nvl2` makes text | fixed | `sql::scripts::time_types` |
+| [SQ8](SQ8-words-and-rare-values-are-misread.md) | `ISNULL` is an alias, `/*! */` is run, and rarer values are misread | fixed | `sql::scripts::grammar` |
+| [SQ9](SQ9-everyday-statements-are-refused.md) | Everyday statements get a 400 that blames something else | fixed | `sql::scripts::grammar` |
+| [SQ10](SQ10-a-window-drops-a-subquerys-order.md) | A window or `unnest` between a subquery's `ORDER BY` and a `LIMIT` drops the sort | fixed | `sql::scripts::orders` |
+| [SQ11](SQ11-a-value-differs-from-itself.md) | A NULL map keeps its keys, a `WITH` query differs from itself, and two draws are one | fixed | `sql::scripts::map_keys` |
+| [SQ12](SQ12-a-distinct-count-does-not-spill.md) | A plain distinct count does not spill | fixed | `large::tests::a_frugal_plan_whose_worker_was_killed_gets_a_smaller_pool` |

@@ -123,8 +123,6 @@ impl Planner {
         options.optimizer.prefer_hash_join = false;
         // It would join batches and cut them up again, and count the whole for each piece.
         options.execution.sort_in_place_threshold_bytes = 0;
-        // It allocates room for as many groups as the limit says.
-        options.optimizer.enable_topk_aggregation = false;
         // DataFusion makes such joins only of inputs that it partitions.
         Self {
             partitions: 2..=(*self.partitions.end()).clamp(2, 4),

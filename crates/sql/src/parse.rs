@@ -27,7 +27,13 @@ pub async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
     }
     let mut statement = parsed(sql)?;
     dialect::check_clauses(query_of(&mut statement)?, state)?;
-    let plan = match as_planned(state, statement, Guess::Never).await {
+    let mut planned = as_planned(state, statement, Guess::Never).await;
+    if planned.as_ref().is_err_and(has_two_outputs_alike) {
+        let mut statement = parsed(sql)?;
+        dialect::name_by_text(query_of(&mut statement)?);
+        planned = as_planned(state, statement, Guess::Never).await.or(planned);
+    }
+    let plan = match planned {
         Ok((plan, _)) => plan,
         // PostgreSQL would refuse it too, but DataFusion may know what is meant: an output inside an
         // expression of `ORDER BY`, or a column that `GROUP BY` determines and does not name.
@@ -47,6 +53,10 @@ pub async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
         .with_allow_statements(false);
     read_only.verify_plan(&plan).map_err(|_| not_a_read())?;
     Ok(dialect::correct(plan)?)
+}
+
+fn has_two_outputs_alike(error: &QueryError) -> bool {
+    (error.to_string()).contains("Projections require unique expression names")
 }
 
 /// A query sorts by outputs in place of inputs only if the statement cannot be planned otherwise.
@@ -75,6 +85,8 @@ fn parsed(sql: &str) -> Result<Statement> {
         statement.map_err(|_| QueryError::Invalid("send exactly one statement".to_owned()))?;
     dialect::spell_out_joins(query_of(&mut statement)?);
     dialect::fetch_as_limit(query_of(&mut statement)?);
+    dialect::flatten_group_keys(query_of(&mut statement)?);
+    dialect::name_function_tables(query_of(&mut statement)?);
     Ok(statement)
 }
 

@@ -9,6 +9,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
+use chrono::NaiveDate;
 use datafusion::{
     common::{
         self, DFSchema, Result, ScalarValue,
@@ -323,21 +324,39 @@ fn coalesced(signal: Signal, case: &Case) -> Option<Scalar> {
     is_alike.then_some(Scalar::Coalesce(choices))
 }
 
-/// Bounds on `time`, from a comparison of a cast of it that may round, or of it in another zone.
+/// Bounds on `time`, from a comparison of a cast of it that may round, of it in another zone, or of its year.
 fn near_in_time(signal: Signal, value: &Expr, op: Operator, constant: &Expr) -> Option<Predicate> {
-    let slack = distance_from_time(signal, value)?;
-    let bound = match *constant.as_literal()? {
-        ScalarValue::TimestampNanosecond(nanos, _) => nanos?,
-        ScalarValue::TimestampMicrosecond(micros, _) => micros?.checked_mul(1_000)?,
-        ScalarValue::TimestampMillisecond(millis, _) => millis?.checked_mul(1_000_000)?,
-        ScalarValue::TimestampSecond(seconds, _) => seconds?.checked_mul(SECOND)?,
-        ScalarValue::Int64(nanos) => nanos?,
-        _ => return None,
+    let (earliest, latest) = match (value, constant.as_literal()?) {
+        (Expr::ScalarFunction(call), ScalarValue::Int32(year)) if call.name() == "date_part" => {
+            text_of(&call.args[0]).filter(|it| it.eq_ignore_ascii_case("year"))?;
+            let slack = distance_from_time(signal, &call.args[1])?;
+            let start_of = |year| {
+                let midnight = NaiveDate::from_yo_opt(year, 1)?.and_hms_opt(0, 0, 0)?;
+                midnight.and_utc().timestamp_nanos_opt()
+            };
+            let (start, end) = (
+                start_of((*year)?)?,
+                start_of(year.as_ref()?.checked_add(1)?)?,
+            );
+            (start.saturating_sub(slack), end.saturating_add(slack))
+        }
+        (_, constant) => {
+            let slack = distance_from_time(signal, value)?;
+            let bound = match *constant {
+                ScalarValue::TimestampNanosecond(nanos, _) => nanos?,
+                ScalarValue::TimestampMicrosecond(micros, _) => micros?.checked_mul(1_000)?,
+                ScalarValue::TimestampMillisecond(millis, _) => millis?.checked_mul(1_000_000)?,
+                ScalarValue::TimestampSecond(seconds, _) => seconds?.checked_mul(SECOND)?,
+                ScalarValue::Int64(nanos) => nanos?,
+                _ => return None,
+            };
+            (bound.saturating_sub(slack), bound.saturating_add(slack))
+        }
     };
     let is =
         |comparison, bound: i64| Predicate::Compare(Fixed::Time.into(), comparison, bound.into());
-    let since = is(Comparison::AtLeast, bound.saturating_sub(slack));
-    let until = is(Comparison::AtMost, bound.saturating_add(slack));
+    let since = is(Comparison::AtLeast, earliest);
+    let until = is(Comparison::AtMost, latest);
     match op {
         Operator::Eq => Some(Predicate::all([since, until])),
         Operator::Gt | Operator::GtEq => Some(since),
@@ -359,6 +378,9 @@ fn distance_from_time(signal: Signal, expr: &Expr) -> Option<Nanos> {
             DataType::Timestamp(_, zone) => of(&cast.expr, if is_utc(zone) { SECOND } else { DAY }),
             _ => None,
         },
+        Expr::ScalarFunction(call) if call.name() == crate::dialect::ROUND_TIME.name => {
+            of(&call.args[0], SECOND)
+        }
         Expr::ScalarFunction(call) if call.name() == "timezone" => {
             text_of(&call.args[0]).and_then(|_| of(&call.args[1], DAY))
         }

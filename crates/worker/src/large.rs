@@ -23,10 +23,17 @@ use crate::{
     statement::{Driver, checked, out_of_turn},
 };
 
+/// A table of groups can double before it asks, and be copied as it spills.
+const TIGHT_POOL_DIVISOR: usize = 4;
+
 /// How a statement is to be run, and what is left to try.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Attempt {
     is_frugal: bool,
+    /// Whether operators get a smaller pool than usual, and so spill sooner.
+    is_tight: bool,
+    /// Not once they have said themselves that the pool is too small for the frugal plan.
+    may_tighten: bool,
     shuffles_left: usize,
     may_restart: bool,
 }
@@ -34,13 +41,20 @@ struct Attempt {
 impl Attempt {
     const FIRST: Self = Self {
         is_frugal: false,
+        is_tight: false,
+        may_tighten: true,
         shuffles_left: 2,
         may_restart: true,
     };
 
     fn after(mut self, stopped: &Stopped, was_shuffled: bool) -> Option<Self> {
-        let could_be_leaner = matches!(stopped, Stopped::OutOfMemory) && !self.is_frugal;
+        let is_for_memory = matches!(stopped, Stopped::OutOfMemory);
+        // An operator asks the pool only after it has grown, and copies what it spills. So its worker can
+        // be killed before the pool has had any effect.
+        let tightens = is_for_memory && self.is_frugal && self.may_tighten && !was_shuffled;
+        let could_be_leaner = is_for_memory && !self.is_frugal || tightens && !self.is_tight;
         self.is_frugal |= could_be_leaner;
+        self.is_tight |= tightens;
         if was_shuffled {
             self.shuffles_left -= 1;
         } else if matches!(stopped, Stopped::Killed) && self.may_restart {
@@ -74,7 +88,7 @@ impl Driver {
         };
         loop {
             let mut others = Participants::default();
-            let outcome = self.run(attempt, &mut others).await;
+            let outcome = self.run(&mut attempt, &mut others).await;
             let was_shuffled = !others.is_empty();
             if was_shuffled {
                 let outcome = if outcome.is_ok() {
@@ -120,10 +134,17 @@ impl Driver {
     }
 
     /// `others` gets the nodes that take part.
-    async fn run(&mut self, attempt: Attempt, others: &mut Participants) -> Result<(), Stopped> {
+    async fn run(
+        &mut self,
+        attempt: &mut Attempt,
+        others: &mut Participants,
+    ) -> Result<(), Stopped> {
         let (pool, query) = (self.pool.clone(), self.statement.query.clone());
-        let (mut dedicated, how) = Dedicated::start(&pool, attempt.is_frugal).await?;
+        let (mut dedicated, mut how) = Dedicated::start(&pool, attempt.is_frugal).await?;
         let was_cramped = how.pool_bytes < pool.monitor.budget_bytes_max() / 4;
+        if attempt.is_tight {
+            how.pool_bytes /= TIGHT_POOL_DIVISOR;
+        }
         let may_shuffle = attempt.shuffles_left > 0 && self.may_shuffle();
         let order = Order::Run {
             statement: self.text.clone(),
@@ -177,7 +198,10 @@ impl Driver {
                 Report::OutOfMemory if attempt.is_frugal && was_cramped => {
                     return Err(Stopped::Killed);
                 }
-                Report::OutOfMemory => return Err(Stopped::OutOfMemory),
+                Report::OutOfMemory => {
+                    attempt.may_tighten &= !attempt.is_frugal;
+                    return Err(Stopped::OutOfMemory);
+                }
                 _ => return Err(out_of_turn("the end of a step").into()),
             }
         }
@@ -205,7 +229,22 @@ mod tests {
         assert_eq!(attempts(Stopped::Killed, false), [alone, alone]);
         assert_eq!(
             attempts(Stopped::OutOfMemory, true),
-            [shuffled, (true, true), (true, false)]
+            [shuffled, (true, true), (true, false), (true, false)]
         );
+    }
+
+    #[test]
+    fn a_frugal_plan_whose_worker_was_killed_gets_a_smaller_pool() {
+        let after = |it: &Attempt| it.after(&Stopped::OutOfMemory, false);
+        let all = Vec::from_iter(std::iter::successors(Some(Attempt::FIRST), after));
+        assert_eq!(
+            Vec::from_iter(all.iter().map(|it| it.is_tight)),
+            [false, false, true]
+        );
+        let refused_by_pool = Attempt {
+            may_tighten: false,
+            ..all[1]
+        };
+        assert_eq!(after(&refused_by_pool), None);
     }
 }

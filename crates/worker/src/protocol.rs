@@ -190,7 +190,8 @@ impl From<QueryError> for Report {
 
 /// Arrow panics when an array would pass 2 GiB, as `Vec` does at its own limit.
 pub(crate) fn is_of_a_huge_array(panic: &str) -> bool {
-    panic.ends_with(" overflow")
+    // `attempt to subtract with overflow` is a mistake in arithmetic.
+    panic.ends_with(" overflow") && !panic.ends_with(" with overflow")
 }
 
 impl From<Failure> for QueryError {

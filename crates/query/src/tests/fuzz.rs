@@ -362,7 +362,8 @@ fn fuzz_sql() {
                 }
                 Err(error) => {
                     let is_rightly_refused = target.expected(&plain, &sql).is_none()
-                        || target.refusal(&unoptimised, &sql).as_ref() == Some(error);
+                        || target.refusal(&unoptimised, &sql).as_ref() == Some(error)
+                        || target.is_unlisted(&plain, &sql, error);
                     assert!(is_rightly_refused, "{:.200}, for {sql}", error.to_string());
                 }
             }

@@ -14,17 +14,19 @@ use arrow::{
     datatypes::{DataType, FieldRef},
 };
 use datafusion::{
-    common::{DFSchema, Result, ScalarValue, internal_err, tree_node::Transformed},
+    common::{DFSchema, Result, ScalarValue, internal_err, plan_err, tree_node::Transformed},
     logical_expr::{
         Accumulator, AggregateUDF, AggregateUDFImpl, Expr, ExprSchemable, Signature,
-        WindowFunctionDefinition,
+        WindowFrameBound, WindowFunctionDefinition,
         function::{AccumulatorArgs, StateFieldsArgs},
         utils::AggregateOrderSensitivity,
     },
     physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr},
 };
 
-use super::{array_agg::ArrayAgg, ordered_input::SEQUENTIAL, statistics::is_statistic};
+use super::{
+    array_agg::ArrayAgg, ordered_input::SEQUENTIAL, statistics::is_statistic, times::intervals,
+};
 
 /// Those of `statistics` cannot subtract, and slide in the same way.
 const SUBTRACTING: &[&str] = &["avg", "stddev", "sum", "var"];
@@ -44,6 +46,15 @@ pub(super) fn drop_needless_order(mut expr: Expr, _: &DFSchema) -> Result<Transf
 
 /// Corrects the top of `expr`, whose types are coerced.
 pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    if let Expr::WindowFunction(call) = &expr {
+        let frame = &call.params.window_frame;
+        if [&frame.start_bound, &frame.end_bound]
+            .into_iter()
+            .any(is_negative)
+        {
+            return plan_err!("the offset of a window's frame must not be negative");
+        }
+    }
     let function = match &mut expr {
         Expr::AggregateFunction(call)
             if !call.params.distinct
@@ -79,6 +90,19 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         stock: function.clone(),
     }));
     Ok(Transformed::yes(expr))
+}
+
+fn is_negative(bound: &WindowFrameBound) -> bool {
+    let (WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset)) = bound else {
+        return false;
+    };
+    match offset {
+        ScalarValue::IntervalMonthDayNano(it) => it.is_some_and(|it| intervals::length(it) < 0),
+        _ => {
+            !offset.is_null()
+                && ScalarValue::new_zero(&offset.data_type()).is_ok_and(|zero| *offset < zero)
+        }
+    }
 }
 
 /// DataFusion's function, which is never reversed and never subtracts. Other nodes do not know its

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, ListArray, StringViewArray, UInt32Array},
+    array::{Array, ArrayRef, AsArray, ListArray, UInt32Array},
     buffer::OffsetBuffer,
     compute::{
         filter, is_not_null,
@@ -20,13 +20,20 @@ use datafusion::{
         DFSchema, Result, ScalarValue,
         tree_node::{Transformed, TreeNode},
     },
-    functions_nested::replace::array_replace_all_udf,
+    functions_nested::{expr_fn::array_empty, replace::array_replace_all_udf},
     logical_expr::{
         Expr, ExprSchemable, cast, lit, type_coercion::binary::binary_numeric_coercion, when,
     },
 };
 
-use super::{function::Function, times::converted};
+use super::{
+    casts::BYTES_TO_TEXT,
+    function::Function,
+    lists::{ITEMS_TO_TEXT, LIST_TO_TEXT, item_of},
+    nested::holds,
+    times::{INTERVAL, converted, is_interval},
+    unsupported,
+};
 use crate::pushdown::text_of;
 
 /// Corrects the top of `expr`, whose types are coerced.
@@ -80,21 +87,10 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
             let are_known = left.clone().is_not_null().and(right.clone().is_not_null());
             expr = when(are_known, expr).end()?;
         }
+        // An empty list has no dimensions.
+        ("array_ndims", [list]) => expr = when(!array_empty(list.clone()), expr).end()?,
         ("array_replace", _) => call.func = array_replace_all_udf(),
-        // They stop reading at what they look for, and so accept a text that is cut short.
-        (name, [text, ..]) if crate::json::NAMES.contains(&name) => {
-            let is_part = matches!(text, Expr::ScalarFunction(it) if it.name() == "json_get_json");
-            let is_test = name == "json_contains";
-            if is_part && !is_test {
-                return Ok(Transformed::no(expr));
-            }
-            let valid = IF_JSON.call([text.clone(), lit(ScalarValue::Null)]);
-            if is_test {
-                expr = when(valid.is_not_null(), expr).end()?;
-            } else {
-                *text = valid;
-            }
-        }
+        (name, _) if crate::json::NAMES.contains(&name) => expr = crate::json::correct(call)?,
         _ => return Ok(Transformed::no(expr)),
     }
     Ok(Transformed::yes(expr))
@@ -158,6 +154,11 @@ pub(super) fn shift(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
             call.params.args = vec![nothing];
             is_changed = true;
         } else if let [default] = rest
+            && is_interval(&own)
+            && text_of(default).is_some()
+        {
+            (*default, is_changed) = (cast(std::mem::take(default), INTERVAL), true);
+        } else if let [default] = rest
             && let Some(common) = binary_numeric_coercion(&own, &default.get_type(schema)?)
             && common != own
             && !common.is_integer()
@@ -168,33 +169,74 @@ pub(super) fn shift(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
     Ok(Transformed::new_transformed(expr, is_changed))
 }
 
-/// `nullif` of a timestamp without a zone gives one without, whatever it is compared with. This too is
-/// for an expression whose types are not coerced yet.
-pub(super) fn keep_zoneless(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    if let Expr::ScalarFunction(call) = &mut expr
-        && let ("nullif", [value, other]) = (call.func.name(), &mut call.args[..])
-        && let Ok(DataType::Timestamp(_, None)) = value.get_type(schema)
-        && let Ok(DataType::Timestamp(unit, Some(_))) = other.get_type(schema)
-    {
-        *other = cast(std::mem::take(other), DataType::Timestamp(unit, None));
-        return Ok(Transformed::yes(expr));
+/// PostgreSQL has these for `DOUBLE` and not for `REAL`.
+#[rustfmt::skip]
+const OF_DOUBLES: &[&str] = &[
+    "acos", "acosh", "asin", "asinh", "atan", "atan2", "atanh", "cbrt", "ceil", "cos", "cosh", "cot",
+    "degrees", "exp", "floor", "ln", "log", "log10", "log2", "power", "radians", "sin", "sinh", "sqrt",
+    "tan", "tanh",
+];
+
+/// Gives arguments the types that they have in PostgreSQL, before DataFusion coerces them.
+pub(super) fn retype(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let Expr::ScalarFunction(call) = &mut expr else {
+        return Ok(Transformed::no(expr));
+    };
+    let mut is_changed = false;
+    match (call.func.name(), &mut call.args[..]) {
+        ("nullif", [value, other]) => {
+            let (Ok(own), Ok(its)) = (value.get_type(schema), other.get_type(schema)) else {
+                return Ok(Transformed::no(expr));
+            };
+            let is_time = |it: &DataType| matches!(it, DataType::Date32 | DataType::Timestamp(..));
+            // The result has the first's type, whatever kind of time that is compared with.
+            if own != its && is_time(&own) && is_time(&its) {
+                let differs = value.clone().eq(other.clone()).is_not_true();
+                return when(differs, value.clone()).end().map(Transformed::yes);
+            } else if own.is_integer() && its == DataType::Float32 {
+                (*other, is_changed) = (cast(std::mem::take(other), DataType::Float64), true);
+            }
+        }
+        // `substring(bytes FROM '2')` has become this.
+        ("regexp_match", [bytes, ..]) if bytes.get_type(schema).is_ok_and(|it| it.is_binary()) => {
+            return Err(unsupported(
+                "a regular expression on bytes",
+                "use encode(bytes, 'hex')",
+            ));
+        }
+        (name, numbers) if OF_DOUBLES.contains(&name) => {
+            for number in numbers {
+                if matches!(number.get_type(schema), Ok(DataType::Float32)) {
+                    (*number, is_changed) = (cast(std::mem::take(number), DataType::Float64), true);
+                }
+            }
+        }
+        _ => {}
     }
-    Ok(Transformed::no(expr))
+    Ok(Transformed::new_transformed(expr, is_changed))
 }
 
-/// Its first argument if that is JSON. The second is NULL, which makes the result nullable.
-pub(super) const IF_JSON: Function = Function {
-    name: "if_json",
-    returns: |_| Ok(DataType::Utf8View),
-    kernel: |arguments| {
-        let texts = converted(&arguments[0], &DataType::Utf8View)?;
-        let texts: &StringViewArray = texts.as_string_view();
-        let is_other =
-            |text: &str| serde_json::from_str::<&serde_json::value::RawValue>(text).is_err();
-        let others = texts.iter().map(|it| it.map(is_other)).collect();
-        Ok(arrow::compute::nullif(texts, &others)?)
-    },
-};
+/// Lists and bytes are written as a cast would write them, in `concat` and its like. This too is for an
+/// expression whose types are not coerced yet.
+pub(super) fn write_items(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let Expr::ScalarFunction(call) = &mut expr else {
+        return Ok(Transformed::no(expr));
+    };
+    let (name, mut is_changed) = (call.func.name(), false);
+    if matches!(name, "concat" | "concat_ws" | "array_to_string") {
+        for value in &mut call.args {
+            let function = match value.get_type(schema) {
+                Ok(it) if it.is_binary() => BYTES_TO_TEXT,
+                Ok(it) if item_of(&it).is_none() => continue,
+                Ok(_) if name != "array_to_string" => LIST_TO_TEXT,
+                Ok(it) if !holds(&it, DataType::is_string) => ITEMS_TO_TEXT,
+                _ => continue,
+            };
+            (*value, is_changed) = (function.call([std::mem::take(value)]), true);
+        }
+    }
+    Ok(Transformed::new_transformed(expr, is_changed))
+}
 
 /// A list without any item that equals the second argument, or is NULL if that is.
 pub(super) const REMOVE_ALL: Function = Function {

@@ -7,28 +7,37 @@ use std::{
 };
 
 use arrow::{
-    array::{ArrayRef, AsArray, Float64Array, StringViewArray},
-    datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalUnit, TimeUnit},
+    array::{ArrayRef, AsArray, BinaryArray, Float64Array, RecordBatch, StringViewArray},
+    datatypes::{DataType, Field, Float32Type, Float64Type, IntervalUnit, Schema, TimeUnit},
 };
 use datafusion::{
     common::{
-        Column, DFSchema, Result, ScalarValue,
+        Column, DFSchema, Result, ScalarValue, exec_datafusion_err,
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     functions::math::expr_fn::round,
     logical_expr::{
-        BinaryExpr, Cast, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit,
-        utils::merge_schema,
+        BinaryExpr, Cast, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast,
+        ident, lit, try_cast, utils::merge_schema,
     },
+    physical_expr::create_physical_expr,
 };
+use itertools::Itertools;
 
 use super::times::{
     INTERVAL, converted,
     intervals::JUSTIFY_HOURS,
     is_interval,
-    text::{self, DAY_TEXT, TIME_TEXT, TO_INTERVAL, TO_TEXT},
+    text::{self, CLOCK_TEXT, DAY_TEXT, TIME_TEXT, TO_INTERVAL, TO_TEXT},
 };
-use super::{cast_names::NAMED_CAST, function::Function, simplifier::rewrite_keeping_names};
+use super::{
+    cast_list,
+    cast_names::NAMED_CAST,
+    function::Function,
+    lists::{LIST_TO_TEXT, TO_LIST, item_of},
+    nested::{holds, replaced, type_of},
+    simplifier::rewrite_keeping_names,
+};
 use crate::pushdown::text_of;
 
 /// Corrects the top of `expr`, whose types are coerced.
@@ -43,12 +52,35 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         return Ok(compare_with_far_times(expr));
     };
     let (from, to) = (value.get_type(schema)?, field.data_type());
+    cast_list::check(&from, to)?;
     let old = || (**value).clone();
+    let to_list = |value: Expr| -> Result<Expr> {
+        let like = lit(ScalarValue::new_default(&DataType::new_list(
+            item_of(to).cloned().unwrap_or(DataType::Null),
+            true,
+        ))?);
+        let or_null = may_fail.then(|| lit(ScalarValue::Boolean(None)));
+        Ok(TO_LIST.call(Vec::from_iter([value, like].into_iter().chain(or_null))))
+    };
     // The cast stays, and is left nothing to get wrong.
     **value = match (&from, to) {
+        _ if from.is_string() && item_of(to).is_some() => to_list(old())?,
+        _ if item_of(&from).is_some() && to.is_string() => LIST_TO_TEXT.call([old()]),
+        _ if let Some((own, wanted)) = item_of(&from).zip(item_of(to)) => {
+            if !of_column(own, wanted, may_fail)?.0.transformed {
+                return Ok(Transformed::no(expr));
+            }
+            // Only a list of literals such as `0.5` holds what are decimals in PostgreSQL.
+            let has_floats = holds(&from, DataType::is_floating)
+                && (value.any_column_refs() || is_written_as_float(value, schema));
+            match has_floats && holds(to, DataType::is_integer) {
+                true => to_list(ROUND_TO_EVEN.call([old()]))?,
+                false => to_list(old())?,
+            }
+        }
         (Timestamp(..), _) if to.is_string() => TO_TEXT.call([old()]),
         _ if is_interval(&from) && to.is_string() => TO_TEXT.call([old()]),
-        (Time64(_), _) if to.is_string() => TO_TEXT.call([old()]),
+        (DataType::Time32(_) | Time64(_), _) if to.is_string() => TO_TEXT.call([old()]),
         (Float32 | Float64, _) if to.is_string() && value.as_literal().is_none() => {
             FLOAT_TO_TEXT.call([old()])
         }
@@ -73,6 +105,7 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
             TO_INTERVAL.call([old(), lit(ScalarValue::Boolean(None))])
         }
         (_, Interval(_)) if from.is_string() => TO_INTERVAL.call([old()]),
+        (_, DataType::Time32(_) | Time64(_)) if from.is_string() => CLOCK_TEXT.call([old()]),
         (_, Timestamp(..)) if let Some(time) = text_of(value).and_then(text::for_arrow) => {
             lit(time)
         }
@@ -83,19 +116,109 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
             DAY_TEXT.call([old()])
         }
         (_, Decimal128(..) | Decimal256(..)) if from.is_string() => WITHOUT_EXPONENT.call([old()]),
-        (Timestamp(TimeUnit::Nanosecond, _), Timestamp(unit, _)) => {
-            let half = match unit {
-                TimeUnit::Second => 500_000_000,
-                TimeUnit::Millisecond => 500_000,
-                TimeUnit::Microsecond => 500,
-                TimeUnit::Nanosecond => return Ok(Transformed::no(expr)),
-            };
-            let half = IntervalMonthDayNano::new(0, 0, half);
-            old() + lit(ScalarValue::IntervalMonthDayNano(Some(half)))
-        }
         _ => return Ok(Transformed::no(expr)),
     };
     Ok(Transformed::yes(expr))
+}
+
+/// The corrected cast of a column, and the schema that has that column alone.
+fn of_column(
+    from: &DataType,
+    to: &DataType,
+    may_fail: bool,
+) -> Result<(Transformed<Expr>, DFSchema)> {
+    let schema = DFSchema::try_from(Schema::new([Arc::new(Field::new(
+        "item",
+        from.clone(),
+        true,
+    ))]))?;
+    let kind = if may_fail { try_cast } else { cast };
+    let plain = kind(ident("item"), to.clone());
+    Ok((correct(plain, &schema)?, schema))
+}
+
+/// Casts values as a statement would.
+pub(super) fn of_array(values: &ArrayRef, to: &DataType, may_fail: bool) -> Result<ArrayRef> {
+    let (cast, schema) = of_column(values.data_type(), to, may_fail)?;
+    let cast = create_physical_expr(
+        &cast.data,
+        &schema,
+        &Default::default(),
+        &Default::default(),
+    )?;
+    let rows = RecordBatch::try_new(schema.inner().clone(), vec![values.clone()])?;
+    cast.evaluate(&rows)?.into_array(values.len())
+}
+
+/// A cast that is written goes between bytes and `\x4142`. One that a function implies, as `encode` does
+/// of a text, keeps the bytes as they are.
+pub(super) fn of_bytes(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let (Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })) =
+        &mut expr
+    else {
+        return Ok(Transformed::no(expr));
+    };
+    let (to, from) = (field.data_type(), || value.get_type(schema).ok());
+    let function = if to.is_binary() && from().is_some_and(|it| it.is_string()) {
+        TEXT_TO_BYTES
+    } else if to.is_string() && from().is_some_and(|it| it.is_binary()) {
+        BYTES_TO_TEXT
+    } else {
+        return Ok(Transformed::no(expr));
+    };
+    **value = function.call([std::mem::take(&mut **value)]);
+    Ok(Transformed::yes(expr))
+}
+
+pub(super) const BYTES_TO_TEXT: Function = Function {
+    name: "bytes_to_text",
+    returns: |_| Ok(DataType::Utf8View),
+    kernel: |arguments| {
+        let all = converted(&arguments[0], &DataType::BinaryView)?;
+        let text = |bytes: &[u8]| format!("\\x{:02x}", bytes.iter().format(""));
+        let texts = all.as_binary_view().iter().map(|it| it.map(text));
+        Ok(Arc::new(texts.collect::<StringViewArray>()))
+    },
+};
+
+pub(super) const TEXT_TO_BYTES: Function = Function {
+    name: "text_to_bytes",
+    returns: |_| Ok(DataType::Binary),
+    kernel: |arguments| {
+        let texts = converted(&arguments[0], &DataType::Utf8View)?;
+        let bytes = |text: &str| {
+            let invalid =
+                || exec_datafusion_err!("'{text:.200}' has a backslash that starts no byte");
+            read_bytes(text.as_bytes()).ok_or_else(invalid)
+        };
+        let all = texts.as_string_view().iter();
+        let all = all.map(|it| it.map(bytes).transpose());
+        Ok(Arc::new(all.collect::<Result<BinaryArray>>()?))
+    },
+};
+
+/// `\x4142` is in hex. In any other text, `\101` is one byte in octal and `\\` a backslash.
+fn read_bytes(mut text: &[u8]) -> Option<Vec<u8>> {
+    let byte = |digits: &[u8], base: u32| {
+        let mut digits = digits.iter().map(|it| char::from(*it).to_digit(base));
+        u8::try_from(digits.try_fold(0, |sum, digit| Some(sum * base + digit?))?).ok()
+    };
+    if let Some(hex) = text.strip_prefix(br"\x") {
+        let digits = Vec::from_iter(hex.iter().copied().filter(|it| !it.is_ascii_whitespace()));
+        let pairs = digits.chunks(2).map(|it| byte(it.get(..2)?, 16));
+        return pairs.collect();
+    }
+    let mut bytes = Vec::new();
+    loop {
+        let (next, length) = match text {
+            [] => return Some(bytes),
+            [b'\\', b'\\', ..] => (b'\\', 2),
+            [b'\\', ..] => (byte(text.get(1..4)?, 8)?, 4),
+            [plain, ..] => (*plain, 1),
+        };
+        bytes.push(next);
+        text = &text[length..];
+    }
 }
 
 /// A literal, even one that is cast, must stay in sight of `compare_with_far_times`.
@@ -170,13 +293,14 @@ pub(super) fn edit_texts(
 
 pub(super) const ROUND_TO_EVEN: Function = Function {
     name: "round_to_even",
-    returns: |_| Ok(DataType::Float64),
+    returns: |types| type_of(ROUND_TO_EVEN, types),
     kernel: |arguments| {
-        let floats = converted(&arguments[0], &DataType::Float64)?;
-        let rounded: Float64Array = floats
-            .as_primitive::<Float64Type>()
-            .unary(f64::round_ties_even);
-        Ok(Arc::new(rounded))
+        replaced(&arguments[0], DataType::is_numeric, |numbers| {
+            let floats = converted(numbers, &DataType::Float64)?;
+            let floats = floats.as_primitive::<Float64Type>();
+            let rounded: Float64Array = floats.unary(f64::round_ties_even);
+            Ok(Arc::new(rounded))
+        })
     },
 };
 

@@ -9,9 +9,9 @@ use datafusion::{
     common::{DataFusionError, Result},
     execution::SessionState,
     sql::sqlparser::ast::{
-        DataType, DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
-        GroupByExpr, NamedWindowExpr, Query, Select, SelectItem, Statement, TableFactor, Visit,
-        Visitor, WindowType, visit_expressions,
+        DataType, DateTimeField, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
+        FunctionArguments, GroupByExpr, NamedWindowExpr, Query, Select, SelectItem, Statement,
+        TableFactor, Visit, Visitor, WindowType, visit_expressions,
     },
 };
 
@@ -249,6 +249,7 @@ impl Visitor for Clauses<'_> {
             "percentile_disc",
             "use percentile_cont, or take min(x) of the rows whose cume_dist() OVER (ORDER BY x) is at least the fraction, with NULLs left out",
         )?;
+        check_stars(call)?;
         refuse(
             *parameters != FunctionArguments::None,
             "a second list of arguments",
@@ -272,6 +273,31 @@ impl Visitor for Clauses<'_> {
             "put it on the aggregate",
         )
     }
+}
+
+/// The planner takes a star for a constant, which is right only in a plain count.
+fn check_stars(call: &Function) -> Flow {
+    let FunctionArguments::List(list) = &call.args else {
+        return Flow::Continue(());
+    };
+    let is_count = call.name.to_string().eq_ignore_ascii_case("count");
+    let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+    let is_misread = list.args.iter().any(|argument| {
+        let (FunctionArg::Unnamed(arg)
+        | FunctionArg::Named { arg, .. }
+        | FunctionArg::ExprNamed { arg, .. }) = argument;
+        match arg {
+            FunctionArgExpr::Expr(_) => false,
+            FunctionArgExpr::Wildcard => !is_count || is_distinct || list.args.len() > 1,
+            FunctionArgExpr::QualifiedWildcard(_) => !is_count || list.args.len() > 1,
+            _ => true,
+        }
+    });
+    refuse(
+        is_misread,
+        "a star as an argument, other than in count(*), count(t.*) and count(DISTINCT t.*),",
+        "name the columns",
+    )
 }
 
 fn check_list_of_char(expr: &Expr) -> Flow {

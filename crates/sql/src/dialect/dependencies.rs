@@ -17,14 +17,6 @@ use datafusion::{
     optimizer::{OptimizerConfig, OptimizerRule},
 };
 
-/// The rules that use them.
-pub(super) const USERS: [&str; 4] = [
-    "eliminate_duplicated_expr",
-    "eliminate_join",
-    "optimize_projections",
-    "replace_distinct_aggregate",
-];
-
 pub(super) fn forget(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     plan.transform_up_with_subqueries(|mut node| {
         if node.schema().functional_dependencies().is_empty() {

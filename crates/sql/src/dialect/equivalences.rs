@@ -4,6 +4,9 @@
 //! constant column, and DataFusion goes on believing it constant. Around other joins, unions and
 //! windows, its rules disagree on which sorts are needed. So each of those operators gets one above
 //! it that passes every batch on and promises nothing about the values.
+//!
+//! It also believes that some expressions, such as `x OR NULL`, keep the order of their operands. So a sort is
+//! never told of its input's order, and nor is a `GROUP BY` or a merge join that has a sort below it.
 
 use std::{fmt, sync::Arc};
 
@@ -19,8 +22,9 @@ use datafusion::{
     physical_plan::{
         ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
         StatisticsArgs,
-        aggregates::AggregateExec,
+        aggregates::{AggregateExec, AggregateInputMode},
         joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec},
+        sorts::sort::SortExec,
         union::UnionExec,
         windows::{BoundedWindowAggExec, WindowAggExec},
     },
@@ -45,19 +49,30 @@ impl PhysicalOptimizerRule for ForgetEquivalences {
         _: &ConfigOptions,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let covered = plan.transform_up(|step| {
+            let forget_inputs = |step: Arc<dyn ExecutionPlan>| {
+                step.map_children(|input| Ok(Transformed::yes(ForgetExec::over(input))))
+            };
+            let step = match trusts_order(&step)? {
+                true => forget_inputs(step)?.data,
+                false => step,
+            };
             if step.is::<WindowAggExec>() || step.is::<BoundedWindowAggExec>() {
-                let window =
-                    step.map_children(|input| Ok(Transformed::yes(ForgetExec::over(input))))?;
-                return Ok(window.update_data(ForgetExec::over));
+                return Ok(forget_inputs(step)?.update_data(ForgetExec::over));
             }
             Ok(if mixes_rows(&step) {
                 Transformed::yes(ForgetExec::over(step))
             } else {
-                Transformed::no(step)
+                Transformed::yes(step)
             })
         });
         Ok(covered?.data)
     }
+}
+
+fn trusts_order(step: &Arc<dyn ExecutionPlan>) -> Result<bool> {
+    let reads_rows = |it: &AggregateExec| it.mode().input_mode() == AggregateInputMode::Raw;
+    let may_stream = step.is::<SortMergeJoinExec>() || step.downcast_ref().is_some_and(reads_rows);
+    Ok(step.is::<SortExec>() || may_stream && step.exists(|it| Ok(it.is::<SortExec>()))?)
 }
 
 fn mixes_rows(step: &Arc<dyn ExecutionPlan>) -> bool {

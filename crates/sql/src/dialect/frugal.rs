@@ -5,14 +5,16 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Schema};
 use datafusion::{
     common::{
-        JoinSide, Result,
+        JoinSide, Result, ScalarValue,
         alias::AliasGenerator,
+        resources_err,
         tree_node::{Transformed, TreeNode},
     },
     config::ConfigOptions,
     functions_window::expr_fn::row_number,
     logical_expr::{
-        Aggregate, Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, WindowFrame,
+        Aggregate, ColumnarValue, Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder,
+        ScalarFunctionArgs, ScalarUDFImpl, Signature, TypeSignature, Volatility, WindowFrame,
         WindowFrameBound::CurrentRow, WindowFrameUnits, ident, lit,
     },
     optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule},
@@ -35,6 +37,37 @@ const TOP_ROWS_MAX: usize = 1024;
 
 pub(super) fn is_frugal(options: &ConfigOptions) -> bool {
     !options.optimizer.prefer_hash_join
+}
+
+/// `needs_frugal_plan()` is true, but fails for want of memory in the plan for speed. With it, tests put
+/// any statement to the other plan.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub(super) struct NeedsFrugalPlan;
+
+impl ScalarUDFImpl for NeedsFrugalPlan {
+    fn name(&self) -> &str {
+        "needs_frugal_plan"
+    }
+
+    fn signature(&self) -> &Signature {
+        static NONE: Signature = Signature {
+            type_signature: TypeSignature::Nullary,
+            volatility: Volatility::Volatile,
+            parameter_names: None,
+        };
+        &NONE
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Boolean)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        match is_frugal(&call.config_options) {
+            true => Ok(ScalarValue::from(true).into()),
+            false => resources_err!("the statement asks for the frugal plan"),
+        }
+    }
 }
 
 /// DataFusion's merge join skips a condition that names no column, so that is given one. And some

@@ -55,7 +55,15 @@ impl ScalarUDFImpl for Function {
         Ok(Field::new(self.name, self.return_type(&types)?, is_nullable).into())
     }
 
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        // Whether a time has a zone decides what it means, so that is taken from the plan.
+        for (value, field) in call.args.iter_mut().zip(&call.arg_fields) {
+            if matches!(field.data_type(), DataType::Timestamp(..))
+                && value.data_type() != *field.data_type()
+            {
+                *value = value.cast_to(field.data_type(), None)?;
+            }
+        }
         on_arrays(&call.args, self.kernel)
     }
 }

@@ -10,8 +10,10 @@ use datafusion::sql::sqlparser::{
     dialect::{Dialect, GenericDialect, PostgreSqlDialect, Precedence},
     keywords::Keyword,
     parser::{Parser, ParserError},
-    tokenizer::{Token, TokenWithSpan, Tokenizer},
+    tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace},
 };
+
+use super::unsupported;
 
 #[derive(Debug)]
 pub(crate) struct Grammar;
@@ -33,10 +35,8 @@ impl Grammar {
         let (mut all, mut open, mut closed) = (Vec::<TokenWithSpan>::new(), Vec::new(), None);
         // Where the last token that is not a space lies.
         let mut last = None;
-        for next in Tokenizer::new(self, sql)
-            .tokenize_with_location()
-            .map_err(ParserError::from)?
-        {
+        let tokens = Tokenizer::new(self, sql).tokenize_with_location();
+        for next in with_plain_texts(tokens.map_err(ParserError::from)?)? {
             if matches!(next.token, Token::Whitespace(_)) {
                 all.push(next);
                 continue;
@@ -77,6 +77,102 @@ impl Grammar {
     }
 }
 
+/// Each way to quote a text becomes the plain one. A text that goes on in the next line is joined, since the
+/// parser would take its second part for an alias.
+fn with_plain_texts(tokens: Vec<TokenWithSpan>) -> datafusion::common::Result<Vec<TokenWithSpan>> {
+    let mut all = Vec::<TokenWithSpan>::new();
+    // Where the last token that is not a space lies, and whether a line has ended since.
+    let (mut last, mut is_on_next_line) = (0, false);
+    for mut next in tokens {
+        next.token = match next.token {
+            Token::EscapedStringLiteral(text) => Token::SingleQuotedString(text),
+            Token::DollarQuotedString(text) => Token::SingleQuotedString(text.value),
+            other => other,
+        };
+        match (all.get_mut(last).map(|it| &mut it.token), &next.token) {
+            (_, Token::Whitespace(space)) => {
+                is_on_next_line |= matches!(
+                    space,
+                    Whitespace::Newline | Whitespace::SingleLineComment { .. }
+                );
+            }
+            (Some(Token::SingleQuotedString(start)), Token::SingleQuotedString(rest)) => {
+                if !std::mem::take(&mut is_on_next_line) {
+                    return Err(unsupported(
+                        "a text right after another",
+                        "put || or a comma between them",
+                    ));
+                }
+                *start += rest;
+                continue;
+            }
+            _ => (last, is_on_next_line) = (all.len(), false),
+        }
+        all.push(next);
+    }
+    Ok(all)
+}
+
+/// `ISNULL` or `NOTNULL`, as the test that it stands for.
+fn null_test(token: &Token) -> Option<fn(Box<Expr>) -> Expr> {
+    match token {
+        Token::Word(word) if word.quote_style.is_none() => match &*word.value.to_lowercase() {
+            "isnull" => Some(Expr::IsNull),
+            "notnull" => Some(Expr::IsNotNull),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// `IN ((SELECT ...), y)`, whose first item the parser would take for the whole list.
+fn list_after_subquery(parser: &mut Parser, left: &Expr) -> Result<Expr, ParserError> {
+    let negated = parser.parse_keyword(Keyword::NOT);
+    parser.expect_keyword_is(Keyword::IN)?;
+    parser.expect_token(&Token::LParen)?;
+    parser.expect_token(&Token::LParen)?;
+    let first = Expr::Subquery(parser.parse_query()?);
+    parser.expect_token(&Token::RParen)?;
+    parser.expect_token(&Token::Comma)?;
+    let list = [
+        vec![first],
+        parser.parse_comma_separated(Parser::parse_expr)?,
+    ]
+    .concat();
+    parser.expect_token(&Token::RParen)?;
+    let expr = left.clone().into();
+    Ok(Expr::InList {
+        expr,
+        list,
+        negated,
+    })
+}
+
+/// Whether that comes next. It looks at tokens alone, since to try and go back would be exponential.
+fn has_list_after_subquery(parser: &Parser) -> bool {
+    let is = |token: &Token, wanted: &[Keyword]| matches!(token, Token::Word(it) if wanted.contains(&it.keyword));
+    let tokens = (parser.index()..).map(|at| &parser.token_at(at).token);
+    let mut tokens = tokens
+        .filter(|it| !matches!(it, Token::Whitespace(_)))
+        .peekable();
+    tokens.next_if(|it| is(it, &[Keyword::NOT]));
+    let starts = tokens.next().is_some_and(|it| is(it, &[Keyword::IN]))
+        && tokens.by_ref().take(2).all(|it| *it == Token::LParen)
+        && tokens
+            .next()
+            .is_some_and(|it| is(it, &[Keyword::SELECT, Keyword::WITH]));
+    let mut depth = usize::from(starts);
+    while depth > 0 {
+        match tokens.next() {
+            Some(Token::LParen) => depth += 1,
+            Some(Token::RParen) => depth -= 1,
+            Some(Token::EOF) | None => return false,
+            _ => {}
+        }
+    }
+    starts && tokens.next() == Some(&Token::Comma)
+}
+
 fn starts_a_query(tokens: &[TokenWithSpan]) -> bool {
     let mut tokens = tokens.iter().map(|it| &it.token);
     matches!(tokens.find(|it| !matches!(it, Token::Whitespace(_))),
@@ -100,7 +196,7 @@ impl Dialect for Grammar {
             Token::StringConcat | Token::ShiftLeft | Token::ShiftRight => {
                 Some(Ok(self.prec_value(Precedence::PgOther)))
             }
-            _ => None,
+            ref other => null_test(other).map(|_| Ok(self.prec_value(Precedence::Is))),
         }
     }
 
@@ -122,6 +218,13 @@ impl Dialect for Grammar {
         precedence: u8,
     ) -> Option<Result<Expr, ParserError>> {
         use Keyword::{DISTINCT, FROM, IS, NOT};
+        if let Some(test) = null_test(&parser.peek_token_ref().token) {
+            parser.advance_token();
+            return Some(Ok(test(left.clone().into())));
+        }
+        if has_list_after_subquery(parser) {
+            return Some(list_after_subquery(parser, left));
+        }
         let join: fn(Box<Expr>, Box<Expr>) -> Expr = if parser.consume_token(&Token::Caret) {
             |left, right| Expr::BinaryOp {
                 left,
@@ -159,7 +262,7 @@ impl Dialect for Grammar {
         GenericDialect.is_identifier_part(character)
     }
 
-    // All that `GenericDialect` overrides.
+    // All that `GenericDialect` overrides, but that it runs a comment which starts with `/*!`.
     as_in_generic! {
         supports_unicode_string_literal supports_partition_by_after_order_by supports_array_join_syntax
         supports_group_by_expr supports_group_by_with_modifier supports_left_associative_joins_without_parens
@@ -172,7 +275,7 @@ impl Dialect for Grammar {
         supports_limit_comma supports_update_order_by supports_from_first_select supports_projection_trailing_commas
         supports_asc_desc_in_column_definition supports_try_convert supports_bitwise_shift_operators
         supports_comment_on supports_load_extension supports_named_fn_args_with_assignment_operator
-        supports_struct_literal supports_empty_projections supports_nested_comments supports_multiline_comment_hints
+        supports_struct_literal supports_empty_projections supports_nested_comments
         supports_user_host_grantee supports_string_escape_constant supports_array_typedef_with_brackets
         supports_match_against supports_set_names supports_comma_separated_set_assignments
         supports_filter_during_aggregation supports_select_wildcard_exclude supports_data_type_signed_suffix

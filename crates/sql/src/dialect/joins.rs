@@ -25,7 +25,7 @@ fn kind_of(join: &JoinOperator) -> Option<(&JoinConstraint, bool, bool)> {
     }
 }
 
-fn name_of(table: &TableFactor) -> Option<&Ident> {
+pub(super) fn name_of(table: &TableFactor) -> Option<&Ident> {
     match table {
         TableFactor::Table {
             alias: Some(alias), ..

@@ -22,7 +22,7 @@ use datafusion::{
     functions_aggregate::first_last::{first_value, first_value_udaf},
     logical_expr::{
         BinaryExpr, Distinct, Expr, ExprSchemable, JoinConstraint, LogicalPlan, LogicalPlanBuilder,
-        Operator, SortExpr, WindowFrameBound, WindowFrameUnits, binary_expr, ident,
+        Operator, SortExpr, WindowFrameBound, WindowFrameUnits, binary_expr, cast, ident,
         utils::merge_schema, when,
     },
 };
@@ -227,7 +227,7 @@ fn compare_arguments(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Ex
     Ok(Transformed::new_transformed(expr, is_changed))
 }
 
-/// Type coercion refuses a window that is ordered by intervals, even if its frame has no offsets.
+/// Type coercion refuses a window that is ordered by intervals or times of day, even if its frame has no offsets.
 pub(super) fn order_windows(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let is_free = |it: &WindowFrameBound| it.is_unbounded() || *it == WindowFrameBound::CurrentRow;
     let mut is_changed = false;
@@ -241,6 +241,11 @@ pub(super) fn order_windows(mut expr: Expr, schema: &DFSchema) -> Result<Transfo
         for key in sorted_by(&mut call.params.order_by) {
             if key.get_type(schema).is_ok_and(|it| is_interval(&it)) {
                 (*key, is_changed) = (LENGTH.call([std::mem::take(key)]), true);
+            } else if matches!(
+                key.get_type(schema),
+                Ok(DataType::Time32(_) | DataType::Time64(_))
+            ) {
+                (*key, is_changed) = (cast(std::mem::take(key), DataType::Int64), true);
             } else if is_nested(key, schema) && key.any_column_refs() {
                 is_changed |= use_flat_keys([key], schema);
             }

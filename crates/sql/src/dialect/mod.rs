@@ -22,7 +22,11 @@
 //! | `times` | has Arrow's intervals, zones and formats | PostgreSQL's |
 //! | `casts` | has Arrow's casts | PostgreSQL's |
 //! | `padding` | takes `CHAR(n)` for any text | it is carried without trailing spaces, and padded where they show |
-//! | `quoted_arguments` | has no type for `coalesce(time, '2026-08-01')` | the text takes the other's |
+//! | `signatures`, `cast_list` | has functions and casts that no test has compared with a reference | those that are not listed are refused |
+//! | `lists` | wraps a text in a list, and gives items Arrow's casts | `{a,b}` is read and written, and items get ours |
+//! | `adapted`, `unions` | has no type for `coalesce(time, '2026-08-01')`, and makes a date a time without a zone | PostgreSQL's types |
+//! | `map_keys` | drops a projection as it moves `attributes['k']` past it | we move the look-up ourselves |
+//! | `outputs` | refuses two outputs that it would call alike | they are called after their text |
 //! | `cast_names` | takes a cast for its operand, since they have one name | the name shows the cast |
 //! | `dependencies` | believes a key unique after its rows were repeated | it is made to forget that |
 //! | `nested_loops` | miscounts when a join without an equality spills | it spills only where that is right |
@@ -32,12 +36,12 @@
 //! | `calls`, `regexes`, `aggregates`, `percentiles`, `statistics` | has functions of PostgreSQL's names with other results | they are corrected or replaced |
 //! | `array_agg` | measures all that it holds after each batch | it keeps a total |
 //! | `rows` | lets NULL equal NULL in `(a, b) = (c, d)` | they are compared field by field |
-//! | `ordered_input` | drops a subquery's `ORDER BY` | it is kept where it can matter |
+//! | `ordered_input` | drops a subquery's `ORDER BY` | its keys are carried to wherever it can matter |
 //! | `samples` | moves `random() < 0.1` below groups and windows | it stays |
 //! | `with_queries` | works out a `WITH` query anew for each use | one that may vary is recorded |
 //! | `recursion` | cuts each round's values down to the first's types, and misses a recursion in a subquery | they are refused |
 //! | `frugal` | has faults in merge joins, and cannot spill some sorts and counts | they are planned otherwise |
-//! | `rules` | moves filters and joins where they mean something else | those rules skip such plans |
+//! | `rules` | has rules that go by names, or move filters where they mean something else | only listed rules run |
 //!
 //! They act at five stages: on the syntax tree (`names`, `syntax`), while the statement is planned
 //! (`operators`, `relations`), on the first plan ([`correct`]), once its types are coerced (`typed`),
@@ -46,9 +50,11 @@
 //! In `crates/stratum/tests/e2e/python`, `differential.py` checks the result against DuckDB, and
 //! `postgres.py` against PostgreSQL.
 
+mod adapted;
 mod aggregates;
 mod array_agg;
 mod calls;
+mod cast_list;
 mod cast_names;
 mod casts;
 mod clauses;
@@ -66,6 +72,8 @@ mod grouping_sets;
 mod guards;
 mod joins;
 mod keys;
+mod lists;
+mod map_keys;
 mod names;
 mod nested;
 mod nested_loops;
@@ -73,10 +81,10 @@ mod numbers;
 mod opaque;
 mod operators;
 mod ordered_input;
+mod outputs;
 mod overflow;
 mod padding;
 mod percentiles;
-mod quoted_arguments;
 mod recursion;
 mod regexes;
 mod relations;
@@ -85,6 +93,7 @@ mod rows;
 mod rules;
 mod samples;
 mod set_operations;
+mod signatures;
 mod simplifier;
 mod statistics;
 mod subqueries;
@@ -92,6 +101,7 @@ mod syntax;
 mod table_arguments;
 mod times;
 mod typed;
+mod unions;
 mod with_queries;
 
 use std::fmt::Display;
@@ -105,17 +115,20 @@ use stratum_scan::QueryError;
 pub(super) use self::{
     clauses::check_clauses,
     equivalences::ForgetExec,
+    function::Function,
     grammar::Grammar,
     joins::spell_out_joins,
     keys::FLOAT_KEY,
     names::{Guess, Tables, resolve_names},
     operators::Operators,
+    outputs::{name_by_text, name_function_tables},
     percentiles::ExactPercentile,
     relations::Relations,
     replay::{Replay, ReplayExec},
     rules::{cautious_rules, optimizer_rules, physical_rules},
     statistics::statistics,
-    syntax::{fetch_as_limit, restate},
+    syntax::{fetch_as_limit, flatten_group_keys, restate},
+    times::{converted, fields::ROUND_TIME},
     typed::TypedCorrections,
     with_queries::PlanOnce,
 };
@@ -124,7 +137,9 @@ pub(super) use self::{
 pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
     recursion::check(&plan)?;
     let plan = padding::correct(names::reveal(plan)?)?;
-    let plan = plan.transform_up_with_subqueries(subqueries::supply_sort_keys)?;
+    let plan = plan.transform_up_with_subqueries(|node| {
+        subqueries::supply_sort_keys(node)?.transform_data(typed::as_written)
+    })?;
     let names = &AliasGenerator::new();
     let plan = with_queries::share(plan.data, names)?;
     let plan = plan.transform_up_with_subqueries(|node| {
@@ -137,10 +152,12 @@ pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = plan
         .data
         .transform_up_with_subqueries(|node| subqueries::into_joins(node, names))?;
-    Ok(plan
+    let plan =
+        (plan.data).transform_up_with_subqueries(|node| ordered_input::sort_below(node, names))?;
+    Ok(ordered_input::sort_at_top(plan.data, names)?
         .data
         .transform_up_with_subqueries(|node| {
-            subqueries::make_nullable(node)?
+            subqueries::make_nullable(node, names)?
                 .transform_data(grouping_sets::name_keys)?
                 .transform_data(casts::round_float_columns)?
                 .transform_data(typed::before_coercion)?
@@ -182,10 +199,12 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
     let opaque = [Opaque::Nullable, Opaque::Repeated].map(ScalarUDF::from);
     let kernels = [
         calls::FIRST_VALID,
-        calls::IF_JSON,
+        crate::json::MEMBER,
         calls::IS_AMONG,
         calls::REMOVE_ALL,
+        casts::BYTES_TO_TEXT,
         casts::FLOAT_TO_DIGITS,
+        casts::TEXT_TO_BYTES,
         casts::FLOAT_TO_TEXT,
         casts::ROUND_TO_EVEN,
         casts::UNORDERED,
@@ -198,11 +217,17 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         floats::TRUNCATE,
         keys::FLOAT_KEY,
         keys::NESTED_KEY,
+        lists::EMPTY_NULLS,
+        lists::ITEMS_TO_TEXT,
+        lists::LIST_TO_TEXT,
+        lists::POSITIONS,
+        lists::TO_LIST,
         padding::IF_FULL,
         padding::IF_TRIMMED,
         padding::PADDED,
         regexes::MATCH,
         regexes::REPLACE,
+        rows::ALL_FIELDS,
         subqueries::ONLY_ROW,
         times::arithmetic::DIVIDE,
         times::arithmetic::MULTIPLY,
@@ -211,6 +236,7 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         times::intervals::IF_UNAMBIGUOUS,
         times::intervals::LENGTH,
         times::intervals::SORTABLE,
+        times::text::CLOCK_TEXT,
         times::text::DAY_TEXT,
         times::text::TIME_TEXT,
         times::text::TO_INTERVAL,
@@ -224,16 +250,18 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
 pub(super) fn named_functions() -> impl Iterator<Item = ScalarUDF> {
     [
         cast_names::NamedCast.into(),
+        frugal::NeedsFrugalPlan.into(),
         padding::AS_CHAR.into(),
         padding::CUT_ITEMS.into(),
         times::fields::DatePart.into(),
         times::fields::MakeTime.into(),
+        times::fields::ROUND_TIME.into(),
         times::intervals::JUSTIFY_HOURS.into(),
         times::templates::ToChar.into(),
         times::zones::TIMEZONE.into(),
     ]
     .into_iter()
-    .chain(quoted_arguments::functions())
+    .chain(adapted::functions())
 }
 
 fn unsupported(construct: impl Display, advice: &str) -> DataFusionError {

@@ -12,12 +12,18 @@ const EXACT_DIGITS: i32 = 15;
 
 /// Returns the whole operation, or else gives its operands the types that they need.
 pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<Expr> {
-    use BinaryOperator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Multiply, NotEq, PGExp};
+    use BinaryOperator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, PGExp, Plus};
     let RawBinaryExpr { op, left, right } = operation;
     if *op == PGExp {
         for operand in [&mut *left, &mut *right] {
             *operand = cast(std::mem::take(operand), DataType::Float64);
         }
+    }
+    if matches!(
+        op,
+        Plus | Minus | Multiply | Divide | Eq | NotEq | Lt | LtEq | Gt | GtEq
+    ) {
+        widen_reals(left, right, schema);
     }
     if *op == Multiply {
         widen_factors(left, right, schema);
@@ -34,6 +40,33 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<E
         *left = cast(std::mem::take(left), DataType::Float64);
     }
     divide_decimals(left, right, types)
+}
+
+/// A `REAL` beside an integer or a decimal is worked out as a `DOUBLE`, which does not cut those to seven digits.
+fn widen_reals(left: &mut Expr, right: &mut Expr, schema: &DFSchema) {
+    // The type of a long chain of operators is slow to find, and one that has been widened is no `REAL`.
+    let is_real = |it: &Expr| {
+        let last = match it {
+            Expr::BinaryExpr(chain) => &chain.right,
+            other => other,
+        };
+        [last, it]
+            .iter()
+            .all(|it| matches!(it.get_type(schema), Ok(DataType::Float32)))
+    };
+    let (real, other) = match (is_real(left), is_real(right)) {
+        (true, false) => (left, right),
+        (false, true) => (right, left),
+        _ => return,
+    };
+    if other
+        .get_type(schema)
+        .is_ok_and(|it| it.is_integer() || it.is_decimal())
+    {
+        for operand in [real, other] {
+            *operand = cast(std::mem::take(operand), DataType::Float64);
+        }
+    }
 }
 
 /// DataFusion would cast the float to a decimal of 15 places, which holds no NaN and nothing tiny or

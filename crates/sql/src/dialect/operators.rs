@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use datafusion::{
-    common::{DFSchema, Result},
+    common::{DFSchema, Result, ScalarValue},
     functions_nested::expr_fn::array_compact,
     logical_expr::{
         Expr, ExprSchemable, ScalarUDF, cast,
@@ -16,6 +16,7 @@ use super::{
     numbers,
     times::{arithmetic, fields::DatePart},
 };
+use crate::pushdown::text_of;
 
 /// It must be asked before DataFusion's own planners.
 #[derive(Debug)]
@@ -27,6 +28,8 @@ impl ExprPlanner for Operators {
         mut operation: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
+        quoted_lists(&mut operation, schema);
+        texts_beside_bytes(&mut operation, schema);
         // NULL is in no list. DataFusion's functions find it in one that has a NULL.
         let searched = match operation.op {
             BinaryOperator::AtArrow => Some(&mut operation.left),
@@ -72,5 +75,48 @@ impl ExprPlanner for Operators {
     fn plan_extract(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
         let call = ScalarUDF::from(DatePart).call(arguments);
         Ok(PlannerResult::Planned(call))
+    }
+}
+
+/// Beside a list, `'{a,b}'` is a list of its type, and so is a NULL that is joined to it.
+fn quoted_lists(operation: &mut RawBinaryExpr, schema: &DFSchema) {
+    let RawBinaryExpr { op, left, right } = operation;
+    let is_untyped = |it: &Expr| match it.as_literal() {
+        Some(ScalarValue::Null) => *op == BinaryOperator::StringConcat,
+        _ => text_of(it).is_some_and(|it| it.trim_start().starts_with('{')),
+    };
+    let (untyped, other) = match (is_untyped(left), is_untyped(right)) {
+        (true, false) => (left, right),
+        (false, true) => (right, left),
+        _ => return,
+    };
+    if let Ok(list @ DataType::List(_)) = other.get_type(schema) {
+        *untyped = cast(std::mem::take(untyped), list);
+    }
+}
+
+/// Joined to bytes, a quoted literal is bytes too. Any other text makes a text of them.
+fn texts_beside_bytes(operation: &mut RawBinaryExpr, schema: &DFSchema) {
+    let RawBinaryExpr {
+        op: BinaryOperator::StringConcat,
+        left,
+        right,
+    } = operation
+    else {
+        return;
+    };
+    // The type of a long chain of operators is slow to find.
+    let is_bytes = |it: &Expr| {
+        !matches!(it, Expr::BinaryExpr(_)) && it.get_type(schema).is_ok_and(|it| it.is_binary())
+    };
+    let (bytes, text) = match (is_bytes(left), is_bytes(right)) {
+        (true, false) => (left, right),
+        (false, true) => (right, left),
+        _ => return,
+    };
+    if text_of(text).is_some() {
+        *text = cast(std::mem::take(text), DataType::Binary);
+    } else if text.get_type(schema).is_ok_and(|it| it.is_string()) {
+        *bytes = cast(std::mem::take(bytes), DataType::Utf8View);
     }
 }

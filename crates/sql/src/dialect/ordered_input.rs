@@ -1,23 +1,27 @@
 //! Lets the `ORDER BY` of a subquery count for the query around it, as it does in PostgreSQL.
 //!
-//! DataFusion would drop it. It is kept for a `LIMIT` and for the answer itself. An aggregate such
-//! as `string_agg`, or a window such as `row_number() OVER ()`, is given the subquery's order as its
-//! own. Where the order cannot matter, the sort is dropped after all.
+//! No operator is trusted to keep an order. The sort's keys are carried up as columns, and whatever needs
+//! the order asks for it by them. A `LIMIT`, and the answer itself, get a sort right below them. An aggregate
+//! such as `string_agg`, or a window such as `row_number() OVER ()`, is given the order as its own. So is the
+//! numbering that an `OFFSET` alone becomes. Where the order cannot matter, the sort is dropped.
 
 use std::sync::Arc;
 
 use datafusion::{
     common::{
-        Result,
+        Column, Result,
         alias::AliasGenerator,
         tree_node::{Transformed, TreeNode},
     },
+    functions_window::expr_fn::row_number,
     logical_expr::{
-        Distinct, Expr, LogicalPlan, LogicalPlanBuilder, SortExpr, WindowFrameBound, ident,
+        Distinct, Expr, ExprFunctionExt, FetchType, LogicalPlan, LogicalPlanBuilder, SkipType,
+        SortExpr, Unnest, WindowFrame, WindowFrameBound, WindowFrameUnits, ident, lit,
     },
+    optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule},
 };
 
-use super::{correlation::columns_of, simplifier::rewrite_keeping_names};
+use super::{correlation::columns_of, lists::POSITIONS, simplifier::rewrite_keeping_names};
 
 /// Their results depend on the order of the rows.
 #[rustfmt::skip]
@@ -62,6 +66,108 @@ pub(super) fn inherit(
     Ok(Transformed::yes(ordered.build()?))
 }
 
+/// Puts a sort right below a limit, or at the top of what `EXPLAIN` explains, if its rows have an order.
+pub(super) fn sort_below(
+    plan: LogicalPlan,
+    names: &AliasGenerator,
+) -> Result<Transformed<LogicalPlan>> {
+    match plan {
+        LogicalPlan::Analyze(_) | LogicalPlan::Explain(_) | LogicalPlan::Limit(_) => {
+            plan.map_children(|input| sort_at_top(input, names))
+        }
+        _ => Ok(Transformed::no(plan)),
+    }
+}
+
+/// The same rows, with nothing but projections above their sort, if they have one.
+pub(super) fn sort_at_top(
+    plan: LogicalPlan,
+    names: &AliasGenerator,
+) -> Result<Transformed<LogicalPlan>> {
+    let mut top = &plan;
+    while let LogicalPlan::Limit(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) =
+        top
+    {
+        top = top.inputs()[0];
+    }
+    if !matches!(top, LogicalPlan::Sort(_))
+        && let Some((rows, keys)) = with_keys(&plan, names)?
+    {
+        let sorted = LogicalPlanBuilder::from(unsorted(rows)?.data).sort(keys)?;
+        let outputs = sorted.project(columns_of(&plan))?;
+        return Ok(Transformed::yes(outputs.build()?));
+    }
+    Ok(Transformed::no(plan))
+}
+
+/// To DataFusion, only a limit on the count of rows makes their order matter. So an `OFFSET` alone
+/// becomes a filter on their numbers. It runs once the limit's expressions have been folded.
+#[derive(Debug)]
+pub(super) struct SkipByNumber;
+
+impl OptimizerRule for SkipByNumber {
+    fn name(&self) -> &str {
+        "skip_by_number"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::TopDown)
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        let names = config.alias_generator();
+        if let LogicalPlan::Limit(limit) = &plan
+            && let (SkipType::Literal(skip @ 1..), FetchType::Literal(None)) =
+                (limit.get_skip_type()?, limit.get_fetch_type()?)
+            && let Some((rows, keys)) = with_keys_named(&limit.input, names, "__skipped")?
+        {
+            let (rows, number) = numbered(rows, keys, names.next("__skipped"))?;
+            let rest = rows.filter(number.expr.clone().gt(lit(skip as u64)))?;
+            let sorted = rest.sort([number])?.project(columns_of(&plan))?;
+            return Ok(Transformed::yes(sorted.build()?));
+        }
+        Ok(Transformed::no(plan))
+    }
+}
+
+/// The same rows, with their places in that order under `name`, and the order by those.
+fn numbered(
+    rows: LogicalPlan,
+    keys: Vec<SortExpr>,
+    name: String,
+) -> Result<(LogicalPlanBuilder, SortExpr)> {
+    use WindowFrameBound::CurrentRow;
+    let frame = WindowFrame::new_bounds(WindowFrameUnits::Rows, CurrentRow, CurrentRow);
+    let number = row_number().order_by(keys).window_frame(frame).build()?;
+    let rows = LogicalPlanBuilder::from(unsorted(rows)?.data).window([number.alias(&name)])?;
+    Ok((rows, ident(name).sort(true, false)))
+}
+
+/// The items of one row stay together, in the order of their list.
+fn unnest_in_order(
+    unnest: &Unnest,
+    (rows, keys): (LogicalPlan, Vec<SortExpr>),
+    name: &dyn Fn() -> String,
+) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+    let (rows, number) = numbered(rows, keys, name())?;
+    let mut outputs = columns_of(&unnest.input);
+    let (mut lists, mut keys) = (unnest.exec_columns.clone(), vec![number.clone()]);
+    for (at, _) in (unnest.list_type_columns.iter()).filter(|it| it.1.depth == 1) {
+        let name = name();
+        outputs.push(POSITIONS.call([outputs[*at].clone()]).alias(&name));
+        keys.push(ident(&name).sort(true, false));
+        lists.push(Column::from_name(name));
+    }
+    outputs.push(number.expr);
+    let rows = rows.project(outputs)?;
+    let items = rows.unnest_columns_with_options(lists, unnest.options.clone())?;
+    Ok((items.build()?, keys))
+}
+
 /// The empty `ORDER BY` of a call that has use for one.
 fn missing_order(call: &mut Expr) -> Option<&mut Vec<SortExpr>> {
     let order = match call {
@@ -87,11 +193,20 @@ pub(super) fn with_keys(
     plan: &LogicalPlan,
     names: &AliasGenerator,
 ) -> Result<Option<(LogicalPlan, Vec<SortExpr>)>> {
+    with_keys_named(plan, names, "__order")
+}
+
+/// The optimiser counts its names from the start again, so it needs another `prefix`.
+fn with_keys_named(
+    plan: &LogicalPlan,
+    names: &AliasGenerator,
+    prefix: &str,
+) -> Result<Option<(LogicalPlan, Vec<SortExpr>)>> {
     let (input, mut outputs) = match plan {
         LogicalPlan::Sort(sort) => {
             let (mut columns, mut keys) = (columns_of(plan), sort.expr.clone());
             for key in &mut keys {
-                let name = names.next("__order");
+                let name = names.next(prefix);
                 columns.push(std::mem::replace(&mut key.expr, ident(&name)).alias(name));
             }
             let rows = LogicalPlanBuilder::from(plan.clone()).project(columns)?;
@@ -102,9 +217,14 @@ pub(super) fn with_keys(
         LogicalPlan::Filter(it) => (&it.input, None),
         LogicalPlan::Limit(it) => (&it.input, None),
         LogicalPlan::Window(it) => (&it.input, None),
+        LogicalPlan::Unnest(it) => {
+            let sorted = with_keys_named(&it.input, names, prefix)?;
+            let unnested = sorted.map(|rows| unnest_in_order(it, rows, &|| names.next(prefix)));
+            return unnested.transpose();
+        }
         _ => return Ok(None),
     };
-    let Some((input, keys)) = with_keys(input, names)? else {
+    let Some((input, keys)) = with_keys_named(input, names, prefix)? else {
         return Ok(None);
     };
     let rows = match outputs.take() {
@@ -125,6 +245,8 @@ fn unsorted(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         LogicalPlan::Projection(_)
         | LogicalPlan::SubqueryAlias(_)
         | LogicalPlan::Filter(_)
+        | LogicalPlan::Unnest(_)
+        | LogicalPlan::Window(_)
         | LogicalPlan::Union(_) => plan.map_children(unsorted),
         _ => Ok(Transformed::no(plan)),
     }

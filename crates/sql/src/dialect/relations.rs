@@ -1,16 +1,17 @@
 //! Corrects each table in `FROM` as soon as it is planned, and so before the query around it is.
 
+use arrow::datatypes::DataType;
 use datafusion::{
-    common::{Result, TableReference},
+    common::{DFSchema, Result, TableReference},
     logical_expr::{
-        LogicalPlan, LogicalPlanBuilder,
+        ExprSchemable, LogicalPlan, LogicalPlanBuilder,
         planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning},
     },
-    sql::sqlparser::ast::{Ident, TableAlias, TableFactor},
+    sql::sqlparser::ast::{self, FunctionArg, Ident, TableAlias, TableFactor, TimezoneInfo},
 };
 use itertools::Itertools;
 
-use super::{dependencies, names, with_queries};
+use super::{dependencies, names, syntax, with_queries};
 
 #[derive(Debug)]
 pub(crate) struct Relations {
@@ -49,6 +50,12 @@ impl RelationPlanner for Relations {
             } => Some(format!("{name}({})", it.args.iter().format(", "))),
             _ => None,
         };
+        if let TableFactor::Table {
+            args: Some(call), ..
+        } = &mut table
+        {
+            dates_as_instants(&mut call.args, context);
+        }
         let mut plan = context.plan(table)?;
         // Scans are compared by name and not by source, so `range(3)` would equal `range(5)`.
         if let (Some(call), LogicalPlan::TableScan(scan)) = (call, &plan) {
@@ -64,5 +71,24 @@ impl RelationPlanner for Relations {
         }
         let planned = PlannedRelation::new(names::reveal(plan)?, alias);
         Ok(RelationPlanning::Planned(planned.into()))
+    }
+}
+
+/// A series of dates by an interval is one of instants, unless its other bound is a wall clock.
+fn dates_as_instants(arguments: &mut [FunctionArg], context: &mut dyn RelationPlannerContext) {
+    let [start, end, _] = &mut syntax::plain(arguments)[..] else {
+        return;
+    };
+    let nothing = DFSchema::empty();
+    let types = [&start, &end].map(|it| {
+        let planned = context.sql_to_expr((**it).clone(), &nothing);
+        planned.and_then(|it| it.get_type(&nothing)).ok()
+    });
+    let is_wall_clock = |it: &Option<DataType>| matches!(it, Some(DataType::Timestamp(_, None)));
+    if types.contains(&Some(DataType::Date32)) && !types.iter().any(is_wall_clock) {
+        for bound in [start, end] {
+            let instant = ast::DataType::Timestamp(None, TimezoneInfo::Tz);
+            **bound = syntax::cast(syntax::take(bound), instant);
+        }
     }
 }

@@ -1,4 +1,9 @@
-//! DataFusion's optimiser, with each rule kept from the plans that it gets wrong.
+//! The closed lists of the optimiser's rules, in the order in which they run.
+//!
+//! A rule of DataFusion's is listed only if a plan cannot run without it, or if a scan, a join, a spill or a
+//! shuffle depends on it. One that DataFusion adds stays out until someone lists it. Those that find a column
+//! again by its bare name, which a subquery may have given to another value, must never be listed.
+//! Some of the listed ones are kept from the plans that they get wrong.
 
 use std::sync::Arc;
 
@@ -10,10 +15,15 @@ use datafusion::{
     config::ConfigOptions,
     logical_expr::{
         BinaryExpr, Expr, JoinType, LogicalPlan, LogicalPlanBuilder, WindowFrameBound,
-        WindowFrameUnits, expr_rewriter::normalize_col, ident,
+        WindowFrameUnits, ident,
     },
     optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule},
-    physical_optimizer::{PhysicalOptimizerRule, optimizer::PhysicalOptimizer},
+    physical_optimizer::{
+        PhysicalOptimizerRule, combine_partial_final_agg::CombinePartialFinalAggregate,
+        ensure_coop::EnsureCooperative, ensure_requirements::EnsureRequirements,
+        join_selection::JoinSelection, output_requirements::OutputRequirements,
+        sanity_checker::SanityCheckPlan,
+    },
     physical_plan::{
         ExecutionPlan, ExecutionPlanProperties, Partitioning,
         limit::GlobalLimitExec,
@@ -25,97 +35,85 @@ use datafusion::{
 
 use super::{
     correlation::columns_of,
-    dependencies::{self, ForgetDependencies},
+    dependencies::ForgetDependencies,
     equivalences::{ForgetEquivalences, ForgetExec},
     frugal::{self, DistinctBySorting},
+    map_keys::LookUpAtScans,
     nested_loops::{GuardNestedLoops, SplitFullJoins},
+    ordered_input::SkipByNumber,
     samples,
     simplifier::{Simplifier, rewrite_keeping_names},
-    with_queries,
 };
 
 type Step = Arc<dyn ExecutionPlan>;
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 
 pub(crate) fn optimizer_rules() -> Vec<Rule> {
-    let corrected = |rule: Rule| -> Option<Rule> {
-        let is_wrong_for = match rule.name() {
-            // `subqueries` has done their work.
-            "rewrite_set_comparison"
-            | "decorrelate_predicate_subquery"
-            | "scalar_subquery_to_join"
-            | "decorrelate_lateral_join" => return None,
-            // It mixes up the names of the sides when one side of an outer join is empty.
-            "propagate_empty_relation" => return None,
-            "simplify_expressions" => return Some(Arc::new(Simplifier)),
-            "push_down_filter" => filters_what_it_cannot_pass,
-            // They would give each use of a shared `WITH` query columns of its own.
-            "extract_leaf_expressions" | "push_down_leaf_projections" => {
-                with_queries::is_any_shared
-            }
-            "eliminate_cross_join" => has_inner_join_of_nulls,
-            // It would add `a = b` to the keys, and so let NULL equal NULL there too.
-            "extract_equijoin_predicate" => is_join_of_nulls,
-            _ => return Some(rule),
-        };
-        Some(Arc::new(Restricted { rule, is_wrong_for }))
+    let all = Optimizer::new().rules;
+    let stock = |name: &str| {
+        let rule = all.iter().find(|it| it.name() == name);
+        rule.expect("DataFusion has it").clone()
     };
-    let rules = Optimizer::new().rules.into_iter().filter_map(corrected);
-    let rules = rules.flat_map(|rule| {
-        let is_misled = dependencies::USERS.contains(&rule.name());
-        let forget = is_misled.then(|| Arc::new(ForgetDependencies) as Rule);
-        forget.into_iter().chain([rule])
-    });
-    rules
-        .chain([
-            Arc::new(DistinctBySorting) as Rule,
-            Arc::new(QualifyJoinKeys),
-            Arc::new(SplitFullJoins),
-        ])
-        .collect()
+    let restricted = |name, is_wrong_for| -> Rule {
+        let rule = stock(name);
+        Arc::new(Restricted { rule, is_wrong_for })
+    };
+    vec![
+        stock("optimize_unions"),
+        Arc::new(Simplifier),
+        Arc::new(ForgetDependencies),
+        stock("replace_distinct_aggregate"),
+        // It would add `a = b` to the keys, and so let NULL equal NULL there too.
+        restricted("extract_equijoin_predicate", is_join_of_nulls),
+        // A key of `GROUP BY` cannot be planned twice.
+        Arc::new(ForgetDependencies),
+        stock("eliminate_duplicated_expr"),
+        stock("eliminate_filter"),
+        restricted("eliminate_cross_join", has_inner_join_of_nulls),
+        stock("eliminate_limit"),
+        // Without it, a filter on the padded side of a join would not reach that side's scan.
+        stock("eliminate_outer_join"),
+        stock("push_down_limit"),
+        Arc::new(SkipByNumber),
+        restricted("push_down_filter", filters_what_it_cannot_pass),
+        stock(DISTINCT_BY_GROUPS),
+        Arc::new(LookUpAtScans),
+        Arc::new(ForgetDependencies),
+        stock("optimize_projections"),
+        Arc::new(DistinctBySorting),
+        Arc::new(SplitFullJoins),
+    ]
 }
 
-/// For a valid plan that [`optimizer_rules`] have spoilt. It leaves out those that make up columns,
-/// whose names can clash or get lost. They only save work.
+/// It lets a distinct count spill.
+const DISTINCT_BY_GROUPS: &str = "single_distinct_aggregation_to_group_by";
+
+/// For a valid plan that [`optimizer_rules`] have spoilt. It leaves out the one that makes up columns
+/// whose names can clash or get lost.
 pub(crate) fn cautious_rules() -> Vec<Rule> {
-    const NAMING: [&str; 4] = [
-        "common_sub_expression_eliminate",
-        "extract_leaf_expressions",
-        "push_down_leaf_projections",
-        "single_distinct_aggregation_to_group_by",
-    ];
     let mut rules = optimizer_rules();
-    rules.retain(|rule| !NAMING.contains(&rule.name()));
+    rules.retain(|rule| rule.name() != DISTINCT_BY_GROUPS);
     rules.push(Arc::new(ProjectOrderKeys));
     rules
 }
 
 pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    let mut rules = PhysicalOptimizer::new().rules;
-    // It answers from exact statistics, which our tables do not have, and can misplace columns.
-    rules.retain(|rule| rule.name() != "aggregate_statistics");
-    // It finds a filter's columns again by their names, of which a join can have two alike. Our scans
-    // take their filters from the logical plan, where they have been moved down already.
-    rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
-    rules.insert(0, Arc::new(ForgetEquivalences));
-    rules.insert(
-        0,
-        Arc::new(EachOperator::always("limit_after_sort", limit_after_sort)),
-    );
-    rules.insert(
-        0,
+    vec![
         Arc::new(EachOperator::if_frugal("merge_join", frugal::merge_join)),
-    );
-    let check = rules.pop();
-    rules.push(Arc::new(EachOperator::always("keep_order", keep_order)));
-    rules.push(Arc::new(GuardNestedLoops));
-    rules.push(Arc::new(EachOperator::always("whole_window", whole_window)));
-    rules.push(Arc::new(EachOperator::if_frugal(
-        "long_top",
-        frugal::long_top,
-    )));
-    rules.extend(check);
-    rules
+        Arc::new(EachOperator::always("limit_after_sort", limit_after_sort)),
+        Arc::new(ForgetEquivalences),
+        Arc::new(OutputRequirements::new_add_mode()),
+        Arc::new(JoinSelection::new()),
+        Arc::new(EnsureRequirements::new()),
+        Arc::new(CombinePartialFinalAggregate::new()),
+        Arc::new(OutputRequirements::new_remove_mode()),
+        Arc::new(EnsureCooperative::new()),
+        Arc::new(EachOperator::always("keep_order", keep_order)),
+        Arc::new(GuardNestedLoops),
+        Arc::new(EachOperator::always("whole_window", whole_window)),
+        Arc::new(EachOperator::if_frugal("long_top", frugal::long_top)),
+        Arc::new(SanityCheckPlan::new()),
+    ]
 }
 
 fn is_join_of_nulls(plan: &LogicalPlan) -> bool {
@@ -145,36 +143,6 @@ fn has_inner_join_of_nulls(plan: &LogicalPlan) -> bool {
             if join.join_type == JoinType::Inner && join.null_equality == NullEquality::NullEqualsNull))
     };
     matches!(plan.exists(is_one), Ok(true))
-}
-
-/// The rules that move `attributes['key']` down to the scan leave the table's name off the new
-/// column. The physical planner then cannot find a join's key that is computed from it.
-#[derive(Debug)]
-struct QualifyJoinKeys;
-
-impl OptimizerRule for QualifyJoinKeys {
-    fn name(&self) -> &str {
-        "qualify_join_keys"
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
-    }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        _: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        let LogicalPlan::Join(mut join) = plan else {
-            return Ok(Transformed::no(plan));
-        };
-        for (left, right) in &mut join.on {
-            *left = normalize_col(left.clone(), &join.left)?;
-            *right = normalize_col(right.clone(), &join.right)?;
-        }
-        Ok(Transformed::yes(LogicalPlan::Join(join)))
-    }
 }
 
 /// DataFusion may not recognise an aggregate's computed `ORDER BY` in the sort that it puts below it.
@@ -235,7 +203,7 @@ impl OptimizerRule for ProjectOrderKeys {
 }
 
 /// A sort that is found needless is removed, and its limit may go with it. So the limit gets an
-/// operator of its own, which a later rule merges with the sort if that is still there.
+/// operator of its own too.
 fn limit_after_sort(step: &Step) -> Result<Option<Step>> {
     let rows = step.downcast_ref().and_then(SortExec::fetch);
     Ok(rows.map(|rows| Arc::new(GlobalLimitExec::new(step.clone(), 0, Some(rows))) as _))

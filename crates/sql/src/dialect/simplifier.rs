@@ -127,8 +127,8 @@ fn hide_operands(mut expr: Expr) -> Result<Transformed<Expr>> {
         }
         // A `CASE` of booleans is turned into ANDs and ORs, so a list is hidden wherever it is.
         Expr::InList(_) => hide(expr),
-        // It turns `floor(x) = 1` into two tests of `x`, which would be drawn for each.
-        Expr::ScalarFunction(call) if call.name() == "floor" && draws(&expr) => hide(expr),
+        // It would put two bounds on `x` in the place of `floor(x) = 1`. A derived bound may only prune.
+        Expr::ScalarFunction(call) if call.name() == "floor" => hide(expr),
         // It would compare what is cast instead, even if the cast gives NULL.
         Expr::TryCast(_) => hide(expr),
         // It takes `power(a, log(a, b))` for `b`, whatever `a` is.

@@ -48,7 +48,7 @@ use super::{
     recursion::reads_last_round,
     simplifier::rewrite_keeping_names,
     unsupported,
-    with_queries::settled,
+    with_queries::{draw_once, settled},
 };
 
 /// `NOT IN` reads its subquery twice, and a domain the outer rows, so nesting doubles the plan at each level.
@@ -196,7 +196,10 @@ pub(super) fn into_joins(
 
 /// A scalar subquery without a row is NULL, but DataFusion takes it to be as nullable as its
 /// column.
-pub(super) fn make_nullable(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+pub(super) fn make_nullable(
+    plan: LogicalPlan,
+    names: &AliasGenerator,
+) -> Result<Transformed<LogicalPlan>> {
     let nullable = |node| {
         let Expr::ScalarSubquery(mut scalar) = node else {
             return Ok(Transformed::no(node));
@@ -205,10 +208,8 @@ pub(super) fn make_nullable(plan: LogicalPlan) -> Result<Transformed<LogicalPlan
         let value = Opaque::Nullable
             .around(column.clone().into())
             .alias(column.name);
-        scalar.subquery = LogicalPlanBuilder::from(scalar.subquery)
-            .project([value])?
-            .build()?
-            .into();
+        let rows = LogicalPlanBuilder::from(scalar.subquery).project([value])?;
+        scalar.subquery = draw_once(rows.build()?, names)?.into();
         // What it still lists are the references of a `LATERAL` inside it, which is a join by now.
         scalar.outer_ref_columns.clear();
         Ok(Transformed::yes(Expr::ScalarSubquery(scalar)))

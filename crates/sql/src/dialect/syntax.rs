@@ -3,18 +3,20 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, CharacterLength, DataType,
+    AccessExpr, ArrayElemTypeDef, BinaryOperator, CaseWhen, CastKind, CharacterLength, DataType,
     ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, Interval, LimitClause, ObjectName, Query, Statement, Subscript,
-    TableFactor, TimezoneInfo, UnaryOperator, Value, VisitMut, VisitorMut, visit_expressions,
-    visit_expressions_mut,
+    FunctionArguments, GroupByExpr, Ident, Interval, LimitClause, ObjectName, Query, Select,
+    Statement, Subscript, TableFactor, TimezoneInfo, UnaryOperator, Value, VisitMut, VisitorMut,
+    helpers::attached_token::AttachedToken, visit_expressions, visit_expressions_mut,
 };
+use itertools::Itertools;
 
 use super::{
     cast_names::NAMED_CAST,
+    lists,
     padding::{AS_CHAR, CUT_ITEMS},
     rows,
-    times::{templates, text},
+    times::{fields::ROUND_TIME, text},
 };
 
 /// Their results are unsigned, and with a signed integer would make a decimal.
@@ -27,7 +29,7 @@ const UNSIGNED: &[&str] = &[
 /// They take only integers, or only integers after their first argument.
 #[rustfmt::skip]
 const OF_INTEGERS: &[&str] = &[
-    "bit_and", "bit_or", "bit_xor", "chr", "factorial", "from_unixtime", "gcd", "generate_series",
+    "bit_and", "bit_or", "bit_xor", "chr", "from_unixtime", "gcd", "generate_series",
     "lcm", "make_date", "range", "to_hex",
 ];
 #[rustfmt::skip]
@@ -79,6 +81,32 @@ impl VisitorMut for FetchAsLimit {
     }
 }
 
+/// `GROUP BY (a, b)` is `GROUP BY a, b`.
+pub(crate) fn flatten_group_keys(statement: &mut Statement) {
+    let _ = statement.visit(&mut FlattenGroupKeys);
+}
+
+struct FlattenGroupKeys;
+
+impl VisitorMut for FlattenGroupKeys {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        fn flat(key: Expr) -> Vec<Expr> {
+            match within_parentheses(&key) {
+                Expr::Tuple(keys) if !keys.is_empty() => {
+                    keys.iter().cloned().flat_map(flat).collect()
+                }
+                _ => vec![key],
+            }
+        }
+        if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+            *keys = keys.drain(..).flat_map(flat).collect();
+        }
+        ControlFlow::Continue(())
+    }
+}
+
 struct Restate;
 
 impl VisitorMut for Restate {
@@ -86,6 +114,9 @@ impl VisitorMut for Restate {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         rows::compare_by_fields(expr);
+        if let Some(test) = quoted_list(expr) {
+            *expr = test;
+        }
         restate_top(expr);
         ControlFlow::Continue(())
     }
@@ -157,7 +188,15 @@ fn restate_top(expr: &mut Expr) {
             typed.data_type = DataType::Char(Some(CharacterLength::IntegerLength { length, unit }));
             restate_top(expr);
         }
-        Expr::TypedString(typed) if has_length(&typed.data_type) => {
+        Expr::TypedString(typed)
+            if has_length(&typed.data_type)
+                || matches!(
+                    typed.data_type,
+                    DataType::Float(_)
+                        | DataType::Time(Some(_), _)
+                        | DataType::Timestamp(Some(_), _)
+                ) =>
+        {
             *expr = cast(Expr::Value(typed.value.clone()), typed.data_type.clone());
             restate_cast(expr);
         }
@@ -214,8 +253,9 @@ fn restate_top(expr: &mut Expr) {
             expr: text,
             substring_from: Some(pattern),
             substring_for: None,
+            shorthand,
             ..
-        } if text_of(pattern).is_some_and(|it| it.parse::<i64>().is_err()) => {
+        } if text_of(pattern).is_some_and(|it| !*shorthand || it.parse::<i64>().is_err()) => {
             *expr = Expr::CompoundFieldAccess {
                 root: call("regexp_match", [take(text), take(pattern)]).into(),
                 access_chain: vec![AccessExpr::Subscript(Subscript::Index { index: number(1) })],
@@ -231,7 +271,15 @@ fn restate_top(expr: &mut Expr) {
             }
         }
         // A subscript is rounded.
-        Expr::CompoundFieldAccess { access_chain, .. } => {
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            // The planner would make `nth_value` of it, which takes only a constant.
+            if let [AccessExpr::Subscript(Subscript::Index { index })] = &mut access_chain[..]
+                && !matches!(index, Expr::Value(_))
+                && matches!(within_parentheses(root), Expr::Function(it) if it.name.to_string().eq_ignore_ascii_case("array_agg"))
+            {
+                *expr = call("array_element", [take(root), signed(take(index))]);
+                return;
+            }
             for access in access_chain {
                 if let AccessExpr::Subscript(Subscript::Index { index }) = access
                     && let Expr::BinaryOp {
@@ -249,7 +297,7 @@ fn restate_top(expr: &mut Expr) {
             let name = function.name.to_string().to_lowercase();
             match (&*name, &mut arguments(function)[..]) {
                 ("date_trunc", [unit, time, rest @ ..]) => {
-                    edit_text(unit, |it| it.trim_end_matches(['s', 'S']).to_owned());
+                    edit_text(unit, unit_in_full);
                     if let [zone] = rest {
                         *expr = truncated_in_zone(take(unit), take(time), take(zone));
                     }
@@ -263,6 +311,16 @@ fn restate_top(expr: &mut Expr) {
                     whole_fields(hour);
                     whole_fields(minute);
                 }
+                // Without a zone, it would give a wall clock.
+                ("from_unixtime", [seconds]) => {
+                    whole_fields(seconds);
+                    *expr = call("to_timestamp", [take(seconds)]);
+                }
+                ("factorial", [number]) => {
+                    whole_fields(number);
+                    let exact = DataType::Decimal(ExactNumberInfo::PrecisionAndScale(20, 0));
+                    *expr = cast(take(expr), exact);
+                }
                 (name, all) if OF_INTEGERS.contains(&name) => {
                     all.iter_mut().for_each(|it| whole_fields(it));
                 }
@@ -272,8 +330,18 @@ fn restate_top(expr: &mut Expr) {
                 // An empty list has no dimensions.
                 ("array_length", [_, _]) => *expr = call("nullif", [signed(take(expr)), number(0)]),
                 (name, _) if UNSIGNED.contains(&name) => *expr = signed(take(expr)),
-                ("to_timestamp" | "to_date", [_, format]) => {
-                    edit_text(format, templates::for_parsing)
+                ("ifnull" | "nvl", [value, other]) => {
+                    *expr = call("coalesce", [take(value), take(other)])
+                }
+                ("nvl2", [tested, result, other]) => {
+                    let (condition, result) = (Expr::IsNotNull(take(tested).into()), take(result));
+                    *expr = Expr::Case {
+                        case_token: AttachedToken::empty(),
+                        end_token: AttachedToken::empty(),
+                        operand: None,
+                        conditions: vec![CaseWhen { condition, result }],
+                        else_result: Some(take(other).into()),
+                    };
                 }
                 _ => {}
             }
@@ -294,6 +362,64 @@ fn whole_fields(argument: &mut Expr) {
         _ if is_field(argument) => *argument = signed(call("trunc", [take(argument)])),
         _ => {}
     }
+}
+
+fn unit_in_full(unit: &str) -> String {
+    let full = match &*unit.to_lowercase() {
+        "us" | "usec" | "usecs" => "microsecond",
+        "ms" | "msec" | "msecs" => "millisecond",
+        "s" | "sec" | "secs" => "second",
+        "m" | "min" | "mins" => "minute",
+        "h" | "hr" | "hrs" => "hour",
+        "d" => "day",
+        "w" => "week",
+        "mon" | "mons" => "month",
+        "qtr" => "quarter",
+        "y" | "yr" | "yrs" => "year",
+        _ => unit.strip_suffix(['s', 'S']).unwrap_or(unit),
+    };
+    full.to_owned()
+}
+
+/// In `x = ANY('{1,2}')` each item takes the type of `x`, as a quoted literal does.
+fn quoted_list(test: &Expr) -> Option<Expr> {
+    use BinaryOperator::{And, Eq, NotEq, Or};
+    let (left, op, right, is_any) = match test {
+        Expr::AnyOp {
+            left,
+            compare_op,
+            right,
+            ..
+        } => (left, compare_op, right, true),
+        Expr::AllOp {
+            left,
+            compare_op,
+            right,
+        } => (left, compare_op, right, false),
+        _ => return None,
+    };
+    let items = lists::items_of(text_of(within_parentheses(right))?, false)?;
+    let items = (items.into_iter()).map(|it| it.map_or(Expr::value(Value::Null), quoted));
+    let binary = |left: Expr, op: &BinaryOperator, right: Expr| Expr::BinaryOp {
+        left: left.into(),
+        op: op.clone(),
+        right: right.into(),
+    };
+    Some(match (op, is_any) {
+        (Eq, true) | (NotEq, false) if items.len() > 0 => Expr::InList {
+            expr: left.clone(),
+            list: items.collect(),
+            negated: !is_any,
+        },
+        _ => items
+            .map(|item| binary((**left).clone(), op, item))
+            .tree_reduce(|a, b| binary(a, if is_any { &Or } else { &And }, b))
+            .unwrap_or(Expr::value(Value::Boolean(!is_any))),
+    })
+}
+
+fn quoted(text: String) -> Expr {
+    Expr::value(Value::SingleQuotedString(text))
 }
 
 fn is_field(expr: &Expr) -> bool {
@@ -365,9 +491,15 @@ fn restate_cast(cast: &mut Expr) {
                 (cut, *item) = (count(length).map(|it| (CUT_ITEMS.name, it)), DataType::Text);
             }
         }
-        DataType::Timestamp(..) => {
+        DataType::Timestamp(ref mut places, _) => {
             edit_text(expr, |it| text::for_arrow(it).unwrap_or(it.to_owned()));
+            let is_far = text_of(expr).and_then(text::beyond_range).is_some();
+            cut = places
+                .take()
+                .filter(|_| !is_far)
+                .map(|it| (ROUND_TIME.name, it));
         }
+        DataType::Time(ref mut places, _) => cut = places.take().map(|it| (ROUND_TIME.name, it)),
         _ => {}
     }
     if is_named {
@@ -420,7 +552,7 @@ pub(super) fn text_of(expr: &Expr) -> Option<&str> {
 /// Does nothing unless it is a literal text.
 fn edit_text(expr: &mut Expr, edit: impl FnOnce(&str) -> String) {
     if let Some(edited) = text_of(expr).map(edit) {
-        *expr = Expr::value(Value::SingleQuotedString(edited));
+        *expr = quoted(edited);
     }
 }
 
@@ -461,7 +593,7 @@ fn arguments(function: &mut Function) -> Vec<&mut Expr> {
 }
 
 /// Those that are plain expressions.
-fn plain(arguments: &mut [FunctionArg]) -> Vec<&mut Expr> {
+pub(super) fn plain(arguments: &mut [FunctionArg]) -> Vec<&mut Expr> {
     let plain = arguments.iter_mut().filter_map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
         _ => None,

@@ -13,21 +13,34 @@ use datafusion::{
     optimizer::AnalyzerRule,
 };
 
-use super::{aggregates, calls, casts, floats, guards, keys, numbers, overflow, regexes};
+use super::{
+    aggregates, calls, casts, floats, guards, keys, lists, numbers, overflow, regexes, rows,
+    signatures,
+    times::{arithmetic, totals},
+    unions,
+};
 
 /// Looks at the top of an expression, whose operands have been corrected.
 type Correction = fn(Expr, &DFSchema) -> Result<Transformed<Expr>>;
 
+/// For the first plan, in which every cast and test was written, and none has been added by us.
+const AS_WRITTEN: &[Correction] = &[casts::of_bytes, rows::test_fields];
 const BEFORE_COERCION: &[Correction] = &[
     aggregates::drop_needless_order,
     calls::shift,
-    calls::keep_zoneless,
+    calls::retype,
+    calls::write_items,
+    arithmetic::add_as_intervals,
+    arithmetic::quoted_bounds,
+    totals::correct,
+    unions::dates_beside_instants,
     casts::quoted_results,
     keys::order_windows,
     numbers::widen_averages,
     numbers::widen_products,
 ];
 const AFTER_COERCION: &[Correction] = &[
+    signatures::check,
     overflow::checked,
     numbers::exactly,
     casts::correct,
@@ -38,16 +51,17 @@ const AFTER_COERCION: &[Correction] = &[
     calls::null_flags,
     aggregates::correct,
     guards::correct,
+    lists::empty_nulls,
 ];
 
+pub(super) fn as_written(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    expressions(node, AS_WRITTEN)
+}
+
 pub(super) fn before_coercion(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let corrected = expressions(node, BEFORE_COERCION)?;
-    // A correction may have made a number wider, which the operators above it must know of.
-    let mut fields = corrected.data.schema().fields().iter();
-    match fields.any(|it| it.data_type().is_numeric()) {
-        true => corrected.map_data(LogicalPlan::recompute_schema),
-        false => Ok(corrected),
-    }
+    let corrected = expressions(node, BEFORE_COERCION)?.transform_data(unions::of_dates)?;
+    // A correction may have changed a type, which the operators above it must know of.
+    corrected.map_data(LogicalPlan::recompute_schema)
 }
 
 #[derive(Debug)]

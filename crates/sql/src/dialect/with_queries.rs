@@ -1,4 +1,4 @@
-//! Works out a `WITH` query once, if it is used twice and could give other rows the second time.
+//! Works out a `WITH` query once, if it is used twice or in a recursion, unless it is known not to vary.
 //!
 //! DataFusion copies its plan into each place that names it. A sample, a top ten with ties or a sum
 //! of floats would then differ from itself. The copies stay, but each gets an operator above it that
@@ -32,7 +32,7 @@ use datafusion::{
 
 use super::{
     correlation::{USE_A_JOIN, columns_of, is_correlated},
-    ordered_input::{SEQUENTIAL, with_keys},
+    ordered_input::with_keys,
     recursion::reads_last_round,
     replay::{Recording, Replay, ReplayExec},
     unsupported,
@@ -77,11 +77,20 @@ pub(super) fn settled(plan: &LogicalPlan) -> Result<LogicalPlan> {
     Ok(settled?.data)
 }
 
+/// Their results do not depend on the order of the rows, unless they are floats.
+#[rustfmt::skip]
+const STEADY_AGGREGATES: &[&str] = &[
+    "avg", "bit_and", "bit_or", "bit_xor", "bool_and", "bool_or", "count", "grouping", "max", "min",
+    "regr_count", "sum",
+];
+const STEADY_WINDOWS: &[&str] = &["cume_dist", "dense_rank", "percent_rank", "rank"];
+
+/// Whether this operator could give other rows for the same input.
 fn may_vary(node: &LogicalPlan) -> bool {
     let is_unsettled = |expr: &Expr| {
         Ok(match expr {
-            Expr::AggregateFunction(call) => SEQUENTIAL.contains(&call.func.name()),
-            Expr::WindowFunction(call) => !call.fun.name().ends_with("rank"),
+            Expr::AggregateFunction(call) => !STEADY_AGGREGATES.contains(&call.func.name()),
+            Expr::WindowFunction(call) => !STEADY_WINDOWS.contains(&call.fun.name()),
             other => other.is_volatile_node(),
         })
     };
@@ -97,6 +106,21 @@ fn may_vary(node: &LogicalPlan) -> bool {
         }
 }
 
+/// DataFusion runs equal scalar subqueries once, and may copy one, as it does for `coalesce`. So one that
+/// calls `random()` or the like is made unlike any other, and its copies share a recording.
+pub(super) fn draw_once(subquery: LogicalPlan, names: &AliasGenerator) -> Result<LogicalPlan> {
+    let stop_at_a_draw = |node: &LogicalPlan| match node.expressions().iter().any(Expr::is_volatile)
+    {
+        true => Ok(TreeNodeRecursion::Stop),
+        false => Ok(TreeNodeRecursion::Continue),
+    };
+    if subquery.apply_with_subqueries(stop_at_a_draw)? != TreeNodeRecursion::Stop {
+        return Ok(subquery);
+    }
+    let unlike = LogicalPlanBuilder::from(subquery).alias(names.next("__draw"))?;
+    mark(unlike.build()?)
+}
+
 /// Gives the marked uses of each query one recording, and unmarks a query that has only one use.
 pub(super) fn share(plan: LogicalPlan, names: &AliasGenerator) -> Result<LogicalPlan> {
     let marked = |node: &LogicalPlan| match node {
@@ -107,6 +131,14 @@ pub(super) fn share(plan: LogicalPlan, names: &AliasGenerator) -> Result<Logical
     plan.apply_with_subqueries(|node| {
         if let Some(Once { input, recording }) = marked(node) {
             uses.entry(input).or_insert((0, recording)).0 += 1;
+        } else if let LogicalPlan::RecursiveQuery(recursion) = node {
+            // Its step runs again in each round.
+            recursion.recursive_term.apply_with_subqueries(|node| {
+                if let Some(Once { input, recording }) = marked(node) {
+                    uses.entry(input).or_insert((0, recording)).0 += 1;
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })?;
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
@@ -135,17 +167,6 @@ pub(super) fn share(plan: LogicalPlan, names: &AliasGenerator) -> Result<Logical
         ))
     });
     Ok(sorted?.data)
-}
-
-pub(super) fn is_any_shared(plan: &LogicalPlan) -> bool {
-    let stop_at_one = |node: &LogicalPlan| match node {
-        LogicalPlan::Extension(_) => Ok(TreeNodeRecursion::Stop),
-        _ => Ok(TreeNodeRecursion::Continue),
-    };
-    matches!(
-        plan.apply_with_subqueries(stop_at_one),
-        Ok(TreeNodeRecursion::Stop)
-    )
 }
 
 /// It is known by its input alone.

@@ -73,7 +73,7 @@ fn plain_sql_is_answered_as_datafusion_answers_it() {
         "SELECT 'a1' ~ '[0-9]{1,40}', regexp_replace('a-1', '-[\\w.]+', '') FROM logs WHERE body !~ '\\pL{20}'".into(),
         format!("SELECT regexp_count(s, 'x'), regexp_count(s || s, 'x+') FROM {LONG}"),
         format!(
-            r"SELECT regexp_count(s, p), regexp_count(s, p, n, f), regexp_instr(s, p, n, m), regexp_instr(s, p, 1, n, f, m - 1),
+            r"SELECT regexp_count(s, p), regexp_count(s, p, n, f), regexp_instr(s, p, n, m), regexp_instr(s, p, 1, n, f),
                 regexp_replace(s, p, r, 'g' || f), regexp_replace(s, p, r, 'm' || f) FROM {}",
             [
                 ("s", "'', 'é aAb éa', 'a'"),

@@ -17,6 +17,7 @@ mod outputs;
 mod probe;
 mod scope;
 mod set_types;
+mod unnest;
 
 use std::ops::ControlFlow;
 
@@ -29,7 +30,7 @@ use datafusion::{
     },
 };
 
-pub(super) use self::outputs::reveal;
+pub(super) use self::outputs::{reveal, unused};
 pub(crate) use self::probe::Tables;
 use self::{
     probe::{all_of, query_of, subquery},
@@ -105,6 +106,7 @@ impl Resolver<'_> {
         set_types::unpipe(query);
         from::unpipe_joins(query);
         move_order_inside(query);
+        unnest::sort_first(query);
         let known = self.with_queries.len();
         if let Some(with) = &mut query.with {
             for cte in &mut with.cte_tables {
@@ -341,6 +343,8 @@ impl VisitorMut for Walk<'_, '_> {
             ))?
         {
             *expr = meant;
+        } else if let (Expr::Function(call), Some(scope)) = (expr, self.resolver.scopes.last()) {
+            flow(scope.spell_out_row(call))?;
         }
         ControlFlow::Continue(())
     }

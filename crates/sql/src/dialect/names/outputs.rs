@@ -25,6 +25,7 @@ use super::{
     from::expand_star,
     scope::{Scope, ambiguous, ident, normalized, reference},
     uncover,
+    unnest::has_unnest,
 };
 use crate::dialect::syntax::{number, within_parentheses};
 
@@ -166,6 +167,7 @@ impl Resolver<'_> {
             !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
         let can_name_outputs = is_grouped
             || !(order.is_empty() && distinct.is_empty())
+            || outputs.iter().any(|it| has_unnest(&it.expr))
             || select.having.is_some()
             || select.qualify.is_some();
         let hides = can_name_outputs && self.hide_namesakes_of_inputs(&mut outputs);
@@ -499,7 +501,7 @@ pub(super) fn name_columns_apart(mut body: &mut SetExpr) {
 }
 
 /// `name`, with a number after it if it is taken.
-pub(super) fn unused(name: &str, taken: &mut HashSet<String>) -> String {
+pub(in crate::dialect) fn unused(name: &str, taken: &mut HashSet<String>) -> String {
     let numbered = (1..).map(|number| format!("{name}:{number}"));
     let mut all = [name.to_owned()].into_iter().chain(numbered);
     all.find(|it| taken.insert(it.clone()))
@@ -527,7 +529,7 @@ fn innermost(expr: &Expr) -> Option<&SelectItem> {
 }
 
 /// The name that PostgreSQL gives an output which has no alias.
-fn implied_name(expr: &Expr) -> Option<String> {
+pub(super) fn implied_name(expr: &Expr) -> Option<String> {
     match expr {
         Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => implied_name(inner),
         Expr::Case { else_result, .. } => implied_name(else_result.as_ref()?),
@@ -548,7 +550,7 @@ fn implied_name(expr: &Expr) -> Option<String> {
     }
 }
 
-fn column_name(expr: &Expr) -> Option<String> {
+pub(super) fn column_name(expr: &Expr) -> Option<String> {
     match within_parentheses(expr) {
         Expr::Identifier(name) => Some(normalized(name)),
         Expr::CompoundIdentifier(parts) => parts.last().map(normalized),
@@ -563,14 +565,14 @@ fn is_column_or_its_cast(expr: &Expr) -> bool {
     }
 }
 
-fn has_window(expr: &Expr) -> bool {
+pub(super) fn has_window(expr: &Expr) -> bool {
     contains(
         expr,
         |it| matches!(it, Expr::Function(call) if call.over.is_some()),
     )
 }
 
-fn contains(expr: &Expr, is_sought: impl Fn(&Expr) -> bool) -> bool {
+pub(super) fn contains(expr: &Expr, is_sought: impl Fn(&Expr) -> bool) -> bool {
     let stop_at_one = |it: &Expr| match is_sought(it) {
         true => ControlFlow::Break(()),
         false => ControlFlow::Continue(()),

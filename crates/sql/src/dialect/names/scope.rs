@@ -7,12 +7,18 @@ use datafusion::{
     common::{Column, DFSchema, DataFusionError, Result, SchemaError, TableReference},
     sql::{
         planner::IdentNormalizer,
-        sqlparser::ast::{Expr, Ident, visit_expressions_mut},
+        sqlparser::ast::{
+            DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
+            Ident, visit_expressions_mut,
+        },
     },
 };
 use itertools::Itertools;
 
-use crate::dialect::syntax::{call, within_parentheses};
+use crate::dialect::{
+    syntax::{self, call, within_parentheses},
+    unsupported,
+};
 
 /// What a bare name can mean.
 #[derive(Clone)]
@@ -106,6 +112,28 @@ impl Scope {
         self.groups.iter().any(|key| {
             *within_parentheses(key) == expr || column.is_some() && self.column(key) == column
         })
+    }
+
+    /// `count(DISTINCT t.*)` counts the distinct rows of `t`, and the planner takes any star for a constant.
+    pub fn spell_out_row(&self, call: &mut Function) -> Result<()> {
+        if let FunctionArguments::List(list) = &mut call.args
+            && list.duplicate_treatment == Some(DuplicateTreatment::Distinct)
+            && let [FunctionArg::Unnamed(argument)] = &mut list.args[..]
+            && let FunctionArgExpr::QualifiedWildcard(name) = argument
+        {
+            let table = name.0.last().and_then(|it| it.as_ident()).map(normalized);
+            let own = (self.fields.iter())
+                .filter(|it| it.0.as_ref().map(|it| it.table()) == table.as_deref());
+            let columns =
+                own.map(|(table, field)| reference(&Column::from((table.as_ref(), field))));
+            let columns = Vec::from_iter(columns);
+            if columns.is_empty() {
+                let construct = format_args!("DISTINCT {name}.*, of no table of its own query,");
+                return Err(unsupported(construct, "name the columns"));
+            }
+            *argument = FunctionArgExpr::Expr(syntax::call("struct", columns));
+        }
+        Ok(())
     }
 
     pub fn shares_a_table(&self, other: &Self) -> bool {

@@ -10,8 +10,8 @@ use arrow::{
     error::ArrowError,
 };
 use datafusion::{
-    common::{DFSchema, Result, ScalarValue},
-    logical_expr::{Expr, ExprSchemable, cast, lit, planner::RawBinaryExpr},
+    common::{DFSchema, Result, ScalarValue, tree_node::Transformed},
+    logical_expr::{Expr, ExprSchemable, Operator, cast, lit, planner::RawBinaryExpr},
     sql::sqlparser::ast::BinaryOperator,
 };
 use stratum_model::DAY;
@@ -21,7 +21,7 @@ use super::{
     intervals::{self, DAYS_PER_MONTH},
     is_interval,
 };
-use crate::dialect::function::Function;
+use crate::{dialect::function::Function, pushdown::text_of};
 
 pub(in crate::dialect) const MULTIPLY: Function = Function {
     name: "interval_multiply",
@@ -99,6 +99,44 @@ pub(in crate::dialect) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema)
         _ => {}
     }
     None
+}
+
+/// A difference of times is split into days and hours once, as it is taken. So it becomes an interval
+/// before it is added to another: two gaps of 20 hours are 40 hours.
+pub(in crate::dialect) fn add_as_intervals(
+    mut expr: Expr,
+    schema: &DFSchema,
+) -> Result<Transformed<Expr>> {
+    let is_difference = |it: &Expr| matches!(it.get_type(schema), Ok(DataType::Duration(_)));
+    let terms = match &mut expr {
+        Expr::BinaryExpr(sum) if matches!(sum.op, Operator::Plus | Operator::Minus) => {
+            vec![&mut *sum.right, &mut *sum.left]
+        }
+        _ => Vec::new(),
+    };
+    let is_changed = !terms.is_empty() && terms.iter().all(|it| is_difference(it));
+    for term in terms.into_iter().filter(|_| is_changed) {
+        *term = cast(std::mem::take(term), INTERVAL);
+    }
+    Ok(Transformed::new_transformed(expr, is_changed))
+}
+
+/// In `age BETWEEN '1 minute' AND '2 hours'`, and in a list after `IN`, the texts are intervals.
+pub(in crate::dialect) fn quoted_bounds(
+    mut expr: Expr,
+    schema: &DFSchema,
+) -> Result<Transformed<Expr>> {
+    let (value, mut others) = match &mut expr {
+        Expr::Between(test) => (&test.expr, vec![&mut *test.low, &mut *test.high]),
+        Expr::InList(test) => (&test.expr, Vec::from_iter(&mut test.list)),
+        _ => return Ok(Transformed::no(expr)),
+    };
+    others.retain(|it| text_of(it).is_some());
+    let is_changed = !others.is_empty() && value.get_type(schema).is_ok_and(|it| is_interval(&it));
+    for text in others.into_iter().filter(|_| is_changed) {
+        *text = cast(std::mem::take(text), INTERVAL);
+    }
+    Ok(Transformed::new_transformed(expr, is_changed))
 }
 
 fn scale(arguments: &[ArrayRef], is_division: bool) -> Result<ArrayRef> {

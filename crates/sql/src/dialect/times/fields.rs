@@ -1,4 +1,4 @@
-//! `extract`, `date_part` and `make_time`.
+//! `extract`, `date_part`, `make_time`, and times with fewer places.
 //!
 //! Seconds and milliseconds have their fractions. A difference of times has the fields of its
 //! interval: 50 hours are 2 days and 2 hours. Any other field of a time is left to DataFusion.
@@ -6,22 +6,23 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::{
-    array::{ArrayRef, AsArray, Float64Array, Time64NanosecondArray},
+    array::{ArrayRef, AsArray, Float64Array, Int64Array, Time64NanosecondArray},
     compute::kernels::cast_utils::IntervalUnit,
     datatypes::{
-        DataType, Field, FieldRef, Float64Type, IntervalMonthDayNano, TimeUnit,
+        DataType, Field, FieldRef, Float64Type, Int64Type, IntervalMonthDayNano, TimeUnit,
         TimestampNanosecondType,
     },
+    error::ArrowError,
 };
 use datafusion::{
     common::{Result, ScalarValue, exec_err, internal_err, plan_err},
     functions::datetime,
     logical_expr::{
-        ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-        Signature, Volatility, preimage::PreimageResult, simplify::SimplifyContext,
+        ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+        Volatility,
     },
 };
-use stratum_model::{DAY, HOUR, MINUTE, SECOND};
+use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND};
 
 use super::{converted, intervals, is_interval};
 use crate::dialect::function::{Function, on_arrays};
@@ -71,10 +72,6 @@ impl ScalarUDFImpl for DatePart {
                 .into(),
             None => field,
         })
-    }
-
-    fn preimage(&self, all: &[Expr], of: &Expr, info: &SimplifyContext) -> Result<PreimageResult> {
-        STOCK.preimage(all, of, info)
     }
 
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
@@ -213,3 +210,41 @@ impl ScalarUDFImpl for MakeTime {
         }
     }
 }
+
+/// What a cast to `TIMESTAMP(places)` or `TIME(places)` becomes. The result still counts nanoseconds, or a
+/// text that is compared with it would be cut off too.
+pub(crate) const ROUND_TIME: Function = Function {
+    name: "round_time",
+    returns: |types| match types {
+        [
+            time @ (DataType::Timestamp(TimeUnit::Nanosecond, _)
+            | DataType::Time64(TimeUnit::Nanosecond)),
+            DataType::Int64,
+        ] => Ok(time.clone()),
+        _ => plan_err!("write CAST(time AS TIMESTAMP(places))"),
+    },
+    kernel: |arguments| {
+        let is_of_day = matches!(arguments[0].data_type(), DataType::Time64(_));
+        // PostgreSQL rounds a half away from the year 2000.
+        let (origin, end) = if is_of_day {
+            (0, DAY)
+        } else {
+            (946_684_800 * SECOND, Nanos::MAX)
+        };
+        let rounded = |nanos: Nanos, places: i64| {
+            let unit = 10_i64.pow(9 - places.clamp(0, 9) as u32);
+            let more = nanos.checked_add((unit - i64::from(nanos < origin)) / 2);
+            let rounded = more.and_then(|it| it.checked_sub(it.rem_euclid(unit)));
+            let out_of_range =
+                || ArrowError::CastError("a rounded time is out of range".to_owned());
+            rounded.filter(|it| *it < end).ok_or_else(out_of_range)
+        };
+        let nanos = converted(&arguments[0], &DataType::Int64)?;
+        let (nanos, places) = (
+            nanos.as_primitive::<Int64Type>(),
+            arguments[1].as_primitive::<Int64Type>(),
+        );
+        let all: Int64Array = arrow::compute::try_binary(nanos, places, rounded)?;
+        converted(&(Arc::new(all) as _), arguments[0].data_type())
+    },
+};

@@ -11,9 +11,9 @@ use arrow::{
     datatypes::{DataType, Decimal128Type, IntervalMonthDayNano},
 };
 use datafusion::common::Result;
-use stratum_model::DAY;
+use stratum_model::{DAY, HOUR, MINUTE, SECOND};
 
-use super::{INTERVAL, converted, is_interval};
+use super::{INTERVAL, converted, is_interval, text::TO_INTERVAL};
 use crate::dialect::{
     function::Function,
     nested::{holds, replaced, type_of},
@@ -99,9 +99,48 @@ pub(in crate::dialect) const JUSTIFY_HOURS: Function = Function {
     },
 };
 
+/// `date_trunc` of a unit and an interval.
+pub(in crate::dialect) fn truncated(arguments: &[ArrayRef]) -> Result<ArrayRef> {
+    let units = converted(&arguments[0], &DataType::Utf8View)?;
+    let intervals = of(&arguments[1])?;
+    let one = |(unit, interval): (Option<&str>, Option<IntervalMonthDayNano>)| {
+        let Some((unit, it)) = unit.zip(interval) else {
+            return Ok(None);
+        };
+        let to_months = |count| IntervalMonthDayNano::new(it.months / count * count, 0, 0);
+        let to_nanos =
+            |count| IntervalMonthDayNano::new(it.months, it.days, it.nanoseconds / count * count);
+        Ok(Some(match &*unit.to_lowercase() {
+            "year" => to_months(12),
+            "quarter" => to_months(3),
+            "month" => to_months(1),
+            "day" => IntervalMonthDayNano::new(it.months, it.days, 0),
+            "hour" => to_nanos(HOUR),
+            "minute" => to_nanos(MINUTE),
+            "second" => to_nanos(SECOND),
+            "millisecond" => to_nanos(1_000_000),
+            "microsecond" => to_nanos(1_000),
+            _ => {
+                let construct = format_args!("date_trunc of an interval to '{unit}'");
+                return Err(unsupported(
+                    construct,
+                    "use a unit from microsecond to year, but not week",
+                ));
+            }
+        }))
+    };
+    let all = units.as_string_view().iter().zip(&intervals).map(one);
+    Ok(Arc::new(
+        all.collect::<Result<IntervalMonthDayNanoArray>>()?,
+    ))
+}
+
 /// Intervals, or differences of times, as PostgreSQL would hold them.
 pub(super) fn of(array: &ArrayRef) -> Result<IntervalMonthDayNanoArray> {
-    let intervals = converted(array, &INTERVAL)?;
+    let intervals = match array.data_type().is_string() {
+        true => (TO_INTERVAL.kernel)(std::slice::from_ref(array))?,
+        false => converted(array, &INTERVAL)?,
+    };
     let intervals: &IntervalMonthDayNanoArray = intervals.as_primitive();
     Ok(match array.data_type() {
         DataType::Duration(_) => intervals.unary(justify_hours),
@@ -109,7 +148,7 @@ pub(super) fn of(array: &ArrayRef) -> Result<IntervalMonthDayNanoArray> {
     })
 }
 
-pub(super) fn length(interval: IntervalMonthDayNano) -> i128 {
+pub(in crate::dialect) fn length(interval: IntervalMonthDayNano) -> i128 {
     let days = i128::from(interval.months) * i128::from(DAYS_PER_MONTH) + i128::from(interval.days);
     days * i128::from(DAY) + i128::from(interval.nanoseconds)
 }

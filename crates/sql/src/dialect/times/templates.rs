@@ -25,7 +25,7 @@ static STOCK: LazyLock<Arc<ScalarUDF>> = LazyLock::new(datetime::to_char);
 
 /// Each comes before those that it starts with.
 #[rustfmt::skip]
-const PATTERNS: &[&str] = &[
+pub(super) const PATTERNS: &[&str] = &[
     "A.M.", "AM", "A.D.", "AD", "B.C.", "BC", "CC", "DAY", "DDD", "DD", "DY", "D", "FF1", "FF2",
     "FF3", "FF4", "FF5", "FF6", "FX", "HH24", "HH12", "HH", "IDDD", "ID", "IW", "IYYY", "IYY", "IY",
     "I", "J", "MI", "MM", "MONTH", "MON", "MS", "OF", "P.M.", "PM", "Q", "RM", "SSSSS", "SSSS",
@@ -71,6 +71,12 @@ impl ScalarUDFImpl for ToChar {
         };
         let formats = call.args[1].to_array(1)?;
         let mut formats = formats.as_string::<i32>().iter().flatten();
+        if is_interval(&call.args[0].data_type())
+            && formats.clone().any(|it| is_stock(it) && it.contains('%'))
+        {
+            let advice = "use a template such as 'HH24:MI:SS'";
+            return Err(unsupported("a format with % for an interval", advice));
+        }
         if formats.clone().all(is_stock) {
             return STOCK.invoke_with_args(call);
         }
@@ -84,6 +90,7 @@ impl ScalarUDFImpl for ToChar {
             let formats = arguments[1].as_string::<i32>();
             let texts = values(&arguments[0])?.into_iter().zip(formats);
             let texts = texts.map(|(value, format)| {
+                let format = format.filter(|it| !it.is_empty());
                 let text = value.zip(format).map(|(value, format)| value.write(format));
                 text.transpose()
             });
@@ -119,35 +126,8 @@ fn values(array: &ArrayRef) -> Result<Vec<Option<Value>>> {
     Ok(nanoseconds(array)?.iter().map(|it| it.map(time)).collect())
 }
 
-/// A template as `strftime`'s format, by which DataFusion reads times. Any other format is kept.
-pub(in crate::dialect) fn for_parsing(template: &str) -> String {
-    #[rustfmt::skip]
-    const CODES: &[(&str, &str)] = &[
-        ("YYYY", "%Y"), ("YY", "%y"), ("MONTH", "%B"), ("MON", "%b"), ("MM", "%m"), ("DDD", "%j"),
-        ("DD", "%d"), ("DAY", "%A"), ("DY", "%a"), ("HH24", "%H"), ("HH12", "%I"), ("HH", "%I"),
-        ("MI", "%M"), ("SS", "%S"), (".MS", "%.f"), (".US", "%.f"), ("AM", "%p"), ("PM", "%p"),
-        ("TZH:TZM", "%:z"), ("FM", ""), ("\"", ""),
-    ];
-    let (mut rest, mut format) = (template, String::new());
-    while !template.contains('%') {
-        if let Some(code) = CODES
-            .iter()
-            .find_map(|(it, code)| take(&mut rest, it).map(|_| code))
-        {
-            format += code;
-            continue;
-        }
-        let Some(letter) = rest.chars().next() else {
-            return format;
-        };
-        format.push(letter);
-        rest = &rest[letter.len_utf8()..];
-    }
-    template.to_owned()
-}
-
 /// Takes `word` off the front of `rest`, if it is there in capitals or in none, and returns it.
-fn take<'t>(rest: &mut &'t str, word: &str) -> Option<&'t str> {
+pub(super) fn take<'t>(rest: &mut &'t str, word: &str) -> Option<&'t str> {
     let (start, after) = rest.split_at_checked(word.len())?;
     let is_it = start == word
         || start.eq_ignore_ascii_case(word) && !start.bytes().any(|it| it.is_ascii_uppercase())
@@ -174,7 +154,8 @@ impl Value {
                 continue;
             };
             if let Some((number, digits)) = self.number(pattern) {
-                let width = if is_padded {
+                let is_fraction = matches!(pattern, "MS" | "US") || pattern.starts_with("FF");
+                let width = if is_padded || is_fraction {
                     digits + usize::from(number < 0)
                 } else {
                     0
@@ -216,7 +197,8 @@ impl Value {
         };
         Some(match (pattern, self) {
             ("HH24", _) => (nanos / HOUR, 2),
-            ("HH12" | "HH", _) => ((nanos / HOUR + 11) % 12 + 1, 2),
+            ("HH12" | "HH", _) if nanos / HOUR % 12 == 0 => (12, 2),
+            ("HH12" | "HH", _) => (nanos / HOUR % 12, 2),
             ("MI", _) => (nanos % HOUR / MINUTE, 2),
             ("SS", _) => (nanos % MINUTE / SECOND, 2),
             ("SSSS" | "SSSSS", _) => (nanos / SECOND, 0),

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use arrow::{
     array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewArray},
     compute::kernels::cast_utils::{
-        IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config, string_to_datetime,
+        IntervalParseConfig, IntervalUnit, Parser, parse_interval_month_day_nano_config,
+        string_to_datetime,
     },
     datatypes::{DataType, IntervalMonthDayNano, Time64NanosecondType, TimeUnit},
 };
 use chrono::{DateTime, NaiveDate, NaiveDateTime, Timelike, Utc};
 use datafusion::common::{Result, exec_datafusion_err};
-use stratum_model::{HOUR, MINUTE, Nanos, SECOND};
+use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND};
 
 use super::{
     INTERVAL, arithmetic::with_fractions, converted, intervals, is_interval, nanoseconds, zones,
@@ -27,7 +28,7 @@ pub(in crate::dialect) const TO_TEXT: Function = Function {
         let texts: StringViewArray = if is_interval(values.data_type()) {
             let all = intervals::of(values)?;
             all.iter().map(|it| it.map(interval_text)).collect()
-        } else if let DataType::Time64(_) = values.data_type() {
+        } else if let DataType::Time32(_) | DataType::Time64(_) = values.data_type() {
             let text = |nanos| interval_text(IntervalMonthDayNano::new(0, 0, nanos));
             let all = converted(values, &DataType::Time64(TimeUnit::Nanosecond))?;
             all.as_primitive::<Time64NanosecondType>()
@@ -81,6 +82,31 @@ pub(in crate::dialect) const DAY_TEXT: Function = Function {
             let text = time_text(text).unwrap_or_else(|| text.to_owned());
             string_to_datetime(&Utc, &text).ok()?;
             Some(text.get(..DAY_BYTES)?.to_owned())
+        })
+    },
+};
+
+/// The text of a time of day, as Arrow reads it. Arrow would take `081105` for a count of nanoseconds,
+/// and `23:59:60` for a time that it cannot show. What is no time is left in a form that it refuses.
+pub(in crate::dialect) const CLOCK_TEXT: Function = Function {
+    name: "clock_text",
+    returns: |_| Ok(DataType::Utf8View),
+    kernel: |arguments| {
+        edit_texts(&arguments[0], |text| {
+            let text = text.trim();
+            let digits = text.bytes().take_while(u8::is_ascii_digit).count();
+            let clock = match digits {
+                _ if text.contains(':') => text.to_owned(),
+                4 => format!("{}:{}", &text[..2], &text[2..]),
+                6 => format!("{}:{}:{}", &text[..2], &text[2..4], &text[4..]),
+                _ => format!("{text}:"),
+            };
+            let is_past_midnight = Time64NanosecondType::parse(&clock) >= Some(DAY);
+            Some(if is_past_midnight {
+                "24:00:00".to_owned()
+            } else {
+                clock
+            })
         })
     },
 };
@@ -242,7 +268,13 @@ fn with_offset(text: &str) -> Option<String> {
 fn with_seconds(text: &str) -> Option<String> {
     let (minutes, zone) = text.trim().split_at_checked("2027-01-02 03:04".len())?;
     NaiveDateTime::parse_from_str(&minutes.replace('T', " "), "%F %R").ok()?;
-    (!zone.starts_with(':')).then(|| format!("{minutes}:00{zone}"))
+    let (day, clock) = minutes.split_at_checked("2027-01-02 ".len())?;
+    match zone.chars().next() {
+        Some(':') => None,
+        // `03:04.5` has minutes and seconds.
+        Some('.') => Some(format!("{day}00:{clock}{zone}")),
+        _ => Some(format!("{minutes}:00{zone}")),
+    }
 }
 
 /// If it names a day that nanoseconds since 1970 cannot count to, the nearest time that they can.

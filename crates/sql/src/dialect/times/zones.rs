@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, TimestampNanosecondArray, timezone::Tz},
-    datatypes::{DataType, TimeUnit},
+    datatypes::DataType,
 };
 use chrono::{DateTime, Offset, TimeZone};
 use datafusion::common::{Result, exec_datafusion_err, plan_err};
 use stratum_model::{DAY, HOUR, Nanos, SECOND};
 
-use super::{WALL_CLOCK, converted, intervals, is_interval, nanoseconds};
+use super::{WALL_CLOCK, converted, instant, intervals, is_interval, nanoseconds};
 use crate::dialect::{function::Function, unsupported};
 
 /// Each stands for one offset, in hours, whatever the season.
@@ -32,10 +32,7 @@ pub(super) fn hours_of(abbreviation: &str) -> Option<Nanos> {
 pub(in crate::dialect) const TIMEZONE: Function = Function {
     name: "timezone",
     returns: |types| match types {
-        [_, DataType::Timestamp(_, None)] => Ok(DataType::Timestamp(
-            TimeUnit::Nanosecond,
-            Some("UTC".into()),
-        )),
+        [_, DataType::Timestamp(_, None)] => Ok(instant()),
         [_, _] => Ok(WALL_CLOCK),
         _ => plan_err!("timezone takes a zone and a timestamp"),
     },
@@ -61,7 +58,7 @@ pub(in crate::dialect) const TIMEZONE: Function = Function {
 };
 
 #[derive(Clone, Copy)]
-enum Zone {
+pub(super) enum Zone {
     /// So far ahead of UTC.
     Fixed(Nanos),
     Named(Tz),
@@ -88,7 +85,7 @@ fn zones(zones: &ArrayRef) -> Result<Vec<Option<Zone>>> {
 }
 
 impl Zone {
-    fn named(name: &str) -> Result<Self> {
+    pub fn named(name: &str) -> Result<Self> {
         let upper = name.to_ascii_uppercase();
         if let Some(hours) = hours_of(name) {
             return Ok(Self::Fixed(hours * HOUR));
@@ -132,7 +129,7 @@ impl Zone {
 
     /// A reading that the clocks skip has the offset from before they were changed, and one that
     /// they show twice has that from after.
-    fn offset_of_reading(self, reading: Nanos) -> Nanos {
+    pub fn offset_of_reading(self, reading: Nanos) -> Nanos {
         let after = self.offset_at(reading.saturating_add(DAY));
         match self.offset_at(reading.saturating_sub(after)) == after {
             true => after,

@@ -5,7 +5,7 @@ So too the expressions of `postgres_catalog`, with a tenth as many values, for w
 
 The store must be empty. Each form of expression is tried with about COUNT choices of edge values. A statement passes if both give the
 same rows, or if Stratum refuses it with a 400 that names what it does not support. Any other is printed. The last line is a tally, in
-JSON, which is empty if PostgreSQL is not installed. Each line of `CORRECTED` must be in a statement to which both give one answer, other than NULL.
+JSON. Each line of `CORRECTED` must be in a statement to which both give one answer, other than NULL.
 """
 
 import collections
@@ -76,9 +76,10 @@ def postgres(programs):
 
 
 def installed():
-    """The folder of PostgreSQL's programs, if there is one."""
+    """The folder of PostgreSQL's programs."""
     programs = glob.glob("/usr/lib/postgresql/*/bin/initdb") or list(filter(None, [shutil.which("initdb")]))
-    return programs and os.path.dirname(os.path.realpath(max(programs)))
+    assert programs, "PostgreSQL is not installed. On Debian: apt-get install postgresql"
+    return os.path.dirname(os.path.realpath(max(programs)))
 
 
 def run(psql, lines):
@@ -132,8 +133,7 @@ def verdict(session, url, sql, expected, is_optional):
 
 
 def main(url, seed, count):
-    if not (programs := installed()):
-        return print("{}")
+    programs = installed()
     tables = make_rows((int(time.time()) // 86400 - 3) * 86400 + 3600)
     store(url, tables)
     session = requests.Session()

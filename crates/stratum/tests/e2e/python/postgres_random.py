@@ -3,7 +3,7 @@
     postgres_random.py URL FIRST_SEED COUNT
 
 These also have intervals, dates, time zones, decimals and lists, and floats that are equal with other bits. So each of those meets
-every kind of join, group, set operation, window and subquery. The tally is empty if PostgreSQL is not installed.
+every kind of join, group, set operation, window and subquery.
 """
 
 import re
@@ -109,8 +109,7 @@ class Judge(differential.Judge):
 
 
 def main(url, first, count, judge=Judge):
-    if not (programs := postgres.installed()):
-        return print("{}")
+    programs = postgres.installed()
     start = (int(time.time()) // 86400 - 1) * 86400 + 3600
     differential.store(url, tables := differential.make_rows(start))
     with postgres.postgres(programs) as psql:

@@ -417,9 +417,8 @@ class Generator:
 
 
 def frugally(sql):
-    """For Stratum: the same answer, by the plan for little memory. The plan for speed allocates room for as many groups as this limit says."""
-    too_large = "SELECT count(*) FROM (SELECT value % 2, max(value) FROM range(3) GROUP BY 1 ORDER BY 2 DESC LIMIT 1000000000)"
-    return f"SELECT * FROM ({sql}) AS whole WHERE ({too_large}) > 0"
+    """For Stratum: the same answer, by the plan for little memory."""
+    return f"SELECT * FROM ({sql}) AS whole WHERE (SELECT needs_frugal_plan())"
 
 
 def named(shape):

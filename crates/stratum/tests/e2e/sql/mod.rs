@@ -111,10 +111,9 @@ async fn random_queries_agree_with_duckdb_or_are_refused_by_name() {
 #[tokio::test]
 async fn expressions_and_queries_agree_with_postgresql_or_are_refused_by_name() {
     let choices = variable("STRATUM_FUZZ_SEED").map_or(5, |_| 400);
-    if let Some(tally) = compare(&Bed::single().await, "postgres.py", choices, &[]) {
-        // Or refusing everything would pass.
-        assert!(tally["agreed"] * 10 > tally.values().sum::<u64>() * 9);
-    }
+    let tally = compare(&Bed::single().await, "postgres.py", choices, &[]);
+    // Or refusing everything would pass.
+    assert!(tally["agreed"] * 10 > tally.values().sum::<u64>() * 9);
 }
 
 #[tokio::test]
@@ -124,8 +123,32 @@ async fn random_queries_agree_with_postgresql_or_are_refused_by_name() {
 
 #[tokio::test]
 async fn ambiguous_names_agree_with_postgresql() {
-    if let Some(tally) = compare(&Bed::single().await, "postgres_names.py", scaled(300), &[]) {
-        assert_few_are_refused(&tally);
+    let tally = compare(&Bed::single().await, "postgres_names.py", scaled(500), &[]);
+    assert_few_are_refused(&tally);
+}
+
+/// `make fuzz-sql` sweeps every form, with operands of every type.
+#[tokio::test]
+async fn listed_functions_and_everyday_statements_agree_with_their_references() {
+    let parts = variable("STRATUM_FUZZ_SEED").map_or("signatures,statements,casts", |_| "all");
+    let bed = Bed::single().await;
+    let tally = tally_of(&[], "sweep.py", &[bed.client(0).url(), parts]);
+    assert!(tally["agree"] > 4000);
+}
+
+/// Which row of a group `any_value` picks depends on how the scan's threads race, so this looks at the plan.
+#[tokio::test]
+async fn a_with_query_is_worked_out_once_unless_it_is_known_not_to_vary() {
+    let bed = Bed::single().await;
+    for (aggregate, is_recorded) in [
+        ("any_value", true),
+        ("approx_distinct", true),
+        ("max", false),
+    ] {
+        let examples = format!("SELECT host, {aggregate}(body) AS line FROM logs GROUP BY 1");
+        let sql = format!("EXPLAIN WITH t AS ({examples}) SELECT * FROM t EXCEPT SELECT * FROM t");
+        let plan = bed.rows(&sql).await.to_string();
+        assert_eq!(plan.contains("ReplayExec"), is_recorded, "{plan}");
     }
 }
 
@@ -138,36 +161,27 @@ fn scaled(count: u64) -> u64 {
     variable("STRATUM_FUZZ_QUERIES").map_or(count, |all| all * count / 3000)
 }
 
-/// Runs a script that compares answers, none of which may be wrong. Returns its tally, if it has a reference.
-fn compare(
-    bed: &Bed,
-    script: &str,
-    count: u64,
-    env: &[(&str, &str)],
-) -> Option<BTreeMap<String, u64>> {
+/// Runs a script that compares answers, none of which may be wrong. Returns its tally.
+fn compare(bed: &Bed, script: &str, count: u64, env: &[(&str, &str)]) -> BTreeMap<String, u64> {
     let seed = variable("STRATUM_FUZZ_SEED").unwrap_or(0);
-    let report = python_with(
-        &[env, &[("PYTHONDONTWRITEBYTECODE", "1")]].concat(),
-        script,
-        &[bed.client(0).url(), &seed.to_string(), &count.to_string()],
-    );
+    let (seed, count) = (seed.to_string(), count.to_string());
+    tally_of(env, script, &[bed.client(0).url(), &seed, &count])
+}
+
+fn tally_of(env: &[(&str, &str)], script: &str, arguments: &[&str]) -> BTreeMap<String, u64> {
+    let env = [env, &[("PYTHONDONTWRITEBYTECODE", "1")]].concat();
+    let report = python_with(&env, script, arguments);
     println!("{report}");
     let tally: BTreeMap<String, u64> =
         serde_json::from_str(report.lines().last().unwrap()).unwrap();
-    if tally.is_empty() {
-        // Straight to the terminal, since a test that passes shows nothing that it printed.
-        let skipped = b"PostgreSQL is not installed, so SQL was not compared with it.\n";
-        std::io::Write::write_all(&mut std::io::stderr(), skipped).unwrap();
-        return None;
-    }
     assert!(!tally.keys().any(|verdict| verdict.starts_with("failed")));
-    Some(tally)
+    tally
 }
 
 /// Returns how many it asked.
 fn agree_with_duckdb(bed: &Bed, count: u64, env: &[(&str, &str)]) -> u64 {
     let count = scaled(count);
-    let tally = compare(bed, "differential.py", count, env).unwrap();
+    let tally = compare(bed, "differential.py", count, env);
     assert_few_are_refused(&tally);
     let [both, alone] = ["overflow in both", "overflow in Stratum alone"].map(|it| tally.get(it));
     assert!(count < 3000 || both > alone);
@@ -175,9 +189,7 @@ fn agree_with_duckdb(bed: &Bed, count: u64, env: &[(&str, &str)]) -> u64 {
 }
 
 fn agree_with_postgresql(bed: &Bed, count: u64, env: &[(&str, &str)]) {
-    if let Some(tally) = compare(bed, "postgres_random.py", scaled(count), env) {
-        assert_few_are_refused(&tally);
-    }
+    assert_few_are_refused(&compare(bed, "postgres_random.py", scaled(count), env));
 }
 
 /// Or refusing everything would pass.

@@ -11,8 +11,8 @@ const ROWS: u64 = 160_000;
 /// Some 170 MB, which is more than a statement's operators may hold. With its two conditions it is
 /// taken for a small table, which a join reads first.
 const WIDE: &str = "(SELECT CAST(body AS BIGINT) AS n, rpad(body, 1100, 'x') AS text FROM logs WHERE length(body) > 0 AND length(body) < 9)";
-/// The plan for speed allocates room for as many groups as this limit says, and so fails.
-const FORCES_FRUGAL: &str = "(SELECT count(*) FROM (SELECT value % 2, max(value) FROM range(3) GROUP BY 1 ORDER BY 2 DESC LIMIT 1000000000))";
+/// It is 2, and fails in the plan for speed.
+const FORCES_FRUGAL: &str = "(SELECT count(*) FROM range(2) WHERE needs_frugal_plan())";
 
 /// With `--shuffle-above 0`, even so few rows are planned as several partitions and slices.
 async fn with_rows() -> Bed {

@@ -1,0 +1,18 @@
+# SQ9: Everyday statements get a 400 that blames something else
+
+- **State:** fixed
+- **Found by:** a tester of c796b1d
+- **Test:** `sql::scripts::grammar`, `sql::scripts::orders`, `sql::scripts::rows`, `sql::scripts::lists`, `sql::scripts::time_types`. The tests fail on the server of c796b1d.
+
+## How it showed
+`GROUP BY (a, b)`, `generate_series(1, 2) AS n`, `= ANY('{a,b}')`, `date_trunc('ms', …)`, `unnest` under an `ORDER BY` of another column, and six more were refused in DataFusion's words. A negative frame was blamed on memory.
+
+## Cause
+The planner lacks these forms. Any panic that ended in "overflow" was taken for a huge array.
+
+## Fix
+Each form is restated before it is planned, and answered. A negative frame is refused as such, and an overflow in arithmetic is no longer taken for a lack of memory.
+The sort is moved before an `unnest` only in a query of one table. Over a join, select the key too.
+
+## Cost
+None.
