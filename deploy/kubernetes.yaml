@@ -10,9 +10,10 @@ items:
       STRATUM_STORE: s3://YOUR-BUCKET/stratum
       AWS_REGION: us-east-1
       STRATUM_RETENTION: 30d
-      STRATUM_HTTP: 0.0.0.0:4318
-      STRATUM_GRPC: 0.0.0.0:4317
-      STRATUM_PEER: 0.0.0.0:4319
+      # Every address, of IPv4 and IPv6.
+      STRATUM_HTTP: "[::]:4318"
+      STRATUM_GRPC: "[::]:4317"
+      STRATUM_PEER: "[::]:4319"
       STRATUM_KEYS: /etc/stratum/keys.toml
       STRATUM_TLS_CERT: /etc/stratum/tls.crt
       STRATUM_TLS_KEY: /etc/stratum/tls.key

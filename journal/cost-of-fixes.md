@@ -347,3 +347,4 @@ What each later fix costs, and the formats and replies that it changes.
 - **SQL's optimiser runs only listed rules** ([SQ1](bugs/SQ1-a-subquery-beside-attributes-is-dropped.md)). A repeated expression is worked out each time, a top ten of groups holds all the groups, and a `LIMIT` does not stop a window or a `DISTINCT` early. An order is asked for again wherever it is needed, which can cost a second sort ([SQ2](bugs/SQ2-a-top-n-or-an-offset-takes-other-rows.md), [SQ10](bugs/SQ10-a-window-drops-a-subquerys-order.md)).
 - **Some SQL answers have another form.** A list as text is `{a,b}`, and bytes as text are `\x61`. A sum or an average of differences of times is an interval. `round` of an integer is a float or a decimal. The column of `generate_series(…) AS n` is `n`. [Casts that are not listed](bugs/SQ3-lists-get-arrows-casts.md) are refused, and so are [functions](sql-lists.md).
 - A statement whose worker is killed for its memory by both plans is [tried a third time](bugs/SQ12-a-distinct-count-does-not-spill.md) before it is refused.
+- A node that has connections open takes up to 250 ms longer to stop ([AC1](bugs/AC1-a-rolling-restart-drops-batches.md)). `--retention 0` and `--query-timeout-max 0` stop its start ([zero](bugs/N-settings-of-zero.md)).

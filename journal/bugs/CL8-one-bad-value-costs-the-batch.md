@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Node's SDK writes every whole number as `intValue`. One of 1e19 got a 400, and the SDK dropped the 99 logs beside it. Its NaN, which it writes as `null`, was stored as an empty text.
+Node's SDK writes every whole number as `intValue`. One of 1e19 got a 400, and the SDK dropped the 99 logs beside it. So did a time in microseconds, and `severityText: 30`. Its NaN, which it writes as `null`, was stored as an empty text.
 
 ## Cause
 
@@ -14,7 +14,7 @@ Any value that did not fit its field failed the conversion of the whole request.
 
 ## Fix
 
-Such a number is kept as its digits or as a float, and a lone `"doubleValue": null` is NaN. After any other bad value the request is converted again, a record at a time (`otlp/json_salvage.rs`), and the bad ones are counted in `partial_success`, which quotes the first mistake. A request without one readable record is still a 400.
+Such a number is kept as its digits or as a float, and a lone `"doubleValue": null` is NaN. After any other bad value the request is converted again, a record at a time (`otlp/json_salvage.rs`), a number in place of a text is taken as written, and the records that are still bad are counted in `partial_success`, which quotes the first mistake. A request without one readable record is still a 400.
 
 Three cases in tests demanded the 400 for a good record beside a bad one, or for a value nested too deep. They now demand that exactly the bad record is rejected.
 

@@ -266,3 +266,5 @@ The table names one test for each, and its file has the rest. A test named `know
 | [SQ10](SQ10-a-window-drops-a-subquerys-order.md) | A window or `unnest` between a subquery's `ORDER BY` and a `LIMIT` drops the sort | fixed | `sql::scripts::orders` |
 | [SQ11](SQ11-a-value-differs-from-itself.md) | A NULL map keeps its keys, a `WITH` query differs from itself, and two draws are one | fixed | `sql::scripts::map_keys` |
 | [SQ12](SQ12-a-distinct-count-does-not-spill.md) | A plain distinct count does not spill | fixed | `large::tests::a_frugal_plan_whose_worker_was_killed_gets_a_smaller_pool` |
+| [N](N-the-manifests-fail-on-ipv6.md) | The manifests advertise no address on IPv6 | fixed | `an_advertised_address_has_a_host_and_a_port` |
+| [N](N-settings-of-zero.md) | `--retention 0`, `--query-timeout-max 0` and an empty `STRATUM_LOG` are taken without a word | fixed | `a_store_cannot_be_made_to_keep_or_answer_nothing` |

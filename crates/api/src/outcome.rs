@@ -23,10 +23,10 @@ use axum::{
     response::Response,
 };
 use bytes::Bytes;
-use http::{HeaderMap, Method, Uri, header::CONTENT_LENGTH};
+use http::{Extensions, HeaderMap, Method, Uri, header::CONTENT_LENGTH};
 use hyper::body::Frame;
 use parking_lot::Mutex;
-use stratum_model::Rejection;
+use stratum_model::{Rejection, Rejections};
 use tonic::Code;
 
 use crate::{access::policy, failure::Failure};
@@ -163,6 +163,14 @@ impl Drop for Record {
         if let Some(path) = self.export_path() {
             self.report_export(path);
         }
+    }
+}
+
+/// For an export that was stored but for these records.
+pub fn log_rejections(request: &Extensions, rejections: Rejections) {
+    if is_log_due(200) {
+        let client = request.get::<IpAddr>().map(ToString::to_string);
+        tracing::warn!(client, "{rejections}");
     }
 }
 

@@ -50,6 +50,8 @@ const OPENING_TIME_MAX: Duration = Duration::from_secs(20);
 const CLOSING_TIME_MAX: Duration = Duration::from_secs(1);
 /// The same for an anonymous client that is asked to leave while its replies are on their way.
 const LEAVING_TIME_MAX: Duration = Duration::from_secs(5);
+/// For a connection that was opened just before its port closed.
+const FIRST_REQUEST_TIME: Duration = Duration::from_millis(250);
 /// How long a new connection is taken to be on its way to authenticating, while few others are.
 const NEW_TIME_MAX: Duration = Duration::from_secs(1);
 /// How long a connection may be busy before it needs a seat. Most requests are answered by then.
@@ -105,23 +107,44 @@ impl Listening {
             idle: Evictable::default(),
             seats: Arc::default(),
             unseated: Evictable::default(),
-            stop: stop.clone(),
+            stop: CancellationToken::new(),
         });
+        let open = |stream, place| {
+            let port = port.clone();
+            connections.spawn(async move {
+                port.open(stream).await;
+                drop(place);
+            });
+        };
         let accept = async {
             loop {
-                let (stream, port) = (accept(&listener).await, port.clone());
-                let place = port.make_room(&places).await;
-                connections.spawn(async move {
-                    port.open(stream).await;
-                    drop(place);
-                });
+                let stream = accept(&listener).await;
+                open(stream, port.make_room(&places).await);
             }
         };
         stop.run_until_cancelled(accept).await;
-        drop(listener);
+        // A proxy tries another node if it cannot connect, but not if it is cut off once it has.
+        for stream in last_arrivals(listener) {
+            let Ok(place) = places.clone().try_acquire_owned() else {
+                break;
+            };
+            open(stream, place);
+        }
         connections.close();
+        timeout(FIRST_REQUEST_TIME, connections.wait()).await.ok();
+        port.stop.cancel();
         connections.wait().await;
     }
+}
+
+/// The connections in the kernel's queue. The port is closed when this is dropped.
+fn last_arrivals(listener: TcpListener) -> impl Iterator<Item = TcpStream> {
+    let listener = listener.into_std().ok();
+    std::iter::from_fn(move || {
+        let (stream, _) = listener.as_ref()?.accept().ok()?;
+        stream.set_nonblocking(true).ok()?;
+        TcpStream::from_std(stream).ok()
+    })
 }
 
 async fn accept(listener: &TcpListener) -> TcpStream {
@@ -352,4 +375,29 @@ const IDLE: &str = "idle";
 
 fn count_closed(reason: &'static str) {
     metrics::counter!("stratum_connections_closed_total", "reason" => reason).increment(1);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_was_waiting_when_the_port_closed_is_answered() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        client.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+        // The paused clock stands still while this runs.
+        let reply = tokio::task::spawn_blocking(move || {
+            let mut start = [0; 12];
+            client.read_exact(&mut start).map(|()| start)
+        });
+        let stop = CancellationToken::new();
+        stop.cancel();
+        Listening::default()
+            .serve(listener, Router::new(), stop)
+            .await;
+        assert_eq!(&reply.await.unwrap().unwrap(), b"HTTP/1.1 404");
+    }
 }

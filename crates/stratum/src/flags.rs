@@ -120,7 +120,7 @@ pub struct Flags {
     )]
     pub trace_key: Option<String>,
     /// For a new store: older records are refused and expire. Later, use `stratum retention`
-    #[arg(long, env = "STRATUM_RETENTION", value_parser = parse_duration, default_value = "30d")]
+    #[arg(long, env = "STRATUM_RETENTION", value_parser = some_time, default_value = "30d")]
     pub retention: Duration,
     /// For a new store: how long expired data can still be brought back
     #[arg(long, env = "STRATUM_GRACE", value_parser = parse_duration, default_value = "24h")]
@@ -129,7 +129,7 @@ pub struct Flags {
     #[arg(long, env = "STRATUM_SNAPSHOT_LIFETIME", value_parser = parse_duration, default_value = "10m")]
     pub snapshot_lifetime: Duration,
     /// For a new store: the longest that a query may run
-    #[arg(long, env = "STRATUM_QUERY_TIMEOUT_MAX", value_parser = parse_duration, default_value = "5m")]
+    #[arg(long, env = "STRATUM_QUERY_TIMEOUT_MAX", value_parser = some_time, default_value = "5m")]
     pub query_timeout_max: Duration,
     /// For a new store: how long a node that cannot reach the catalog still answers
     #[arg(long, env = "STRATUM_STALE_LIMIT", value_parser = parse_duration, default_value = "45s")]
@@ -197,6 +197,13 @@ fn share(text: &str) -> Result<f64, &'static str> {
     share.ok_or("write a number from 0 to 1")
 }
 
+fn some_time(text: &str) -> Result<Duration, String> {
+    match parse_duration(text).map_err(|error| error.to_string())? {
+        Duration::ZERO => Err("zero is no time at all: for no limit, write a long one".to_owned()),
+        time => Ok(time),
+    }
+}
+
 fn address(text: &str) -> Result<SocketAddr, String> {
     let resolved = text
         .to_socket_addrs()
@@ -255,6 +262,14 @@ mod tests {
                     .any(|flag| flag.get_env().unwrap() == variable),
                 "{variable}"
             );
+        }
+    }
+
+    #[test]
+    fn a_store_cannot_be_made_to_keep_or_answer_nothing() {
+        for flag in ["--retention", "--query-timeout-max"] {
+            assert!(Flags::try_parse_from(["serve", flag, "0"]).is_err());
+            assert!(Flags::try_parse_from(["serve", flag, "1s"]).is_ok());
         }
     }
 

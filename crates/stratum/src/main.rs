@@ -106,7 +106,11 @@ fn log_errors() {
 }
 
 fn logging(default_filter: &str) -> impl Layer<Registry> + use<> {
-    let filter = EnvFilter::try_from_env("STRATUM_LOG").unwrap_or_else(|_| default_filter.into());
+    // An empty one, as a template leaves of an unset variable, would let nothing through.
+    let given = std::env::var("STRATUM_LOG").ok();
+    let given = given.filter(|it| !it.trim().is_empty());
+    let filter = given.and_then(|it| EnvFilter::try_new(it).ok());
+    let filter = filter.unwrap_or_else(|| default_filter.into());
     let is_terminal = std::io::stderr().is_terminal();
     tracing_subscriber::fmt::layer()
         .with_writer(std::io::stderr)

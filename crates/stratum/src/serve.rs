@@ -427,11 +427,14 @@ fn flush_interval_default(store: &Store) -> Duration {
 
 fn listen(flag: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
     let bind = || {
-        let socket = if address.is_ipv4() {
-            TcpSocket::new_v4()
-        } else {
-            TcpSocket::new_v6()
-        }?;
+        let (socket, address) = match address.is_ipv6().then(TcpSocket::new_v6) {
+            None => (TcpSocket::new_v4()?, address),
+            // Every address, on a machine without IPv6.
+            Some(Err(_)) if address.ip().is_unspecified() => {
+                (TcpSocket::new_v4()?, ([0; 4], address.port()).into())
+            }
+            Some(socket) => (socket?, address),
+        };
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(4096)

@@ -28,7 +28,7 @@ use super::{
     protobuf::{self, Decoded},
     skipped,
 };
-use crate::{Node, access::Allowance, body::EXPORT_TIME_MAX, failure::Failure};
+use crate::{Node, access::Allowance, body::EXPORT_TIME_MAX, failure::Failure, outcome};
 
 /// Compression makes random bytes a little longer, and gRPC adds a prefix.
 const BODY_BYTES_MAX: usize = REQUEST_BYTES_MAX + (1 << 20);
@@ -160,6 +160,9 @@ pub async fn export(
             Ok(())
         })
         .await?;
+    if ack.rejections().total() > 0 {
+        outcome::log_rejections(extensions, ack.rejections());
+    }
     let warning = warning.get().cloned().flatten();
     Ok(Stored { ack, warning })
 }
@@ -241,8 +244,9 @@ fn decode(
         let (converted, skipped) = match json::to_protobuf(signal, &request) {
             Ok(converted) => converted,
             Err(mistake) => {
-                first_mistake = Some(format!("the first such value: {mistake}"));
-                salvage(signal, &request, intake)?.ok_or(mistake)?
+                let converted;
+                (converted, first_mistake) = salvage(signal, &request, intake)?.ok_or(mistake)?;
+                converted
             }
         };
         (request, skipped_in_json) = (converted.into(), skipped);
@@ -266,7 +270,7 @@ fn salvage(
     signal: Signal,
     json: &[u8],
     intake: &mut Intake,
-) -> Result<Option<json::Converted>, WriteError> {
+) -> Result<Option<json_salvage::Salvaged>, WriteError> {
     // Each invalid sequence becomes three bytes.
     let invalid = json.utf8_chunks().filter(|it| !it.invalid().is_empty());
     let mended_bytes = match invalid.count() {

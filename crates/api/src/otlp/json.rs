@@ -13,8 +13,10 @@ use base64::{
 };
 use prost::encoding::{WireType, encode_key, encode_varint};
 use serde::de::{
-    self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor,
+    self, Deserialize, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Unexpected,
+    Visitor,
 };
+use serde_json::value::RawValue;
 use stratum_ingest::WriteError;
 use stratum_model::Signal;
 
@@ -38,6 +40,7 @@ pub fn to_protobuf(signal: Signal, json: &[u8]) -> Result<Converted, WriteError>
         schema: schema::request(signal),
         out: &mut out,
         skipped: &mut skipped,
+        mends_texts: false,
     };
     let parsed = parser.deserialize_map(request).and_then(|()| parser.end());
     // The parser quotes the text that it did not expect, however long.
@@ -52,6 +55,7 @@ struct MessageBody<'o> {
     schema: &'static Schema,
     out: &'o mut Vec<u8>,
     skipped: &'o mut Option<String>,
+    mends_texts: bool,
 }
 
 impl<'de> Visitor<'de> for MessageBody<'_> {
@@ -73,6 +77,7 @@ impl<'de> Visitor<'de> for MessageBody<'_> {
                         kind,
                         out: self.out,
                         skipped: self.skipped,
+                        mends_texts: self.mends_texts,
                     })?;
                 }
                 Err(name) => {
@@ -135,6 +140,8 @@ pub(super) struct FieldValue<'o> {
     pub kind: &'static Type,
     pub out: &'o mut Vec<u8>,
     pub skipped: &'o mut Option<String>,
+    /// Whether a number or a boolean in place of a text is taken as written. It needs valid UTF-8.
+    pub mends_texts: bool,
 }
 
 impl FieldValue<'_> {
@@ -228,6 +235,15 @@ impl<'de> Visitor<'de> for FieldValue<'_> {
 
     fn visit_some<D: Deserializer<'de>>(self, parser: D) -> Result<(), D::Error> {
         match self.kind {
+            Type::Text if self.mends_texts => {
+                let raw = <&RawValue>::deserialize(parser)?;
+                match raw.get() {
+                    text if text.starts_with(['"', '[', '{']) => {
+                        raw.deserialize_bytes(self).map_err(de::Error::custom)
+                    }
+                    text => self.visit_bytes(text.as_bytes()),
+                }
+            }
             // As bytes, so that invalid UTF-8 and lone surrogates fare as they do in protobuf.
             Type::Text => parser.deserialize_bytes(self),
             _ => parser.deserialize_any(self),
@@ -301,6 +317,8 @@ impl<'de> Visitor<'de> for FieldValue<'_> {
                 kind,
                 out: self.out,
                 skipped: self.skipped,
+                // A list of digits would outgrow its JSON.
+                mends_texts: self.mends_texts && !matches!(kind, Type::Text),
             })?
             .is_some()
         {}
@@ -316,6 +334,7 @@ impl<'de> Visitor<'de> for FieldValue<'_> {
             schema,
             out: self.out,
             skipped: self.skipped,
+            mends_texts: self.mends_texts,
         }
         .visit_map(map)?;
         fill_in_length(self.out, start);

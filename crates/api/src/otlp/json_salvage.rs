@@ -1,8 +1,9 @@
 //! The second try at a request in JSON that has a bad value, so that it costs only its record.
 //!
 //! The parser cannot go on after a value of the wrong type. So this walks the groups itself, takes each
-//! record, resource and scope as raw text, and converts that on its own. One that fails becomes
-//! [`UNREADABLE`], which the decoder counts as rejected. A bad resource or scope costs its records.
+//! record, resource and scope as raw text, and converts that on its own. A number in place of a text is
+//! then mended. One that still fails becomes [`UNREADABLE`], which the decoder counts as rejected. A bad
+//! resource or scope costs its records.
 
 use std::fmt;
 
@@ -19,9 +20,12 @@ use super::{
 /// The request, a resource's group and a scope's group.
 const LEVELS: usize = 3;
 
-/// What [`super::json::to_protobuf`] would give. `None` if the text is no request, or if not one of
-/// its records can be read.
-pub fn to_protobuf(signal: Signal, json: &str) -> Option<Converted> {
+/// What [`super::json::to_protobuf`] would give, and what was wrong with the first value that could not
+/// be read.
+pub type Salvaged = (Converted, Option<String>);
+
+/// `None` if the text is no request, or if not one of its records can be read.
+pub fn to_protobuf(signal: Signal, json: &str) -> Option<Salvaged> {
     let mut output = Output::default();
     let mut parser = serde_json::Deserializer::from_str(json);
     let request = Group {
@@ -31,13 +35,14 @@ pub fn to_protobuf(signal: Signal, json: &str) -> Option<Converted> {
     };
     parser.deserialize_map(request).ok()?;
     parser.end().ok()?;
-    (output.readable_records > 0).then_some((output.bytes, output.skipped))
+    (output.readable_records > 0).then_some(((output.bytes, output.skipped), output.first_mistake))
 }
 
 #[derive(Default)]
 struct Output {
     bytes: Vec<u8>,
     skipped: Option<String>,
+    first_mistake: Option<String>,
     readable_records: usize,
 }
 
@@ -50,15 +55,18 @@ impl Output {
             kind,
             out: &mut self.bytes,
             skipped: &mut self.skipped,
+            mends_texts: true,
         };
-        let is_read = field.deserialize(text).is_ok();
-        if !is_read {
-            self.bytes.truncate(start);
-            let start = begin_message(number, &mut self.bytes);
-            self.bytes.extend(UNREADABLE);
-            fill_in_length(&mut self.bytes, start);
-        }
-        is_read
+        let Err(error) = field.deserialize(text) else {
+            return true;
+        };
+        let describe = || format!("the first such value: {:.300}", error.to_string());
+        self.first_mistake.get_or_insert_with(describe);
+        self.bytes.truncate(start);
+        let start = begin_message(number, &mut self.bytes);
+        self.bytes.extend(UNREADABLE);
+        fill_in_length(&mut self.bytes, start);
+        false
     }
 }
 

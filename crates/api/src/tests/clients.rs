@@ -23,6 +23,7 @@ async fn a_number_that_does_not_fit_its_field_is_kept() {
             "18446744073709551617",
         ),
         (r#"{"intValue":1.5}"#, "1.5"),
+        (r#"{"stringValue":30}"#, "30"),
         (
             r#"{"intValue":1e+21}"#,
             &stratum_model::Value::Double(1e21).to_text(),
@@ -55,7 +56,7 @@ async fn a_bad_value_costs_only_its_record() {
         r#"{"timeUnixNano":-1}"#,
         r#"{"traceId":"not hex"}"#,
         r#"{"body":"bare"}"#,
-        r#"{"body":{"stringValue":1}}"#,
+        r#"{"body":{"stringValue":[1]}}"#,
         r#"{"body":{"doubleValue":1e999}}"#,
         r#"{"attributes":7}"#,
         &deep,

@@ -202,3 +202,9 @@ async fn a_client_without_a_key_starts_no_span() {
         assert_eq!(reply.headers().contains_key("traceresponse"), is_traced);
     }
 }
+
+#[tokio::test]
+async fn an_empty_log_filter_is_no_filter() {
+    let bed = Bed::start([node("all").env("STRATUM_LOG", "")]).await;
+    assert!(bed.log(0).contains("listening"));
+}
