@@ -16,7 +16,7 @@ It believed the lease only once some peer had failed to answer, and after leadin
 
 A node that has lost its leader also asks the lease's holder. If that does not answer while the lease is being renewed, the node is cut off: at once if it knows no peer, and otherwise after 6 s, whatever its peers say. `--advertise` must be a host and a port.
 
-Nodes on a folder do not judge their health, so this does not hold for them.
+On a folder nothing renews a lease. There a lock that cannot be taken, or a new version in its file, shows that the holder is alive (`clients::a_node_of_a_folder_that_is_cut_off_is_not_ready`).
 
 ## Evidence
 

@@ -397,6 +397,8 @@ impl IdentityBuilder {
         (self.block.rows, self.block.records) = (block.rows, block.records);
         self.block.rows.clear();
         self.block.records.clear();
+        trim(&mut self.identity.parts);
+        trim(&mut self.identity.rows);
         Ok(())
     }
 
@@ -454,6 +456,8 @@ impl IdentityBuilder {
         row.equals_previous = (block.records.last()).is_some_and(|last| last.hash == record.hash);
         block.rows.push(row);
         block.records.push(record);
+        trim(&mut block.rows);
+        trim(&mut block.records);
         self.legacy.add(legacy, &row, record.is_accepted);
     }
 
@@ -525,6 +529,14 @@ impl IdentityBuilder {
         }
         block.records.retain(|record| record.is_accepted);
         first_row..rows.len() as u32
+    }
+}
+
+/// Room that doubles as it grows would be a seventh of what a request of short records holds.
+fn trim<T>(list: &mut Vec<T>) {
+    const LARGE: usize = 1 << 16;
+    if list.len() > LARGE && list.capacity() > list.len() + list.len() / 4 {
+        list.shrink_to(list.len() + list.len() / 8);
     }
 }
 

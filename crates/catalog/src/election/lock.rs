@@ -64,6 +64,8 @@ pub struct Lock {
     around: Surroundings,
     folder: PathBuf,
     path: PathBuf,
+    /// In the file, at the last look.
+    version_seen: Option<u64>,
     /// The folder, and the file. A deposed leader keeps the folder's lock until it wakes.
     held: Option<(File, Arc<Mutex<Option<File>>>)>,
     /// A node that only looks once, to find the leader, challenges nobody.
@@ -99,6 +101,7 @@ impl Lock {
             around,
             folder: folder.into(),
             path: folder.join(PATH),
+            version_seen: None,
             held: None,
             was_blocked: false,
             challenge: None,
@@ -253,10 +256,15 @@ impl Elector for Lock {
             }
             Some(Err(error)) => return Err(self.failed(error)),
         }
-        Ok(self.read().map_or(Found::Nobody, |content| Found::Holder {
+        let content = self.read();
+        let version = content.as_ref().map(|it| it.version);
+        let before = std::mem::replace(&mut self.version_seen, version);
+        // The file outlives its writer. A lock that cannot be taken, or a commit, shows a live one.
+        let has_committed = before.zip(version).is_some_and(|(old, new)| old != new);
+        Ok(content.map_or(Found::Nobody, |content| Found::Holder {
             address: content.address,
             holder: 0,
-            has_changed: false,
+            has_changed: claim != Claim::Nothing && self.was_blocked || has_committed,
         }))
     }
 

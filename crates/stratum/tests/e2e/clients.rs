@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use reqwest::Method;
 use serde_json::json;
+use stratum_lab::cluster::{Cluster, Store};
 use stratum_lab::s3::{Faults, Outage};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 
 use crate::access::KeyFile;
+use crate::balancer::Balancer;
 use crate::bed::{BINARY, Bed, eventually, metric, node};
 use crate::records::{log, logs_of, now, numbered};
 
@@ -207,4 +209,26 @@ async fn a_client_without_a_key_starts_no_span() {
 async fn an_empty_log_filter_is_no_filter() {
     let bed = Bed::start([node("all").env("STRATUM_LOG", "")]).await;
     assert!(bed.log(0).contains("listening"));
+}
+
+#[tokio::test]
+async fn a_node_of_a_folder_that_is_cut_off_is_not_ready() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::new(BINARY, Store::folder(dir.path().join("store"))).unwrap();
+    let leader = cluster.add(node("all")).unwrap();
+    let link = Balancer::start(vec![leader.peer()]).await;
+    leader.spec.advertise = Some(link.address);
+    cluster.start_stopped().await.unwrap();
+    cluster.add(node("ingest")).unwrap();
+    cluster.start_stopped().await.unwrap();
+
+    let is_ready = async || {
+        let lines = numbered(now(), 0..1).with_key(now().to_string());
+        cluster.nodes[0].client().send(&lines).await.unwrap();
+        cluster.nodes[1].client().is_ready().await
+    };
+    link.lose_replies();
+    eventually("it steps aside", is_ready, |ready| !ready).await;
+    link.heal();
+    eventually("it returns", is_ready, |ready| *ready).await;
 }

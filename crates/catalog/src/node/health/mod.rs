@@ -51,11 +51,27 @@ const OVERRUN_MAX: Duration = Duration::from_millis(500);
 
 pub async fn watch_health(link: &Link) {
     metrics::gauge!("stratum_node_sick").set(0);
-    // All nodes of a folder reach it alike.
     if link.around.bucket.folder().is_some() {
-        return;
+        return watch_leader(link).await;
     }
     futures::join!(play_rounds(link), keep_reading(link));
+}
+
+/// All nodes of a folder reach it alike, so one can only be cut off from the leader.
+async fn watch_leader(link: &Link) {
+    loop {
+        sleep(ROUND_PERIOD).await;
+        let is_holder_out_of_reach = is_holder_out_of_reach(link).await;
+        let round = Round {
+            read_time: Some(Duration::ZERO),
+            reaches_bucket: true,
+            has_lost_leader: has_lost_leader(link),
+            is_lease_renewed: is_lease_renewed(link),
+            is_holder_out_of_reach,
+            peers: Vec::new(),
+        };
+        conclude(link, &round);
+    }
 }
 
 /// A leader's renewals do as well.
@@ -103,6 +119,11 @@ async fn play_rounds(link: &Link) {
         }
         sleep(ROUND_PERIOD.saturating_sub(host.since(began))).await;
     }
+}
+
+fn is_lease_renewed(link: &Link) -> bool {
+    let changed = link.lease_changed.read(|it| *it);
+    changed.is_some_and(|at| link.around.host.since(at) < LEASE_AGE_MAX)
 }
 
 fn has_lost_leader(link: &Link) -> bool {
@@ -163,12 +184,11 @@ async fn play_round(link: &Link, is_large: bool) -> Round {
     let holder = is_holder_out_of_reach(link);
     let (read_time, (), peers, is_holder_out_of_reach) =
         futures::join!(own.clone(), small, peers, holder);
-    let lease_changed = link.lease_changed.read(|it| *it);
     Round {
         read_time,
         reaches_bucket: read_time.is_some() || timer.was_answered_since(began),
         has_lost_leader: has_lost_leader(link),
-        is_lease_renewed: lease_changed.is_some_and(|at| around.host.since(at) < LEASE_AGE_MAX),
+        is_lease_renewed: is_lease_renewed(link),
         is_holder_out_of_reach,
         peers,
     }
