@@ -397,6 +397,8 @@ impl IdentityBuilder {
         (self.block.rows, self.block.records) = (block.rows, block.records);
         self.block.rows.clear();
         self.block.records.clear();
+        self.block.rows.shrink_to(LARGE_LIST);
+        self.block.records.shrink_to(LARGE_LIST);
         trim(&mut self.identity.parts);
         trim(&mut self.identity.rows);
         Ok(())
@@ -532,10 +534,12 @@ impl IdentityBuilder {
     }
 }
 
+/// A list of more items keeps little spare room.
+const LARGE_LIST: usize = 1 << 16;
+
 /// Room that doubles as it grows would be a seventh of what a request of short records holds.
 fn trim<T>(list: &mut Vec<T>) {
-    const LARGE: usize = 1 << 16;
-    if list.len() > LARGE && list.capacity() > list.len() + list.len() / 4 {
+    if list.len() > LARGE_LIST && list.capacity() > list.len() + list.len() / 4 {
         list.shrink_to(list.len() + list.len() / 8);
     }
 }
