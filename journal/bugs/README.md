@@ -268,3 +268,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [SQ12](SQ12-a-distinct-count-does-not-spill.md) | A plain distinct count does not spill | fixed | `large::tests::a_frugal_plan_whose_worker_was_killed_gets_a_smaller_pool` |
 | [N](N-the-manifests-fail-on-ipv6.md) | The manifests advertise no address on IPv6 | fixed | `an_advertised_address_has_a_host_and_a_port` |
 | [N](N-settings-of-zero.md) | `--retention 0`, `--query-timeout-max 0` and an empty `STRATUM_LOG` are taken without a word | fixed | `a_store_cannot_be_made_to_keep_or_answer_nothing` |
+| [CL9](CL9-512-mib-do-not-take-64-mib-of-short-logs.md) | 512 MiB do not take 64 MiB of short logs | partly fixed | `overload::known_issue_a_node_of_512_mib_takes_64_mib_of_bare_spans` |

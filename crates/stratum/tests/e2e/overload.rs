@@ -1,13 +1,14 @@
 //! Memory is bounded, and beyond the bound writes are refused, not dropped.
 
 use futures::stream::{self, FuturesUnordered, StreamExt};
-use stratum_lab::client::Failure;
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use stratum_lab::client::{Export, Failure, Signal};
 use stratum_lab::s3::{Faults, Outage};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
 use crate::bed::{Bed, node};
-use crate::records::{log, logs_of, now};
+use crate::records::{attributes, log, logs_of, now, span, spans_of};
 
 #[tokio::test]
 async fn writes_beyond_memory_are_refused_and_succeed_later() {
@@ -96,4 +97,55 @@ async fn bodies_that_have_only_begun_hold_little_memory() {
             .all(|sender| sender.try_read(&mut [0]).is_err()),
         "some were answered, and held nothing"
     );
+}
+
+/// Sends as many blocks as fit into 64 MiB to a node of 512 MiB, as one request.
+async fn check_largest_export(signal: Signal, block: impl Fn(u64) -> Export) {
+    let blocks = (0..).map(|number| block(512 * number).body);
+    let mut body = Vec::new();
+    for block in blocks {
+        if body.len() + block.len() > 64 << 20 {
+            break;
+        }
+        body.extend(block);
+    }
+    let bed = Bed::start([node("all").flag("memory", "512MiB")]).await;
+    let (fleet, export) = (bed.cluster.fleet("ingest"), Export::protobuf(signal, body));
+    let ack = fleet
+        .with_retry_timeout(crate::bed::TIMEOUT)
+        .send(&export)
+        .await;
+    assert_eq!(ack.map(|it| it.rejected), Ok(0), "it was refused");
+}
+
+#[tokio::test]
+async fn a_node_of_512_mib_takes_64_mib_of_short_logs() {
+    let start = now();
+    let line = |number: u64| LogRecord {
+        observed_time_unix_nano: start + 50_021 * number,
+        severity_number: 9,
+        severity_text: "INFO".to_owned(),
+        attributes: attributes(&[("user.id", &number.to_string())]),
+        trace_id: u128::from(number + 1).to_be_bytes().into(),
+        span_id: (number + 1).to_be_bytes().into(),
+        ..log(
+            start + 50_021 * number,
+            &format!("order {number} was paid by card in 123 ms"),
+        )
+    };
+    check_largest_export(Signal::Logs, |first| {
+        logs_of("shop", (first..first + 512).map(line))
+    })
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "--memory leaves for writes")]
+async fn known_issue_a_node_of_512_mib_takes_64_mib_of_bare_spans() {
+    let start = now();
+    let bare = |number: u64| span(1, number + 1, "GET /orders", start + 50_021 * number);
+    check_largest_export(Signal::Traces, |first| {
+        spans_of("shop", (first..first + 512).map(bare))
+    })
+    .await;
 }
