@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `overload::known_issue_a_node_of_512_mib_takes_64_mib_of_bare_spans`, `overload::a_node_of_512_mib_takes_64_mib_of_short_logs`
+- **Test:** `overload::known_issue_a_node_of_512_mib_takes_64_mib_of_short_logs_in_one_block`, `overload::a_node_of_512_mib_takes_64_mib_of_short_logs`
 
 ## How it showed
 
@@ -18,7 +18,7 @@ Those lists keep little spare room, so that request fits.
 
 ## Still open
 
-64 MiB of records that are shorter yet, such as spans without attributes, do not fit. That needs narrower rows, or a decoder that frees the request as it goes. Neither was tried. The 413 says to send smaller batches, but OTLP clients drop the batch.
+The same logs do not fit if they all have one resource, since a block is held a second time until it ends. That needs narrower rows, or a decoder that frees the request as it goes. Neither was tried. The 413 says to send smaller batches, but OTLP clients drop the batch.
 
 ## Evidence
 

@@ -234,7 +234,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-the-image-keeps-records-in-the-container.md) | The image without a store, or with `s3:/bucket`, acknowledges records into the container | fixed | `deployment::the_images_own_store_and_a_url_that_lost_a_slash_are_refused` |
 | [N](N-an-address-that-leads-back.md) | An advertised address that leads back to the asking node hangs its shuffles | fixed | `a_node_that_two_addresses_lead_to_takes_one_part` |
 | [N](N-the-index-misses-an-id-in-an-exceptions-json.md) | Neither an id nor its negation finds a span whose exception's message is JSON | fixed | `search_layers::a_word_or_its_negation_finds_a_span_whose_exception_is_json` |
-| [N](N-jaeger-misses-what-it-shows.md) | Jaeger's API finds no service of over 255 bytes, nor a tag of `1e+21` | fixed | `tests::clients::jaegers_api_finds_a_trace_by_what_it_shows_of_it` |
 | [WR1](WR1-keys-in-another-order.md) | A retry is doubled if the keys of a map come in another order | fixed | `no_id_depends_on_the_order_of_keys_or_on_a_value_that_a_later_one_replaces` |
 | [WR2](WR2-a-narrow-link-doubles-retries.md) | On a narrow link the leader takes its own timeout for lost ids | fixed | `a_segment_is_never_passed_over_because_its_reads_time_out` |
 | [WR3](WR3-one-missed-lease.md) | One missed read of the lease stops all writes | fixed | `simulation::odd_buckets::a_lone_leader_goes_on_after_a_read_has_missed_its_lease` |
@@ -268,4 +267,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [SQ12](SQ12-a-distinct-count-does-not-spill.md) | A plain distinct count does not spill | fixed | `large::tests::a_frugal_plan_whose_worker_was_killed_gets_a_smaller_pool` |
 | [N](N-the-manifests-fail-on-ipv6.md) | The manifests advertise no address on IPv6 | fixed | `an_advertised_address_has_a_host_and_a_port` |
 | [N](N-settings-of-zero.md) | `--retention 0`, `--query-timeout-max 0` and an empty `STRATUM_LOG` are taken without a word | fixed | `a_store_cannot_be_made_to_keep_or_answer_nothing` |
-| [CL9](CL9-512-mib-do-not-take-64-mib-of-short-logs.md) | 512 MiB do not take 64 MiB of short logs | partly fixed | `overload::known_issue_a_node_of_512_mib_takes_64_mib_of_bare_spans` |
+| [CL9](CL9-512-mib-do-not-take-64-mib-of-short-logs.md) | 512 MiB do not take 64 MiB of short logs | partly fixed | `overload::known_issue_a_node_of_512_mib_takes_64_mib_of_short_logs_in_one_block` |

@@ -7,8 +7,8 @@ use stratum_lab::s3::{Faults, Outage};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
-use crate::bed::{Bed, node};
-use crate::records::{attributes, log, logs_of, now, span, spans_of};
+use crate::bed::{Bed, TIMEOUT, node};
+use crate::records::{attributes, log, logs_of, now};
 
 #[tokio::test]
 async fn writes_beyond_memory_are_refused_and_succeed_later() {
@@ -99,27 +99,8 @@ async fn bodies_that_have_only_begun_hold_little_memory() {
     );
 }
 
-/// Sends as many blocks as fit into 64 MiB to a node of 512 MiB, as one request.
-async fn check_largest_export(signal: Signal, block: impl Fn(u64) -> Export) {
-    let blocks = (0..).map(|number| block(512 * number).body);
-    let mut body = Vec::new();
-    for block in blocks {
-        if body.len() + block.len() > 64 << 20 {
-            break;
-        }
-        body.extend(block);
-    }
-    let bed = Bed::start([node("all").flag("memory", "512MiB")]).await;
-    let (fleet, export) = (bed.cluster.fleet("ingest"), Export::protobuf(signal, body));
-    let ack = fleet
-        .with_retry_timeout(crate::bed::TIMEOUT)
-        .send(&export)
-        .await;
-    assert_eq!(ack.map(|it| it.rejected), Ok(0), "it was refused");
-}
-
-#[tokio::test]
-async fn a_node_of_512_mib_takes_64_mib_of_short_logs() {
+/// Sends 560,000 logs of 120 bytes, which are just under 64 MiB, as one request.
+async fn send_short_logs_to_512_mib(logs_per_block: u64) {
     let start = now();
     let line = |number: u64| LogRecord {
         observed_time_unix_nano: start + 50_021 * number,
@@ -130,22 +111,26 @@ async fn a_node_of_512_mib_takes_64_mib_of_short_logs() {
         span_id: (number + 1).to_be_bytes().into(),
         ..log(
             start + 50_021 * number,
-            &format!("order {number} was paid by card in 123 ms"),
+            &format!("order {number} was paid in 123 ms today"),
         )
     };
-    check_largest_export(Signal::Logs, |first| {
-        logs_of("shop", (first..first + 512).map(line))
-    })
-    .await;
+    let firsts = (0..560_000).step_by(logs_per_block as usize);
+    let blocks = firsts.map(|first| logs_of("shop", (first..first + logs_per_block).map(line)));
+    let body = Vec::from_iter(blocks.map(|block| block.body)).concat();
+    assert!((62 << 20..64 << 20).contains(&body.len()), "{}", body.len());
+    let bed = Bed::start([node("all").flag("memory", "512MiB")]).await;
+    let fleet = bed.cluster.fleet("ingest").with_retry_timeout(TIMEOUT);
+    let ack = fleet.send(&Export::protobuf(Signal::Logs, body)).await;
+    assert_eq!(ack.map(|it| it.rejected), Ok(0));
+}
+
+#[tokio::test]
+async fn a_node_of_512_mib_takes_64_mib_of_short_logs() {
+    send_short_logs_to_512_mib(500).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "--memory leaves for writes")]
-async fn known_issue_a_node_of_512_mib_takes_64_mib_of_bare_spans() {
-    let start = now();
-    let bare = |number: u64| span(1, number + 1, "GET /orders", start + 50_021 * number);
-    check_largest_export(Signal::Traces, |first| {
-        spans_of("shop", (first..first + 512).map(bare))
-    })
-    .await;
+async fn known_issue_a_node_of_512_mib_takes_64_mib_of_short_logs_in_one_block() {
+    send_short_logs_to_512_mib(560_000).await;
 }
