@@ -16,7 +16,7 @@ A node closed its ports within milliseconds of SIGTERM, so no check saw `/ready`
 
 A node whose `/ready` has succeeded twice within 30 s fails it at the signal, gives up the lead if another node can take it, and serves for 8 s more. Those seconds come out of the 15 for the last flushes. A balancer that takes longer to notice must be told to drop the node first.
 
-nginx has no checks, and tries another node only if it cannot connect. So a port that closes first takes the connections in its queue, and gives each a moment for its request (`a_request_that_was_waiting_when_the_port_closed_is_answered`).
+nginx has no checks, and tries another node only if it cannot connect. So a port that closes first takes the connections in its queue, and gives each a moment for its request (`a_request_that_was_waiting_when_the_port_closed_is_answered`). That gap was found by reading: six restarts behind nginx lost nothing with or without this.
 
 ## Evidence
 
