@@ -348,3 +348,4 @@ What each later fix costs, and the formats and replies that it changes.
 - **Some SQL answers have another form.** A list as text is `{a,b}`, and bytes as text are `\x61`. A sum or an average of differences of times is an interval. `round` of an integer is a float or a decimal. The column of `generate_series(…) AS n` is `n`. [Casts that are not listed](bugs/SQ3-lists-get-arrows-casts.md) are refused, and so are [functions](sql-lists.md).
 - A statement whose worker is killed for its memory by both plans is [tried a third time](bugs/SQ12-a-distinct-count-does-not-spill.md) before it is refused.
 - A node that has connections open takes up to 250 ms longer to stop ([AC1](bugs/AC1-a-rolling-restart-drops-batches.md)). `--retention 0` and `--query-timeout-max 0` stop its start ([zero](bugs/N-settings-of-zero.md)).
+- [SE9](bugs/SE9-a-used-idle-node-says-try-again.md): a lone query that is stopped twice for want of memory empties the node's caches.

@@ -8,6 +8,7 @@
 //!    assured. Tenants and people take turns. A small claim only pauses, so a look-up never queues
 //!    behind large queries.
 //! 3. It runs again from the start, with its claim reserved. The node now stops others first.
+//! 4. If it is stopped again though it is nearly alone, waiting cannot help. The caches give way.
 //!
 //! Work that has offered a frugal way takes that instead, even if it was stopped as too large.
 //!
@@ -84,6 +85,9 @@ impl Reruns {
             }
             drop(outcome);
             metrics::counter!("stratum_query_reruns_total").increment(1);
+            if meter.reserved_bytes() > 0 && meter.is_alone() {
+                self.engine.empty_caches();
+            }
             let is_frugal = meter.is_frugal() || meter.could_be_frugal();
             claim_bytes = match meter.could_be_frugal() {
                 true => CLAIM_BYTES_MIN,

@@ -105,6 +105,12 @@ impl Governor {
         resident_bytes > soft_bytes
     }
 
+    /// What all its meters hold.
+    pub(crate) fn metered_bytes(&self) -> usize {
+        let meters = Vec::from_iter(self.meters.lock().iter().filter_map(WeakMeter::upgrade));
+        meters.iter().map(Meter::bytes).sum()
+    }
+
     /// What an idle process is sure to have room for in one meter. A quarter of its room is for what no
     /// meter sees, such as fetched bytes and the allocator's own pages.
     pub(crate) fn assured_bytes(&self) -> usize {

@@ -116,6 +116,12 @@ impl Meter {
         governor.map_or(self.0.bytes_max, |it| it.assured_bytes())
     }
 
+    /// Whether its governor's other meters hold little now, beside the most that this one has held.
+    pub fn is_alone(&self) -> bool {
+        let all_bytes = self.0.governor.as_ref().map_or(0, |it| it.metered_bytes());
+        self.peak_bytes() > 3 * all_bytes.saturating_sub(self.bytes())
+    }
+
     /// Has the governor stop other meters first, while this one holds no more than `bytes`. The caller
     /// keeps the reservations of all meters within what the process can have.
     pub fn reserve(&self, bytes: usize) {

@@ -270,6 +270,22 @@ impl Engine {
         self.0.resources.scheduler.meter()
     }
 
+    /// Makes room for a query, at the price of reading again what the node had kept.
+    pub fn empty_caches(&self) {
+        let resources = &self.0.resources;
+        resources.store.empty_memory();
+        resources.footers.empty();
+        resources
+            .aggregate_cache
+            .iter()
+            .for_each(AggregateCache::empty);
+    }
+
+    /// Of the memory that its cache of footers takes.
+    pub fn footer_bytes(&self) -> usize {
+        self.0.resources.footers.bytes()
+    }
+
     /// Of the rows or groups of one answer.
     pub fn answer_bytes_max(&self) -> usize {
         answer_bytes_max(&self.0.resources)

@@ -83,6 +83,15 @@ impl FooterCache {
         }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.id_filters.usage() + self.others.usage()
+    }
+
+    pub fn empty(&self) {
+        self.id_filters.evict_all();
+        self.others.evict_all();
+    }
+
     pub async fn data(&self, entry: &Entry, reads: &Reads) -> Result<Arc<Footer>> {
         self.open(
             entry,

@@ -206,6 +206,11 @@ impl Cache {
         }
     }
 
+    /// What the disk has no room or time for is forgotten.
+    pub fn empty_memory(&self) {
+        self.entries.memory().evict_all();
+    }
+
     pub fn remove(&self, key: &Key) {
         self.entries.remove(key);
     }

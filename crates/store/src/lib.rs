@@ -111,6 +111,11 @@ impl Store {
         self.cache.is_some()
     }
 
+    /// Frees the memory that cached extents take.
+    pub fn empty_memory(&self) {
+        self.cache.iter().for_each(Cache::empty_memory);
+    }
+
     /// The folder, if the store is one. A folder has no conditional update.
     pub fn folder(&self) -> Option<&Path> {
         Some(&self.bucket.backend.folder.as_ref()?.path)

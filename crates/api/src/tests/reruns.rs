@@ -81,6 +81,24 @@ async fn a_node_that_stays_full_says_to_try_again_before_the_deadline() {
 }
 
 #[tokio::test]
+async fn caches_give_way_to_a_query_that_is_alone() {
+    let engine = Arc::new(std::sync::OnceLock::<stratum_query::Engine>::new());
+    let watched = engine.clone();
+    let resident = move || {
+        let has_cached = watched.get().is_some_and(|it| it.footer_bytes() > 0);
+        Some(if has_cached { 900 << 20 } else { 300 << 20 })
+    };
+    let node = node_under(Governor::new(1000 << 20, resident)).await;
+    store(&node, &["paid".to_owned()]).await;
+    let found = send(&node, "POST /api/v1/search", &[], "{}").await.json();
+    assert_eq!(found["rows"][0]["body"], "paid");
+    let its_own = node.query(async |it: crate::Queries| Ok(it.engine)).await;
+    assert!(engine.get_or_init(|| its_own.ok().unwrap()).footer_bytes() > 0);
+    tokio::time::pause();
+    assert_eq!(hoard(&node, 300).await, 200);
+}
+
+#[tokio::test]
 async fn every_kind_of_answer_is_whole_after_a_second_run() {
     // The node is full at so many looks. A query has one for each 2 MiB that it grows.
     let looks = Arc::new(AtomicUsize::new(0));

@@ -94,6 +94,10 @@ impl AggregateCache {
         Ok((states, false))
     }
 
+    pub fn empty(&self) {
+        self.states.evict_all();
+    }
+
     pub fn has(&self, key: Digest) -> bool {
         self.states.contains(&key)
     }
