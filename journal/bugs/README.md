@@ -269,3 +269,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-settings-of-zero.md) | `--retention 0`, `--query-timeout-max 0` and an empty `STRATUM_LOG` are taken without a word | fixed | `a_store_cannot_be_made_to_keep_or_answer_nothing` |
 | [CL9](CL9-512-mib-do-not-take-64-mib-of-short-logs.md) | 512 MiB do not take 64 MiB of short logs | partly fixed | `overload::known_issue_a_node_of_512_mib_takes_64_mib_of_short_logs_in_one_block` |
 | [SE9](SE9-a-used-idle-node-says-try-again.md) | A used, idle node says "try again" for ever | fixed | `tests::reruns::caches_give_way_to_a_query_that_is_alone` |
+| [N](N-a-paused-compactor-reports-sound-files-as-lost.md) | A compactor that wakes from a long pause reports replaced files as lost | fixed | `tests::stepping::an_input_is_lost_only_if_the_catalog_still_lists_it` |

@@ -123,7 +123,9 @@ impl Worker {
         let (memory, mut outputs) = (self.memory.open(job.memory_bytes()), Vec::new());
         if job.step != Step::Replace {
             memory.charge(job.bytes())?;
-            let inputs = self.get(job).await?;
+            let Some(inputs) = self.get(job).await? else {
+                return Ok(());
+            };
             if let Some(setback) = in_case
                 && !self.set_back(job, |_| setback).await?
             {
@@ -226,7 +228,20 @@ impl Worker {
         Ok(rows as f64 / (times.max.abs_diff(times.min) as f64 / SECOND as f64).max(1.0))
     }
 
-    async fn get(&self, job: &Job) -> Result<Vec<(Arc<Entry>, Bytes)>, JobError> {
+    /// Whether a job could still be planned with it.
+    async fn is_listed(&self, input: &Entry) -> Result<bool, CatalogError> {
+        let (snapshot, tenant) = (self.catalog.snapshot(None).await?, &input.object.tenant);
+        let day = TimeRange::window(input.times.hull().min, DAY);
+        let listed = snapshot.of_day(tenant, input.signal, day);
+        let mut listed = listed.chain(snapshot.uncovered(tenant, input.signal, TimeRange::ALL));
+        Ok(listed.any(|it| it.object == input.object))
+    }
+
+    /// `None` if an input has been replaced and deleted since the job was planned, as during a pause.
+    pub(crate) async fn get(
+        &self,
+        job: &Job,
+    ) -> Result<Option<Vec<(Arc<Entry>, Bytes)>>, JobError> {
         let get = |input: Arc<Entry>| async move {
             let bytes = self.store.get(&input.object, input.bytes).await;
             (input, bytes)
@@ -242,16 +257,21 @@ impl Worker {
         {
             match bytes {
                 Ok(bytes) => inputs.push((input, bytes)),
-                Err(error @ (StoreError::Missing(_) | StoreError::Damaged(_))) => {
+                Err(error @ StoreError::Missing(_)) => {
+                    if !self.is_listed(&input).await? {
+                        return Ok(None);
+                    }
+                    self.store.report_loss(&error);
                     return Err(error.into());
                 }
+                Err(error @ StoreError::Damaged(_)) => return Err(error.into()),
                 Err(error) => {
                     objects.push(input.object.clone());
                     cause = Some(error);
                 }
             }
         }
-        cause.map_or(Ok(inputs), |error| {
+        cause.map_or(Ok(Some(inputs)), |error| {
             Err(JobError::Unfetched { objects, error })
         })
     }

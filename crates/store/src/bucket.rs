@@ -100,6 +100,16 @@ impl Bucket {
         range: Range<u64>,
         reads: &Reads,
     ) -> Result<Bytes> {
+        let fetched = self.fetch_range(object, range, reads).await;
+        fetched.inspect_err(|error| self.losses.report(error))
+    }
+
+    async fn fetch_range(
+        &self,
+        object: &ObjectName,
+        range: Range<u64>,
+        reads: &Reads,
+    ) -> Result<Bytes> {
         let attempt = |timeout: Duration| {
             let range = range.clone();
             async move {
@@ -115,7 +125,7 @@ impl Bucket {
             Err(StoreError::Unavailable(_)) if self.ends_before(object, range.end, reads).await => {
                 Ok(Bytes::new())
             }
-            result => result.inspect_err(|error| self.losses.report(error)),
+            result => result,
         }
     }
 
@@ -181,7 +191,7 @@ impl Bucket {
     pub async fn get_whole(&self, object: &ObjectName, bytes: u64) -> Result<Bytes> {
         let reads = &Reads::default();
         let mut parts = stream::iter((0..bytes).step_by(PART_BYTES as usize))
-            .map(|start| self.get_range(object, start..bytes.min(start + PART_BYTES), reads))
+            .map(|start| self.fetch_range(object, start..bytes.min(start + PART_BYTES), reads))
             .buffered(PARTS_IN_FLIGHT_MAX);
         let mut whole = Vec::new();
         while let Some(part) = parts.try_next().await? {

@@ -220,8 +220,16 @@ impl Store {
     }
 
     /// A whole object, known to be `bytes` long, past the cache. Only its length is verified.
+    ///
+    /// No snapshot keeps it from being deleted, so only the caller can tell whether a missing one is
+    /// lost, and [report](Self::report_loss) that.
     pub async fn get(&self, object: &ObjectName, bytes: u64) -> Result<Bytes> {
         self.bucket.get_whole(object, bytes).await
+    }
+
+    /// Counts and logs an object that should have been there.
+    pub fn report_loss(&self, error: &StoreError) {
+        self.bucket.losses.report(error);
     }
 
     /// For a `reply` of [`Store::get`] that seems damaged: whether the bucket keeps giving the same

@@ -132,6 +132,29 @@ fn covered_rows(snapshot: &Snapshot) -> u64 {
     covered.map(|file| file.rows).sum()
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_input_is_lost_only_if_the_catalog_still_lists_it() {
+    let (cluster, random) = (Cluster::start().await, &mut SmallRng::seed_from_u64(1));
+    let (mut clock, memory_bytes) = (Clock::default(), 256 << 20);
+    for is_merged in [true, false] {
+        cluster.flush_traced(0, 10, random).await;
+        cluster.plan(memory_bytes, &mut clock).await;
+        clock.now += HOUR;
+        let jobs = cluster.plan(memory_bytes, &mut clock).await;
+        let job = jobs.iter().find(|it| it.step == Step::First).unwrap();
+        if is_merged {
+            cluster.run(job, memory_bytes).await;
+        }
+        let input = job.inputs[0].object.clone();
+        cluster.store.delete(&[input]).await.unwrap();
+        let fetched = cluster.worker(memory_bytes).get(job).await;
+        assert_eq!(
+            fetched.ok().map(|it| it.is_none()),
+            is_merged.then_some(true)
+        );
+    }
+}
+
 /// Jobs run long after they were planned, as a stalled compactor's do, and objects are condemned
 /// while others are being replaced.
 #[tokio::test(start_paused = true)]
