@@ -208,13 +208,19 @@ impl Client {
         )))
     }
 
-    /// Whether a node takes this key's exports, or will once it is less busy.
-    pub async fn probe_exports(&self, empty: Bytes) -> Result<()> {
+    /// Whether a node takes this key's exports, or will once it is less busy. The inner result is how
+    /// old a log may be, or why it is busy.
+    pub async fn probe_exports(&self, empty: Bytes) -> Result<Result<Duration>> {
         let response = self.start(self.export("/v1/logs", empty, None)).await?;
         let will_pass = response.headers().contains_key("retry-after");
+        let age_max = response.headers().get("stratum-age-max");
+        let age_max = age_max.and_then(|it| it.to_str().ok()?.parse().ok());
         match self.read_ack(response).await {
-            Err(Failure::Unavailable(why)) if will_pass && !why.contains(LACKS_ROLE) => Ok(()),
-            outcome => outcome.map(drop),
+            Err(Failure::Unavailable(why)) if will_pass && !why.contains(LACKS_ROLE) => {
+                Ok(Err(Failure::Unavailable(why)))
+            }
+            // A node of an earlier release does not say.
+            outcome => outcome.map(|_| Ok(Duration::from_secs(age_max.unwrap_or(86_400)))),
         }
     }
 

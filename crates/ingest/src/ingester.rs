@@ -115,6 +115,13 @@ impl Ingester {
         self.batcher.budget.admit(tenant)
     }
 
+    /// How old a record may be, as far as this node knows without asking.
+    pub fn age_max(&self) -> Option<std::time::Duration> {
+        let clock = self.batcher.flusher.catalog.clock().ok()?;
+        let age = clock.now.saturating_sub(clock.oldest_accepted);
+        Some(std::time::Duration::from_nanos(age.try_into().ok()?))
+    }
+
     /// Stores all the records that `decode` finds, or none. If the future is dropped they are stored
     /// all the same, unless their rejections have yet to be checked, or a retry could double some and
     /// their commit has not left yet.

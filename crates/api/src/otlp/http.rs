@@ -20,6 +20,8 @@ const PROTOBUF: &str = "application/x-protobuf";
 const ACK: [(&str, &str); 1] = [("stratum-ack", "durable")];
 /// In a reply in protobuf: how many of the records were stored before.
 const KNOWN_RECORDS: &str = "stratum-known-records";
+/// In a reply in protobuf: how many seconds old a record may be.
+const AGE_MAX: &str = "stratum-age-max";
 
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
@@ -100,6 +102,7 @@ pub async fn handle(
             ACK,
             [(CONTENT_TYPE, PROTOBUF)],
             [(KNOWN_RECORDS, stored.known_records())],
+            (node.ingester().ok().and_then(|it| it.age_max())).map(|it| [(AGE_MAX, it.as_secs())]),
             export::protobuf_response(stored),
         )
             .into_response(),

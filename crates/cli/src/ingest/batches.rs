@@ -17,7 +17,7 @@ const LINGER: Duration = Duration::from_secs(1);
 /// that are sent.
 pub fn cut(
     lines: Lines,
-    mut encoder: Encoder,
+    encoder: &mut Encoder,
     is_pipe: bool,
     mut send: impl FnMut(Vec<u8>, u64) -> io::Result<()>,
 ) -> io::Result<()> {

@@ -7,19 +7,17 @@
 //! A named file can be loaded again. A second run sends everything again, and the server knows each
 //! line by a uid that `identity` makes from the text alone.
 //!
-//! Invariant: nothing in `identity` depends on how `request` and the parsers read a line. So those
+//! Invariant: nothing in `identity` depends on how `request` and `reading` read a line. So those
 //! can be mended without storing any file again.
 
 mod batches;
 mod identity;
-mod json_line;
 mod members;
+mod reading;
 mod request;
 mod source;
-mod text_line;
 mod unpack;
 mod writers;
-mod zone;
 
 use std::{
     collections::BTreeSet,
@@ -41,9 +39,9 @@ use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use self::{
     identity::{Doubt, Identified, Owner},
+    reading::Calendar,
     request::Encoder,
     source::Lines,
-    text_line::Calendar,
 };
 use crate::{
     client::{Client, Connection, RETRY_PAUSE},
@@ -59,6 +57,8 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 /// not yet dropped rows for good.
 const OLD_LINES_ADVICE: &str =
     ". Old logs need a new store: stratum serve --store ./archive --retention 10y";
+const UNREAD_TIMES: &str = "may state a time that was not read. \
+    Such a line has the time of the line before it, or else that of its arrival";
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -101,12 +101,18 @@ struct Totals {
     known: u64,
     refused: u64,
     reasons: BTreeSet<String>,
+    /// Lines of the current input that seem to state a time which they were not given.
+    unread_times: u64,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let client = args.connection.open()?;
     // Uploads are patient, but a wrong --url should show at once.
-    client.probe_exports(compress(&[])).await?;
+    let probe = || client.probe_exports(compress(&[]));
+    let age_max = match probe().await? {
+        Ok(age_max) => age_max,
+        Err(_) => Patience::new().retry(|| async { probe().await? }).await?,
+    };
     let owner = Owner {
         service: args.service,
         host: args.host,
@@ -121,10 +127,16 @@ pub async fn run(args: Args) -> Result<()> {
         let mut files = identify(&named, &owner, args.state_dir.clone())?.into_iter();
         for (path, is_pipe) in paths.iter().zip(are_pipes) {
             let outcome = match (!is_pipe).then(|| files.next()).flatten() {
-                None => load_pipe(&client, path, &owner, &mut totals).await?,
-                Some(Ok(Some(file))) => load_file(&client, path, file, &owner, &mut totals).await?,
+                None => load_pipe(&client, path, &owner, age_max, &mut totals).await?,
+                Some(Ok(Some(file))) => {
+                    load_file(&client, path, file, &owner, age_max, &mut totals).await?
+                }
                 Some(nothing_to_send) => nothing_to_send.map(drop),
             };
+            if let count @ 1.. = std::mem::take(&mut totals.unread_times) {
+                let (path, lines) = (path.display(), counted(count, "line"));
+                eprintln!("{path}: {lines} {UNREAD_TIMES}");
+            }
             if let Err(error) = outcome {
                 eprintln!("{}: {error}", path.display());
                 unread += 1;
@@ -184,7 +196,13 @@ fn progress_of(path: &Path) -> ProgressBar {
 /// The outer error ends the run. The inner says why only some of this input, or none, is stored.
 type Loaded = Result<io::Result<()>>;
 
-async fn load_pipe(client: &Client, path: &Path, owner: &Owner, totals: &mut Totals) -> Loaded {
+async fn load_pipe(
+    client: &Client,
+    path: &Path,
+    owner: &Owner,
+    age_max: Duration,
+    totals: &mut Totals,
+) -> Loaded {
     let name = match path == "-" {
         true => "stdin".into(),
         false => identity::seed_of(path),
@@ -193,7 +211,13 @@ async fn load_pipe(client: &Client, path: &Path, owner: &Owner, totals: &mut Tot
         zone: owner.zone,
         written: None,
     };
-    let encoder = Encoder::new(owner.service_of(&name), owner.host.clone(), calendar, None);
+    let encoder = Encoder::new(
+        owner.service_of(&name),
+        owner.host.clone(),
+        calendar,
+        age_max,
+        None,
+    );
     let progress = progress_of(path);
     let lines = Lines::of_pipe(path.to_owned(), progress.clone());
     let outcome = upload(client, lines, encoder, true, totals).await;
@@ -206,6 +230,7 @@ async fn load_file(
     path: &Path,
     file: Identified,
     owner: &Owner,
+    age_max: Duration,
     totals: &mut Totals,
 ) -> Loaded {
     // A year that a line leaves out is guessed from this, which stands still once the file is whole.
@@ -214,7 +239,13 @@ async fn load_file(
         zone: owner.zone,
         written: written.map(DateTime::<Utc>::from),
     };
-    let encoder = Encoder::new(file.service, owner.host.clone(), calendar, Some(file.uids));
+    let encoder = Encoder::new(
+        file.service,
+        owner.host.clone(),
+        calendar,
+        age_max,
+        Some(file.uids),
+    );
     let (progress, known_before) = (progress_of(path), totals.known);
     let lines = file.source.lines(path.to_owned(), progress.clone());
     let outcome = upload(client, lines, encoder, false, totals).await;
@@ -254,7 +285,7 @@ fn describe(doubt: Doubt, known_lines: u64) -> Option<String> {
 async fn upload(
     client: &Client,
     lines: Lines,
-    encoder: Encoder,
+    mut encoder: Encoder,
     is_pipe: bool,
     totals: &mut Totals,
 ) -> Loaded {
@@ -270,8 +301,10 @@ async fn upload(
             };
             (sender.blocking_send(Continue(export))).map_err(|_| io::ErrorKind::BrokenPipe.into())
         };
-        let outcome = batches::cut(lines, encoder, is_pipe, send);
-        sender.blocking_send(Break(outcome)).ok();
+        let outcome = batches::cut(lines, &mut encoder, is_pipe, send);
+        sender
+            .blocking_send(Break((outcome, encoder.unread_times())))
+            .ok();
     });
 
     let (mut in_flight, mut end) = (JoinSet::new(), None);
@@ -281,13 +314,15 @@ async fn upload(
             next = exports.recv(), if end.is_none() && in_flight.len() < REQUESTS_IN_FLIGHT_MAX => {
                 match next.expect("the reader says when it has ended") {
                     Continue(export) => drop(in_flight.spawn(send(client.clone(), export, patience.clone()))),
-                    Break(outcome) => end = Some(outcome),
+                    Break(ended) => end = Some(ended),
                 }
             }
             Some(sent) = in_flight.join_next() => totals.add(sent.expect("sending does not panic")?),
         }
     }
-    Ok(end.expect("the loop ends with it"))
+    let (outcome, unread_times) = end.expect("the loop ends with it");
+    totals.unread_times += unread_times;
+    Ok(outcome)
 }
 
 fn compress(request: &[u8]) -> Bytes {
@@ -336,6 +371,7 @@ async fn send(client: Client, export: Export, patience: Patience) -> Result<Tota
         known,
         refused,
         reasons: reasons_in(&partial.error_message),
+        ..Totals::default()
     })
 }
 

@@ -1,7 +1,8 @@
 //! Lines as the logs of OTLP requests.
 
-use std::{collections::BTreeMap, mem};
+use std::{collections::BTreeMap, mem, time::Duration};
 
+use chrono::{DateTime, Utc};
 use opentelemetry_proto::tonic::{
     collector::logs::v1::ExportLogsServiceRequest,
     common::v1::{AnyValue, KeyValue, any_value},
@@ -13,15 +14,22 @@ use serde_json::Value;
 use stratum_model::Nanos;
 
 use super::{
-    identity::Uids,
-    json_line::{self, Fields},
+    identity::{Uid, Uids},
+    reading::{
+        Calendar, header,
+        json::{Content, Objects},
+        layout::{Layouts, Offer},
+        order::Order,
+    },
     source::without_break,
-    text_line::{Calendar, find_level},
 };
 
 /// A line of JSON whose fields would make a larger record is stored as text. The server's limit is
 /// 1 MiB.
 const RECORD_BYTES_MAX: usize = 1000 << 10;
+/// So many lines are seen before the first of them is given its time and its level.
+const AHEAD_LINES: usize = 512;
+const AHEAD_BYTES: usize = 1 << 20;
 
 /// The service and the host, if a line names them.
 type Origin = (Option<String>, Option<String>);
@@ -30,50 +38,60 @@ pub struct Encoder {
     service: String,
     host: Option<String>,
     calendar: Calendar,
-    times: Times,
+    objects: Objects,
+    layouts: Layouts,
+    /// The clock by which the node judges the age of a log, as near as this machine has it.
+    pub now: fn() -> DateTime<Utc>,
+    order: Order,
     /// `None` for a pipe.
     uids: Option<Uids>,
     /// The last piece did not end its line.
     is_within_line: bool,
+    ahead: Ahead,
+    /// The node gives these their times, in the order of the request. So only neighbours share a group.
+    untimed_logs: Vec<(Origin, Vec<LogRecord>)>,
     logs: BTreeMap<Origin, Vec<LogRecord>>,
     records: u64,
     bytes: usize,
 }
 
-/// The last time that a line stated, and how many lines have had it since.
+/// The lines that wait for their times and levels.
 #[derive(Default)]
-struct Times(Option<(Nanos, Nanos)>);
+struct Ahead {
+    offers: Vec<Offer>,
+    lines: Vec<Line>,
+    bytes: usize,
+}
 
-impl Times {
-    /// A line without a time, such as a stack frame, has that of the line before. Lines of one time
-    /// go a nanosecond apart, to keep their order. Before any time is stated the server must
-    /// choose: this clock would differ next run.
-    fn next(&mut self, stated: Option<Nanos>) -> Option<Nanos> {
-        self.0 = match self.0 {
-            Some((last, repeats)) if stated.is_none_or(|stated| stated == last) => {
-                Some((last, repeats + 1))
-            }
-            _ => stated.map(|stated| (stated, 0)),
-        };
-        let (time, repeats) = self.0?;
-        Some(time.saturating_add(repeats))
-    }
+struct Line {
+    origin: Origin,
+    log: LogRecord,
+    /// An attribute that is not needed if the log gets this time.
+    exact_time: Option<(usize, Nanos)>,
+    uid: Option<Uid>,
 }
 
 impl Encoder {
+    /// The node accepts logs up to `age_max` old.
     pub fn new(
         service: String,
         host: Option<String>,
         calendar: Calendar,
+        age_max: Duration,
         uids: Option<Uids>,
     ) -> Self {
         Self {
             service,
             host,
             calendar,
-            times: Times::default(),
+            objects: Objects::default(),
+            layouts: Layouts::new(age_max),
+            now: Utc::now,
+            order: Order::default(),
             uids,
             is_within_line: false,
+            ahead: Ahead::default(),
+            untimed_logs: Vec::new(),
             logs: BTreeMap::new(),
             records: 0,
             bytes: 0,
@@ -85,9 +103,14 @@ impl Encoder {
         self.records
     }
 
-    /// Of the open request, at most.
+    /// Of the open request, roughly.
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.ahead.bytes
+    }
+
+    /// How many lines of the closed requests seem to state a time that they were not given.
+    pub fn unread_times(&self) -> u64 {
+        self.layouts.unread_times
     }
 
     /// Adds a line, or a piece of a long one, to the open request. A blank line makes no record.
@@ -103,36 +126,62 @@ impl Encoder {
         if line.is_empty() || (line.trim_ascii().is_empty() && !goes_on) {
             return;
         }
-        let (line, calendar) = (String::from_utf8_lossy(line), self.calendar);
-        let as_text = || Fields {
-            time: calendar.find_time(&line),
-            level: find_level(&line),
-            ..Fields::default()
-        };
-        let mut fields = match goes_on {
-            true => Fields::default(),
-            false => json_line::read(&line, calendar).unwrap_or_else(as_text),
-        };
-        let time = self.times.next(fields.time);
-        let mut origin = (fields.service.take(), fields.host.take());
-        let mut log = record(&line, fields);
-        if bytes_of(&origin, &log) > RECORD_BYTES_MAX {
-            (origin, log) = (Origin::default(), record(&line, as_text()));
-        }
-        log.time_unix_nano = time.unwrap_or(0) as u64;
-        if let Some(uid) = uid {
-            uid.attach(&mut log, origin.0.as_ref().unwrap_or(&self.service));
+        let (text, calendar) = (String::from_utf8_lossy(line), self.calendar);
+        let object = (!goes_on).then(|| self.objects.read(&text, calendar));
+        let (offer, content) = object.flatten().unwrap_or_else(|| {
+            let offer = match goes_on {
+                true => Offer {
+                    is_indented: true,
+                    ..Offer::default()
+                },
+                false => header::read(&text, calendar),
+            };
+            (offer, Content::default())
+        });
+        let mut line = Line::of(&text, content);
+        if line.bytes() > RECORD_BYTES_MAX {
+            line = Line::of(&text, Content::default());
         }
         self.records += 1;
-        self.bytes += bytes_of(&origin, &log);
-        self.logs.entry(origin).or_default().push(log);
+        self.ahead.bytes += line.bytes();
+        self.ahead.offers.push(offer);
+        self.ahead.lines.push(Line { uid, ..line });
+        if self.ahead.lines.len() >= AHEAD_LINES || self.ahead.bytes >= AHEAD_BYTES {
+            self.settle();
+        }
+    }
+
+    fn settle(&mut self) {
+        let Ahead { offers, lines, .. } = mem::take(&mut self.ahead);
+        let readings = self.layouts.settle(&offers, (self.now)());
+        for (mut line, reading) in lines.into_iter().zip(readings) {
+            let (log, time) = (&mut line.log, self.order.next(reading.time));
+            log.time_unix_nano = time.unwrap_or(0) as u64;
+            if let Some((place, _)) = line.exact_time.filter(|it| Some(it.1) == time) {
+                log.attributes.remove(place);
+            }
+            if let Some(level) = reading.level.filter(|_| log.severity_text.is_empty()) {
+                log.severity_text = level.name().to_owned();
+            }
+            if let Some(uid) = line.uid.take() {
+                uid.attach(log, line.origin.0.as_ref().unwrap_or(&self.service));
+            }
+            self.bytes += line.bytes();
+            match self.untimed_logs.last_mut() {
+                _ if time.is_some() => self.logs.entry(line.origin).or_default().push(line.log),
+                Some((origin, logs)) if *origin == line.origin => logs.push(line.log),
+                _ => self.untimed_logs.push((line.origin, vec![line.log])),
+            }
+        }
     }
 
     /// Closes the open request.
     pub fn take_request(&mut self) -> Vec<u8> {
-        let by_origin = mem::take(&mut self.logs);
+        self.settle();
+        let by_origin =
+            (mem::take(&mut self.untimed_logs).into_iter()).chain(mem::take(&mut self.logs));
         (self.records, self.bytes) = (0, 0);
-        let resource_logs = by_origin.into_iter().map(|((service, host), logs)| {
+        let resource_logs = by_origin.map(|((service, host), logs)| {
             let service = (
                 "service.name",
                 service.unwrap_or_else(|| self.service.clone()),
@@ -163,31 +212,34 @@ impl Encoder {
     }
 }
 
-/// Without its time.
-fn record(line: &str, fields: Fields) -> LogRecord {
-    // A container's runtime leaves the line break in the message.
-    let message = fields.message.as_deref();
-    let body = message.map_or(line, |it| it.trim_end_matches(['\r', '\n']));
-    LogRecord {
-        severity_text: fields
-            .level
-            .map(|level| level.name().to_owned())
-            .unwrap_or_default(),
-        body: Some(any_value(body.into())),
-        attributes: fields
-            .attributes
-            .into_iter()
-            .map(|(key, value)| attribute(key, value))
-            .collect(),
-        trace_id: fields.trace_id.map(|id| id.0.to_vec()).unwrap_or_default(),
-        span_id: fields.span_id.map(|id| id.0.to_vec()).unwrap_or_default(),
-        ..LogRecord::default()
+impl Line {
+    fn of(text: &str, content: Content) -> Self {
+        // A container's runtime leaves the line break in the message.
+        let message = content.message.as_deref();
+        let body = message.map_or(text, |it| it.trim_end_matches(['\r', '\n']));
+        let attributes = content.attributes.into_iter();
+        let log = LogRecord {
+            severity_text: content.level_text.unwrap_or_default(),
+            body: Some(any_value(body.into())),
+            attributes: attributes
+                .map(|(key, value)| attribute(key, value))
+                .collect(),
+            trace_id: content.trace_id.map(|id| id.0.to_vec()).unwrap_or_default(),
+            span_id: content.span_id.map(|id| id.0.to_vec()).unwrap_or_default(),
+            ..LogRecord::default()
+        };
+        Self {
+            origin: (content.service, content.host),
+            log,
+            exact_time: content.exact_time,
+            uid: None,
+        }
     }
-}
 
-fn bytes_of((service, host): &Origin, log: &LogRecord) -> usize {
-    let names = service.iter().chain(host).map(String::len);
-    log.encoded_len() + names.sum::<usize>()
+    fn bytes(&self) -> usize {
+        let names = self.origin.0.iter().chain(&self.origin.1).map(String::len);
+        self.log.encoded_len() + names.sum::<usize>()
+    }
 }
 
 fn attribute(key: String, value: Value) -> KeyValue {

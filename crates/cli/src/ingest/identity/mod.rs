@@ -30,7 +30,10 @@ use std::{
 use chrono::FixedOffset;
 use itertools::Itertools;
 
-pub use self::{labels::Doubt, uid::Uids};
+pub use self::{
+    labels::Doubt,
+    uid::{Uid, Uids},
+};
 use self::{
     labels::Verdict,
     notes::{Notes, Sighting},

@@ -2,6 +2,7 @@
 
 mod answers;
 mod files;
+mod reading;
 mod reloads;
 
 use std::fs;

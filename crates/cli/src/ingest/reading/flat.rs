@@ -1,0 +1,107 @@
+//! The members of a line of JSON as a flat list, from which some are then taken for the row.
+
+use std::collections::{HashMap, HashSet};
+
+use serde_json::Value;
+
+use crate::ingest::{members::Members, source::LINE_BYTES_MAX};
+
+/// Deeper objects stay JSON.
+const DEPTH_MAX: usize = 4;
+/// Flattening repeats an object's key for each of its members. An object stays JSON if that would
+/// bring a line's repetitions beyond this.
+const REPEATED_BYTES_MAX: usize = LINE_BYTES_MAX;
+
+/// A list, an object, and a number that would not be shown as it was written, are their JSON text.
+fn scalar(json: &str) -> Value {
+    let parsed = (!json.starts_with(['[', '{'])).then(|| serde_json::from_str(json).ok());
+    match parsed.flatten() {
+        Some(Value::Number(number)) if number.to_string() != json => json.into(),
+        Some(value) => value,
+        None => json.into(),
+    }
+}
+
+/// In the order of the line, with nested keys joined by dots.
+pub struct Flat(pub Vec<(String, Value)>);
+
+impl Flat {
+    /// `None` unless the line is an object.
+    pub fn of(line: &str) -> Option<Self> {
+        let (mut flat, mut repeatable_bytes) = (Self(Vec::new()), REPEATED_BYTES_MAX);
+        flat.flatten(
+            "",
+            serde_json::from_str(line).ok()?,
+            1,
+            &mut repeatable_bytes,
+        );
+        Some(flat)
+    }
+
+    /// The whole members at the start of an object that goes on in the next line, as Elasticsearch's
+    /// do if they have a stack trace.
+    pub fn of_start(line: &str) -> Option<Self> {
+        let (mut depth, mut is_quoted, mut is_escaped, mut end) = (0, false, false, None);
+        for (index, byte) in line.starts_with('{').then(|| line.bytes().enumerate())? {
+            match byte {
+                _ if std::mem::take(&mut is_escaped) => {}
+                b'\\' => is_escaped = true,
+                b'"' => is_quoted = !is_quoted,
+                _ if is_quoted => {}
+                b'{' | b'[' => depth += 1,
+                b'}' | b']' => depth -= 1,
+                b',' if depth == 1 => end = Some(index),
+                _ => {}
+            }
+        }
+        Self::of(&format!("{}}}", &line[..end?]))
+    }
+
+    /// The first member of that name, and its place.
+    pub fn get(&self, name: &str) -> Option<(usize, &Value)> {
+        let place = self.0.iter().position(|(key, _)| key == name)?;
+        Some((place, &self.0[place].1))
+    }
+
+    fn flatten(
+        &mut self,
+        prefix: &str,
+        object: Members,
+        depth: usize,
+        repeatable_bytes: &mut usize,
+    ) {
+        for (key, value) in object.0 {
+            let (key, json) = (format!("{prefix}{key}"), value.get());
+            if depth < DEPTH_MAX
+                && json.starts_with('{')
+                && let Ok(inner) = serde_json::from_str::<Members>(json)
+                && !inner.0.is_empty()
+                && let Some(left) = repeatable_bytes.checked_sub((key.len() + 1) * inner.0.len())
+            {
+                *repeatable_bytes = left;
+                self.flatten(&format!("{key}."), inner, depth + 1, repeatable_bytes);
+            } else if json != "null" {
+                self.0.push((key, scalar(json)));
+            }
+        }
+    }
+
+    /// The second `user.id` becomes `user.id_2`, since the server keeps one value for a key.
+    pub fn with_distinct_keys(mut self) -> Vec<(String, Value)> {
+        let mut taken: HashSet<_> = self.0.iter().map(|(key, _)| key.clone()).collect();
+        if taken.len() < self.0.len() {
+            let mut counts = HashMap::new();
+            for (key, _) in &mut self.0 {
+                let count = counts.entry(key.clone()).or_insert(0);
+                *count += 1;
+                if *count > 1 {
+                    while !taken.insert(format!("{key}_{count}")) {
+                        *count += 1;
+                    }
+                    *key = format!("{key}_{count}");
+                }
+            }
+        }
+        self.0
+    }
+}

@@ -1,0 +1,295 @@
+//! The time, level, message and origin of a line of JSON.
+//!
+//! A program's own fields may have the names that other loggers use: zap writes its time as `ts`,
+//! beside a program's `time`, and pino the other way round. So the logger is recognised first, by
+//! all its names together. Only what it does not write is looked for under the other usual names.
+//!
+//! Invariant: a member leaves the attributes only if the row says exactly what it did.
+
+use serde_json::Value;
+use stratum_model::{Level, Nanos, SpanId, TraceId};
+
+use super::{
+    flat::Flat,
+    header,
+    layout::{Layout, LevelOffer, Needs, Offer, TimeOffer},
+    level,
+    stamp::{Calendar, Stamp, UNIX},
+};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Time,
+    Level,
+    Message,
+    Host,
+    /// It only helps to recognise the logger.
+    Sign,
+}
+use Role::{Host, Message, Sign, Time};
+const LEVEL: Role = Role::Level;
+
+type Logger = &'static [(&'static str, Role)];
+
+/// Each with its members in the order in which it writes them. The first wins a tie.
+#[rustfmt::skip]
+const LOGGERS: [Logger; 20] = [
+    // zap, slog, zerolog and logrus
+    &[("level", LEVEL), ("ts", Time), ("caller", Sign), ("msg", Message)],
+    &[("time", Time), ("level", LEVEL), ("msg", Message)],
+    &[("level", LEVEL), ("time", Time), ("caller", Sign), ("message", Message)],
+    &[("level", LEVEL), ("msg", Message), ("time", Time)],
+    // pino, bunyan and winston
+    &[("level", LEVEL), ("time", Time), ("pid", Sign), ("hostname", Host), ("msg", Message)],
+    &[("hostname", Host), ("pid", Sign), ("level", LEVEL), ("msg", Message), ("time", Time), ("v", Sign)],
+    &[("level", LEVEL), ("message", Message), ("timestamp", Time)],
+    // ECS, Logstash's encoder and Log4j
+    &[("@timestamp", Time), ("log.level", LEVEL), ("message", Message), ("ecs.version", Sign), ("host.name", Host)],
+    &[("@timestamp", Time), ("@version", Sign), ("message", Message), ("level", LEVEL)],
+    &[("timeMillis", Time), ("level", LEVEL), ("loggerName", Sign), ("message", Message)],
+    // python-json-logger, structlog and tracing
+    &[("asctime", Time), ("levelname", LEVEL), ("message", Message)],
+    &[("event", Message), ("level", LEVEL), ("timestamp", Time)],
+    &[("timestamp", Time), ("level", LEVEL), ("fields.message", Message), ("target", Sign)],
+    // Serilog, Monolog and Google Cloud
+    &[("@t", Time), ("@m", Message), ("@mt", Message), ("@l", LEVEL)],
+    &[("message", Message), ("level", Sign), ("level_name", LEVEL), ("channel", Sign), ("datetime", Time)],
+    &[("timestamp", Time), ("severity", LEVEL), ("message", Message)],
+    // MongoDB, Docker, journald and GELF
+    &[("t.$date", Time), ("s", LEVEL), ("ctx", Sign), ("msg", Message)],
+    &[("log", Message), ("stream", Sign), ("time", Time)],
+    &[("__REALTIME_TIMESTAMP", Time), ("PRIORITY", LEVEL), ("_HOSTNAME", Host), ("MESSAGE", Message)],
+    &[("version", Sign), ("host", Host), ("short_message", Message), ("timestamp", Time), ("level", LEVEL)],
+];
+
+// The usual names, with those first that a program is least likely to use for something else.
+const TIMES: &str = "@timestamp @t asctime timeMillis instant.epochSecond __REALTIME_TIMESTAMP \
+    t.$date time timestamp ts Timestamp datetime date";
+const LEVELS: &str =
+    "level severity log.level levelname level_name lvl severity_text @l Level LogLevel";
+const MESSAGES: &str = "message msg body log event @m RenderedMessage Message";
+const HOSTS: &str = "host.name hostname host";
+const SERVICES: &str = "service.name service service_name";
+const TRACES: &str = "trace_id traceId traceID trace.id";
+const SPANS: &str = "span_id spanId spanID span.id";
+
+/// What a line has beside its time and its level.
+#[derive(Debug, Default, PartialEq)]
+pub struct Content {
+    pub message: Option<String>,
+    pub service: Option<String>,
+    pub host: Option<String>,
+    pub trace_id: Option<TraceId>,
+    pub span_id: Option<SpanId>,
+    /// The level as the line spells it, if a node knows that spelling.
+    pub level_text: Option<String>,
+    /// All the rest. No two have one key.
+    pub attributes: Vec<(String, Value)>,
+    /// The place among those of the time's member, if it says no more than this.
+    pub exact_time: Option<(usize, Nanos)>,
+}
+
+/// Reads the lines of one file.
+#[derive(Default)]
+pub struct Objects {
+    /// For each logger, how many lines could only be its own. That decides the others.
+    lines: [u64; LOGGERS.len()],
+}
+
+impl Objects {
+    /// `None` unless the line begins an object. One that does not end it is kept as text.
+    pub fn read(&mut self, line: &str, calendar: Calendar) -> Option<(Offer, Content)> {
+        match Flat::of(line) {
+            Some(flat) => Some(self.read_members(flat, calendar)),
+            None => Some((
+                self.read_members(Flat::of_start(line)?, calendar).0,
+                Content::default(),
+            )),
+        }
+    }
+
+    fn read_members(&mut self, flat: Flat, calendar: Calendar) -> (Offer, Content) {
+        let logger = self.logger_of(&flat, calendar);
+        let names = |role, usual: &'static str| {
+            let own = logger.iter().filter(move |it| it.1 == role).map(|it| it.0);
+            own.chain(usual.split(' '))
+        };
+        let time = find(&flat, names(Time, TIMES), |name, value| {
+            Some((name, stamp(value, calendar)?))
+        });
+        // A level in words beats a number, which may measure anything.
+        let level = find(&flat, names(LEVEL, LEVELS), level_in_words).or_else(|| {
+            find(&flat, names(LEVEL, "level"), |name, value| {
+                level_in_digits(name, value, &flat)
+            })
+        });
+        let text = |_, value: &Value| value.as_str().map(str::to_owned);
+        let name = |name, value: &Value| text(name, value).filter(|it| !it.is_empty());
+        let message = find(&flat, names(Message, MESSAGES), text);
+        let host = find(&flat, names(Host, HOSTS), name);
+        let service = find(&flat, SERVICES.split(' '), name);
+        let trace = find(&flat, TRACES.split(' '), |_, id| {
+            TraceId::from_hex(id.as_str()?)
+        });
+        let span = find(&flat, SPANS.split(' '), |_, id| {
+            SpanId::from_hex(id.as_str()?)
+        });
+
+        let mut offer = Offer {
+            time: time.and_then(|(_, (name, stamp))| time_offer(name, stamp, level.is_some())),
+            seems_timed: TIMES.split(' ').any(|name| flat.get(name).is_some()),
+            ..Offer::default()
+        };
+        offer.levels[0] = level.map(|(_, level)| LevelOffer {
+            level,
+            place: 0,
+            needs: Needs::Nothing,
+        });
+        // A container's runtime wraps a line of text, which has a header of its own.
+        if let (None, Some((place, text))) = (level, &message)
+            && flat.0[*place].0 == "log"
+        {
+            let wrapped = header::read(text, calendar);
+            (offer.levels, offer.prefers_second_level) =
+                (wrapped.levels, wrapped.prefers_second_level);
+        }
+
+        let level_text = level.and_then(|(place, level)| {
+            let text = flat.0[place].1.as_str()?;
+            (Level::from_text(text) == Some(level)).then(|| (place, text.to_owned()))
+        });
+        let is_id = |place: &usize, digits| {
+            let text = flat.0[*place].1.as_str().unwrap_or_default();
+            text.len() == digits && !text.contains(char::is_uppercase)
+        };
+        let taken = [&message, &host, &service, &level_text].map(|it| it.as_ref().map(|it| it.0));
+        let ids = [
+            trace.map(|it| it.0).filter(|it| is_id(it, 32)),
+            span.map(|it| it.0).filter(|it| is_id(it, 16)),
+        ];
+        let taken = Vec::from_iter(taken.into_iter().chain(ids).flatten());
+        let exact_time = time.and_then(|(place, (_, stamp))| {
+            let place = place - taken.iter().filter(|it| **it < place).count();
+            Some((place, stamp.time.filter(|_| stamp.is_exact)?))
+        });
+        let others = flat
+            .0
+            .into_iter()
+            .enumerate()
+            .filter(|it| !taken.contains(&it.0));
+        let content = Content {
+            message: message.map(|it| it.1),
+            service: service.map(|it| it.1),
+            host: host.map(|it| it.1),
+            trace_id: trace.map(|it| it.1),
+            span_id: span.map(|it| it.1),
+            level_text: level_text.map(|it| it.1),
+            attributes: Flat(others.map(|it| it.1).collect()).with_distinct_keys(),
+            exact_time,
+        };
+        (offer, content)
+    }
+
+    /// The one that explains the most members, or none if that is fewer than two.
+    fn logger_of(&mut self, flat: &Flat, calendar: Calendar) -> Logger {
+        let scores = LOGGERS.map(|logger| {
+            let found = logger.iter().filter_map(|&(name, role)| {
+                let (place, value) = flat.get(name)?;
+                let fits = match role {
+                    Time => stamp(value, calendar).is_some(),
+                    Role::Level => level_in_words(name, value).is_some() || value.is_u64(),
+                    Message | Host => value.is_string(),
+                    Sign => true,
+                };
+                fits.then_some(place)
+            });
+            let (count, is_in_order, _) =
+                found.fold((0, true, 0), |(count, is_in_order, last), place| {
+                    (count + 1, is_in_order && place >= last, place)
+                });
+            (count, is_in_order)
+        });
+        let best = scores.into_iter().max().unwrap_or_default();
+        let tied = || (0..LOGGERS.len()).filter(|&index| scores[index] == best);
+        let Some(index) = tied()
+            .rev()
+            .max_by_key(|&index| self.lines[index])
+            .filter(|_| best.0 > 1)
+        else {
+            return &[];
+        };
+        self.lines[index] += u64::from(tied().count() == 1);
+        LOGGERS[index]
+    }
+}
+
+/// The place and the meaning of the first of those members that can be understood.
+fn find<T>(
+    flat: &Flat,
+    mut names: impl Iterator<Item = &'static str>,
+    understand: impl Fn(&'static str, &Value) -> Option<T>,
+) -> Option<(usize, T)> {
+    names.find_map(|name| {
+        let (place, value) = flat.get(name)?;
+        Some((place, understand(name, value)?))
+    })
+}
+
+fn stamp(value: &Value, calendar: Calendar) -> Option<Stamp> {
+    let text = value
+        .as_str()
+        .map_or_else(|| value.to_string(), str::to_owned);
+    // Older versions of zap write `1.7987760002e+09`.
+    let plain = text
+        .parse::<f64>()
+        .ok()
+        .filter(|_| text.contains(['e', 'E']))
+        .map(|it| format!("{it:.6}"));
+    let stamp = calendar.stamp(
+        plain
+            .as_deref()
+            .unwrap_or(text.trim_start_matches([' ', '['])),
+    )?;
+    let is_exact = stamp.is_exact && stamp.bytes == text.len() && plain.is_none();
+    stamp.time.map(|_| Stamp { is_exact, ..stamp })
+}
+
+fn time_offer(name: &'static str, stamp: Stamp, has_level: bool) -> Option<TimeOffer> {
+    // In a line that no logger wrote, these may as well be a birthday and a duration.
+    let is_guess = !has_level
+        && (name == "date" || (name == "time" && stamp.form == UNIX && stamp.bytes == 10));
+    Some(TimeOffer {
+        time: stamp.time?,
+        time_without_offset: None,
+        layout: Layout {
+            form: name,
+            has_fraction: false,
+            before: 0,
+        },
+        is_guess,
+        is_proved: has_level,
+    })
+}
+
+fn level_in_words(name: &str, value: &Value) -> Option<Level> {
+    let text = value.as_str()?;
+    match name {
+        "s" => level::of_letter(text),
+        "PRIORITY" => level::of_syslog(text.parse().ok()?),
+        // slog's `ERROR+2`.
+        _ => level::of_word(text.split('+').next()?),
+    }
+}
+
+/// Only where other members show whose scale it is.
+fn level_in_digits(name: &str, value: &Value, flat: &Flat) -> Option<Level> {
+    let has = |name| flat.get(name).is_some();
+    match value.as_u64()? {
+        number if name == "PRIORITY" || has("short_message") => level::of_syslog(number),
+        // pino's and bunyan's, between which a program may define its own.
+        number @ 10..70 if (has("pid") && has("time")) || (number % 10 == 0 && has("msg")) => {
+            Some(Level::ALL[number as usize / 10 - 1])
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,253 @@
+//! Settles what lines offer as their times and levels, by the layout that their file has shown.
+//!
+//! One line cannot tell whether `1798776000 bytes` begins with a time, but its neighbours can. So
+//! lines are first counted, some hundreds at once, and then judged:
+//!
+//! | a time | is the line's if |
+//! |---|---|
+//! | in a layout that the file has shown: its first, one with a level, or a frequent one | always |
+//! | in another layout | it fits in between the times around it |
+//! | that is a guess, such as a bare number | most lines have one in that place |
+//!
+//! Invariant: only the first kind can get a line refused. Any other time that the node would refuse
+//! is not used, and is counted as unread.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use chrono::{DateTime, Utc};
+use stratum_model::{DAY, Level, Nanos};
+
+/// Counts are halved after so many lines, so that they follow a file that changes.
+const MEMORY_LINES: u32 = 2048;
+/// A layout of so many recent lines is the file's own, and not that of something which it quotes.
+const SHOWN_LINES: u32 = 512;
+/// So many lines in a new layout, after the last in the old, are another log and may begin earlier.
+const APPENDED_LINES: u32 = 3;
+
+/// What one line says, as far as it alone can tell.
+#[derive(Debug, Default)]
+pub struct Offer {
+    pub time: Option<TimeOffer>,
+    /// It offers no time, but has something like one.
+    pub seems_timed: bool,
+    pub levels: [Option<LevelOffer>; 2],
+    /// If the file does not say which of two it is.
+    pub prefers_second_level: bool,
+    pub is_indented: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct TimeOffer {
+    pub time: Nanos,
+    /// If its offset could be a number of the message.
+    pub time_without_offset: Option<Nanos>,
+    pub layout: Layout,
+    pub is_guess: bool,
+    /// The rest of the header shows that this is a log, as a level after the time does.
+    pub is_proved: bool,
+}
+
+/// How a time is spelt, and which kinds of fields come before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Layout {
+    pub form: &'static str,
+    pub has_fraction: bool,
+    pub before: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct LevelOffer {
+    pub level: Level,
+    /// The number of its field.
+    pub place: u8,
+    pub needs: Needs,
+}
+
+/// What the lines of one layout must show for a field to be their level.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Needs {
+    Nothing,
+    /// Most have a level, as for the `ERROR` of `04:00:00 shop ERROR`.
+    Majority,
+    /// And some have `info` there, with which no sentence begins, as for `04:00:00 error no route`.
+    Info,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Reading {
+    pub time: Option<Nanos>,
+    pub level: Option<Level>,
+}
+
+/// Of the recent lines in one layout, or of those that offer no time and are not indented.
+#[derive(Default)]
+struct Tally {
+    lines: u32,
+    with_doubtful_offset: u32,
+    with_level: u32,
+    /// By place: how many have a level there, and whether any was `info`.
+    places: BTreeMap<u8, (u32, bool)>,
+    is_shown: bool,
+}
+
+pub struct Layouts {
+    tallies: BTreeMap<Option<Layout>, Tally>,
+    lines: u32,
+    has_shown_any: bool,
+    /// Of the logs that the node accepts.
+    age_max: Nanos,
+    last_time: Option<Nanos>,
+    /// Lines that seem to state a time which was not used.
+    pub unread_times: u64,
+}
+
+impl Layouts {
+    pub fn new(age_max: Duration) -> Self {
+        Self {
+            tallies: BTreeMap::from([(None, Tally::default())]),
+            lines: 0,
+            has_shown_any: false,
+            age_max: age_max.as_nanos().try_into().unwrap_or(Nanos::MAX),
+            last_time: None,
+            unread_times: 0,
+        }
+    }
+
+    /// Of the file's next lines. The more there are, the more is known of each.
+    pub fn settle(&mut self, offers: &[Offer], now: DateTime<Utc>) -> Vec<Reading> {
+        // With room for the request's way to the node, and for a clock that differs from the node's.
+        let now = now.timestamp_nanos_opt().unwrap_or_default();
+        let accepted = now - self.age_max + (self.age_max / 4).min(DAY / 24)..now + DAY - DAY / 24;
+        offers.iter().for_each(|offer| self.count(offer));
+        (offers.iter().filter_map(|it| it.time)).for_each(|time| self.show(time));
+        let mut next_times = Vec::from_iter(offers.iter().rev().scan(None, |next, offer| {
+            let shown = offer.time.filter(|it| self.is_shown(it));
+            *next = shown.map(|it| it.time).or(*next);
+            Some(*next)
+        }));
+        let read = |offer: &Offer| {
+            let next_time = next_times.pop().flatten();
+            let time = offer
+                .time
+                .and_then(|it| self.time(it, next_time, &accepted));
+            let seems_timed = offer.seems_timed || (offer.time.is_some() && !offer.is_indented);
+            self.unread_times += u64::from(time.is_none() && seems_timed);
+            self.last_time = time.or(self.last_time);
+            Reading {
+                time,
+                level: self.level(offer),
+            }
+        };
+        let readings = offers.iter().map(read).collect();
+        if self.lines > MEMORY_LINES {
+            self.lines /= 2;
+            self.tallies.values_mut().for_each(Tally::halve);
+        }
+        readings
+    }
+
+    fn count(&mut self, offer: &Offer) {
+        if offer.is_indented && offer.time.is_none() && offer.levels[0].is_none() {
+            return;
+        }
+        self.lines += 1;
+        let tally = self
+            .tallies
+            .entry(offer.time.map(|it| it.layout))
+            .or_default();
+        tally.lines += 1;
+        tally.with_doubtful_offset += u32::from(
+            offer
+                .time
+                .is_some_and(|it| it.time_without_offset.is_some()),
+        );
+        tally.with_level += u32::from(offer.levels[0].is_some());
+        for offered in offer.levels.iter().flatten() {
+            let (lines, has_info) = tally.places.entry(offered.place).or_default();
+            *lines += 1;
+            *has_info |= offered.level == Level::Info;
+        }
+    }
+
+    fn show(&mut self, offer: TimeOffer) {
+        let is_guess = self.is_guess(&offer);
+        let tally = self.tallies.entry(Some(offer.layout)).or_default();
+        if !is_guess && (offer.is_proved || !self.has_shown_any || tally.lines >= SHOWN_LINES) {
+            (tally.is_shown, self.has_shown_any) = (true, true);
+        }
+    }
+
+    fn is_shown(&self, offer: &TimeOffer) -> bool {
+        self.tallies[&Some(offer.layout)].is_shown && !offer.is_guess
+    }
+
+    /// Where most lines are like `INFO started`, the date of `INFO 2019-05-05 10:00:00 is past` is one.
+    fn is_guess(&self, offer: &TimeOffer) -> bool {
+        let is_outnumbered =
+            || self.tallies[&Some(offer.layout)].lines < self.tallies[&None].with_level;
+        offer.is_guess || (offer.layout.before != 0 && !offer.is_proved && is_outnumbered())
+    }
+
+    fn time(
+        &self,
+        offer: TimeOffer,
+        next_time: Option<Nanos>,
+        accepted: &Range<Nanos>,
+    ) -> Option<Nanos> {
+        let tally = &self.tallies[&Some(offer.layout)];
+        let time = (offer.time_without_offset)
+            .filter(|_| tally.with_doubtful_offset * 2 < tally.lines)
+            .unwrap_or(offer.time);
+        if self.is_shown(&offer) {
+            return Some(time);
+        }
+        // Programs that share a file may be in different zones.
+        let slack = if self.is_guess(&offer) { 0 } else { DAY };
+        let fits = self.last_time.is_none_or(|last| time >= last - slack)
+            && next_time.is_none_or(|next| time <= next.saturating_add(slack));
+        let is_own = match self.is_guess(&offer) {
+            // Its own lines may be out of order, as threads leave them.
+            true if tally.is_shown => true,
+            true => tally.lines * 2 >= self.lines && (fits || !self.has_shown_any),
+            false => fits || (next_time.is_none() && tally.lines >= APPENDED_LINES),
+        };
+        (is_own && accepted.contains(&time)).then_some(time)
+    }
+
+    fn level(&self, offer: &Offer) -> Option<Level> {
+        let tally = &self.tallies[&offer.time.map(|it| it.layout)];
+        let place = |offered: &LevelOffer| {
+            tally
+                .places
+                .get(&offered.place)
+                .copied()
+                .unwrap_or_default()
+        };
+        let [first, second] = offer.levels.map(|offered| {
+            offered.filter(|it| match it.needs {
+                Needs::Nothing => true,
+                Needs::Majority => tally.with_level * 2 > tally.lines,
+                Needs::Info => place(it).0 * 2 > tally.lines && place(it).1,
+            })
+        });
+        let is_second = first.zip(second).is_some_and(|(first, second)| {
+            (place(&second).0, offer.prefers_second_level) > (place(&first).0, false)
+        });
+        Some(if is_second { second } else { first.or(second) }?.level)
+    }
+}
+
+impl Tally {
+    fn halve(&mut self) {
+        let places = self.places.values_mut().map(|it| &mut it.0);
+        let counts = [
+            &mut self.lines,
+            &mut self.with_doubtful_offset,
+            &mut self.with_level,
+        ];
+        counts
+            .into_iter()
+            .chain(places)
+            .for_each(|count| *count /= 2);
+    }
+}

@@ -1,0 +1,269 @@
+//! A time as a log spells it. Whether it is the time of its line is for `header` and `layout` to say.
+
+use chrono::{DateTime, Datelike, FixedOffset, NaiveDate, NaiveTime, TimeDelta, Utc};
+use stratum_model::Nanos;
+
+use super::zone;
+
+/// A time without a year is in the latest year that puts it less than this after the text was
+/// written. A line from a clock that is days ahead is so refused as too new, and stored when its
+/// time has come, rather than first stored as a year old.
+const AHEAD_MAX: TimeDelta = TimeDelta::days(30);
+
+pub const ACCESS_LOG: &str = "e/b/Y:t";
+pub const SYSLOG: &str = "b e t";
+pub const LOGCAT: &str = "m-d t";
+pub const UNIX: &str = "unix";
+/// A time of day, whose date is unknown.
+pub const CLOCK: &str = "t";
+
+/// The first that fits counts. The name of a weekday may come before any.
+///
+/// `Y` and `y` are a year of 4 and 2 digits, `m` and `b` a month's number and name, `d` a day of 2
+/// digits and `e` one of 1 or 2, `t` and `c` a clock with and without colons, and `z` a zone. A
+/// space is any number of them, or a tab. `03/04/2027` is missing, since it could be March or April.
+#[rustfmt::skip]
+const FORMS: [&str; 25] = [
+    "Y-m-dTt", "Y-m-d t", "Y-m-d_t", "Y/m/dTt", "Y/m/d t", "Y/m/d - t", "Y/m/d-t", "Y.m.d t",
+    "Y-b-d t", "YmdTc", "Ymd t", "ymd t", "d.m.Y t", ACCESS_LOG, "e/b/Y t", "e-b-Y t", "e b Y t",
+    "e b t", "b e, Y t", "b e Y t", "b e t Y", "b e tz Y", SYSLOG, LOGCAT, CLOCK,
+];
+/// These follow the letter of a level.
+const GLOG_FORMS: [&str; 2] = ["Ymd t", "md t"];
+#[rustfmt::skip]
+const MONTHS: [&str; 12] = [
+    "January", "February", "March", "April", "May", "June", "July", "August", "September",
+    "October", "November", "December",
+];
+const WEEKDAYS: [&str; 7] = ["Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun"];
+
+/// What a time that leaves out its zone or its year is taken to mean.
+#[derive(Clone, Copy)]
+pub struct Calendar {
+    pub zone: FixedOffset,
+    /// When the text was last written to. `None` is now, as for a pipe.
+    pub written: Option<DateTime<Utc>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Stamp {
+    /// `None` without a date, or if there is no such time.
+    pub time: Option<Nanos>,
+    /// The time if what looks like an offset begins the message, as in `11:00:00 +1000 points`.
+    pub time_without_offset: Option<Nanos>,
+    pub form: &'static str,
+    pub has_fraction: bool,
+    /// It is in UTC and has its year, so that `time` says all that it does.
+    pub is_exact: bool,
+    pub bytes: usize,
+}
+
+impl Stamp {
+    /// It begins with digits that could as well be a size or an id.
+    pub fn may_be_a_number(&self) -> bool {
+        // The first is a process's id before a clock, as `strace` writes it.
+        (self.form == "ymd t" && self.has_fraction) || (self.form == UNIX && !self.has_fraction)
+    }
+}
+
+impl Calendar {
+    /// The time with which `text` begins.
+    pub fn stamp(self, text: &str) -> Option<Stamp> {
+        let after_weekday = WEEKDAYS.iter().find_map(|day| {
+            let rest = text.strip_prefix(day)?;
+            rest.strip_prefix(", ").or(rest.strip_prefix(' '))
+        });
+        let date = after_weekday.unwrap_or(text);
+        let is_date = date.starts_with(|it: char| it.is_ascii_digit()) || month(date).is_some();
+        let mut stamp = is_date.then(|| self.first_of(&FORMS, date).or_else(|| unix(text)))??;
+        stamp.bytes += text.len() - date.len();
+        Some(stamp)
+    }
+
+    /// What follows the `E` of `E0101 04:00:00.000001`.
+    pub fn glog_stamp(self, text: &str) -> Option<Stamp> {
+        self.first_of(&GLOG_FORMS, text)
+    }
+
+    fn first_of(self, forms: &[&'static str], text: &str) -> Option<Stamp> {
+        forms.iter().find_map(|form| {
+            let mut parts = Parts {
+                rest: text,
+                ..Parts::default()
+            };
+            form.bytes()
+                .try_for_each(|code| parts.read(code, self.zone))?;
+            if parts.rest.starts_with(|it: char| it.is_ascii_digit()) {
+                return None;
+            }
+            // The word after syslog's time is a host, which may be called `pm` or `CET`.
+            if form.ends_with(['t', 'c']) {
+                parts.read_zone(self.zone, parts.year.is_some());
+            }
+            let zone = parts.zone.unwrap_or(self.zone);
+            let time_without_offset = parts
+                .is_offset_in_doubt
+                .then(|| self.time_of(&parts, self.zone));
+            Some(Stamp {
+                time: self.time_of(&parts, zone),
+                time_without_offset: time_without_offset.flatten(),
+                form,
+                has_fraction: !parts.fraction.is_empty(),
+                is_exact: zone.local_minus_utc() == 0
+                    && parts.year.is_some()
+                    && parts.fraction.len() <= 9
+                    && parts.clock[2] < 60
+                    && !parts.is_zone_unknown,
+                bytes: text.len() - parts.rest.len(),
+            })
+        })
+    }
+
+    fn time_of(self, parts: &Parts, zone: FixedOffset) -> Option<Nanos> {
+        let [hour, minute, second] = parts.clock;
+        let nanos = padded(parts.fraction, 9)? as u32;
+        // A leap second is the one before it.
+        let second = second - u32::from(second == 60);
+        let clock = NaiveTime::from_hms_nano_opt(hour, minute, second, nanos)?;
+        let in_year = |year| {
+            let day = NaiveDate::from_ymd_opt(year, parts.month, parts.day)?;
+            day.and_time(clock).and_local_timezone(zone).single()
+        };
+        let latest = || {
+            let written = self.written.unwrap_or_else(Utc::now);
+            let years = [1, 0, -1].map(|ahead| written.year() + ahead);
+            (years.into_iter().filter_map(in_year)).find(|&time| time < written + AHEAD_MAX)
+        };
+        let time = parts.year.map_or_else(latest, |it| in_year(it as i32))?;
+        time.timestamp_nanos_opt().filter(|&time| time > 0)
+    }
+}
+
+#[derive(Default)]
+struct Parts<'t> {
+    rest: &'t str,
+    year: Option<u32>,
+    month: u32,
+    day: u32,
+    clock: [u32; 3],
+    fraction: &'t str,
+    zone: Option<FixedOffset>,
+    is_offset_in_doubt: bool,
+    is_zone_unknown: bool,
+}
+
+impl Parts<'_> {
+    /// One letter of a form.
+    fn read(&mut self, code: u8, default_zone: FixedOffset) -> Option<()> {
+        match code {
+            b'Y' => self.year = Some(self.number(4, 4).filter(|it| (1900..2262).contains(it))?),
+            b'y' => self.year = Some(2000 + self.number(2, 2)?),
+            b'm' => self.month = self.number(2, 2).filter(|it| (1..=12).contains(it))?,
+            b'b' => (self.month, self.rest) = month(self.rest)?,
+            b'd' => self.day = self.number(2, 2).filter(|it| (1..=31).contains(it))?,
+            b'e' => self.day = self.number(1, 2).filter(|it| (1..=31).contains(it))?,
+            b't' | b'c' => {
+                let (colon, hour_digits) = if code == b't' { (":", 1) } else { ("", 2) };
+                self.clock[0] = self.number(hour_digits, 2)?;
+                for index in [1, 2] {
+                    self.rest = self.rest.strip_prefix(colon)?;
+                    self.clock[index] = self.number(2, 2)?;
+                }
+                self.read_fraction();
+            }
+            b'z' => {
+                self.read_zone(default_zone, true);
+                if self.zone.is_none() {
+                    self.rest = zone::after_any_name(self.rest).unwrap_or(self.rest);
+                    self.is_zone_unknown = true;
+                }
+            }
+            b' ' => self.rest = self.rest.strip_prefix([' ', '\t'])?.trim_start_matches(' '),
+            literal => self.rest = self.rest.strip_prefix(char::from(literal))?,
+        }
+        Some(())
+    }
+
+    fn number(&mut self, digits_min: usize, digits_max: usize) -> Option<u32> {
+        let start = self.rest.bytes().take(digits_max);
+        let count = start.take_while(u8::is_ascii_digit).count();
+        let (number, rest) = (count >= digits_min).then(|| self.rest.split_at(count))?;
+        self.rest = rest;
+        number.parse().ok()
+    }
+
+    fn read_fraction(&mut self) {
+        if let Some(rest) = self.rest.strip_prefix(['.', ',', ':'])
+            && let fraction = digits(rest)
+            && !fraction.is_empty()
+            && (fraction.len() == 3 || !self.rest.starts_with(':'))
+        {
+            (self.fraction, self.rest) = (fraction, &rest[fraction.len()..]);
+        }
+    }
+
+    fn read_zone(&mut self, default: FixedOffset, may_be_words: bool) {
+        let word = self
+            .rest
+            .strip_prefix([' ', '\u{202f}'])
+            .unwrap_or(self.rest);
+        if may_be_words
+            && let Some((half @ ("AM" | "am" | "PM" | "pm"), rest)) = word.split_at_checked(2)
+            && zone::is_end(rest)
+        {
+            self.rest = rest;
+            self.clock[0] = match (self.clock[0], half) {
+                (12, "AM" | "am") => 0,
+                (hour @ 1..12, "PM" | "pm") => hour + 12,
+                (hour, _) => hour,
+            };
+        }
+        if let Some(stated) = zone::read(self.rest, default, may_be_words) {
+            (self.zone, self.rest) = (Some(stated.offset), stated.rest);
+            self.is_offset_in_doubt = stated.may_be_a_number;
+            self.is_zone_unknown = stated.is_ambiguous;
+        }
+    }
+}
+
+fn month(text: &str) -> Option<(u32, &str)> {
+    let short = text.get(..3)?;
+    let index = MONTHS
+        .iter()
+        .position(|it| it[..3].eq_ignore_ascii_case(short))?;
+    Some((
+        index as u32 + 1,
+        text.strip_prefix(MONTHS[index]).unwrap_or(&text[3..]),
+    ))
+}
+
+/// Those with which `text` begins.
+pub fn digits(text: &str) -> &str {
+    &text[..text.bytes().take_while(u8::is_ascii_digit).count()]
+}
+
+/// The number that `digits` make if they are cut, or filled up with zeros, to `count`.
+fn padded(digits: &str, count: usize) -> Option<Nanos> {
+    let mut filled = digits.bytes().chain(std::iter::repeat(b'0')).take(count);
+    filled.try_fold(0, |sum: Nanos, digit| {
+        sum.checked_mul(10)?.checked_add((digit - b'0').into())
+    })
+}
+
+/// Seconds, or milli-, micro- or nanoseconds, whichever puts it between 2001 and 2033.
+fn unix(text: &str) -> Option<Stamp> {
+    let whole = digits(text);
+    let fraction = text[whole.len()..].strip_prefix('.').map_or("", digits);
+    let bytes = whole.len() + fraction.len() + usize::from(!fraction.is_empty());
+    let is_whole_field =
+        zone::is_end(&text[bytes..]) && !text[bytes..].starts_with(['-', '/', '@']);
+    let is_time = whole.starts_with('1') && [10, 13, 16, 19].contains(&whole.len());
+    (is_time && is_whole_field).then(|| Stamp {
+        time: padded(&[whole, fraction].concat(), 19),
+        time_without_offset: None,
+        form: UNIX,
+        has_fraction: !fraction.is_empty(),
+        is_exact: whole.len() + fraction.len() <= 19,
+        bytes,
+    })
+}

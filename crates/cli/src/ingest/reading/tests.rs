@@ -1,0 +1,308 @@
+use std::time::Duration;
+
+use chrono::{DateTime, TimeDelta, Utc};
+use itertools::Itertools;
+use opentelemetry_proto::tonic::{
+    collector::logs::v1::ExportLogsServiceRequest,
+    common::v1::{AnyValue, any_value::Value},
+    logs::v1::LogRecord,
+};
+use proptest::prelude::*;
+use prost::Message;
+use stratum_model::Level;
+
+use super::Calendar;
+use crate::ingest::request::Encoder;
+
+const WRITTEN: &str = "2027-01-02T00:00:00Z";
+
+/// The logs in the order of the request, each with its host, and the count of unread times. The node
+/// accepts the 30 days before the file was written.
+fn load(lines: &[impl AsRef<str>]) -> (Vec<(LogRecord, String)>, u64) {
+    let now: DateTime<Utc> = WRITTEN.parse().unwrap();
+    let calendar = Calendar {
+        zone: "+01:00".parse().unwrap(),
+        written: Some(now),
+    };
+    let age_max = Duration::from_secs(30 * 86_400);
+    let mut encoder = Encoder::new("shop".into(), None, calendar, age_max, None);
+    encoder.now = || WRITTEN.parse().unwrap();
+    for line in lines {
+        encoder.push(format!("{}\n", line.as_ref()).as_bytes());
+    }
+    let request = ExportLogsServiceRequest::decode(&*encoder.take_request()).unwrap();
+    let logs = request.resource_logs.into_iter().flat_map(|mut group| {
+        let host = group
+            .resource
+            .unwrap()
+            .attributes
+            .get(1)
+            .map(|it| text(&it.value));
+        let logs = group.scope_logs.remove(0).log_records.into_iter();
+        logs.map(move |log| (log, host.clone().unwrap_or_default()))
+    });
+    (logs.collect(), encoder.unread_times())
+}
+
+fn text(value: &Option<AnyValue>) -> String {
+    match value.clone().unwrap().value.unwrap() {
+        Value::StringValue(text) => text,
+        Value::IntValue(number) => number.to_string(),
+        other => format!("{other:?}"),
+    }
+}
+
+fn time(log: &LogRecord) -> String {
+    let time = DateTime::from_timestamp_nanos(log.time_unix_nano as i64)
+        .naive_utc()
+        .to_string();
+    time.replace("2027-01-01 ", "")
+        .replace("1970-01-01 00:00:00", "")
+}
+
+fn level(log: &LogRecord) -> &'static str {
+    Level::from_text(&log.severity_text).map_or("", Level::name)
+}
+
+/// Each line with its time, to the second, and its level.
+fn check(lines: &[(&str, &str)], unread_times: u64) {
+    let (logs, unread) = load(&lines.iter().map(|it| it.1).collect_vec());
+    let read = logs.iter().map(|(log, _)| {
+        let time = time(log);
+        format!("{} {}", time.split('.').next().unwrap(), level(log))
+            .trim()
+            .to_owned()
+    });
+    assert_eq!(
+        read.collect_vec(),
+        lines.iter().map(|it| it.0).collect_vec()
+    );
+    assert_eq!(unread, unread_times);
+}
+
+#[test]
+fn the_common_layouts_are_read_rightly() {
+    let rows = include_str!("tests/layouts.txt").lines();
+    let mut mistakes = Vec::new();
+    for row in rows.filter(|it| !it.is_empty() && !it.starts_with('#')) {
+        let cells = row.split('¦').collect_vec();
+        let line = cells[3][1..]
+            .trim_end()
+            .replace(r"\e", "\x1b")
+            .replace(r"\t", "\t");
+        for line in [format!("\x1b[1;32m{line}\x1b(B\x1b[m"), line]
+            .iter()
+            .skip(usize::from(cells.len() > 4))
+        {
+            let message = cells.get(4).map_or(&**line, |it| it.trim());
+            for count in [1, 3] {
+                let (logs, unread) = load(&vec![line; count]);
+                let log = &logs[0].0;
+                let read = (
+                    time(log) + if unread > 0 { "?" } else { "" },
+                    level(log),
+                    text(&log.body),
+                );
+                if read != (cells[1].trim().into(), cells[2].trim(), message.into()) {
+                    mistakes.push(format!("{row}\n    is {:?} {:?}", read.0, read.1));
+                }
+            }
+        }
+    }
+    assert!(
+        mistakes.is_empty(),
+        "{}",
+        mistakes.iter().dedup().join("\n")
+    );
+}
+
+#[test]
+fn a_long_header_cuts_off_no_zone_and_no_level() {
+    for length in 90..140 {
+        let line = format!(
+            "[{}] 2027-01-01 04:00:00 +05:30 [main] ERRORS ",
+            "x".repeat(length)
+        );
+        check(&[("2026-12-31 22:30:00", &line)], 0);
+        check(
+            &[(
+                "2026-12-31 22:30:00 ERROR",
+                &line.replace("ERRORS", "ERROR"),
+            )],
+            0,
+        );
+    }
+}
+
+#[test]
+fn a_number_or_a_date_of_the_message_is_not_the_time() {
+    check(
+        &[
+            ("03:00:00", "2027-01-01 04:00:00 backup started"),
+            ("03:00:00", "1073741824 bytes (1.1 GB, 1.0 GiB) copied"),
+            ("03:00:00", "1798780000 bytes (1.8 GB, 1.7 GiB) copied"),
+            ("03:00:00 ERROR", "ERROR upload failed"),
+            ("03:00:00", "7 | 2027-01-01 09:00:00 | paid"),
+            ("03:00:00", "2019/05/05 10:00:00,ann"),
+            ("03:00:00", "2026/12/20 10:00:00,bob"),
+            ("03:00:01", "2027-01-01 04:00:01 +1000 points"),
+            ("03:00:02", "2027-01-01 04:00:02 backup ended"),
+        ],
+        5,
+    );
+    check(
+        &[
+            ("INFO", "INFO started"),
+            ("INFO", "INFO 2026-12-20 10:00:00 is past"),
+            ("WARN", "WARN slow"),
+        ],
+        1,
+    );
+}
+
+#[test]
+fn a_file_may_show_a_layout_that_one_line_cannot() {
+    check(
+        &[
+            ("", "started"),
+            ("04:00:01", "1798776001 b"),
+            ("04:00:00", "1798776000 a"),
+        ],
+        0,
+    );
+    check(
+        &[
+            ("03:00:00 ERROR", "2027-01-01 04:00:00 error no bank"),
+            ("03:00:01 INFO", "2027-01-01 04:00:01 info paid"),
+        ],
+        0,
+    );
+    check(
+        &[
+            ("03:00:00", "2027-01-01 04:00:00 paid"),
+            ("03:00:01", "2027-01-01 04:00:01 got ERROR from the bank"),
+            ("03:00:02", "2027-01-01 04:00:02 paid again"),
+        ],
+        0,
+    );
+    check(
+        &[
+            ("03:00:00 INFO", "2027-01-01 04:00:00 [main] INFO paid"),
+            ("03:00:01 INFO", "2027-01-01 04:00:01 [ERROR] INFO sent"),
+        ],
+        0,
+    );
+}
+
+#[test]
+fn programs_may_share_a_file_or_follow_each_other() {
+    check(
+        &[
+            (
+                "04:00:00",
+                r#"::1 - - [01/Jan/2027:04:00:00 +0000] "GET /""#,
+            ),
+            ("03:00:01", "2027/01/01 04:00:01 listening"),
+            ("04:00:02", r#"{"time":"2027-01-01T04:00:02Z"}"#),
+            (
+                "04:00:03",
+                r#"::1 - - [01/Jan/2027:04:00:03 +0000] "GET /""#,
+            ),
+            ("2026-12-20 03:00:00", "Dec 20 04:00:00 web-1 cron: a"),
+            ("2026-12-20 03:00:01", "Dec 20 04:00:01 web-1 cron: b"),
+            ("2026-12-20 03:00:02", "Dec 20 04:00:02 web-1 cron: c"),
+        ],
+        0,
+    );
+}
+
+#[test]
+fn a_stated_time_is_kept_though_the_node_will_refuse_it() {
+    for line in [
+        "2019-05-05 10:00:00Z up",
+        "1557050400.000 up",
+        r#"{"ts":1557050400}"#,
+    ] {
+        check(&[("2019-05-05 10:00:00", line)], 0);
+    }
+}
+
+#[test]
+fn a_member_stays_unless_the_row_has_it_exactly() {
+    let check = |line: &str, expected: &str| {
+        let (log, host) = load(&[line, line]).0.remove(0);
+        let attributes = log
+            .attributes
+            .iter()
+            .map(|it| format!("{}={}", it.key, text(&it.value)));
+        let all = [log.severity_text.clone(), host]
+            .into_iter()
+            .chain(attributes);
+        assert_eq!(all.filter(|it| !it.is_empty()).join(" "), expected);
+    };
+    check(
+        r#"{"severity":"INFO","message":"battery","level":57}"#,
+        "INFO level=57",
+    );
+    check(
+        r#"{"level":50,"time":1798776000250,"pid":7,"hostname":"a","host":"db","message":"no","msg":"up"}"#,
+        "ERROR a level=50 pid=7 host=db message=no",
+    );
+    check(
+        r#"{"msg":"up","level":"notice","time":"2027-01-01T04:00:00Z","a":{"b":[1]}}"#,
+        "notice a.b=[1]",
+    );
+    check(
+        r#"{"level":"ERROR+2","time":"2027-01-01T04:00:00+02:00"}"#,
+        "ERROR level=ERROR+2 time=2027-01-01T04:00:00+02:00",
+    );
+    check(
+        r#"{"time":"2027-01-01T04:00:00Z to 05:00"}"#,
+        "time=2027-01-01T04:00:00Z to 05:00",
+    );
+    check(
+        r#"{"time":1500000000,"host":"","traceId":"?"}"#,
+        "time=1500000000 host= traceId=?",
+    );
+
+    let (logs, _) = load(&[r#"{"time":"2027-01-01T04:00:00Z"}"#; 2]);
+    assert_eq!(
+        logs[1].0.attributes.len(),
+        1,
+        "the second is a nanosecond off"
+    );
+}
+
+#[test]
+fn lines_of_one_time_keep_their_order_though_others_come_between() {
+    let start: DateTime<Utc> = WRITTEN.parse().unwrap();
+    let seconds = (0..2000).map(|number| number % 7);
+    let lines = seconds.map(|it| format!("{:?} up", start - TimeDelta::seconds(it)));
+    let (logs, _) = load(&lines.collect_vec());
+    for (number, (log, _)) in logs.iter().enumerate() {
+        assert_eq!(log.time_unix_nano % 1_000_000_000, number as u64 / 7);
+    }
+}
+
+#[test]
+fn lines_without_times_are_sent_in_their_order() {
+    let lines = (0..10).map(|it| format!(r#"{{"host":"web-{}","msg":"{it}"}}"#, it % 2));
+    let (logs, _) = load(&lines.collect_vec());
+    assert_eq!(
+        logs.iter().map(|it| text(&it.0.body)).join(""),
+        "0123456789"
+    );
+}
+
+proptest! {
+    #[test]
+    fn any_line_becomes_a_log_and_keeps_its_text(
+        lines in prop::collection::vec(
+            r#"x?(2027-01-01|Jan|Fri,?|04:00:00|E0101|1798776000|ERROR|info|level|time|UTC|PM|02|7|é|订|\x1b|stdout F|[-+ \t\[\]()<>|:,./="\\]){0,14}!"#,
+            1..6,
+        )
+    ) {
+        let bodies = load(&lines).0.into_iter().map(|it| text(&it.0.body));
+        prop_assert_eq!(bodies.collect_vec(), lines);
+    }
+}

@@ -1,0 +1,47 @@
+//! What `stratum ingest` makes of lines, where that depends on a node. The layouts have unit tests.
+
+use serde_json::json;
+
+use super::Shell;
+use crate::records::{DAY, SECOND, now, rfc3339};
+
+#[tokio::test]
+async fn a_bare_number_is_a_time_only_if_the_node_accepts_it() {
+    let long_ago = (now() - 400 * DAY) / SECOND;
+    let text = format!("{long_ago} a\n{} b\n", long_ago + 1);
+    let older = format!("logs WHERE time < '{}'", rfc3339(now() - DAY));
+
+    let shell = Shell::new().await;
+    shell.append("ids.log", &text);
+    let outcome = shell.run(&["ingest", "ids.log"]).await;
+    let notice = "ids.log: 2 lines may state a time that was not read";
+    assert!(
+        outcome.code == 0 && outcome.err.contains(notice),
+        "{outcome:?}"
+    );
+    assert_eq!(shell.bed.count("logs").await, 2);
+
+    let archive = Shell::with_long_retention().await;
+    archive.append("old.log", &text);
+    let outcome = archive.run(&["ingest", "old.log"]).await;
+    assert!(!outcome.err.contains("not read"), "{outcome:?}");
+    assert_eq!(archive.bed.count(&older).await, 2);
+}
+
+#[tokio::test]
+async fn lines_of_several_hosts_without_times_keep_their_order_and_are_stored_once() {
+    let shell = Shell::new().await;
+    let line = |it: u64| json!({ "host": format!("web-{}", it % 2), "msg": it.to_string() });
+    shell.append(
+        "app.log",
+        String::from_iter((0..1000).map(|it| format!("{}\n", line(it)))),
+    );
+    for _ in 0..2 {
+        assert_eq!(shell.load(&["app.log"]).await, 1000);
+    }
+    let numbers = "SELECT CAST(body AS INT) FROM logs ORDER BY time";
+    assert_eq!(
+        shell.bed.rows(numbers).await,
+        json!(Vec::from_iter((0..1000).map(|it| [it])))
+    );
+}
