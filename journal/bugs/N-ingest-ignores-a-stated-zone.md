@@ -1,7 +1,7 @@
 # N: `stratum ingest` ignores the zone or the half of the day that a line states
 
 - **State:** partly fixed
-- **Test:** `ingest::text_line::tests::a_stated_zone_and_half_of_the_day_are_obeyed`, `cli::files::lines_that_646a48f_may_have_stored_keep_the_times_that_it_gave_them`, `a_line_whose_zone_was_misread_is_not_stored_again_without_the_notes`, `only_the_lines_that_are_stored_with_a_misread_time_keep_it`, `a_line_with_its_own_uid_is_not_taken_for_that_of_twelve_hours_before`, `a_load_does_not_wait_for_a_node_without_the_query_role_to_answer`; open: `cli::files::known_issue_a_misread_line_is_stored_again_without_the_notes_if_the_key_may_not_read`
+- **Test:** `ingest::reading::tests::the_common_layouts_are_read_rightly`, `cli::files::lines_that_646a48f_may_have_stored_keep_the_times_that_it_gave_them`, `a_line_whose_zone_was_misread_is_not_stored_again_without_the_notes`, `only_the_lines_that_are_stored_with_a_misread_time_keep_it`, `a_line_with_its_own_uid_is_not_taken_for_that_of_twelve_hours_before`, `a_load_does_not_wait_for_a_node_without_the_query_role_to_answer`; open: `cli::files::known_issue_a_misread_line_is_stored_again_without_the_notes_if_the_key_may_not_read`
 
 ## How it showed
 Lines with `11:00:00+02`, `03:00:00 PST` or `11:00:00 PM` were stored hours off, and so were those with `UTC` under `--zone`.

@@ -1,0 +1,17 @@
+# LI3: A number or a date in the message becomes the time
+
+- **State:** fixed
+- **Found by:** a tester of c796b1d
+- **Test:** `ingest::reading::tests::a_number_or_a_date_of_the_message_is_not_the_time`. Such lines are misread by the command of c796b1d, as `ingest-takes-a-number-in-the-message-for-a-time` and `ingest-takes-a-date-after-non-latin-words` show.
+
+## How it showed
+`dd`'s `1073741824 bytes` was January 2004, so it and the lines after it were refused. `11:00:00 +12025550123` had the offset +12:02. A date after Chinese or Russian words was the line's time. A header of about 100 bytes lost its zone to the limit of 128.
+
+## Cause
+Each line was read alone, by patterns that could match part of a field, and every character but a Latin letter passed for punctuation.
+
+## Fix
+A time and its offset are whole fields (`reading::stamp`, `reading::zone`), and no field is cut short (`a_long_header_cuts_off_no_zone_and_no_level`). `reading::layout` counts some hundred lines before it judges any. A guess counts only where most lines have it, and only if the node accepts that time, which it says in the header `Stratum-Age-Max` (`cli::reading::a_bare_number_is_a_time_only_if_the_node_accepts_it`).
+
+## Cost
+Lines that begin with whole Unix seconds from before the retention are stored at their arrival and counted as unread, where they were refused: they cannot be told from ids. A load waits for a busy node before it reads.
