@@ -15,3 +15,6 @@ The advice counted items and had no largest size. The gRPC receiver was left at 
 
 ## Cost
 Requests are no longer joined, so one file is read at about 26,000 lines a second when acks take 0.6 s.
+
+## Review
+A second engineer put a record of 2 or 5 MiB first, midway and last among 500 logs and spans. It cost only itself.

@@ -18,3 +18,6 @@ Programs' requests drain four to five times slower: 162 a second at acks of 0.15
 
 ## Still open
 The last two lie in the Collector's code, and were run again: both still lose. Fewer requests in flight only narrow the gap. Without a queue for files, a file is sent at 155 to 536 lines a second; without one for programs, their SDKs drop data in any outage of over 10 s. Go does not let a wrapper block SIGTERM during the start. Stop the Collector only once it listens, and give it a volume of its own.
+
+## Review
+A second engineer upgraded from c796b1d's settings with a backlog, from gRPC and from HTTP, and went on through outages, rotations and eight kills or stops. All 198,000 records were there once.

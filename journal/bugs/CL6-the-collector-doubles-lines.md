@@ -18,3 +18,6 @@ A deleted file counts as a predecessor of an equal one for a minute.
 
 ## Still open
 A file that is away for over a minute is read again; a longer memory would skip new files that equal deleted ones. No setting renews an idle file's fingerprint, so the upgrade has a step for it.
+
+## Review
+A second engineer read the wider pattern of dates, and renamed files while the Collector was down. Nothing was doubled.

@@ -18,3 +18,6 @@ See [CL4](CL4-the-collector-loses-its-queue.md).
 
 ## Still open
 A link that cannot carry what is in flight in 60 s still never drains. The Collector has no setting that gives up on silence, or that sends fewer requests when they time out. Lower `num_consumers` there.
+
+## Review
+A second engineer only read the settings.

@@ -15,3 +15,6 @@ A node that has a part in a shuffle declines another.
 
 ## Cost
 None.
+
+## Review
+A second engineer read the change, and ran the case again on real nodes. It held.

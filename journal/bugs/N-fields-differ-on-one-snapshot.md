@@ -15,3 +15,6 @@ Every column breaks ties, as for a page.
 
 ## Cost
 Rows that tie at the cut are all read.
+
+## Review
+A second engineer read the change, and ran the case again on real nodes. It held.

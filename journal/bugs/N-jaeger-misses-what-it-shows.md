@@ -15,3 +15,6 @@ A float is also looked for as it is stored. A long name is looked for by its sta
 
 ## Cost
 None.
+
+## Review
+A second engineer read the change, and ran the case again on real nodes. It held.

@@ -15,3 +15,6 @@ A parsed field of that name comes first. Between the float and the text, unsigne
 
 ## Cost
 Sorting by an attribute matches two more short patterns.
+
+## Review
+A second engineer sorted rows and groups around 2⁵³, 2⁶³, 10¹⁹ and 2⁶⁴, rightly. [Comparisons there were wrong](N-integers-at-the-end-of-64-bits.md). After `parse json`, `stats by time` is still by the row's time.

@@ -15,3 +15,6 @@ The image sets an empty store, which is refused. So is a relative folder with a 
 
 ## Cost
 Such a folder must be written after `./`.
+
+## Review
+A second engineer read the change, and ran the case again on real nodes. It held.

@@ -15,3 +15,6 @@ The extracted text never looks like JSON, as it already did not for an exception
 
 ## Cost
 A word right after an escape in such a message is found only with a wildcard, as in `*ord000001ab`.
+
+## Review
+A second engineer put 500 ids among random escapes and colour codes into exceptions. Each id and its negation together found every span once.

@@ -275,3 +275,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [LI3](LI3-the-message-gives-the-time.md) | A number or a date in the message becomes the time | fixed | `ingest::reading::tests::a_number_or_a_date_of_the_message_is_not_the_time` |
 | [LI4](LI4-common-layouts-are-not-read.md) | The times of glog, MariaDB and Apache's error log are not read, and another is used unsaid | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
 | [LI5](LI5-lines-lose-their-order.md) | Lines of one time, and JSON lines without times, lose their order | fixed | `ingest::reading::tests::lines_of_one_time_keep_their_order_though_others_come_between` |
+| [N](N-a-slip-beside-a-time-of-day.md) | A mistake in a query that has a time of day gives no rows in place of a 400 | fixed | `search_layers::a_line_that_is_no_valid_query_finds_itself` |
+| [N](N-a-line-that-ends-in-flags.md) | A pasted line that ends in flags does not find itself | fixed | `search_layers::a_line_finds_itself_whatever_it_ends_in` |
+| [N](N-integers-at-the-end-of-64-bits.md) | `max` and comparisons go wrong around 2⁶³ and 10¹⁹ | fixed | `search_layers::integers_are_compared_exactly_across_2_63_and_10_19` |
+| [N](N-the-collector-reads-a-short-copy-again.md) | Under `copytruncate` the Collector now and then stores a file again | open | `go::collector::rotation::known_issue_a_shorter_copy_of_under_16_kib_is_read_again` |

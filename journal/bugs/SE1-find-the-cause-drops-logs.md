@@ -15,3 +15,6 @@ The list adds to the sample. It is made from the service's logs too, and its log
 
 ## Cost
 Under a search, up to twice the rows are read, and two more scans made.
+
+## Review
+A second engineer read the change, and asked about a quiet service beside 1.3 million spans. Nothing was found.

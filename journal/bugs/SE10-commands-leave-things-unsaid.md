@@ -15,3 +15,6 @@ The status has `stale`. A second `k` is printed as `k:1`. A hint repeats the ran
 
 ## Cost
 None.
+
+## Review
+A second engineer read the change, and found nothing.

@@ -15,3 +15,6 @@ A step that a window would cut is counted again in shorter ones, down to a secon
 
 ## Cost
 Counts are cut at the range's own ends, which reads rows there. The join scans the client spans once more. A large range takes up to three samples.
+
+## Review
+A second engineer sent 1.3 million spans with a burst of a second, shared ids and quiet services. The small range was exact. In the large one every call was listed, and each service's total was right; the burst of 3,000 was given as 4,025.

@@ -15,3 +15,6 @@ A term on a text key is compiled by the code that compiles filters, and the scan
 
 ## Cost
 What is a mistake before `stats`, such as `level:e*` or `host>5`, is one after it too. So is a wildcard in a number.
+
+## Review
+A second engineer put 3,500 random terms before and after `stats`, and ran each answer's SQL. The groups differed only where the term means another field than the key: `time`, and on logs `duration`, which also looks at `duration_ms`.

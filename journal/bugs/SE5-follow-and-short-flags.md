@@ -15,3 +15,6 @@ A follower that was run again `--since` its last line printed only the newest 10
 
 ## Cost
 To search for all but the word `s1d`, put it after `--`.
+
+## Review
+A second engineer tried some twenty words such as `-s=1d`, `-fn5`, `-sshd` and `-nginx`. Each was read as meant.

@@ -15,3 +15,6 @@ A sample only proposes values; each is then counted in all the rows, and the ans
 
 ## Cost
 A sampled `/difference` makes up to 63 more counts, which summaries answer for simple searches.
+
+## Review
+A second engineer asked `/difference` about a burst among 1.3 million spans, with and without a relation. It named the burst's services and no others.

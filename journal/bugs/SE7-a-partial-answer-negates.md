@@ -15,3 +15,6 @@ A search that negates a relation is never partial: it fails instead.
 
 ## Cost
 Such a search is not answered while a file that it needs is unreadable.
+
+## Review
+A second engineer read how negations within and around relations are noted, and found none that is missed.

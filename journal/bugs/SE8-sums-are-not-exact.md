@@ -15,3 +15,6 @@ Floats were added in the order in which morsels finished. Whether to count again
 
 ## Cost
 Adding a float takes a few additions, and a group some 60 bytes where it took 8. The partial state has changed, so nodes of c796b1d and later ones do not share a scan or a shuffle.
+
+## Review
+A second engineer compared sums with c796b1d's in windows, with `FILTER`, `DISTINCT` and `ROLLUP`, and in mixed columns, and found [one wrong `max`](N-integers-at-the-end-of-64-bits.md). A group whose integers overflow 64 bits while its fractions cancel them now gets a 400.

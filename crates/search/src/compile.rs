@@ -386,25 +386,53 @@ fn compared(field: Field, comparison: Comparison, bound: Number) -> Predicate {
             Scalar::Number(place.clone().into()),
             Literal::Float(bound.float),
         );
-        let (is_exact, exactly) = match bound.large_integer().map(|it| (i64::try_from(it), it)) {
-            Some((Ok(bound), _)) => {
-                let integer = Scalar::Integer(place.into());
-                (
-                    Predicate::Exists(integer.clone()),
-                    compare(integer, bound.into()),
-                )
+        let Some(integer) = bound.large_integer() else {
+            return as_float;
+        };
+        // Each has the values that it is for, and its test of them.
+        let mut cases = Vec::new();
+        match i64::try_from(integer) {
+            Ok(integer) if bound.float < i64::MAX as f64 => {
+                let value = Scalar::Integer(place.into());
+                cases.push([
+                    Predicate::Exists(value.clone()),
+                    compare(value, integer.into()),
+                ]);
             }
-            // Beyond 64 bits, integers of one length are in the order of their texts.
-            Some((Err(_), bound @ 0..)) => {
-                let digits = Pattern::Regex(format!("^[0-9]{{{}}}$", bound.ilog10() + 1));
-                (
-                    Predicate::Matches(place.clone(), digits),
-                    compare(place, bound.to_string().into()),
-                )
+            // From around 2⁶³ on, integers are in the order of their lengths, and then of their texts.
+            _ if integer > 0 => {
+                let length = integer.ilog10() + 1;
+                let has = |count: u32| {
+                    // Zeros before a number make it no larger.
+                    let digits = match count > length {
+                        true => format!("^[1-9][0-9]{{{length}}}$"),
+                        false => format!("^[0-9]{{{count}}}$"),
+                    };
+                    Predicate::Matches(place.clone(), Pattern::Regex(digits))
+                };
+                cases.push([
+                    has(length),
+                    compare(place.clone(), integer.to_string().into()),
+                ]);
+                for other in [length - 1, length + 1] {
+                    let edge = 10_i128.checked_pow(other.min(length));
+                    if edge.is_some_and(|it| it as f64 == bound.float) {
+                        let holds = comparison.typed().holds(other.cmp(&length));
+                        cases.push([
+                            has(other),
+                            if holds {
+                                Predicate::TRUE
+                            } else {
+                                Predicate::FALSE
+                            },
+                        ]);
+                    }
+                }
             }
             _ => return as_float,
-        };
-        let is_not_exact = Predicate::NotTrue(is_exact.clone().into());
-        Predicate::any([[is_exact, exactly], [is_not_exact, as_float]].map(Predicate::all))
+        }
+        let is_exact = Predicate::any(cases.iter().map(|it| it[0].clone()));
+        cases.push([Predicate::NotTrue(is_exact.into()), as_float]);
+        Predicate::any(cases.into_iter().map(Predicate::all))
     })
 }

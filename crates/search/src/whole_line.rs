@@ -7,23 +7,23 @@
 use stratum_model::Signal;
 
 use crate::{
-    Search,
+    Mistake, Search,
     field::is_column,
     parser::{PROSE_WORDS_MIN, first_step, has_clock},
     spell::quote,
 };
 
-/// The search for a text as one line.
+/// The search for a text as one line. The text may as well be a query with a slip, and only a row
+/// that has it can tell.
 pub struct WholeLine {
     pub search: Search,
-    /// It has a time of day. Without one it may as well be a query with a slip, and only a row that
-    /// has the text can tell.
-    pub is_certain: bool,
+    /// What is reported if no row has the text.
+    pub mistake: Mistake,
 }
 
 impl WholeLine {
-    /// `None` unless `text` has a mark of a log's line. It is for a text that has a mistake.
-    pub fn of(signal: Signal, text: &str) -> Option<Self> {
+    /// `None` unless `text` has a mark of a log's line. As a query, it has this `mistake`.
+    pub fn of(signal: Signal, text: &str, mistake: &Mistake) -> Option<Self> {
         let (filter, steps) = text.split_at(first_step(text));
         let is_filter = |word: &&str| {
             let name = word.trim_start_matches('-').split_once(':');
@@ -39,13 +39,13 @@ impl WholeLine {
             line = line[..line.len() - word.len()].trim_end();
             filters.push(word);
         }
-        let is_certain = has_clock(line);
+        let is_timed = has_clock(line);
         let is_marked = |word: &str| {
             word.ends_with([',', ';', ':'])
                 || word.trim_start_matches('(').contains(['(', '[', '{'])
         };
         let mut words = line.split_whitespace();
-        if !is_certain && words.clone().count() < PROSE_WORDS_MIN && !words.any(is_marked) {
+        if !is_timed && words.clone().count() < PROSE_WORDS_MIN && !words.any(is_marked) {
             return None;
         }
         // What reads as a filter may be a part of the line, but for `service:`, as in a valid query.
@@ -56,6 +56,10 @@ impl WholeLine {
             (false, false) => format!("{whole} OR {line} ({filters}) {steps}"),
         };
         let search = Search::compile(signal, text.trim()).ok()?;
-        Some(Self { search, is_certain })
+        let mut mistake = mistake.clone();
+        if is_timed {
+            mistake.message += ". Nor does a row in this range have the whole text as a line";
+        }
+        Some(Self { search, mistake })
     }
 }

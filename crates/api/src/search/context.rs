@@ -191,8 +191,8 @@ async fn handle<T: Route>(
         let signal = signal.ok_or_else(|| Failure::invalid("`signal` is \"logs\" or \"spans\""))?;
         let (search, doubt) = match Search::compile(signal, &request.query) {
             Ok(search) => (search, None),
-            Err(mistake) => match WholeLine::of(signal, &request.query) {
-                Some(line) => (line.search, (!line.is_certain).then_some(mistake)),
+            Err(mistake) => match WholeLine::of(signal, &request.query, &mistake) {
+                Some(line) => (line.search, Some(line.mistake)),
                 None => return Ok(point_at(mistake)),
             },
         };

@@ -8,8 +8,8 @@
 //! The text keeps the punctuation at its ends. Or else `-INFO started` would find `INFO started`.
 //!
 //! A term such as `level:error` at either end of the run may be a filter or a part of the line, so
-//! the text is looked for both with those and without. `service:cart` is always a filter: rows are
-//! stored by service, and the other reading would have every service scanned.
+//! the text is looked for without those, with those that name no column, and with all. `service:cart`
+//! is always a filter: rows are stored by service, and the other reading would have every service scanned.
 
 use std::ops::Range;
 
@@ -117,12 +117,15 @@ impl Parser<'_> {
                 self.or_as_text(&mut parts, line.clone());
                 line.end = line.start + 1;
             }
-            let may_be_end = |it: &&Part| self.may_end_a_line(&it.query);
-            let before = parts[..line.start].iter().rev().take_while(may_be_end);
-            let after = parts[line.end..].iter().take_while(may_be_end);
-            let with_ends = line.start - before.count()..line.end + after.count();
-            if with_ends != line {
-                self.or_as_text(&mut parts, with_ends);
+            for with_columns in [false, true] {
+                let may_be_end = |it: &&Part| self.may_end_a_line(&it.query, with_columns);
+                let before = parts[..line.start].iter().rev().take_while(may_be_end);
+                let after = parts[line.end..].iter().take_while(may_be_end);
+                let with_ends = line.start - before.count()..line.end + after.count();
+                if with_ends != line {
+                    line = with_ends.start..with_ends.start + 1;
+                    self.or_as_text(&mut parts, with_ends);
+                }
             }
         } else if scope.depth == 0 {
             let mut unbracketed = parts.iter().filter(|it| self.text[it.at.start] != '(');
@@ -151,17 +154,27 @@ impl Parser<'_> {
         parts.insert(line.start, part);
     }
 
-    /// As `retries:3` and `(in:0 out:1)` do. Quotes and wildcards ask for only the field.
-    fn may_end_a_line(&self, query: &Query) -> bool {
+    /// As `retries:3`, `(in:0 out:1)` and `-Dmode=fast` do. Quotes and wildcards ask for only the field.
+    fn may_end_a_line(&self, query: &Query, with_columns: bool) -> bool {
+        let is_pair = |term: &Term, separators: &str, with_columns: bool| {
+            let may_be_key = |name: &str| !is_column(name) || with_columns && name != "service";
+            self.separator(term)
+                .is_some_and(|it| separators.contains(it))
+                && term.field.as_deref().is_some_and(may_be_key)
+                && term.comparison == Comparison::Is
+                && term.form == Form::Word
+                && !term.value.contains('*')
+        };
         match query {
-            Query::All(parts) => parts.iter().all(|it| self.may_end_a_line(it)),
-            Query::Term(term) => {
-                self.separator(term) == Some(':')
-                    && term.field.as_deref() != Some("service")
-                    && term.comparison == Comparison::Is
-                    && term.form == Form::Word
-                    && !term.value.contains('*')
-            }
+            Query::All(parts) => parts.iter().all(|it| self.may_end_a_line(it, with_columns)),
+            Query::Term(term) => is_pair(term, ":", with_columns),
+            Query::Not(part) => match &**part {
+                Query::Term(term) => is_pair(term, ":=", false),
+                // As in `-XX:+PrintGC`, which has a mark, and so a reading as text.
+                Query::Any(readings) => matches!(&readings[..], [_, Query::Term(text)]
+                    if text.field.is_none() && text.pasted.is_some()),
+                _ => false,
+            },
             _ => false,
         }
     }
@@ -204,7 +217,10 @@ impl Parser<'_> {
     fn has_mark(&self, part: &Part) -> bool {
         let typed = String::from_iter(&self.text[part.at.clone()]);
         let Query::Term(term) = &part.query else {
-            return false;
+            // As in `error=(12, 'refused')`.
+            return matches!(part.query, Query::All(_))
+                && typed.contains("=(")
+                && typed.contains(", ");
         };
         let word = if term.form == Form::Word {
             &*term.value
@@ -241,11 +257,11 @@ fn is_free(query: &Query) -> bool {
     matches!(query, Query::Term(term) if term.field.is_none())
 }
 
-/// As in `exit code -1` and `404 NOT FOUND`.
+/// As in `exit code -1`, `404 NOT FOUND` and `IS NOT NULL;`.
 fn negates_a_code(query: &Query) -> bool {
     let is_code = |word: &str| {
         word.starts_with(|it: char| it.is_ascii_digit())
-            || word.chars().all(|it| it.is_ascii_uppercase())
+            || (word.trim_end_matches([',', ';']).chars()).all(|it| it.is_ascii_uppercase())
     };
     matches!(query, Query::Not(part) if matches!(&**part, Query::Term(term)
         if term.field.is_none() && term.form == Form::Word && is_code(&term.value)))

@@ -65,10 +65,16 @@ impl Stats {
         let mut exact = Vec::new();
         for (&column, [integers, all, some]) in self.doubled.iter().zip(hidden) {
             let measure = &mut self.measures[column - self.keys.len()];
-            let is_sum = summed(measure).is_some();
+            // At the end of the integers' range, a number beyond it rounds to the same float.
+            let is_within_range = |float: f64| match *measure {
+                Measure::Min(_) => float > i64::MIN as f64,
+                Measure::Max(_) => float < i64::MAX as f64,
+                _ => false,
+            };
             let cell = |row: usize| match (&columns[column][row], &integers[row]) {
                 (&Cell::Float(float), &Cell::Integer(integer))
-                    if all[row] == some[row] || !is_sum && integer as f64 == float =>
+                    if all[row] == some[row]
+                        || is_within_range(float) && integer as f64 == float =>
                 {
                     Cell::Integer(integer)
                 }

@@ -211,8 +211,14 @@ async fn a_line_that_is_no_valid_query_finds_itself() {
         assert_eq!(counted, json!([[1]]));
     }
     check_bodies(&bed, &format!("service:app {}", lines[1]), &[lines[1]]).await;
-    check_bodies(&bed, &format!("service:other {}", lines[2]), &[]).await;
+    let elsewhere = json!({ "query": format!("service:other {}", lines[2]) });
+    let (status, answer) = post(&bed, 0, "", elsewhere).await;
+    let says_both = answer["error"].as_str().unwrap().contains("Nor does a row");
+    assert!(status == 400 && says_both, "{answer}");
     for slip in [
+        r#""08:15:02" level:eror"#,
+        "08:15:02 worker | stast count()",
+        "service:app @timestamp>=2027-01-04T08:15:02Z",
         "level:error | stast count()",
         "service:app | stats count( by host",
         "level:eror the connection was refused",
@@ -223,6 +229,56 @@ async fn a_line_that_is_no_valid_query_finds_itself() {
             400,
             "{slip}"
         );
+    }
+}
+
+#[tokio::test]
+async fn a_line_finds_itself_whatever_it_ends_in() {
+    let lines = [
+        "Apr 10 11:27:35 web sudo: bob : COMMAND=./ship -e -modules=audit",
+        "CommandLine flags: -XX:+AlwaysPreTouch -XX:MaxHeapSize=1024",
+        "WHERE c.kind = 'auto' AND t.next IS NOT NULL;",
+        "Error: inner=(12180, 'Proxy', 'not found')",
+        "03:11:09,281 Opening a connection to example.com:443.",
+    ];
+    let (bed, time) = (Bed::single().await, now() - 60 * SECOND);
+    let logs = lines.map(|body| line(time, "info", body, &[]));
+    bed.store(&logs_of("app", logs)).await;
+    for line in lines {
+        check_bodies(&bed, line, &[line]).await;
+        check_bodies(&bed, &format!("{line} level:info"), &[line]).await;
+        check_bodies(&bed, &format!("{line} level:error"), &[]).await;
+    }
+    check_bodies(&bed, "sudo: bob -modules=audit", &[]).await;
+}
+
+#[tokio::test]
+async fn an_extreme_beyond_64_bits_is_not_given_as_the_last_integer_within_them() {
+    let numbers = [
+        i64::MAX.into(),
+        1 << 63,
+        i64::MIN.into(),
+        -(1_i128 << 63) - 1,
+    ];
+    let numbers = numbers.map(|it| it.to_string());
+    let bed = bed_with(&numbers.each_ref().map(|it| ("", "n", it.as_str()))).await;
+    let extremes = table(&bed, "logs", "| stats min(n), max(n)").await;
+    assert_eq!(extremes, json!([[i64::MIN as f64, i64::MAX as f64]]));
+}
+
+#[tokio::test]
+async fn integers_are_compared_exactly_across_2_63_and_10_19() {
+    let numbers = [1 << 63, 10_u64.pow(19)]
+        .map(|edge| [edge - 1, edge])
+        .concat();
+    let texts = Vec::from_iter(numbers.iter().map(u64::to_string));
+    let texts = Vec::from_iter(texts.iter().map(String::as_str));
+    let bed = bed_with(&Vec::from_iter(texts.iter().map(|&it| (it, "n", it)))).await;
+    for (place, bound) in texts.iter().enumerate() {
+        check_bodies(&bed, &format!("n<{bound}"), &texts[..place]).await;
+        check_bodies(&bed, &format!("n<={bound}"), &texts[..=place]).await;
+        check_bodies(&bed, &format!("n>={bound}"), &texts[place..]).await;
+        check_bodies(&bed, &format!("n>{bound}"), &texts[place + 1..]).await;
     }
 }
 

@@ -96,10 +96,9 @@ async fn files_that_were_rotated_while_the_collector_was_down_are_read_to_their_
 }
 
 /// `copytruncate` makes its copy first, so the Collector can have read lines that the copy lacks.
-#[tokio::test]
-async fn a_copy_that_is_shorter_than_what_was_read_is_not_read_again() {
+async fn assert_a_shorter_copy_is_not_read_again(bytes: usize) {
     let mut tail = Tail::recommended().await;
-    let copied = format!("{}\n", "=".repeat(20_000));
+    let copied = format!("{}\n", "=".repeat(bytes));
     tail.collector.append("app", &format!("{copied}late\n"));
     tail.settle().await;
     tail.collector.terminate().await;
@@ -108,7 +107,32 @@ async fn a_copy_that_is_shorter_than_what_was_read_is_not_read_again() {
     fs::write(folder.join("app.log"), "next\n").unwrap();
     tail.start_collector();
     let lines = ["=".repeat(20).as_str(), "late", "next"].map(|line| format!("app.log: {line}"));
-    assert_eq!(tail.stored().await, lines);
+    assert_eq!(tail.stored().await, lines, "each line is stored once");
+}
+
+#[tokio::test]
+async fn a_copy_that_is_shorter_than_what_was_read_is_not_read_again() {
+    assert_a_shorter_copy_is_not_read_again(20_000).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "each line is stored once")]
+async fn known_issue_a_shorter_copy_of_under_16_kib_is_read_again() {
+    assert_a_shorter_copy_is_not_read_again(100).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the later file is read")]
+async fn known_issue_a_shorter_file_that_follows_one_with_the_same_16_kib_is_skipped() {
+    let mut tail = Tail::recommended().await;
+    let banner = "=".repeat(17_000);
+    tail.collector
+        .append("app", &format!("{banner}\nthe first start\n"));
+    tail.settle().await;
+    tail.collector.remove("app");
+    tail.collector
+        .append("app", &format!("{banner}\nthe next\n"));
+    assert_eq!(tail.stored().await.len(), 4, "the later file is read");
 }
 
 /// What is stored of a file of one line, which is away for at least `polls`.
