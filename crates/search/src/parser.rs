@@ -36,6 +36,23 @@ const TERMS_MAX: usize = 200;
 const DEPTH_MAX: usize = 24;
 
 pub(crate) fn parse(text: &str) -> Result<Statement> {
+    read(text, true, &mut 0, &RegexBudget::default())
+}
+
+/// As [`parse`], of texts that a program wrote, and that are therefore no pasted lines. Together they
+/// may have the terms and regular expressions of one query.
+pub(crate) fn parse_filters(texts: &[String]) -> Result<Vec<Statement>> {
+    let (mut terms, regexes) = (0, RegexBudget::default());
+    let each = |text: &String| read(text, false, &mut terms, &regexes);
+    texts.iter().map(each).collect()
+}
+
+fn read(
+    text: &str,
+    may_be_pasted: bool,
+    terms: &mut usize,
+    regexes: &RegexBudget,
+) -> Result<Statement> {
     let text: Vec<char> = text.chars().collect();
     if text.len() > CHARACTERS_MAX {
         return Err(Mistake::new(
@@ -46,19 +63,22 @@ pub(crate) fn parse(text: &str) -> Result<Statement> {
     let mut parser = Parser {
         text: &text,
         at: 0,
-        terms: 0,
-        regexes: &RegexBudget::default(),
+        terms: *terms,
+        regexes,
         is_after_stats: false,
+        may_be_pasted,
         joined_end: None,
     };
     let filter = match parser.skip_spaces().is_none() || parser.sees_pipe() {
         true => Query::All(Vec::new()),
         false => parser.any(Scope::OUTERMOST)?,
     };
+    let (filter_end, steps) = (parser.at, parser.steps()?);
+    *terms = parser.terms;
     Ok(Statement {
         filter,
-        filter_end: parser.at,
-        steps: parser.steps()?,
+        filter_end,
+        steps,
     })
 }
 
@@ -115,6 +135,7 @@ struct Parser<'a> {
     regexes: &'a RegexBudget,
     /// A name may then be a measure's, with brackets.
     is_after_stats: bool,
+    may_be_pasted: bool,
     /// Where the last negation ended that took several terms as one word.
     joined_end: Option<usize>,
 }

@@ -15,7 +15,7 @@ use crate::{
     parsed,
     relation::Relation,
     stats::Stats,
-    syntax::{Query, Step, StepKind},
+    syntax::{Statement, StepKind},
 };
 
 /// A whole query, with its names looked up.
@@ -36,11 +36,12 @@ pub(crate) struct Pipeline {
 }
 
 impl Pipeline {
-    /// `answers` stand for the first relations, inner ones first.
+    /// `answers` stand for the first relations, inner ones first. The `added` filters are those of
+    /// [`crate::Search::filtered`].
     pub fn new(
         signal: Signal,
-        filter: &Query,
-        steps: &[Step],
+        Statement { filter, steps, .. }: &Statement,
+        added: &[Statement],
         answers: &[Predicate],
     ) -> Result<Self> {
         let (mut names, mut compiler) = (Names::new(signal), Compiler::new(answers));
@@ -87,6 +88,16 @@ impl Pipeline {
                             .collect(),
                     );
                 }
+            }
+        }
+        for Statement { filter, steps, .. } in added {
+            filters.push(compiler.filter(&Names::new(signal), filter)?);
+            for step in steps {
+                let StepKind::Where(filter) = &step.kind else {
+                    let message = "a filter can have no step but `where`";
+                    return Err(Mistake::new(step.at.clone(), message));
+                };
+                filters.push(compiler.filter(&names, filter)?);
             }
         }
         Ok(Self {

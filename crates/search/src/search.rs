@@ -14,7 +14,7 @@ use crate::{
     field::{self, text_column},
     hints::{self, Guess, Vocabulary},
     mistake::Result,
-    parser::parse,
+    parser::{parse, parse_filters},
     pipeline::Pipeline,
     quantity::stated_nanoseconds,
     relation::Relation,
@@ -31,6 +31,10 @@ pub struct Search {
     signal: Signal,
     text: String,
     statement: Statement,
+    /// See [`Self::filtered`].
+    added: Vec<Statement>,
+    /// See [`Self::qualify_parsed`].
+    qualifies_parsed: bool,
     /// To the relations that have been resolved.
     answers: Vec<Predicate>,
     pipeline: Pipeline,
@@ -41,15 +45,42 @@ pub struct Search {
 impl Search {
     pub fn compile(signal: Signal, text: &str) -> Result<Self> {
         let statement = parse(text)?;
-        let pipeline = Pipeline::new(signal, &statement.filter, &statement.steps, &[])?;
+        let pipeline = Pipeline::new(signal, &statement, &[], &[])?;
         Ok(Self {
             signal,
             text: text.to_owned(),
             statement,
+            added: Vec::new(),
+            qualifies_parsed: false,
             answers: Vec::new(),
             pipeline,
             among: Predicate::TRUE,
         })
+    }
+
+    /// Keeps only the rows that all the `filters` match too. Each is read by itself, so no text can
+    /// change what another means. Its names are those of stored fields, but after `| where` they
+    /// include those that the search parses.
+    pub fn filtered(mut self, filters: &[String]) -> Result<Self> {
+        if filters.is_empty() {
+            return Ok(self);
+        }
+        self.added.extend(parse_filters(filters)?);
+        self.pipeline = Pipeline::new(self.signal, &self.statement, &self.added, &self.answers)?;
+        Ok(self)
+    }
+
+    /// Another text, under the filters that were added to this one.
+    pub fn with_text(&self, signal: Signal, text: &str) -> Result<Self> {
+        let mut search = Self::compile(signal, text)?;
+        search.pipeline = Pipeline::new(signal, &search.statement, &self.added, &[])?;
+        search.added.clone_from(&self.added);
+        Ok(search)
+    }
+
+    /// Has its rows show a parsed field `x` as `parsed.x`, where it hides no column.
+    pub fn qualify_parsed(&mut self) {
+        self.qualifies_parsed = true;
     }
 
     /// The search with no text.
@@ -97,8 +128,7 @@ impl Search {
     /// `answer` passes the rows of which [`Self::unresolved`] holds.
     pub fn resolve(&mut self, answer: Predicate) {
         self.answers.push(answer);
-        let Statement { filter, steps, .. } = &self.statement;
-        let pipeline = Pipeline::new(self.signal, filter, steps, &self.answers);
+        let pipeline = Pipeline::new(self.signal, &self.statement, &self.added, &self.answers);
         self.pipeline = pipeline.expect("answers cannot make a mistake");
     }
 
@@ -411,6 +441,11 @@ impl Search {
         self.pipeline.fields.clone().unwrap_or_else(|| {
             let names = &self.pipeline.names;
             let stored = self.columns().into_iter().map(|it| (it.to_string(), it));
+            if self.qualifies_parsed {
+                let parsed = names.parsed.iter();
+                let parsed = parsed.map(|(name, value)| (format!("parsed.{name}"), value.clone()));
+                return stored.chain(parsed).collect();
+            }
             let stored = stored.filter(|(name, _)| !names.is_parsed(name));
             stored.chain(names.parsed.clone()).collect()
         })

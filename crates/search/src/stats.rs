@@ -4,6 +4,7 @@
 //! sorts and cuts them in memory. The common `sort -count | limit 10` goes into the scan as well,
 //! and so works however many groups there are.
 
+mod columns;
 mod filter;
 mod integers;
 mod sql;
@@ -14,6 +15,7 @@ use itertools::Itertools;
 use stratum_model::{Level, Nanos, SECOND, Signal};
 use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
 
+pub use self::columns::Role;
 use self::filter::{Test, TextKey};
 use crate::{
     field::Names,

@@ -552,3 +552,26 @@ proptest! {
         }
     }
 }
+
+proptest! {
+    #[test]
+    fn a_filter_gives_the_rows_of_both(query in hostile_text(), value in hostile_text()) {
+        if let Ok(search) = Search::compile(Logs, &query) {
+            let filter = [format!("host:{}", crate::spell::quote(&value))];
+            let host = stratum_plan::Predicate::equals(stratum_plan::Fixed::Host, &*value);
+            let both = stratum_plan::Predicate::all([search.predicate().clone(), host]);
+            let filtered = search.filtered(&filter).unwrap();
+            prop_assert_eq!(filtered.predicate().to_string(), both.to_string());
+        }
+    }
+}
+
+#[test]
+fn only_a_filter_after_where_names_a_parsed_field() {
+    let search = Search::compile(Logs, r#"| parse "on *" as host | limit 3"#).unwrap();
+    let filtered = |filter: &str| search.clone().filtered(&[filter.to_owned()]);
+    let predicate = |filter| filtered(filter).unwrap().predicate().to_string();
+    assert_eq!(predicate("host:a"), "host = 'a'");
+    assert!(predicate("| where host:a").contains("body"));
+    assert!(filtered("| limit 1").is_err());
+}

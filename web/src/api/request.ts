@@ -43,6 +43,11 @@ export const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve
 
 const LINES = "application/x-ndjson";
 
+/** A node answers within its timeout of 30 s, and a tail waits 10 s more. One that is silent for longer hangs. */
+const SILENCE_MAX_MS = 45_000;
+/** The status of an `ApiError` for that. */
+export const SILENT = 408;
+
 export type OnPreview<T> = (soFar: T & { progress: number }) => void;
 
 /** A GET, or with a body a POST. Any failure but cancellation is an `ApiError`. */
@@ -50,14 +55,26 @@ export async function request(path: string, signal: AbortSignal, body?: object, 
   const headers = new Headers(body && { "content-type": "application/json" });
   if (apiKey.get()) headers.set("authorization", `Bearer ${apiKey.get()}`);
   if (onPreview) headers.set("accept", LINES);
+  const silence = new AbortController();
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const heard = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => silence.abort(), SILENCE_MAX_MS);
+  };
   let response: Response, status: number, text: string;
   try {
-    response = await fetch(path, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal });
-    const isInLines = onPreview && response.headers.get("content-type") === LINES;
-    [status, text] = isInLines ? await lastLine(response, onPreview) : [response.status, await response.text()];
+    heard();
+    const stop = AbortSignal.any([signal, silence.signal]);
+    response = await fetch(path, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal: stop });
+    const [pieces, isInLines] = [piecesOf(response, heard), response.headers.get("content-type") === LINES];
+    [status, text] = onPreview && isInLines ? await lastLine(pieces, onPreview) : [response.status, await join(pieces)];
   } catch {
     signal.throwIfAborted();
+    if (silence.signal.aborted)
+      throw new ApiError(`The server did not answer for ${SILENCE_MAX_MS / 1000} seconds.`, SILENT, true);
     throw new ApiError("The server did not answer.", 0, true);
+  } finally {
+    clearTimeout(timer);
   }
   // Jaeger's formats have no field for it.
   const stale = response.headers.has("stratum-stale");
@@ -67,24 +84,51 @@ export async function request(path: string, signal: AbortSignal, body?: object, 
   throw error;
 }
 
+/** The body as it arrives. */
+async function* piecesOf(response: Response, onPiece: () => void) {
+  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+  for (let piece; (piece = await reader?.read()) && !piece.done;) {
+    onPiece();
+    yield piece.value;
+  }
+}
+
+async function join(pieces: AsyncIterable<string>): Promise<string> {
+  let text = "";
+  for await (const piece of pieces) text += piece;
+  return text;
+}
+
 /** The exact answer or the failure that ends a progressive answer, with its status. */
-async function lastLine(response: Response, onPreview: OnPreview<never>): Promise<[number, string]> {
-  const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
-  for (let rest = ""; ;) {
-    const { value, done } = await reader.read();
-    if (done) throw new Error("The answer was cut off.");
+async function lastLine(pieces: AsyncIterable<string>, onPreview: OnPreview<never>): Promise<[number, string]> {
+  let rest = "";
+  for await (const value of pieces) {
     const lines = (rest + value).split("\n");
     rest = lines.pop()!;
     for (const line of lines) {
-      const answer = JSON.parse(line);
+      const answer = parse(line);
       if (answer.error || answer.progress === 1) return [answer.error ? answer.status : 200, line];
       onPreview(answer as never);
     }
   }
+  throw new Error("The answer was cut off.");
+}
+
+/** In a table's rows, a number whose digits a double would change is kept as those digits. */
+function parse(text: string) {
+  const answer = JSON.parse(text);
+  // A reviver makes parsing several times slower, so it is used only where it may matter.
+  if (answer.types && /[\d.]{16}/.test(text)) answer.rows = JSON.parse(text, keepDigits).rows;
+  return answer;
+}
+
+function keepDigits(_key: string, value: unknown, context?: { source?: string }): unknown {
+  const source = typeof value === "number" ? (context?.source ?? "") : "";
+  return /^-?[\d.]{16,}$/.test(source) && source.replace(/\.0$/, "") !== String(value) ? source : value;
 }
 
 export async function requestJson<T>(path: string, signal: AbortSignal, body?: object, onPreview?: OnPreview<T>) {
-  return JSON.parse((await request(path, signal, body, onPreview)).text) as T;
+  return parse((await request(path, signal, body, onPreview)).text) as T;
 }
 
 function failure(status: number, text: string, stale: boolean): ApiError {

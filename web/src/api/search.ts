@@ -1,5 +1,6 @@
 // `/api/v1/search` and the routes under it, as docs/interface.md describes them.
 
+import type { Interval } from "../time/range";
 import { requestJson, type Answer, type OnPreview } from "./request";
 import type { Table } from "./sql";
 
@@ -7,7 +8,12 @@ export type Signal = "logs" | "spans";
 
 export interface Scope {
   signal: Signal;
+  /** As it was typed. */
   query: string;
+  /** What clicks have added. The server reads each apart from the query. */
+  filters?: string[];
+  /** Rows then have a parsed field `x` as `parsed.x`. */
+  qualify_parsed?: boolean;
   from?: string;
   to?: string;
   /** Lets the server widen the range to round times, which it can count far more cheaply. */
@@ -20,6 +26,7 @@ export interface SearchAnswer extends Answer {
   from: string | null;
   to: string | null;
   sql: string;
+  stats: Answer["stats"] & { now: string };
 }
 
 /** A log line or a span. */
@@ -112,8 +119,20 @@ export type PatternList = SearchAnswer & {
   total: number;
   distinct: number;
   only_commonest: boolean;
+  start: string;
+  step_ms: number;
 };
-export type StatsTable = SearchAnswer & Table & { groups: number | null; more: boolean };
+
+/** What the answer to a `stats` step says of its own shape. */
+export interface Shape {
+  /** A `count` is 0 for a group without rows, and another `measure` is absent. */
+  roles: ("time" | "group" | "count" | "measure")[] | null;
+  step_ms: number | null;
+  /** A group that is not listed has no rows. */
+  all_groups: boolean;
+}
+
+export type StatsTable = SearchAnswer & Table & Shape & { more: boolean };
 
 export interface Hint {
   reason: string;
@@ -157,6 +176,13 @@ export function pin(scope: Scope, answer: SearchAnswer): Scope {
     to: answer.to ?? undefined,
     snapshot: answer.snapshot,
   };
+}
+
+/** The part of an answer's range that had happened when it was given. */
+export function elapsed({ from, to, stats }: SearchAnswer): Interval {
+  const [fromMs, nowMs] = [Date.parse(from ?? ""), Date.parse(stats.now)];
+  const toMs = to ? Date.parse(to) : nowMs;
+  return { fromMs, toMs: fromMs < nowMs ? Math.min(toMs, nowMs) : toMs };
 }
 
 /** The request that compares a part of `scope` with the rest of it. */

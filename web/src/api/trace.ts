@@ -49,15 +49,24 @@ export async function fetchTrace(id: string, signal: AbortSignal): Promise<Answe
   };
 }
 
-/** Values become the text that SQL and searches see. */
+/** Values become the text that SQL and searches see. `e2e/clicks.test.ts` holds this to the server's. */
 export function attributeTexts(attributes: KeyValue[] = []): Record<string, string> {
-  const text = (value: unknown) => (typeof value === "object" && value ? JSON.stringify(value) : String(value ?? ""));
-  return Object.fromEntries(attributes.map(({ key, value }) => [key, text(plain(value))]));
+  return Object.fromEntries(attributes.map(({ key, value }) => [key, textOf(value)]));
 }
 
-function plain(any: AnyValue): unknown {
-  if (any.arrayValue) return (any.arrayValue.values ?? []).map(plain);
-  if (any.kvlistValue) return Object.fromEntries((any.kvlistValue.values ?? []).map((it) => [it.key, plain(it.value)]));
-  if (any.intValue && Number.isSafeInteger(Number(any.intValue))) return Number(any.intValue);
-  return Object.values(any)[0] ?? null;
+/** Not through an object and `JSON.stringify`, which would round integers and reorder keys. */
+function textOf(any: AnyValue = {}): string {
+  if (any.arrayValue) return `[${(any.arrayValue.values ?? []).map(jsonOf).join(",")}]`;
+  if (any.kvlistValue) {
+    const members = (any.kvlistValue.values ?? []).map((it) => `${JSON.stringify(it.key ?? "")}:${jsonOf(it.value)}`);
+    return `{${members.join(",")}}`;
+  }
+  if (any.doubleValue !== undefined)
+    return Object.is(any.doubleValue, -0) ? "-0" : String(any.doubleValue).replace("e+", "e");
+  return String(Object.values(any)[0] ?? "");
+}
+
+function jsonOf(any: AnyValue = {}): string {
+  const isText = any.stringValue !== undefined || any.bytesValue !== undefined || typeof any.doubleValue === "string";
+  return isText ? JSON.stringify(textOf(any)) : textOf(any) || "null";
 }

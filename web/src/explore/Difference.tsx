@@ -1,6 +1,7 @@
 import { skipToken, useQuery } from "@tanstack/react-query";
 import * as api from "../api/search";
 import { errorsOf, sum } from "../overview/counts";
+import { only, opposite } from "../records/filters";
 import { term } from "../records/query";
 import { absolute, type Interval } from "../time/range";
 import { Caveats, Cost } from "../ui/Cost";
@@ -92,7 +93,7 @@ function Findings({ answer, onNarrow }: { answer: api.Differences; onNarrow(term
   const peak = Math.max(...answer.differences.map(({ selection }) => selection));
   return answer.differences.map(({ field, value, selection, baseline }) => (
     <div className="finding" key={term(field, value)}>
-      <button className="quiet grow" title={`Only ${term(field, value)}`} onClick={() => onNarrow(term(field, value))}>
+      <button className="quiet grow" title={`Only ${term(field, value)}`} onClick={() => onNarrow(only(field, value))}>
         <span className="grow">
           <span className="clip muted">{field}</span>
           <span className="clip mono">{value}</span>
@@ -108,7 +109,7 @@ function Findings({ answer, onNarrow }: { answer: api.Differences; onNarrow(term
         className="quiet small on-hover"
         icon="minus"
         label={`Leave out ${term(field, value)}`}
-        onClick={() => onNarrow(`-${term(field, value)}`)}
+        onClick={() => onNarrow(opposite(only(field, value)))}
       />
     </div>
   ));

@@ -1,15 +1,16 @@
 import "./explore.css";
 import { useMemo } from "react";
-import type { Signal } from "../api/search";
+import { elapsed, type Signal } from "../api/search";
 import { useStatus } from "../api/status";
 import { findSpikes } from "../overview/counts";
 import { NoMatches, Welcome } from "../overview/Empty";
 import { Histogram, Legend } from "../overview/Histogram";
-import { RangeTools } from "../overview/RangeTools";
-import { splitTerms, withTerm } from "../records/query";
-import { findRow, rowKey } from "../records/row";
+import { Bounds, RangeTools } from "../overview/RangeTools";
+import { filtersOf, withFilter, withoutSource, writeFilters } from "../records/filters";
+import { splitTerms } from "../records/query";
+import { findRow, parsedNames, rowKey } from "../records/row";
 import { rowsQuery, writeStats } from "../records/steps";
-import { duration, period, timeZone } from "../time/format";
+import { duration } from "../time/format";
 import { absolute, rangeOf, resolve, type Interval } from "../time/range";
 import { Choice } from "../ui/Choice";
 import { Caveats, Cost, SoFar } from "../ui/Cost";
@@ -18,14 +19,15 @@ import { Failure, Loading } from "../ui/Notice";
 import { plural, whole } from "../ui/numbers";
 import { useShortcuts } from "../ui/shortcuts";
 import { amend, Link, navigate, update, useRoute } from "../url/navigation";
-import { asTraceId, refresh, traceRoute } from "../url/route";
+import { asTraceId, refresh, traceRoute, type Params } from "../url/route";
 import { FieldList } from "./FieldList";
+import { Filters } from "./Filters";
 import { readBand, type Band } from "./heat";
 import { Heatmap } from "./Heatmap";
 import { Hints } from "./Hints";
 import { Patterns } from "./Patterns";
 import { Refusal } from "./Refusal";
-import { useResults, type Results } from "./results";
+import { useResults, useTable, type Results } from "./results";
 import { RowList } from "./RowList";
 import { RowPanel } from "./RowPanel";
 import { RowTools } from "./RowTools";
@@ -49,10 +51,16 @@ const TABS: [Tab, string][] = [
 export function Explore({ signal }: { signal: Signal }) {
   const { params } = useRoute();
   const [query, range, isLive] = [params.q ?? "", rangeOf(params), Boolean(params.live)];
+  const filters = filtersOf(params);
   // All but the table is about the rows that go into it.
-  const scope = { signal, query: rowsQuery(query), ...range, allow_partial: Boolean(params.partial) };
-  const results = useResults(scope, isLive);
-  const { pages, searching, pinned, rows, counts, histogram, answers } = results;
+  const scope = {
+    ...{ signal, query: rowsQuery(query), filters, ...range },
+    ...{ qualify_parsed: true, allow_partial: Boolean(params.partial) },
+  };
+  const results = useResults(scope, isLive, Boolean(params.exact));
+  const { pages, searching, first, pinned, rows, counts, histogram, answers } = results;
+  const tableScope = pinned && scope.query !== query ? { ...pinned, query } : undefined;
+  const table = useTable(tableScope);
   const isStoreEmpty = useStatus()?.rows === 0;
 
   const tabs = TABS.filter(([name]) => name !== "latency" || signal === "spans");
@@ -68,7 +76,8 @@ export function Explore({ signal }: { signal: Signal }) {
   const columns = useMemo(() => params.columns?.split("\t") ?? [], [params.columns]);
   const toggleColumn = (name: string) =>
     amend({ columns: (columns.includes(name) ? columns.filter((it) => it !== name) : [...columns, name]).join("\t") });
-  const narrow = (added: string) => update({ q: withTerm(query, added), row: undefined });
+  const narrow = (added: string, also?: Params) =>
+    update({ ...also, filters: writeFilters(withFilter(filters, added)), row: undefined });
   const submit = (text: string) => {
     const traceId = asTraceId(text);
     if (traceId) navigate(traceRoute(traceId));
@@ -133,6 +142,7 @@ export function Explore({ signal }: { signal: Signal }) {
           </button>
         </RangeTools>
       </div>
+      <Filters filters={filters} />
       <Caveats answers={answers} />
       {failure ? (
         <Refusal query={scope.query} error={failure} />
@@ -145,8 +155,9 @@ export function Explore({ signal }: { signal: Signal }) {
           <FieldList
             scope={pinned}
             isLive={isLive}
-            isOfOneService={splitTerms(query).some((term) => /^service:[^(*/]+$/.test(term))}
+            isOfOneService={[...splitTerms(query), ...filters].some((term) => /^service:[^(*/]+$/.test(term))}
             fields={results.fields}
+            hidden={parsedNames(rows[0]).map(withoutSource)}
             columns={columns}
             onNarrow={narrow}
             onToggleColumn={toggleColumn}
@@ -198,12 +209,12 @@ export function Explore({ signal }: { signal: Signal }) {
               <p className="aside">This tab is not live: it is as of when the search began. Press r to count again.</p>
             )}
             <div className="pane" aria-busy={isReplacing}>
-              {rows.length === 0 && !isLive && !searching ? (
+              {rows.length === 0 && !isLive && !searching && !(shown === "chart" && params.week) ? (
                 <NoMatches signal={signal} query={query} range={range}>
                   <Hints scope={pinned} />
                 </NoMatches>
               ) : shown === "patterns" ? (
-                <Patterns scope={pinned} onNarrow={narrow} />
+                <Patterns scope={pinned} elapsed={first && elapsed(first)} onNarrow={narrow} />
               ) : shown === "latency" ? (
                 <Heatmap
                   scope={pinned}
@@ -213,7 +224,9 @@ export function Explore({ signal }: { signal: Signal }) {
                 />
               ) : shown === "chart" ? (
                 <StatsView
-                  scope={pinned && { ...pinned, query }}
+                  scope={tableScope}
+                  now={table}
+                  elapsed={first && elapsed(first)}
                   query={query}
                   fields={results.fields.data?.fields ?? []}
                   onCompare={compare}
@@ -256,14 +269,20 @@ export function Explore({ signal }: { signal: Signal }) {
           )}
         </div>
       )}
-      <StatusBar results={results} isLive={isLive} isComparing={Boolean(spike)} />
+      <StatusBar
+        results={results}
+        isLive={isLive}
+        isComparing={Boolean(spike)}
+        shown={shown}
+        sql={shown === "chart" ? table.data?.sql : first?.sql}
+      />
     </>
   );
 }
 
-function StatusBar({ results, isLive, isComparing }: { results: Results; isLive: boolean; isComparing: boolean }) {
+function StatusBar(props: { results: Results; isLive: boolean; isComparing: boolean; shown: Tab; sql?: string }) {
+  const { results, isLive, isComparing, shown, sql } = props;
   const { first, rows, counts, histogram, tail, answers } = results;
-  const zone = timeZone.use();
   return (
     <footer className="bar status-bar">
       {first && <span data-testid="loaded">{plural(rows.length, "row")} loaded</span>}
@@ -276,18 +295,18 @@ function StatusBar({ results, isLive, isComparing }: { results: Results; isLive:
               : `${whole(tail.received)} arrived${tail.last?.behind ? ", and more are waiting. Narrow the search, or press r to jump ahead" : ""}`}
         </span>
       )}
-      {first?.from && first.to && !isLive && (
-        <span data-testid="bounds" title="The range that was searched. It may be widened a little, to round times.">
-          {period(Date.parse(first.from), Date.parse(first.to), zone)}
-        </span>
-      )}
+      {!isLive && <Bounds of={first} />}
       <span className="grow clip">
         {first &&
           counts &&
           !isLive &&
           `${duration(counts.step_ms * 1e6)} a bar. ${isComparing ? "Drag to compare another stretch." : "Drag to zoom; hold Shift to compare."}`}
       </span>
-      {first && <Link to={{ view: "sql", params: { sql: first.sql } }}>Open in SQL</Link>}
+      {sql && (
+        <Link to={{ view: "sql", params: { sql } }}>
+          {shown === "patterns" || shown === "latency" ? "Open the rows in SQL" : "Open in SQL"}
+        </Link>
+      )}
       <Cost answers={answers.filter((answer) => answer !== tail.last)} />
     </footer>
   );

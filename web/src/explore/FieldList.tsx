@@ -2,7 +2,8 @@ import { skipToken, useQuery, type UseQueryResult } from "@tanstack/react-query"
 import { useState } from "react";
 import * as api from "../api/search";
 import type { FieldActions } from "../records/Properties";
-import { term } from "../records/query";
+import { nameIn, only, opposite } from "../records/filters";
+import { term, unquote } from "../records/query";
 import { Icon, IconButton } from "../ui/Icon";
 import { Failure } from "../ui/Notice";
 import { compact, cssShare, percent, whole } from "../ui/numbers";
@@ -20,13 +21,18 @@ interface Props extends FieldActions {
   /** Otherwise the names of spans are not counted unasked, which would read counts of every service. */
   isOfOneService: boolean;
   fields: UseQueryResult<api.Fields>;
+  /** Columns whose names the search has given to parsed fields, which `/values` would count in their place. */
+  hidden: string[];
 }
 
-export function FieldList({ scope, isLive, isOfOneService, fields, ...actions }: Props) {
+export function FieldList({ scope, isLive, isOfOneService, fields, hidden, ...actions }: Props) {
   const [filter, setFilter] = useState("");
   const { data, error } = fields;
+  const isHidden = ({ name, source }: api.Field) => source === "column" && hidden.includes(name);
   const shown =
-    data?.fields.filter(({ name }) => !UNHELPFUL.has(name) && name.toLowerCase().includes(filter.toLowerCase())) ?? [];
+    data?.fields.filter(
+      (it) => !isHidden(it) && !UNHELPFUL.has(it.name) && it.name.toLowerCase().includes(filter.toLowerCase()),
+    ) ?? [];
   const place = ({ name }: api.Field) => OPEN_AT_FIRST.indexOf(name) + 1 || Infinity;
   shown.sort((a, b) => place(a) - place(b) || 0);
   return (
@@ -70,14 +76,18 @@ function FieldValues({
   onNarrow,
   onToggleColumn,
 }: FieldActions & { scope?: api.Scope; field: api.Field; opensAtFirst: boolean; sample: api.Fields }) {
-  const { name } = field;
+  const { name, source } = field;
+  // What is counted and what a click finds are the same place, whatever other rows keep under this key.
+  const place = source === "column" ? name : nameIn(source, unquote(name).replace(RegExp(`^${source}\\.`), ""));
   const [isOpen = opensAtFirst, setOpen] = useState<boolean>();
   const [showsMore, setShowsMore] = useState(false);
   // The newest rows may be nothing like the rest, so a field that is open is counted in full.
   const request = isOpen && (sample.sampled || showsMore) && scope;
   const exact = useQuery({
-    queryKey: ["values", name, request],
-    queryFn: request ? ({ signal }) => api.values({ ...request, field: name, limit: EXACT_VALUES }, signal) : skipToken,
+    queryKey: ["values", place, request],
+    queryFn: request
+      ? ({ signal }) => api.values({ ...request, field: place, limit: EXACT_VALUES }, signal)
+      : skipToken,
   });
   const all = exact.data?.values ?? field.values;
   const values = showsMore ? all : all.slice(0, VALUES_AT_FIRST);
@@ -96,8 +106,8 @@ function FieldValues({
           className="quiet small on-hover"
           icon="column"
           label={`Show ${name} as a column`}
-          aria-pressed={columns.includes(name)}
-          onClick={() => onToggleColumn(name)}
+          aria-pressed={columns.includes(place)}
+          onClick={() => onToggleColumn(place)}
         />
       </header>
       {isOpen &&
@@ -106,7 +116,7 @@ function FieldValues({
             <button
               className="quiet small grow"
               title={`Only ${term(name, value)}`}
-              onClick={() => onNarrow(term(name, value))}
+              onClick={() => onNarrow(only(place, value))}
             >
               <i style={{ width: cssShare(count / fullCount) }} />
               <span className="grow clip">{value || '""'}</span>
@@ -121,7 +131,7 @@ function FieldValues({
               className="quiet small on-hover"
               icon="minus"
               label={`Leave out ${term(name, value)}`}
-              onClick={() => onNarrow(`-${term(name, value)}`)}
+              onClick={() => onNarrow(opposite(only(place, value)))}
             />
           </div>
         ))}

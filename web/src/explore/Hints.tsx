@@ -14,7 +14,7 @@ export function Hints({ scope }: { scope?: api.Scope }) {
   const zone = timeZone.use();
   const { data, isFetching } = useQuery({
     queryKey: ["hints", scope],
-    queryFn: scope?.query ? ({ signal }) => api.hints(scope, signal) : skipToken,
+    queryFn: scope && (scope.query || scope.filters?.length) ? ({ signal }) => api.hints(scope, signal) : skipToken,
     retry: false,
   });
   if (isFetching) return <Loading>Looking for the reason</Loading>;

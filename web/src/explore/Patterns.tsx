@@ -5,12 +5,13 @@ import { useState } from "react";
 import { usePreview } from "../api/preview";
 import * as api from "../api/search";
 import { ExportButton } from "../table/ExportButton";
+import { perWholeStep, type Interval } from "../time/range";
 import { Caveats, SoFar } from "../ui/Cost";
 import { IconButton } from "../ui/Icon";
 import { Failure, Loading } from "../ui/Notice";
 import { percent, plural, whole } from "../ui/numbers";
 import { Sparkline } from "../ui/Sparkline";
-import { update } from "../url/navigation";
+import type { Params } from "../url/route";
 
 const PATTERNS_MAX = 300;
 const FILTERS = {
@@ -19,7 +20,14 @@ const FILTERS = {
   Errors: (pattern: api.Pattern) => pattern.errors > 0,
 };
 
-export function Patterns({ scope, onNarrow }: { scope?: api.Scope; onNarrow(term: string): void }) {
+interface Props {
+  scope?: api.Scope;
+  /** The part of its range that its snapshot has seen. */
+  elapsed?: Interval;
+  onNarrow(filter: string, also?: Params): void;
+}
+
+export function Patterns({ scope, elapsed, onNarrow }: Props) {
   const [soFar, report] = usePreview<api.PatternList>(scope);
   const { data: exact, error } = useQuery({
     queryKey: ["patterns", scope],
@@ -58,12 +66,15 @@ export function Patterns({ scope, onNarrow }: { scope?: api.Scope; onNarrow(term
         <ExportButton table={exact && (() => table)} isPartial={data.partial} />
       </div>
       <div className="scrolls" role="list" aria-label="Patterns">
-        {data.patterns.filter(FILTERS[filter]).map(({ pattern, count, errors, counts, change, query, term }) => (
+        {data.patterns.filter(FILTERS[filter]).map(({ pattern, count, errors, counts, change, term }) => (
           <div className="pattern" role="listitem" key={pattern}>
-            <button className="quiet grow" title="Show these rows" onClick={() => update({ q: query, as: undefined })}>
+            <button className="quiet grow" title="Show these rows" onClick={() => onNarrow(term, { as: undefined })}>
               <b className="number">{whole(count)}</b>
               <span className="number muted share">{percent(count / data.total)}</span>
-              <Sparkline values={counts} color={errors * 2 > count ? "--error" : "--series-0"} />
+              <Sparkline
+                values={perWholeStep(counts, Date.parse(data.start), data.step_ms, elapsed ?? api.elapsed(data))}
+                color={errors * 2 > count ? "--error" : "--series-0"}
+              />
               <span className="grow mono text">
                 {change && <span className="kind">{change}</span>}
                 {pattern.split(/(<[*_]>)/).map((part, index) => (index % 2 ? <var key={index}>{part}</var> : part))}

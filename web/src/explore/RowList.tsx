@@ -1,5 +1,6 @@
 import { memo, useMemo } from "react";
 import type { Row, Signal } from "../api/search";
+import { withoutSource } from "../records/filters";
 import { highlighter } from "../records/query";
 import { parsedNames, severityOf, valueOf } from "../records/row";
 import { Severity } from "../records/Severity";
@@ -35,8 +36,8 @@ export function RowList({ signal, query, results, columns: chosen, wraps, select
       <span className="severity">{signal === "logs" ? "Level" : "Status"}</span>
       <span className="service">Service</span>
       {columns.map((name) => (
-        <span key={name} className="extra clip">
-          {name}
+        <span key={name} className="extra clip" title={name}>
+          {withoutSource(name)}
         </span>
       ))}
       <span className="grow">{signal === "logs" ? "Message" : "Name"}</span>

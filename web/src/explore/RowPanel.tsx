@@ -2,8 +2,7 @@ import { skipToken, useQuery } from "@tanstack/react-query";
 import * as api from "../api/search";
 import { Lines } from "../records/Lines";
 import { Properties, type FieldActions } from "../records/Properties";
-import { term } from "../records/query";
-import { columnsOf, findRow, propertiesOf, rowKey as keyOf, severityOf, timeOfKey } from "../records/row";
+import { columnsOf, findRow, parsedOf, propertiesOf, rowKey as keyOf, severityOf, timeOfKey } from "../records/row";
 import { Severity } from "../records/Severity";
 import { duration, fromNanos, fullTime, timeZone, toNanos } from "../time/format";
 import { TracePreview } from "../trace/TracePreview";
@@ -15,10 +14,7 @@ import { Failure, Loading, Notice } from "../ui/Notice";
 import { useShortcuts } from "../ui/shortcuts";
 import { amend, Link, navigate, useRoute } from "../url/navigation";
 import { traceRoute } from "../url/route";
-
-const AROUND_ROWS = 40;
-const AROUND_NANOS = 3_600_000_000_000n;
-const SAME_TIME_ROWS_MAX = 10_000;
+import { readAround, SAME_TIME_ROWS_MAX } from "./around";
 
 interface Props extends FieldActions {
   scope: api.Scope;
@@ -81,6 +77,7 @@ export function RowPanel({ scope, rowKey, loaded, ...actions }: Props) {
           {!tab && (
             <div className="scrolls">
               <Properties title="Record" properties={columnsOf(row)} {...actions} />
+              <Properties title="Parsed" properties={parsedOf(row)} {...actions} />
               <Properties title="Attributes" properties={propertiesOf("attributes", row.attributes)} {...actions} />
               <Properties title="Resource" properties={propertiesOf("resource", row.resource)} {...actions} />
             </div>
@@ -99,29 +96,24 @@ export function RowPanel({ scope, rowKey, loaded, ...actions }: Props) {
 
 /** What the same process wrote just before and after, whatever the search. */
 function Around({ signal, row }: { signal: api.Signal; row: api.Row }) {
-  const query = `${term("service", row.service)} ${row.host === null ? "-host:*" : term("host", row.host)}`;
   const { data, error, refetch } = useQuery({
-    queryKey: ["around", signal, query, row.time],
-    async queryFn({ signal: stop }) {
-      const [scope, nanos] = [{ signal, query, limit: AROUND_ROWS }, toNanos(row.time)];
-      const answers = await Promise.all([
-        api.search({ ...scope, from: fromNanos(nanos - AROUND_NANOS), to: row.time }, stop),
-        api.search({ ...scope, from: row.time, to: fromNanos(nanos + AROUND_NANOS), order: "oldest" }, stop),
-      ]);
-      return { answers, rows: [...answers[0].rows.toReversed(), ...answers[1].rows] };
-    },
+    queryKey: ["around", signal, keyOf([row], 0)],
+    queryFn: ({ signal: stop }) => readAround(row, (request) => api.search({ signal, query: "", ...request }, stop)),
   });
   if (error) return <Failure error={error} retry={refetch} />;
   if (!data) return <Loading>Reading the lines around it</Loading>;
+  const hasTies = data.rows.some((it, index) => it.time === data.rows[index - 1]?.time);
   return (
     <>
       <p className="aside">
         From {row.service}
         {row.host && ` on ${row.host}`}, within an hour, oldest first.
+        {hasTies && " Those that share a time are sorted by their fields, and may have been written in another order."}
+        {data.isCut && " Too many share one time to show all of its neighbours."}
       </p>
       <Caveats answers={data.answers} />
       <div className="scrolls">
-        <Lines rows={data.rows} current={findRow(data.rows, keyOf([row], 0))} />
+        <Lines rows={data.rows} current={data.current} />
       </div>
     </>
   );

@@ -3,12 +3,12 @@
 import type { Counts, Scope } from "../api/search";
 import { findSpikes } from "../overview/counts";
 import { setRange } from "../overview/RangeTools";
-import { withTerm } from "../records/query";
+import { filtersOf, withFilter, writeFilters } from "../records/filters";
 import { clock, duration, period, timeZone } from "../time/format";
 import { absolute, type Interval } from "../time/range";
 import { Choice } from "../ui/Choice";
 import { IconButton } from "../ui/Icon";
-import { update } from "../url/navigation";
+import { update, useRoute } from "../url/navigation";
 import { Difference } from "./Difference";
 import { bandTerms, type Band } from "./heat";
 import { Suspects } from "./Suspects";
@@ -26,13 +26,17 @@ interface Props {
 }
 
 export function SpikePanel({ scope, counts, spike, band, showsSuspects, onNarrow, onCompare }: Props) {
-  const zone = timeZone.use();
+  const [{ params }, zone] = [useRoute(), timeZone.use()];
   const title = showsSuspects ? "Suspects" : "What is different?";
   const spikes = counts ? findSpikes(counts).sort((a, b) => a.fromMs - b.fromMs) : [];
   const name = ({ fromMs, toMs }: Interval) =>
     counts!.step_ms < 300_000 ? `Spike at ${clock(fromMs, zone, 60_000)}` : period(fromMs, toMs, zone);
   const showRows = (band: Band) =>
-    setRange(absolute(spike), { q: withTerm(scope?.query ?? "", bandTerms(band)), as: undefined });
+    setRange(absolute(spike), {
+      filters: writeFilters(withFilter(filtersOf(params), bandTerms(band))),
+      exact: "1",
+      as: undefined,
+    });
   return (
     <aside className="side-panel difference" aria-label={title}>
       <header className="bar">

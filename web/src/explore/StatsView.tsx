@@ -6,7 +6,7 @@ import { readStats, withAllGroups, writeStats, type SimpleStats } from "../recor
 import { ExportButton } from "../table/ExportButton";
 import { ResultChart } from "../table/ResultChart";
 import { ResultTable } from "../table/ResultTable";
-import { beside } from "../table/table";
+import { beside } from "../table/beside";
 import { absolute, type Interval } from "../time/range";
 import { Choice } from "../ui/Choice";
 import { Caveats, SoFar } from "../ui/Cost";
@@ -22,23 +22,39 @@ const MEASURES = ["count", "distinct", "sum", "avg", "min", "max", "p50", "p95",
 interface Props {
   /** With the whole query. Undefined until its snapshot is known. */
   scope?: api.Scope;
+  /** The answer for `scope`. */
+  now: ReturnType<typeof useTable>;
+  /** The part of its range that its snapshot has seen. */
+  elapsed?: Interval;
   query: string;
   fields: api.Field[];
   onCompare(interval: Interval): void;
 }
 
-export function StatsView({ scope, query, fields, onCompare }: Props) {
+export function StatsView({ scope, now, elapsed, query, fields, onCompare }: Props) {
   const { params } = useRoute();
   const [fromMs, toMs] = [scope?.from, scope?.to].map((end) => Date.parse(end ?? "") - WEEK_MS) as [number, number];
   const weekAgo =
     scope && params.week && toMs ? { ...scope, ...absolute({ fromMs, toMs }), query: withAllGroups(query) } : undefined;
-  const [now, then] = [useTable(scope), useTable(weekAgo)];
+  const then = useTable(weekAgo);
   const shown = now.data ?? now.preview;
-  const table = useMemo(
-    () => (shown?.groups != null && then.data?.rows.length ? beside(shown, then.data, shown.groups, WEEK_MS) : shown),
-    [shown, then.data],
+  // Beside a preview, groups that are yet to be found would seem to have vanished.
+  const joined = useMemo(
+    () => (now.data && then.data?.rows.length ? beside(now.data, then.data, WEEK_MS) : undefined),
+    [now.data, then.data],
   );
-  const isChart = !params.grid && Boolean(shown?.groups);
+  const table = joined ?? shown;
+  const isChart = !params.grid && Boolean(shown?.roles?.some((role) => role === "time" || role === "group"));
+  const remark =
+    params.week && scope && !scope.to
+      ? "Stop Live to see last week."
+      : !now.data || !then.data
+        ? undefined
+        : then.data.rows.length === 0
+          ? "Nothing matched a week earlier."
+          : !joined
+            ? "Last week cannot be set beside this. That takes a stats step, all its groups, and steps of time that divide a week."
+            : !joined.all_groups && "Last week is shown only for the groups that the steps keep this week.";
   const [stats, error] = [readStats(query), now.error ?? then.error];
   return (
     <>
@@ -65,9 +81,9 @@ export function StatsView({ scope, query, fields, onCompare }: Props) {
           ]}
           onChange={(grid) => amend({ grid })}
         />
-        <ExportButton table={now.data && (() => table!)} isPartial={now.data?.partial} />
+        <ExportButton table={now.data && (() => table!)} isPartial={now.data?.partial || then.data?.partial} />
       </div>
-      {then.data?.rows.length === 0 && <p className="aside">Nothing matched a week earlier.</p>}
+      {remark && <p className="aside">{remark}</p>}
       {error ? (
         <Refusal query={query} error={error} />
       ) : !table || (now.preview && table.rows.length === 0) ? (
@@ -75,7 +91,7 @@ export function StatsView({ scope, query, fields, onCompare }: Props) {
       ) : table.rows.length === 0 ? (
         <Notice title="No group is left">Loosen a step.</Notice>
       ) : isChart ? (
-        <ResultChart table={table} onSelect={onCompare} />
+        <ResultChart table={table} elapsed={elapsed} onSelect={onCompare} />
       ) : (
         <ResultTable table={table} />
       )}

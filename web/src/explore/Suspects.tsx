@@ -2,7 +2,6 @@
 
 import { skipToken, useQuery } from "@tanstack/react-query";
 import * as api from "../api/search";
-import { withTerm } from "../records/query";
 import { absolute, type Interval } from "../time/range";
 import { Caveats, Cost } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
@@ -26,7 +25,7 @@ const KINDS: Record<api.Evidence["kind"], string> = {
 export function Suspects({ scope, spike, band }: { scope?: api.Scope; spike: Interval; band?: Band }) {
   const request = scope && {
     ...api.compared(scope, absolute(spike)),
-    ...(band && { query: withTerm(scope.query, bandTerms(band)), only_matching: true }),
+    ...(band && { filters: [...(scope.filters ?? []), bandTerms(band)], only_matching: true }),
   };
   const { data, error } = useQuery({
     queryKey: ["suspects", request],

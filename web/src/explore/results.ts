@@ -20,9 +20,10 @@ const UNDRAWN_STEP_MS = 60_000;
 
 export type Results = ReturnType<typeof useResults>;
 
-export function useResults(asked: api.Scope, isLive: boolean) {
+/** Unless `isExact`, the server may widen the range to round times. */
+export function useResults(asked: api.Scope, isLive: boolean, isExact: boolean) {
   // A tail brings only what is stored later, so its first rows must include any that are stamped in the future.
-  const scope = isLive ? { ...asked, to: undefined } : { ...asked, round: mayRound(asked) };
+  const scope = isLive ? { ...asked, to: undefined } : { ...asked, round: !isExact && mayRound(asked) };
   const round = refreshes.use();
   const [rowsSoFar, reportRows] = usePreview<api.Page>([scope, round]);
   const pages = useInfiniteQuery({
@@ -62,9 +63,10 @@ export function useResults(asked: api.Scope, isLive: boolean) {
   // The browser's clock may be wrong, so it is trusted only for how much time has passed. The counts end now, or as far
   // ahead as a sender's fast clock has stamped a match, and both ends then move on at the same pace.
   const endMs = Date.parse(counted?.to ?? "") + Date.now() - histogram.dataUpdatedAt;
+  const slides = asked.from?.startsWith("now") ?? true;
   const preview = histogram.isFetching ? soFar : undefined;
   const counts = useMemo(
-    () => (counted && tail.last ? advance(counted, tail.arrivals, endMs) : (preview ?? histogram.data)),
+    () => (counted && tail.last ? advance(counted, tail.arrivals, endMs, slides) : (preview ?? histogram.data)),
     [histogram.data, preview, tail.arrivals],
   );
 

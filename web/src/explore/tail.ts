@@ -38,7 +38,7 @@ export function useTail(scope: Scope | undefined, stepMs: number | undefined): T
 }
 
 async function follow(
-  { signal, query, snapshot }: Scope,
+  { signal, query, filters, qualify_parsed, from, snapshot }: Scope,
   stepMs: number,
   stop: AbortSignal,
   show: (tail: Tail) => void,
@@ -48,12 +48,19 @@ async function follow(
   while (!stop.aborted) {
     let pauseMs;
     try {
-      const { rows, next, ...last } = await tail({ signal, query, ...position, limit: BATCH_ROWS }, stop);
+      const { rows, next, ...last } = await tail(
+        { signal, query, filters, qualify_parsed, ...position, limit: BATCH_ROWS },
+        stop,
+      );
       position = { cursor: next };
       state = {
         rows: rows.toReversed().concat(state.rows).slice(0, ROWS_MAX),
         received: state.received + rows.length,
-        arrivals: tally(state.arrivals, rows, stepMs),
+        arrivals: tally(
+          state.arrivals,
+          rows.filter(({ time }) => time >= (from ?? "")),
+          stepMs,
+        ),
         last,
       };
       show(state);

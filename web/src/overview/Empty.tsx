@@ -5,11 +5,13 @@ import { timeZone } from "../time/format";
 import { describe, resolve, type Range } from "../time/range";
 import { CopyButton } from "../ui/CopyButton";
 import { Notice } from "../ui/Notice";
-import { update } from "../url/navigation";
+import { update, useRoute } from "../url/navigation";
 import { setRange } from "./RangeTools";
 
 export function NoMatches(props: { signal: Signal; query: string; range: Range; children?: ReactNode }) {
-  const { signal, query, range, children } = props;
+  const { signal, range, children } = props;
+  const { filters } = useRoute().params;
+  const query = props.query || filters;
   const [zone, nowMs] = [timeZone.use(), Date.now()];
   const wider = ["24h", "7d", "30d"]
     .map((ago) => ({ from: `now-${ago}`, to: "now" }))
@@ -23,7 +25,7 @@ export function NoMatches(props: { signal: Signal; query: string; range: Range; 
             {describe(other, zone)}
           </button>
         ))}
-        {query && <button onClick={() => update({ q: undefined })}>Clear the search</button>}
+        {query && <button onClick={() => update({ q: undefined, filters: undefined })}>Clear the search</button>}
       </div>
     </Notice>
   );

@@ -1,7 +1,7 @@
 import "./range-picker.css";
 import { useState } from "react";
 import { fullTime, timeZone } from "../time/format";
-import { describe, move, parseEnd, resolve, type Range } from "../time/range";
+import { describe, move, parseEnd, resolve, spellEnd, type Range } from "../time/range";
 import { Icon, IconButton } from "../ui/Icon";
 import { useShortcuts } from "../ui/shortcuts";
 
@@ -73,10 +73,13 @@ export function RangePicker({ range, onChange }: Props) {
 
 function ExactRange({ range, onChange }: Props) {
   const zone = timeZone.use();
-  const editable = (end: string) =>
-    Date.parse(end) && !end.startsWith("now") ? fullTime(Date.parse(end), zone).replace(".000", "") : end;
-  const [texts, setTexts] = useState({ from: editable(range.from), to: editable(range.to) });
-  const [from, to] = [parseEnd(texts.from, zone), parseEnd(texts.to, zone)];
+  const [texts, setTexts] = useState({ from: spellEnd(range.from, zone), to: spellEnd(range.to, zone) });
+  // An end that is left alone keeps what its text does not show, such as nanoseconds.
+  const read = (end: keyof Range) => {
+    const parsed = parseEnd(texts[end], zone);
+    return parsed && texts[end] === spellEnd(range[end], zone) && range[end].endsWith("Z") ? range[end] : parsed;
+  };
+  const [from, to] = [read("from"), read("to")];
   const interval = from && to && resolve({ from, to }, Date.now());
   const isBackwards = interval && interval.fromMs >= interval.toMs;
   const input = (end: keyof Range, label: string, isValid: boolean) => (

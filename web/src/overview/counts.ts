@@ -76,16 +76,27 @@ export function tally(arrivals: Arrivals, rows: Row[], stepMs: number): Arrivals
   return next;
 }
 
-/** Adds a live tail's rows, and slides the buckets along so that the last one holds `nowMs`. */
-export function advance({ buckets, step_ms }: Counts, arrivals: Arrivals, nowMs: number): Counts {
+/** Beyond this, the bars of a range that grows are merged. */
+const BUCKETS_MAX = 260;
+
+/**
+ * Adds a live tail's rows, and buckets until the last one holds `nowMs`. If the range `slides`, as "the last hour"
+ * does, it loses as many at its start.
+ */
+export function advance({ buckets, step_ms }: Counts, arrivals: Arrivals, nowMs: number, slides: boolean): Counts {
   const firstMs = Date.parse(buckets[0]!.time);
-  const slide = Math.max(0, Math.floor((nowMs - firstMs) / step_ms) - (buckets.length - 1));
-  const moved = buckets.map((_, index) => {
-    const start = firstMs + (index + slide) * step_ms;
-    const counts = { ...buckets[index + slide]?.counts };
-    for (const [severity, count] of Object.entries(arrivals.get(start) ?? {}))
-      counts[severity] = (counts[severity] ?? 0) + count;
-    return { time: new Date(start).toISOString(), counts };
-  });
-  return { step_ms, buckets: moved, total: sum(moved.map(totalOf)) };
+  const end = Math.max(buckets.length, Math.floor((nowMs - firstMs) / step_ms) + 1);
+  const start = slides ? end - buckets.length : 0;
+  const merged = 2 ** Math.max(0, Math.ceil(Math.log2((end - start) / BUCKETS_MAX)));
+  const moved = Array.from({ length: Math.ceil((end - start) / merged) }, (_, index): Bucket => ({
+    time: new Date(firstMs + (start + index * merged) * step_ms).toISOString(),
+    counts: {},
+  }));
+  const add = (index: number, added: Bucket["counts"]) => {
+    const counts = moved[Math.floor((index - start) / merged)]?.counts ?? {};
+    for (const [severity, count] of Object.entries(added)) counts[severity] = (counts[severity] ?? 0) + count;
+  };
+  buckets.forEach(({ counts }, index) => add(index, counts));
+  arrivals.forEach((counts, ms) => add((ms - firstMs) / step_ms, counts));
+  return { step_ms: step_ms * merged, buckets: moved, total: sum(moved.map(totalOf)) };
 }

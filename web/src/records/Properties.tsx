@@ -1,12 +1,12 @@
 import "./records.css";
 import { CopyButton } from "../ui/CopyButton";
 import { IconButton } from "../ui/Icon";
-import { term } from "./query";
+import { only, opposite } from "./filters";
 import type { Property } from "./row";
 
 export interface FieldActions {
   columns: string[];
-  onNarrow(term: string): void;
+  onNarrow(filter: string): void;
   onToggleColumn(name: string): void;
 }
 
@@ -31,7 +31,7 @@ export function Properties({ title, properties, columns, onNarrow, onToggleColum
                   className="quiet small"
                   icon="plus"
                   label={`Only this ${key}`}
-                  onClick={() => onNarrow(term(name, value))}
+                  onClick={() => onNarrow(only(name, value))}
                 />
               )}
               {onNarrow && (
@@ -39,7 +39,7 @@ export function Properties({ title, properties, columns, onNarrow, onToggleColum
                   className="quiet small"
                   icon="minus"
                   label={`Leave out this ${key}`}
-                  onClick={() => onNarrow(`-${term(name, value)}`)}
+                  onClick={() => onNarrow(opposite(only(name, value)))}
                 />
               )}
               {onToggleColumn && (

@@ -30,11 +30,21 @@ export const splitTerms = (filter: string) => split(filter, (at) => !filter[at]!
 const cutSteps = (query: string) =>
   split(query, (at) => STEP.test(query.slice(at)) || (/^\|(\s|$)/.test(query.slice(at)) && !query[at - 1]?.trim()));
 
-/** The filter, which may be empty, and then each step. */
-export const splitSteps = (query: string) => cutSteps(query).map((part) => part.trim());
+/**
+ * The filter, which may be empty, and then each step. The filter is as it was typed, since it may be a pasted line:
+ * that can have bars of its own, and a quote or a bracket that is never closed.
+ */
+export function splitSteps(query: string): string[] {
+  const parts = split(query, (at) => STEP.test(query.slice(at)));
+  const isOpen = parts.length === 1 && splitTerms(`${query} \0`).at(-1) !== "\0";
+  const end = isOpen ? query.search(/\|\s*(parse|where|stats|sort|limit|fields)\s/) : parts[0]!.length;
+  if (end < 0) return [query.trim()];
+  return [query.slice(0, end), ...cutSteps(query.slice(end)).slice(1)].map((part) => part.trim());
+}
+
 export const joinSteps = (parts: string[]) => parts.join(" | ").trim();
 
-const quote = (text: string) => `"${text.replace(/["\\]/g, "\\$&")}"`;
+export const quote = (text: string) => `"${text.replace(/["\\]/g, "\\$&")}"`;
 
 export const unquote = (text: string) =>
   text.startsWith('"') ? text.replace(/^"|"$/g, "").replace(/\\(["\\])/g, "$1") : text;
@@ -47,20 +57,6 @@ export const spellValue = (value: string) =>
 /** `name` is already spelt as a search needs it. The server would also look for `PID:5` as text. */
 export const term = (name: string, value: string) =>
   `${name}:${/\p{Ll}/u.test(name) ? spellValue(value) : quote(value)}`;
-
-/** A search for what `query` finds and `added` does too. A term that says the opposite gives way. */
-export function withTerm(query: string, added: string): string {
-  const [filter, ...steps] = splitSteps(query);
-  return joinSteps([filterWith(filter!, added), ...steps]);
-}
-
-function filterWith(query: string, added: string): string {
-  const terms = splitTerms(query);
-  if (terms.includes("OR")) return `(${query.trim()}) ${added}`;
-  if (terms.some((it) => KEYWORD.test(it))) return `${query.trim()} ${added}`;
-  const opposite = added.startsWith("-") ? added.slice(1) : `-${added}`;
-  return [...terms.filter((it) => it !== added && it !== opposite), added].join(" ");
-}
 
 /** Splits a text so that every odd part is a word or phrase that the search asked for. */
 export function highlighter(query: string): (text: string) => string[] {

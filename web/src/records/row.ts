@@ -3,6 +3,7 @@
 import type { Row } from "../api/search";
 import { absolute } from "../time/range";
 import type { Route } from "../url/route";
+import { nameIn, PARSED } from "./filters";
 import { spellName, term, unquote } from "./query";
 
 const COLUMNS = [
@@ -16,7 +17,6 @@ const COLUMNS = [
   "span_id",
   "parent_span_id",
 ] as const;
-const RESERVED = new Set<string>([...COLUMNS, "body", "duration", "duration_ns"]);
 
 export interface Property {
   key: string;
@@ -30,39 +30,40 @@ export function columnsOf(row: Partial<Row>): Property[] {
 }
 
 export function propertiesOf(source: "attributes" | "resource", values: Record<string, string>): Property[] {
-  const needsSource = (key: string) => RESERVED.has(key) || /^(attributes|resource)\./.test(key);
   return Object.entries(values)
-    .map(([key, value]) => ({ key, value, name: spellName(needsSource(key) ? `${source}.${key}` : key) }))
+    .map(([key, value]) => ({ key, value, name: nameIn(source, key) }))
     .sort((a, b) => a.key.localeCompare(b.key));
 }
 
-const STORED =
-  "time service host level body name kind status duration_ns trace_id span_id parent_span_id attributes resource".split(
-    " ",
-  );
+/** The names of the fields that a `parse` step has given the row. */
+export const parsedNames = (row?: Row) =>
+  Object.keys(row ?? {})
+    .filter((name) => name.startsWith(PARSED))
+    .map(spellName);
 
-/** The fields that a `parse` step has given the row. */
-export const parsedNames = (row?: Row) => Object.keys(row ?? {}).filter((name) => !STORED.includes(name));
+export const parsedOf = (row: Row): Property[] =>
+  parsedNames(row).flatMap((name) => {
+    const value = valueOf(row, name);
+    return value === undefined ? [] : [{ key: unquote(name).slice(PARSED.length), name, value }];
+  });
 
 export function valueOf(row: Row, spelt: string): string | undefined {
   const own = (values: object, key: string) =>
-    Object.hasOwn(values, key) ? (values as Record<string, string>)[key] : undefined;
+    (Object.hasOwn(values, key) ? (values as Record<string, string | null>)[key] : null) ?? undefined;
   const name = unquote(spelt);
   const [, source, key] = /^(attributes|resource)\.(.*)/s.exec(name) ?? [];
   if (source) return own(source === "resource" ? row.resource : row.attributes, key!);
-  return (
-    (RESERVED.has(name) || !STORED.includes(name) ? own(row, name) : undefined) ??
-    own(row.attributes, name) ??
-    own(row.resource, name)
-  );
+  const isColumn = Object.hasOwn(row, name) && !["time", "attributes", "resource"].includes(name);
+  return isColumn ? own(row, name) : (own(row.attributes, name) ?? own(row.resource, name));
 }
 
 export const severityOf = (row: Row) => row.level ?? row.status ?? "NONE";
 
-/** FNV-1a. It only has to tell apart the rows of one nanosecond. */
+/** FNV-1a. It only has to tell apart the rows of one nanosecond, and is the same whatever a search parses. */
 export function fingerprint(row: Row): string {
+  const stored = Object.fromEntries(Object.entries(row).filter(([name]) => !name.startsWith(PARSED)));
   let hash = 0x811c9dc5;
-  for (const character of JSON.stringify(row)) hash = Math.imul(hash ^ character.codePointAt(0)!, 0x01000193);
+  for (const character of JSON.stringify(stored)) hash = Math.imul(hash ^ character.codePointAt(0)!, 0x01000193);
   return (hash >>> 0).toString(36);
 }
 

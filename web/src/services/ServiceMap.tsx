@@ -14,8 +14,8 @@ const CALLS_MAX = 30;
 const [BOX_WIDTH, BOX_HEIGHT, COLUMN_PX, ROW_PX] = [164, 26, 236, 36];
 
 /** Only the calls from or to a service whose name has `filter` in it are drawn. */
-export function ServiceMap({ scope, filter }: { scope: Scope; filter: string }) {
-  const { data, error, lengthMs } = useCalls(scope);
+export function ServiceMap({ scope, lengthMs, filter }: { scope: Scope; lengthMs: number; filter: string }) {
+  const { data, error } = useCalls(scope);
   if (error) return <Failure error={error} />;
   if (!data) return <Loading>Following the calls</Loading>;
   const matching = data.calls.filter(({ parent, child }) =>

@@ -5,7 +5,8 @@ import type { Call } from "../api/calls";
 import * as api from "../api/search";
 import { NoMatches } from "../overview/Empty";
 import { Histogram, Legend } from "../overview/Histogram";
-import { RangeTools } from "../overview/RangeTools";
+import { Bounds, RangeTools } from "../overview/RangeTools";
+import { only, rowsRoute } from "../records/filters";
 import { term } from "../records/query";
 import { ResultChart } from "../table/ResultChart";
 import { duration } from "../time/format";
@@ -37,13 +38,18 @@ interface Line {
 export function ServicePage({ service }: { service: string }) {
   const { params } = useRoute();
   const [range, query] = [rangeOf(params), term("service", service)];
-  const { overview, scope } = useOverview({ signal: "spans", query, ...range, allow_partial: Boolean(params.partial) });
+  const { overview, scope, elapsed, lengthMs } = useOverview({
+    signal: "spans",
+    query,
+    ...range,
+    allow_partial: Boolean(params.partial),
+  });
   const latency = useTable(scope, `${ENDPOINTS} | stats p50(duration), p95(duration) by time()`);
   const endpoints = useTable(scope, `${ENDPOINTS} | stats count(), p95(duration) by name | limit ${ENDPOINTS_MAX}`);
   const failures = useTable(scope, `${ENDPOINTS} status:error | stats count() by name | limit ${ENDPOINTS_MAX}`);
   // Counts by step come from summaries, where the exact first time would read every span.
   const versions = useTable(scope, "resource.service.version:* | stats count() by resource.service.version, time()");
-  const { data: links, error: linksError, lengthMs } = useCalls(scope);
+  const { data: links, error: linksError } = useCalls(scope);
 
   const answers = [overview.data, latency.data, endpoints.data, failures.data, versions.data];
   const error = overview.error ?? latency.error ?? endpoints.error ?? failures.error ?? versions.error;
@@ -55,13 +61,10 @@ export function ServicePage({ service }: { service: string }) {
     .slice(-RELEASES_MAX);
   // Those that are there when the traffic begins are not news.
   const marks = releases.filter(({ ms }) => ms - Date.parse(counted[0]![1]) > 2 * (overview.data?.step_ms ?? 0));
-  const errors = new Map(failures.data?.rows as [string, number][]);
-  const explore = (view: api.Signal, also = ""): Route => ({
-    view,
-    params: { q: `${query} ${also}`.trim(), ...range },
-  });
+  const errors = new Map(failures.data?.rows as [string | null, number][]);
+  const explore = (view: api.Signal): Route => ({ view, params: { q: query, ...range } });
   const findCause = (interval: Interval) => {
-    const { view, params } = explore("spans");
+    const { view, params } = rowsRoute(scope!, ENDPOINTS);
     navigate({
       view,
       params: { ...params, as: "latency", spike: Object.values(absolute(interval)).join("_"), why: "1" },
@@ -79,9 +82,9 @@ export function ServicePage({ service }: { service: string }) {
       }));
   const endpointLines =
     failures.data &&
-    (endpoints.data?.rows as [string, number, number][] | undefined)?.map(([name, count, nanos]) => ({
-      name,
-      to: explore("spans", term("name", name)),
+    (endpoints.data?.rows as [string | null, number, number][] | undefined)?.map(([name, count, nanos]) => ({
+      name: name || "(unnamed)",
+      to: rowsRoute(scope!, ENDPOINTS, name === null ? "-name:*" : only("name", name)),
       count,
       errors: errors.get(name) ?? 0,
       nanos,
@@ -119,7 +122,11 @@ export function ServicePage({ service }: { service: string }) {
             <Histogram counts={overview.data} marks={marks} />
           </section>
           <section className="overview">
-            {latency.data ? <ResultChart table={latency.data} onSelect={findCause} /> : <Loading>Measuring</Loading>}
+            {latency.data ? (
+              <ResultChart table={latency.data} elapsed={elapsed} onSelect={findCause} />
+            ) : (
+              <Loading>Measuring</Loading>
+            )}
           </section>
           <div className="service-tables">
             <Lines title="Endpoints" measure="p95" lines={endpointLines} lengthMs={lengthMs} />
@@ -141,6 +148,7 @@ export function ServicePage({ service }: { service: string }) {
       )}
       <footer className="bar status-bar">
         <span className="grow" />
+        <Bounds of={overview.data} />
         <Cost answers={answers} />
       </footer>
     </>

@@ -4,7 +4,8 @@ import type * as api from "../api/search";
 import { useStatus } from "../api/status";
 import { NoMatches, Welcome } from "../overview/Empty";
 import { Histogram, Legend } from "../overview/Histogram";
-import { RangeTools } from "../overview/RangeTools";
+import { Bounds, RangeTools } from "../overview/RangeTools";
+import { rowsRoute } from "../records/filters";
 import { term } from "../records/query";
 import { ExportButton } from "../table/ExportButton";
 import { duration } from "../time/format";
@@ -37,7 +38,7 @@ function AllServices() {
   const [range, filter, page] = [rangeOf(params), params.find ?? "", Number(params.page) || 0];
   const order = (["name", "rate", "errors", "p95"] as const).find((known) => known === params.order) ?? "worst";
   const health = useHealth({ signal, query: "", ...range, allow_partial: Boolean(params.partial) });
-  const { overview, scope, counts, p95s, services } = health;
+  const { overview, scope, counts, p95s, services, lengthMs } = health;
   const matching = useMemo(() => {
     const named = services?.filter(({ service }) => service.toLowerCase().includes(filter.toLowerCase()));
     return rank(named ?? [], order);
@@ -121,7 +122,7 @@ function AllServices() {
             <Histogram counts={overview.data} />
           </section>
           {params.map ? (
-            <ServiceMap scope={scope!} filter={filter} />
+            <ServiceMap scope={scope!} lengthMs={lengthMs} filter={filter} />
           ) : (
             <div className="scrolls" key={page}>
               <table className="services">
@@ -141,6 +142,7 @@ function AllServices() {
                       health={health}
                       trend={trends.lines?.get(health.service)}
                       scope={scope!}
+                      lengthMs={lengthMs}
                       range={range}
                     />
                   ))}
@@ -176,6 +178,7 @@ function AllServices() {
         <span className="grow clip bad">
           {lateError && `Some figures are missing; press r to ask again. ${lateError.message}`}
         </span>
+        <Bounds of={overview.data} />
         <Cost answers={answers} />
       </footer>
     </>
@@ -186,18 +189,19 @@ function ServiceRow({
   health,
   trend,
   scope,
+  lengthMs,
   range,
 }: {
   health: Health;
   trend?: Trend;
   scope: api.Scope;
+  lengthMs: number;
   range: Route["params"];
 }) {
   const { service, total, errors, p95 } = health;
-  const explore = (view: api.Signal, also = ""): Route => ({
-    view,
-    params: { q: `${term("service", service)} ${also}`.trim(), ...range },
-  });
+  const query = term("service", service);
+  const explore = (view: api.Signal): Route => ({ view, params: { q: query, ...range } });
+  const counted = (...filters: string[]) => rowsRoute({ ...scope, query }, ...filters);
   const isBad = errors / total > ERROR_SHARE_BAD;
   return (
     <tr>
@@ -205,16 +209,13 @@ function ServiceRow({
         <Link to={scope.signal === "spans" ? changed({ service }) : explore("logs")}>{service}</Link>
       </th>
       <td>
-        <Link to={explore(scope.signal)}>
-          <span>{rate(total, Date.parse(scope.to!) - Date.parse(scope.from!))}</span>
+        <Link to={counted()}>
+          <span>{rate(total, lengthMs)}</span>
           <Sparkline values={trend?.total} color="--series-0" />
         </Link>
       </td>
       <td>
-        <Link
-          title="Show these errors"
-          to={explore(scope.signal, scope.signal === "logs" ? "level>=error" : "status:error")}
-        >
+        <Link title="Show these errors" to={counted(scope.signal === "logs" ? "level>=error" : "status:error")}>
           <span className="muted">{compact(errors)}</span>
           <span className={isBad ? "bad" : undefined}>{percent(errors / total)}</span>
           <Sparkline values={trend?.errors} color={isBad ? "--error" : "--none"} />
@@ -224,7 +225,7 @@ function ServiceRow({
         <td>
           <Link
             title="Show the spans that are this slow"
-            to={explore("spans", p95 ? `duration>=${Math.floor(p95 / 1000)}us` : "")}
+            to={p95 ? counted(`duration>=${Math.floor(p95 / 1000)}us`) : counted()}
           >
             <span>{p95 === undefined ? "…" : duration(p95)}</span>
             <Sparkline values={trend?.p95} color="--series-2" />

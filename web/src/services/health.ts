@@ -2,7 +2,7 @@
 
 import type { Scope } from "../api/search";
 import { sqlText } from "../api/sql";
-import type { Interval } from "../time/range";
+import { perWholeStep, type Interval } from "../time/range";
 
 /** Above this share of errors a service or a call is shown in red. */
 export const ERROR_SHARE_BAD = 0.05;
@@ -64,34 +64,31 @@ export function rank(services: Health[], order: Order): Health[] {
 /** A value for each bucket, or null where none is known. */
 export type Trend = Record<"total" | "errors" | "p95", (number | null)[]>;
 
-/** Scaling up less of a bucket than this would only show noise. */
-const COVERED_MIN = 0.25;
-
-/** Counts in a bucket that sticks out of the range are scaled up, or every outage would seem to be ending. */
+/** `elapsed` is the part of the range that has happened. */
 export function trends(
-  { fromMs, toMs }: Interval,
+  elapsed: Interval,
   stepMs: number,
   counts: unknown[][] = [],
   percentiles: unknown[][] = [],
 ): Map<string, Trend> {
-  const firstStep = Math.floor(fromMs / stepMs);
-  const covered = Array.from({ length: Math.ceil(toMs / stepMs) - firstStep }, (_, index) => {
-    const start = (firstStep + index) * stepMs;
-    return (Math.min(start + stepMs, toMs) - Math.max(start, fromMs)) / stepMs;
-  });
+  const firstStep = Math.floor(elapsed.fromMs / stepMs);
+  const filled = <T>(value: T) => Array<T>(Math.max(0, Math.ceil(elapsed.toMs / stepMs) - firstStep)).fill(value);
   const indexOf = (time: string) => Date.parse(time) / stepMs - firstStep;
-  const zeros = () => covered.map((share) => (share < COVERED_MIN ? null : 0));
-  const all = new Map<string, Trend>();
-  const of = (service: string) => {
-    if (!all.has(service)) all.set(service, { total: zeros(), errors: zeros(), p95: covered.map(() => null) });
-    return all.get(service)!;
-  };
+  const sums = new Map<string, Record<"total" | "errors", number[]>>();
   for (const [service, time, severity, count] of counts as [string, string, string, number][]) {
-    const [trend, index] = [of(service), indexOf(time)];
-    if (trend.total[index] == null) continue;
-    trend.total[index] += count / covered[index]!;
-    if (isError(severity)) trend.errors[index]! += count / covered[index]!;
+    if (!sums.has(service)) sums.set(service, { total: filled(0), errors: filled(0) });
+    const [{ total, errors }, index] = [sums.get(service)!, indexOf(time)];
+    if (total[index] === undefined) continue;
+    total[index] += count;
+    if (isError(severity)) errors[index]! += count;
   }
-  for (const [service, time, p95] of percentiles as [string, string, number][]) of(service).p95[indexOf(time)] = p95;
+  const scaled = (counts: number[]) => perWholeStep(counts, firstStep * stepMs, stepMs, elapsed);
+  const all = new Map<string, Trend>();
+  for (const [service, { total, errors }] of sums)
+    all.set(service, { total: scaled(total), errors: scaled(errors), p95: filled(null) });
+  for (const [service, time, p95] of percentiles as [string, string, number][]) {
+    const line = all.get(service)?.p95;
+    if (line?.[indexOf(time)] === null) line[indexOf(time)] = p95;
+  }
   return all;
 }

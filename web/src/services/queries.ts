@@ -4,7 +4,7 @@ import { keepPreviousData, skipToken, useQuery } from "@tanstack/react-query";
 import { useMemo } from "react";
 import { fetchCalls } from "../api/calls";
 import { pause, TYPING_PAUSE_MS } from "../api/request";
-import { histogram, pin, type Scope } from "../api/search";
+import { elapsed, histogram, pin, type Scope } from "../api/search";
 import { runSql } from "../api/sql";
 import { mayRound } from "../time/range";
 import { refreshes } from "../url/route";
@@ -14,14 +14,21 @@ const BUCKETS = 130;
 /** A sparkline is small, and with a point for every bar it is all noise. */
 const BARS_PER_POINT = 2;
 
-/** The histogram, which fixes the snapshot and the range for all else. */
+/** The histogram, which fixes the snapshot and the range for all else. An end that was typed is not widened. */
 export function useOverview(asked: Scope) {
-  const scope = { ...asked, round: mayRound(asked) };
+  const scope = { ...asked, round: [asked.from, asked.to].every((end) => end?.startsWith("now")) && mayRound(asked) };
   const overview = useQuery({
     queryKey: ["overview", asked, refreshes.use()],
     queryFn: ({ signal }) => histogram({ ...scope, buckets: BUCKETS }, signal),
   });
-  return { overview, scope: useMemo(() => overview.data && pin(scope, overview.data), [overview.data]) };
+  const passed = overview.data && elapsed(overview.data);
+  return {
+    overview,
+    scope: useMemo(() => overview.data && pin(scope, overview.data), [overview.data]),
+    elapsed: passed,
+    /** What a rate is over. */
+    lengthMs: passed ? passed.toMs - passed.fromMs : NaN,
+  };
 }
 
 /** The calls between all services, so that going from one service to the next asks nothing new. */
@@ -31,22 +38,22 @@ export function useCalls(scope?: Scope) {
     queryKey: ["calls", interval, refreshes.use()],
     queryFn: scope ? ({ signal }) => fetchCalls(interval, signal) : skipToken,
   });
-  return { data, error, lengthMs: interval.toMs - interval.fromMs };
+  return { data, error };
 }
 
 /** Every service's figures for the whole range. */
 export function useHealth(asked: Scope) {
-  const { overview, scope } = useOverview(asked);
+  const { scope, ...rest } = useOverview(asked);
   const counts = useQuery(sqlQuery(scope, scope && healthSql(scope, "counts")));
   const p95s = useQuery(
     sqlQuery(scope, scope?.signal === "spans" && counts.data ? healthSql(scope, "p95") : undefined),
   );
   const services = useMemo(() => counts.data && summarise(counts.data.rows, p95s.data?.rows), [counts.data, p95s.data]);
-  return { overview, scope, counts, p95s, services };
+  return { ...rest, scope, counts, p95s, services };
 }
 
 /** The sparklines of a few services. */
-export function useTrends({ overview, scope, p95s }: ReturnType<typeof useHealth>, services: string[]) {
+export function useTrends({ overview, scope, elapsed, p95s }: ReturnType<typeof useHealth>, services: string[]) {
   const over =
     overview.data && services.length > 0
       ? { stepMs: overview.data.step_ms * BARS_PER_POINT, services: services.toSorted() }
@@ -58,9 +65,8 @@ export function useTrends({ overview, scope, p95s }: ReturnType<typeof useHealth
     return { data: JSON.stringify(data?.scope) === JSON.stringify(scope) ? data : undefined, error };
   };
   const [counts, percentiles] = [useMeasure("counts", true), useMeasure("p95", Boolean(p95s.data))];
-  const interval = { fromMs: Date.parse(scope?.from ?? ""), toMs: Date.parse(scope?.to ?? "") };
   return {
-    lines: over && trends(interval, over.stepMs, counts.data?.rows, percentiles.data?.rows),
+    lines: over && elapsed && trends(elapsed, over.stepMs, counts.data?.rows, percentiles.data?.rows),
     answers: [counts.data, percentiles.data],
     error: counts.error ?? percentiles.error,
   };

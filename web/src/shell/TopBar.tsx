@@ -75,6 +75,6 @@ export function TopBar() {
 /** The time range comes along, and between logs and spans the search does too. */
 function switchTo(view: View, route: Route): Route {
   if (view === route.view) return route;
-  const { from, to, q } = route.params;
-  return { view, params: { q: view === "logs" || view === "spans" ? q : undefined, from, to } };
+  const { from, to, exact, q, filters } = route.params;
+  return { view, params: { ...((view === "logs" || view === "spans") && { q, filters }), from, to, exact } };
 }

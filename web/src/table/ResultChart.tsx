@@ -1,64 +1,78 @@
 import "./table.css";
 import { Fragment, useMemo } from "react";
 import type uPlot from "uplot";
-import type { Table } from "../api/sql";
 import { SEVERITIES, severityColor } from "../overview/counts";
 import { duration, fullTime, timeZone } from "../time/format";
 import type { Interval } from "../time/range";
 import { paint, seriesColor } from "../ui/colors";
 import { Notice } from "../ui/Notice";
-import { cssShare, whole } from "../ui/numbers";
+import { cssShare, figure, plural, whole } from "../ui/numbers";
 import { DRAG_MIN_PX, Plot, Swatch } from "../ui/Plot";
-import { EARLIER, isDuration, isNumeric, toChart, type Chart } from "./table";
+import { EARLIER } from "./beside";
+import { heightOf, toChart, type Bars, type Drawable, type Lines } from "./chart";
 
-type OnSelect = (interval: Interval) => void;
+interface Props {
+  table: Drawable;
+  /** The part of the table's range that has happened. */
+  elapsed?: Interval;
+  /** With this, a drag over lines selects their times and does not zoom. */
+  onSelect?(interval: Interval): void;
+}
 
-/** With `onSelect`, a drag over lines selects their times and does not zoom. */
-export function ResultChart({ table, onSelect }: { table: Table; onSelect?: OnSelect }) {
-  const chart = useMemo(() => toChart(table), [table]);
-  if (!chart) {
-    return (
-      <Notice title="There is no number to draw">
-        <p>
-          Select one, such as <code>count(*)</code>. With a time column it is drawn as lines, and without one as bars.
-        </p>
-      </Notice>
-    );
-  }
-  const areDurations = table.columns.every((name, at) => !isNumeric(table.types[at]) || isDuration(name));
-  const format = areDurations ? (nanos: number) => duration(nanos) : undefined;
-  return chart.kind === "lines" ? (
-    <LineChart chart={chart} format={format} onSelect={onSelect} />
+export function ResultChart({ table, ...rest }: Props) {
+  const chart = useMemo(() => toChart(table, rest.elapsed), [table, rest.elapsed?.fromMs, rest.elapsed?.toMs]);
+  if (chart.kind === "lines") return <LineChart chart={chart} {...rest} />;
+  if (chart.kind === "bars") return <BarChart chart={chart} />;
+  return chart.kind === "ambiguous" ? (
+    <Notice title="Several rows would be one point">
+      <p>They share their time and their labels. Group them, or add the column that tells them apart.</p>
+    </Notice>
   ) : (
-    <BarChart chart={chart} format={format} />
+    <Notice title="There is no number to draw">
+      <p>
+        Select one, such as <code>count(*)</code>. With a time column it is drawn over time, and without one as bars.
+      </p>
+    </Notice>
   );
 }
 
-type Format = (value: number) => string;
+function show(cell: unknown, isDuration: boolean): string {
+  const height = heightOf(cell);
+  return height === null ? String(cell ?? "–") : isDuration ? duration(height) : figure(cell as number | string);
+}
 
-function LineChart(props: { chart: Chart & { kind: "lines" }; format?: Format; onSelect?: OnSelect }) {
-  const { chart, format, onSelect } = props;
+/** The places of the values that no line leads to. */
+const lonely = (values: (number | null)[]) =>
+  values.flatMap((value, at) => (value !== null && values[at - 1] == null && values[at + 1] == null ? [at] : []));
+
+function LineChart({ chart, elapsed, onSelect }: { chart: Lines } & Omit<Props, "table">) {
   const finishDrag = (plot: uPlot) => {
     const { left, width } = plot.select;
     plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
     if (width > DRAG_MIN_PX) onSelect?.({ fromMs: plot.posToVal(left, "x"), toMs: plot.posToVal(left + width, "x") });
   };
-  const { times, lines, omitted } = chart;
-  const zone = timeZone.use();
+  const { times, stepMs, lines, omitted, untimed } = chart;
+  const chosenZone = timeZone.use();
+  const zone = chart.isWallClock ? "utc" : chosenZone;
+  const isPart = (ms = 0) => Boolean(elapsed && stepMs && (ms < elapsed.fromMs || ms + stepMs > elapsed.toMs));
   const areSeverities = lines.every(({ name }) => SEVERITIES.includes(name));
   const kinds = [...new Set(lines.map(({ name }) => name.replace(EARLIER, "")))];
   const colors = lines.map(({ name }) =>
     areSeverities ? severityColor(name) : seriesColor(kinds.indexOf(name.replace(EARLIER, ""))),
   );
-  const data = useMemo((): uPlot.AlignedData => [times, ...lines.map(({ values }) => values)], [chart]);
+  const heights = useMemo(() => lines.map(({ cells }) => cells.map(heightOf)), [chart]);
+  const data = useMemo((): uPlot.AlignedData => [times, ...heights], [chart]);
   const tip = (_: number, at: number) => (
     <>
-      <p className="muted">{fullTime(times[at] ?? 0, zone)}</p>
-      {lines.map(({ name, values }, index) => (
-        <p key={name}>
+      <p className="muted">
+        {fullTime(times[at] ?? 0, zone)}
+        {isPart(times[at]) && ", part of a step"}
+      </p>
+      {lines.map(({ name, cells, isDuration }, index) => (
+        <p key={index}>
           <Swatch color={colors[index]!} />
           {name}
-          <b>{values[at] == null ? "–" : (format ?? whole)(values[at])}</b>
+          <b>{show(cells[at], isDuration)}</b>
         </p>
       ))}
     </>
@@ -67,19 +81,23 @@ function LineChart(props: { chart: Chart & { kind: "lines" }; format?: Format; o
     <div className="pane result-chart">
       <div className="legend">
         {lines.map(({ name }, index) => (
-          <span key={name}>
+          <span key={index}>
             <Swatch color={colors[index]!} />
             {name}
           </span>
         ))}
         {onSelect && <span className="muted wide-only">Drag over a rise to find its cause.</span>}
+        {isPart(times.at(-1)) && <span className="muted">The last point is of only part of a step.</span>}
+        {!stepMs && <span className="muted">The answer does not say what lies between its points.</span>}
+        {untimed > 0 && <b>Not drawn: {plural(untimed, "row")} without a time.</b>}
         {omitted > 0 && <b>{whole(omitted)} smaller lines are not drawn.</b>}
       </div>
       <Plot
         label="Chart"
         data={data}
         tip={tip}
-        format={format}
+        zone={zone}
+        format={lines.every((line) => line.isDuration) ? (nanos) => duration(nanos) : undefined}
         options={() => ({
           series: [
             {},
@@ -87,8 +105,14 @@ function LineChart(props: { chart: Chart & { kind: "lines" }; format?: Format; o
               dash: name.endsWith(EARLIER) ? [4, 4] : undefined,
               stroke: paint(colors[index]!),
               width: 1.5,
-              spanGaps: true,
-              points: { size: 3, show: times.length < 100 },
+              ...(!stepMs && { paths: () => null }),
+              points: {
+                size: stepMs ? 3 : 5,
+                fill: paint(colors[index]!),
+                show: !stepMs || times.length < 100,
+                filter: (_plot: uPlot, _series: number, showsAll: boolean) =>
+                  showsAll ? null : lonely(heights[index]!),
+              },
             })),
           ],
           scales: { y: { range: (_, min, max) => [Math.min(0, min), Math.max(0, max * 1.05) || 1] } },
@@ -100,21 +124,22 @@ function LineChart(props: { chart: Chart & { kind: "lines" }; format?: Format; o
   );
 }
 
-function BarChart({ chart, format = whole }: { chart: Chart & { kind: "bars" }; format?: Format }) {
-  const { measure, bars, omitted } = chart;
-  const peak = Math.max(...bars.map(({ value, earlier = 0 }) => Math.max(Math.abs(value), earlier))) || 1;
+function BarChart({ chart: { measure, isDuration, bars, omitted } }: { chart: Bars }) {
+  const lengthOf = (cell: unknown) => Math.abs(heightOf(cell) ?? 0);
+  const peak = Math.max(...bars.flatMap(({ cell, earlier }) => [cell, earlier].map(lengthOf))) || 1;
+  const width = (cell: unknown) => ({ width: cssShare(lengthOf(cell) / peak) });
   return (
     <div className="scrolls result-chart">
       <h3>{measure}</h3>
       <div className="bars">
-        {bars.map(({ name, value, earlier }, index) => (
+        {bars.map(({ name, cell, earlier }, index) => (
           <Fragment key={index}>
             <span className="clip">{name}</span>
-            <b className="number">{format(value)}</b>
+            <b className="number">{show(cell, isDuration)}</b>
             <span>
-              <i style={{ width: cssShare(Math.abs(value) / peak) }} />
-              {earlier !== undefined && (
-                <i className="earlier" title={format(earlier) + EARLIER} style={{ width: cssShare(earlier / peak) }} />
+              {cell != null && <i style={width(cell)} />}
+              {earlier != null && (
+                <i className="earlier" title={show(earlier, isDuration) + EARLIER} style={width(earlier)} />
               )}
             </span>
           </Fragment>

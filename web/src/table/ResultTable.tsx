@@ -5,7 +5,7 @@ import { duration, fullTime, timeZone } from "../time/format";
 import { VirtualList } from "../ui/VirtualList";
 import { Link } from "../url/navigation";
 import { asTraceId, traceRoute } from "../url/route";
-import { cellText, isDuration, isNumeric } from "./table";
+import { cellText, isNumeric } from "./table";
 
 const MEASURED_ROWS = 500;
 const COLUMN_CHARACTERS_MAX = 140;
@@ -13,7 +13,7 @@ const TOOLTIP_CHARACTERS_MAX = 2_000;
 const TIME_CHARACTERS = 23;
 
 export function ResultTable({ table }: { table: Table }) {
-  const { columns, types, rows } = table;
+  const { columns, types, units, rows } = table;
   const zone = timeZone.use();
   const styles = useMemo(
     () =>
@@ -28,8 +28,10 @@ export function ResultTable({ table }: { table: Table }) {
   );
   const show = (cell: unknown, text: string, index: number) => {
     if (cell === null) return <span className="muted">NULL</span>;
-    if (isDuration(columns[index]!) && typeof cell === "number") return duration(cell);
-    if (types[index] === "timestamp" && Date.parse(text)) return fullTime(Date.parse(text), zone);
+    const unit = units?.[index];
+    if (unit === "ns") return duration(Number(cell));
+    if (types[index] === "timestamp" && /^\d{4}-/.test(text))
+      return fullTime(Date.parse(text), unit === "wall_clock" ? "utc" : zone);
     return columns[index]!.endsWith("trace_id") && asTraceId(text) ? <Link to={traceRoute(text)}>{text}</Link> : text;
   };
   return (
@@ -38,7 +40,13 @@ export function ResultTable({ table }: { table: Table }) {
         label="Result"
         count={rows.length}
         header={columns.map((name, index) => (
-          <span key={index} className="clip" role="columnheader" title={types[index]} style={styles[index]}>
+          <span
+            key={index}
+            className="clip"
+            role="columnheader"
+            title={units?.[index] === "wall_clock" ? "timestamp without a zone, shown as it is" : types[index]}
+            style={styles[index]}
+          >
             {name}
           </span>
         ))}

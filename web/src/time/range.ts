@@ -1,6 +1,6 @@
 // A range as the address and the API write it: each end is `now`, `now-15m` or RFC 3339.
 
-import { isoTime, parseTime, period, type Zone } from "./format";
+import { fullTime, isoTime, parseTime, period, type Zone } from "./format";
 
 export type Range = { from: string; to: string };
 
@@ -59,6 +59,31 @@ export function parseEnd(text: string, zone: Zone): string | undefined {
   if (end === "now" || AGO.test(end)) return end;
   const ms = parseTime(end, zone);
   return Number.isNaN(ms) ? undefined : isoTime(ms);
+}
+
+/** One end as a person edits it. In the hour that a clock repeats, it needs its offset to be read back. */
+export function spellEnd(end: string, zone: Zone): string {
+  const ms = parseTime(end, "utc");
+  if (Number.isNaN(ms)) return end;
+  const text = fullTime(ms, zone).replace(".000", "");
+  if (parseTime(text, zone) === ms) return text;
+  const minutes = new Date(ms).getTimezoneOffset();
+  return `${text}${minutes > 0 ? "-" : "+"}${new Date(Math.abs(minutes) * 60_000).toISOString().slice(11, 16)}`;
+}
+
+/** Scaling up less of a step than this would only show noise. */
+const COVERED_MIN = 0.25;
+
+/**
+ * Counts by step, as if each step lay wholly within `elapsed`, or null where too little of it does. Unscaled, a steady
+ * rate would fall at both ends, and every outage would seem to be ending.
+ */
+export function perWholeStep(counts: number[], startMs: number, stepMs: number, elapsed: Interval) {
+  return counts.map((count, index) => {
+    const start = startMs + index * stepMs;
+    const covered = (Math.min(start + stepMs, elapsed.toMs) - Math.max(start, elapsed.fromMs)) / stepMs;
+    return covered >= COVERED_MIN ? count / covered : null;
+  });
 }
 
 /** Moves each end by a share of the range's width. It stops at the present, and keeps its new width. */

@@ -1,5 +1,6 @@
 import type { Row } from "../api/search";
 import { attributeTexts, type KeyValue } from "../api/trace";
+import { writeFilters } from "../records/filters";
 import { Lines } from "../records/Lines";
 import { Properties } from "../records/Properties";
 import { term } from "../records/query";
@@ -33,12 +34,16 @@ export function SpanPanel({
   const ownLogs = useLogs(traceId, traceLogs.data?.next ? trace : undefined, span.id);
   const logs = ownLogs.scope ? ownLogs : traceLogs;
   const { raw } = span;
-  const startMs = Number(trace.startNanos / 1_000_000n);
-  const spansRoute = (q: string): Route => ({
+  const startMs = Number(trace.startNanos / 1_000_000n) + span.start / 1e6;
+  const spansRoute = (q: string, ...filters: string[]): Route => ({
     view: "spans",
-    params: { q, ...absolute({ fromMs: startMs - SIMILAR_WITHIN_MS, toMs: startMs + SIMILAR_WITHIN_MS }) },
+    params: {
+      q,
+      filters: writeFilters(filters),
+      ...absolute({ fromMs: startMs - SIMILAR_WITHIN_MS, toMs: startMs + SIMILAR_WITHIN_MS }),
+    },
   });
-  const onNarrow = (added: string) => navigate(spansRoute(`${term("service", span.service)} ${added}`));
+  const onNarrow = (added: string) => navigate(spansRoute(term("service", span.service), added));
   const attributes = (values?: KeyValue[]) => propertiesOf("attributes", attributeTexts(values));
   const critical = span.critical.reduce((total, [start, end]) => total + end - start, 0);
   const facts = {

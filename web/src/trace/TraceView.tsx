@@ -124,7 +124,7 @@ function Loaded({ traceId, trace, answer }: { traceId: string; trace: Trace; ans
     types: ["text", "text", "text", "text", "integer", "integer", "boolean"],
     rows: trace.spans.map((it) => [
       it.id,
-      it.parent?.id ?? null,
+      it.raw.parentSpanId || null,
       it.service,
       it.name,
       it.start,

@@ -1,7 +1,7 @@
 // What stands in for a result. Each state says what to do next.
 
 import type { ReactNode } from "react";
-import { ApiError, keyRefusal } from "../api/request";
+import { ApiError, keyRefusal, SILENT } from "../api/request";
 import { update, useRoute } from "../url/navigation";
 import { refresh } from "../url/route";
 
@@ -28,6 +28,7 @@ const ADVICE: Record<number, [title: string, advice: string]> = {
   400: ["This cannot be run as it stands", ""],
   401: ["A key is needed", ""],
   403: ["This key may not read", "Ask whoever runs Stratum for a key with the read scope."],
+  [SILENT]: ["This node does not answer", "Try again, or open this page on another node."],
   410: ["These results are too old to continue", "Ask again to read the store as it is now."],
   429: ["Stratum is busy", "Try again in a moment. A shorter range or one service asks less of it."],
   503: ["Stratum cannot answer in full", "A node or the bucket is out of reach. It usually recovers by itself."],

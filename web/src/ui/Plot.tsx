@@ -2,7 +2,7 @@
 
 import { useEffect, useEffectEvent, useRef, useState, type ReactNode } from "react";
 import uPlot from "uplot";
-import { clock, day, timeZone } from "../time/format";
+import { clock, day, timeZone, type Zone } from "../time/format";
 import { paint, useTheme } from "./colors";
 import { compact } from "./numbers";
 
@@ -15,6 +15,8 @@ interface Props {
   /** Called again whenever the data or the theme changes, and whenever `variant` does. */
   options(): Pick<uPlot.Options, "series" | "scales" | "hooks" | "cursor" | "padding">;
   variant?: string;
+  /** Of the time axis, if not the one that the reader has chosen. */
+  zone?: Zone;
   /** Of the values on the vertical axis. */
   format?(value: number): string;
   /** The values that get a label there, if not evenly spaced round ones. */
@@ -22,9 +24,10 @@ interface Props {
   tip(timeMs: number, nearestIndex: number, value: number): ReactNode;
 }
 
-export function Plot({ label, data, options, variant, format = compact, ticks, tip }: Props) {
+export function Plot({ label, data, options, variant, zone: fixedZone, format = compact, ticks, tip }: Props) {
   const box = useRef<HTMLDivElement>(null);
-  const [theme, zone] = [useTheme(), timeZone.use()];
+  const [theme, chosenZone] = [useTheme(), timeZone.use()];
+  const zone = fixedZone ?? chosenZone;
   const [pointer, setPointer] = useState<{
     x: number;
     isLeft: boolean;

@@ -1,10 +1,12 @@
-/** A line from zero to its own peak. It passes over nulls. */
+/** A line from zero to its own peak. It breaks at a null. */
 export function Sparkline({ values = [], color }: { values?: (number | null)[]; color: string }) {
   const peak = Math.max(1, ...values.map((value) => value ?? 0));
-  const points = values.flatMap((value, index) =>
-    value === null ? [] : [[index / Math.max(1, values.length - 1), 1 - value / peak]],
-  );
-  const line = points.join(" ");
+  const runs: [x: number, y: number][][] = [];
+  for (const [index, value] of values.entries()) {
+    if (value === null) continue;
+    if (values[index - 1] == null) runs.push([]);
+    runs.at(-1)!.push([index / Math.max(1, values.length - 1), 1 - value / peak]);
+  }
   return (
     <svg
       className="sparkline"
@@ -13,8 +15,13 @@ export function Sparkline({ values = [], color }: { values?: (number | null)[]; 
       style={{ color: `var(${color})` }}
       aria-hidden
     >
-      {points[0] && <polygon points={`${points[0][0]},1 ${line} ${points.at(-1)![0]},1`} />}
-      <polyline points={line} />
+      {runs.map((points, index) => (
+        <g key={index}>
+          <polygon points={`${points[0]![0]},1 ${points.join(" ")} ${points.at(-1)![0]},1`} />
+          {/* The first point is there twice, so that one alone is drawn as a dot. */}
+          <polyline points={[points[0], ...points].join(" ")} strokeLinecap="round" />
+        </g>
+      ))}
     </svg>
   );
 }

@@ -1,6 +1,13 @@
 const WHOLE = new Intl.NumberFormat("en-US");
 const COMPACT = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
+const FIGURE = new Intl.NumberFormat("en-US", {
+  maximumFractionDigits: 3,
+  maximumSignificantDigits: 4,
+  roundingPriority: "morePrecision",
+});
 
+/** With every digit before the point, even if it is given as text, and never 0 unless it is. */
+export const figure = (value: number | string) => FIGURE.format(value as number);
 export const whole = (value: number) => WHOLE.format(value);
 export const compact = (value: number) => COMPACT.format(value);
 export const plural = (count: number, noun: string) => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;

@@ -46,6 +46,9 @@ use crate::{
 
 /// Of the SQL that an answer shows. A relation appears in it as the list of its traces.
 const SQL_BYTES_MAX: usize = 128 << 10;
+/// Of a request's `filters`: more than anyone adds by clicking.
+const FILTERS_MAX: usize = 32;
+const FILTERS_BYTES_MAX: usize = 32 << 10;
 
 #[derive(Clone, Deserialize, JsonSchema)]
 struct Request<T> {
@@ -53,6 +56,12 @@ struct Request<T> {
     /// matches everything.
     #[serde(default)]
     query: String,
+    /// Filters that rows must pass too, such as `host:web-1`. Each is read apart from `query`. It
+    /// names stored fields, or after `| where` also those that `query` parses.
+    #[serde(default)]
+    filters: Vec<String>,
+    /// Rows have a parsed field `x` as `parsed.x`, so that it hides no column.
+    qualify_parsed: Option<bool>,
     /// `logs`, the default, or `spans`.
     signal: Option<String>,
     /// RFC 3339, or such as `now-15m`. The default is `now-1h`.
@@ -82,7 +91,7 @@ struct SearchReply<T> {
     #[serde(skip_serializing_if = "Option::is_none")]
     progress: Option<f64>,
     stale: bool,
-    stats: sql::Costs,
+    stats: RunStats,
     from: Option<String>,
     to: Option<String>,
     /// Only if the query has `in_trace:` or `under:`. They saw no span that starts outside these times.
@@ -94,6 +103,15 @@ struct SearchReply<T> {
     sql: String,
     /// Set if the query is nothing but a trace id.
     trace_id: Option<String>,
+}
+
+/// What differs between two runs of one search.
+#[derive(Serialize, JsonSchema)]
+struct RunStats {
+    #[serde(flatten)]
+    costs: sql::Costs,
+    /// When it ran. The part of the range after this had not happened yet.
+    now: String,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -196,6 +214,11 @@ async fn handle<T: Route>(
                 None => return Ok(point_at(mistake)),
             },
         };
+        let doubt = doubt.map(|mistake| (search.clone(), mistake));
+        let mut search = filtered(search, &request.filters)?;
+        if request.qualify_parsed == Some(true) {
+            search.qualify_parsed();
+        }
         let (started, now) = (Instant::now(), queries.engine.now().await?);
         let now = watch.as_ref().map_or(now, |watch| watch.now(now));
         let now = now.timestamp_nanos_opt().unwrap_or_default();
@@ -271,8 +294,8 @@ async fn handle<T: Route>(
             stale,
             stats: Stats::default(),
         };
-        if let Some(mistake) = doubt
-            && !context.has_match().await?
+        if let Some((line, mistake)) = doubt
+            && !context.has_match(&line).await?
         {
             return Ok(point_at(mistake));
         }
@@ -282,6 +305,17 @@ async fn handle<T: Route>(
         request.particulars.answer(context).await
     })
     .await
+}
+
+fn filtered(search: Search, filters: &[String]) -> Result<Search, Failure> {
+    let bytes: usize = filters.iter().map(String::len).sum();
+    if filters.len() > FILTERS_MAX || bytes > FILTERS_BYTES_MAX {
+        return Err(Failure::invalid(format!(
+            "a search may have {FILTERS_MAX} filters, of {FILTERS_BYTES_MAX} bytes in all"
+        )));
+    }
+    (search.filtered(filters))
+        .map_err(|mistake| Failure::invalid(format!("in one of the filters: {}", mistake.message)))
 }
 
 fn point_at(mistake: Mistake) -> Response {
@@ -334,13 +368,13 @@ fn ending_now_unless_told(times: TimeRange, now: Now) -> TimeRange {
 
 impl SearchContext {
     /// In the newest snapshot, so that the route is still free to choose its own.
-    async fn has_match(&self) -> Result<bool, Failure> {
+    async fn has_match(&self, search: &Search) -> Result<bool, Failure> {
         let options = QueryOptions {
             snapshot: None,
             watch: None,
             ..self.options()
         };
-        let request = self.search.newest_time(self.times);
+        let request = search.newest_time(self.times);
         let answer = self.queries.engine.scan(&self.tenant, request, options);
         let batches = answer.await?.value.batches;
         Ok(batches.iter().any(|it| it.num_rows() > 0))
@@ -587,7 +621,10 @@ impl SearchContext {
             partial: self.partial || self.has_partial_try.load(Relaxed),
             progress: self.progress,
             stale: self.stale,
-            stats: (&self.stats).into(),
+            stats: RunStats {
+                costs: (&self.stats).into(),
+                now: format_time(self.now.time),
+            },
             from: (self.times.min > Nanos::MIN).then(|| format_time(self.times.min)),
             to: self.times.max.checked_add(1).map(format_time),
             related: self.search.has_relations().then(|| Related {

@@ -130,7 +130,7 @@ impl Route for HintsRequest {
         let context = &context;
         let tries = tries.map(|(reason, query, signal, within)| async move {
             // A relation would take several scans for each try.
-            let search = Search::compile(signal, &query)
+            let search = (context.search.with_text(signal, &query))
                 .ok()
                 .filter(|it| it.unresolved().is_none())?;
             let nearest = SortKey {

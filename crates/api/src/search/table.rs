@@ -14,7 +14,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use stratum_query::{Interrupt, QueryError, SCAN_ADVICE, passing};
-use stratum_search::{Cell, GROUPS_MAX, Order, Stats, TIME_STEPS_MAX};
+use stratum_search::{Cell, GROUPS_MAX, Order, Role, Stats, TIME_STEPS_MAX};
 
 use super::{
     context::{Route, SearchContext, cast_to, on_own_thread, unreadable},
@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     failure::Failure,
-    sql::{Rows, type_name},
+    sql::{Rows, Unit, type_name},
 };
 
 /// Only such steps are left to the scan. Any others need all the groups in memory.
@@ -43,6 +43,13 @@ pub(super) struct TableReply<'t> {
     rows: Rows<'t>,
     /// How many of the columns are groups. Null without `stats`.
     groups: Option<usize>,
+    /// What each column is. Null without `stats`.
+    roles: Option<Vec<Role>>,
+    units: Vec<Option<Unit>>,
+    /// Of the column whose role is `time`. Steps start at its multiples.
+    step_ms: Option<f64>,
+    /// No step has dropped a group, so one that is not listed has no rows.
+    all_groups: bool,
     /// Further rows match. Never with `stats`.
     more: bool,
 }
@@ -64,6 +71,13 @@ impl Route for TableRequest {
             }
         };
         let fields = table.schema_ref().fields();
+        let units = match &stats {
+            Some(stats) => (stats.durations())
+                .map(|it| it.then_some(Unit::Ns))
+                .collect(),
+            None => vec![None; fields.len()],
+        };
+        let step = (stats.as_ref()).and_then(|it| it.step(context.steps(TIME_STEPS_MAX)));
         context.respond(TableReply {
             columns: fields.iter().map(|field| field.name().as_str()).collect(),
             types: fields
@@ -75,6 +89,10 @@ impl Route for TableRequest {
                 .collect(),
             rows: Rows(std::slice::from_ref(&table)),
             groups: stats.as_ref().map(Stats::group_columns),
+            roles: stats.as_ref().map(Stats::roles),
+            units,
+            step_ms: step.map(|nanos| nanos as f64 / 1e6),
+            all_groups: stats.is_some_and(|it| it.keeps_every_group(table.num_rows())),
             more,
         })
     }

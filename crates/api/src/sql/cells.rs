@@ -17,6 +17,7 @@ use arrow::{
 };
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
 use chrono::{DateTime, SecondsFormat};
+use schemars::JsonSchema;
 use serde::{
     Serialize, Serializer,
     ser::{Error, SerializeMap},
@@ -46,6 +47,25 @@ pub fn type_name(data_type: &DataType) -> &'static str {
         Union(..) => "union",
         Dictionary(_, values) => type_name(values),
         RunEndEncoded(_, values) => type_name(values.data_type()),
+    }
+}
+
+/// What a column's values are in, where their type does not say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Unit {
+    Ns,
+    /// A timestamp without a zone: what some clock reads, and no instant, despite its `Z`.
+    WallClock,
+}
+
+impl Unit {
+    pub fn of(data_type: &DataType) -> Option<Self> {
+        match data_type {
+            DataType::Timestamp(_, None) => Some(Self::WallClock),
+            DataType::Dictionary(_, values) => Self::of(values),
+            _ => None,
+        }
     }
 }
 

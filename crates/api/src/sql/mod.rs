@@ -10,7 +10,7 @@ use stratum_model::Version;
 use stratum_query::{Answer, QueryOptions, Stats, Table};
 use tokio::time::Instant;
 
-pub use self::cells::{Cells, Rows, type_name};
+pub use self::cells::{Cells, Rows, Unit, type_name};
 use crate::{
     Node,
     access::Caller,
@@ -39,6 +39,7 @@ struct SqlReply<'t> {
     columns: Vec<&'t str>,
     /// Such as `text`, `integer`, `float` or `timestamp`.
     types: Vec<&'static str>,
+    units: Vec<Option<Unit>>,
     #[schemars(with = "Vec<Vec<serde_json::Value>>")]
     rows: cells::Rows<'t>,
     /// The version of the store that was read.
@@ -120,6 +121,7 @@ fn reply(answer: &Answer<Table>) -> SqlReply<'_> {
             .iter()
             .map(|field| cells::type_name(field.data_type()))
             .collect(),
+        units: fields.iter().map(|it| Unit::of(it.data_type())).collect(),
         rows: cells::Rows(&answer.value.batches),
         snapshot: answer.snapshot,
         partial: answer.partial,

@@ -104,7 +104,7 @@ impl Parser<'_> {
 
     /// All the parts must hold, unless those of a pasted line are there as text.
     pub(super) fn all_of(&self, mut parts: Vec<Part>, scope: Scope) -> Result<Query> {
-        let may_be_line = scope.field.is_none() && !self.is_after_stats;
+        let may_be_line = self.may_be_pasted && scope.field.is_none() && !self.is_after_stats;
         if let Some(mut line) = self.pasted_line(&parts).filter(|_| may_be_line) {
             // Words find themselves, but within quotes `\"` has lost its backslash.
             let is_as_typed = |it: &Part| {

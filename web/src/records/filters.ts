@@ -1,0 +1,52 @@
+// The filters that clicks add to a search. They travel beside the typed text, in the address and in each request:
+// joined to it, they could change how it reads.
+
+import type { Scope } from "../api/search";
+import type { Params, Route } from "../url/route";
+import { quote, spellName, spellValue, unquote } from "./query";
+
+/** Begins a filter that names a field which the search parses. */
+const OF_PARSED = "| where ";
+/** Begins the name of such a field in a row. */
+export const PARSED = "parsed.";
+
+export function filtersOf({ filters = "[]" }: Params): string[] {
+  try {
+    return (JSON.parse(filters) as unknown[]).map(String);
+  } catch {
+    return [filters];
+  }
+}
+
+export const writeFilters = (filters: string[] = []) => (filters.length > 0 ? JSON.stringify(filters) : undefined);
+
+/** The name of a key in just this map. The key alone could also mean the other map, a column or a keyword. */
+export const nameIn = (source: "attributes" | "resource", key: string) => spellName(`${source}.${key}`);
+
+/** A name or a filter as people read it. */
+export const withoutSource = (text: string) => text.replace(/^(-?"?)(attributes|resource|parsed)\./, "$1");
+
+/** For exactly this value of the field with this spelt name. Unquoted, `5s` would also find 5000 in `took_ms`. */
+export function only(name: string, value: string): string {
+  const spelt = /^\d/.test(value) ? quote(value) : spellValue(value);
+  const key = unquote(name);
+  return key.startsWith(PARSED) ? `${OF_PARSED}${spellName(key.slice(PARSED.length))}:${spelt}` : `${name}:${spelt}`;
+}
+
+/** Of a filter that is one term. */
+export function opposite(filter: string): string {
+  const start = filter.startsWith(OF_PARSED) ? OF_PARSED : "";
+  const term = filter.slice(start.length);
+  return start + (term.startsWith("-") ? term.slice(1) : `-${term}`);
+}
+
+/** A filter that says the opposite gives way. */
+export const withFilter = (filters: string[], added: string) => [
+  ...filters.filter((it) => it !== added && it !== opposite(added)),
+  added,
+];
+
+/** Explore with exactly the rows that `scope` has counted, and that the `added` filters match. */
+export function rowsRoute({ signal, query, filters = [], from, to }: Scope, ...added: string[]): Route {
+  return { view: signal, params: { q: query, filters: writeFilters([...filters, ...added]), from, to, exact: "1" } };
+}

@@ -1,0 +1,151 @@
+// A result as a chart.
+//
+// Invariant: every point is a cell of the answer, or a count of 0 that the answer vouches for. Points are joined only
+// where they are one step apart, so an answer that states no step, as SQL's does not, is drawn as dots.
+
+import type { Shape } from "../api/search";
+import type { Table } from "../api/sql";
+import type { Interval } from "../time/range";
+import { EARLIER } from "./beside";
+import { cellText, isNumeric } from "./table";
+
+/** More lines than colours cannot be told apart. */
+const LINES_MAX = 10;
+const BARS_MAX = 200;
+/** Of more steps, only those with rows and those next to them are listed, which looks the same. */
+const STEPS_MAX = 2000;
+
+export type Drawable = Table & Partial<Shape>;
+
+export interface Line {
+  name: string;
+  isDuration: boolean;
+  /** One for each time, with all its digits. */
+  cells: unknown[];
+}
+
+export interface Lines {
+  kind: "lines";
+  times: number[];
+  stepMs?: number;
+  isWallClock: boolean;
+  lines: Line[];
+  omitted: number;
+  /** Rows that have no time. */
+  untimed: number;
+}
+
+export interface Bars {
+  kind: "bars";
+  measure: string;
+  isDuration: boolean;
+  bars: { name: string; cell: unknown; earlier?: unknown }[];
+  omitted: number;
+}
+
+export type Chart = Lines | Bars | { kind: "no number" | "ambiguous" };
+
+/** How far a cell is from the axis, if it can be drawn. */
+export const heightOf = (cell: unknown) => (cell != null && Number.isFinite(Number(cell)) ? Number(cell) : null);
+
+/** Which columns are what. `time` is -1 for bars. */
+interface Layout {
+  time: number;
+  labels: number[];
+  measures: number[];
+}
+
+/** `elapsed` is the part of the answer's range that has happened. */
+export function toChart(table: Drawable, elapsed?: Interval): Chart {
+  const layout = table.roles ? statedLayout(table) : layoutOfSql(table);
+  if (layout.measures.length === 0) return { kind: "no number" };
+  if (layout.time < 0) return toBars(table, layout);
+  return isUnique(table, layout) ? toLines(table, layout, elapsed) : { kind: "ambiguous" };
+}
+
+const placesWhere = ({ columns }: Table, holds: (at: number) => boolean) => [...columns.keys()].filter(holds);
+
+function statedLayout(table: Drawable): Layout {
+  const { roles, types } = table;
+  return {
+    time: roles!.indexOf("time"),
+    labels: placesWhere(table, (at) => roles![at] === "group"),
+    measures: placesWhere(table, (at) => ["count", "measure"].includes(roles![at]!) && isNumeric(types[at])),
+  };
+}
+
+/** Numbers are measures, but for the first ones, if it takes those to tell the rows apart. */
+function layoutOfSql(table: Table): Layout {
+  const time = table.types.findIndex((type) => type === "timestamp" || type === "date");
+  const numbers = placesWhere(table, (at) => isNumeric(table.types[at]));
+  const withLabels = (count: number): Layout => {
+    const measures = numbers.slice(count);
+    return { time, measures, labels: placesWhere(table, (at) => at !== time && !measures.includes(at)) };
+  };
+  if (numbers.length === table.columns.length) return withLabels(numbers.length - 1);
+  const count = numbers.findIndex((_, count) => isUnique(table, withLabels(count)));
+  return withLabels(Math.max(0, count));
+}
+
+const timeOf = (row: unknown[], { time }: Layout) => Date.parse(String(row[time]));
+const groupOf = (row: unknown[], { labels }: Layout) => JSON.stringify(labels.map((at) => row[at]));
+
+function isUnique({ rows }: Table, layout: Layout): boolean {
+  const drawn = layout.time < 0 ? rows : rows.filter((row) => !Number.isNaN(timeOf(row, layout)));
+  return new Set(drawn.map((row) => `${timeOf(row, layout)} ${groupOf(row, layout)}`)).size === drawn.length;
+}
+
+const labelsOf = (row: unknown[], { labels }: Layout) => labels.map((at) => cellText(row[at] ?? "NULL"));
+
+function toBars({ columns, units, rows }: Table, layout: Layout): Bars {
+  const measure = layout.measures[0]!;
+  const earlier = columns.indexOf(columns[measure] + EARLIER);
+  const bars = rows
+    .slice(0, BARS_MAX)
+    .map((row) => ({ name: labelsOf(row, layout).join(" · "), cell: row[measure], earlier: row[earlier] }));
+  const isDuration = units?.[measure] === "ns";
+  return { kind: "bars", measure: columns[measure]!, isDuration, bars, omitted: rows.length - bars.length };
+}
+
+function toLines(table: Drawable, layout: Layout, elapsed?: Interval): Lines {
+  const { columns, types, units, roles, rows } = table;
+  const timed = rows.filter((row) => !Number.isNaN(timeOf(row, layout)));
+  const groups = new Map<string, unknown[][]>();
+  for (const row of timed) {
+    const key = groupOf(row, layout);
+    (groups.get(key) ?? groups.set(key, []).get(key)!).push(row);
+  }
+  const stepMs = table.step_ms && Number.isInteger(table.step_ms) ? table.step_ms : undefined;
+  const listed = new Set(timed.map((row) => timeOf(row, layout)));
+  const times = [...(stepMs ? withEmptySteps(listed, stepMs, elapsed) : listed)].sort((a, b) => a - b);
+
+  const { labels, measures } = layout;
+  const namesMeasure = measures.length > 1 || labels.length === 0 || labels.some((at) => isNumeric(types[at]));
+  const drawn = [...groups.values()]
+    .flatMap((rows) => measures.map((measure) => ({ rows, measure })))
+    .filter(({ rows, measure }) => rows.some((row) => heightOf(row[measure]) !== null))
+    .map((it) => ({ ...it, size: it.rows.reduce((sum, row) => sum + Math.abs(heightOf(row[it.measure]) ?? 0), 0) }))
+    .sort((a, b) => b.size - a.size);
+  const lines = drawn.slice(0, LINES_MAX).map(({ rows, measure }) => {
+    const cells = new Map(rows.map((row) => [timeOf(row, layout), row[measure]]));
+    const absent = table.all_groups && roles?.[measure] === "count" ? 0 : null;
+    return {
+      name: [...labelsOf(rows[0]!, layout), ...(namesMeasure ? [columns[measure]] : [])].join(" · "),
+      isDuration: units?.[measure] === "ns",
+      cells: times.map((ms) => (cells.has(ms) ? cells.get(ms) : absent)),
+    };
+  });
+  const isWallClock = units?.[layout.time] === "wall_clock" || types[layout.time] === "date";
+  const [omitted, untimed] = [drawn.length - lines.length, rows.length - timed.length];
+  return { kind: "lines", times, stepMs, isWallClock, lines, omitted, untimed };
+}
+
+/** The steps that have rows, and the others of the range. */
+function withEmptySteps(listed: Set<number>, stepMs: number, elapsed?: Interval): Set<number> {
+  const ends = elapsed ? [elapsed.fromMs, elapsed.toMs - 1].map((ms) => Math.floor(ms / stepMs) * stepMs) : [];
+  const known = [...listed, ...ends.filter(Number.isFinite)].sort((a, b) => a - b);
+  const [first = 0, last = 0] = [known[0], known.at(-1)];
+  const length = (last - first) / stepMs + 1;
+  if (known.length > 0 && length <= STEPS_MAX) return new Set(Array.from({ length }, (_, at) => first + at * stepMs));
+  return new Set(known.flatMap((ms) => [ms - stepMs, ms, ms + stepMs]).filter((ms) => ms >= first && ms <= last));
+}
