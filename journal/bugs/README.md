@@ -279,3 +279,10 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-line-that-ends-in-flags.md) | A pasted line that ends in flags does not find itself | fixed | `search_layers::a_line_finds_itself_whatever_it_ends_in` |
 | [N](N-integers-at-the-end-of-64-bits.md) | `max` and comparisons go wrong around 2⁶³ and 10¹⁹ | fixed | `search_layers::integers_are_compared_exactly_across_2_63_and_10_19` |
 | [N](N-the-collector-reads-a-short-copy-again.md) | Under `copytruncate` the Collector now and then stores a file again | open | `go::collector::rotation::known_issue_a_shorter_copy_of_under_16_kib_is_read_again` |
+| [UI1](UI1-charts-draw-what-is-not-there.md) | Charts draw what is not there | fixed | `web/src/table/chart.test.ts` |
+| [UI2](UI2-a-click-finds-other-rows.md) | A click finds other rows than it counted | fixed | `web/e2e/clicks.test.ts` |
+| [UI3](UI3-values-are-shown-wrongly.md) | Values are shown in the wrong unit or zone, or rounded, and a parsed `time` crashes the view | fixed | `web/e2e/figures.test.ts` |
+| [UI4](UI4-the-range-shown-is-not-the-one-counted.md) | The range that is shown is not the one counted | fixed | `web/e2e/figures.test.ts` |
+| [UI5](UI5-live-is-silent-while-its-node-hangs.md) | Live is silent while its node hangs | fixed | `web/e2e/figures.test.ts` |
+| [UI6](UI6-around-it-shows-other-lines.md) | "Around it" shows other lines, backwards | fixed | `web/e2e/clicks.test.ts` |
+| [UI7](UI7-links-and-exports-differ.md) | Links and exports differ from what they stand beside | fixed | `web/e2e/clicks.test.ts` |

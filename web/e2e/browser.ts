@@ -1,6 +1,7 @@
 // A cluster and a Chromium for a file of tests, and a fresh tab for each test.
 
 import { execFileSync } from "node:child_process";
+import { readFile } from "node:fs/promises";
 import { chromium, type Browser, type Page } from "playwright-core";
 import { afterAll, beforeAll, expect, onTestFinished } from "vitest";
 import { Cluster } from "./cluster";
@@ -25,8 +26,12 @@ export function setUp(nodeFlags: string[] = [], cluster = new Cluster(nodeFlags)
   afterAll(() => Promise.all([browser?.close(), cluster.stop()]));
 
   /** The test fails if the tab throws, breaks the web UI's policy or asks another origin for anything. */
-  async function open(path: string, prepare?: (page: Page) => Promise<unknown>): Promise<Page> {
-    const page = await browser!.newPage({ viewport: { width: 1440, height: 900 }, timezoneId: "Asia/Kolkata" });
+  async function open(
+    path: string,
+    prepare?: (page: Page) => Promise<unknown>,
+    timezoneId = "Asia/Kolkata",
+  ): Promise<Page> {
+    const page = await browser!.newPage({ viewport: { width: 1440, height: 900 }, timezoneId });
     const faults: string[] = [];
     page.setDefaultTimeout(WAIT_MAX_MS);
     page.on("pageerror", (error) => faults.push(error.message));
@@ -54,4 +59,21 @@ export const expectTotal = (page: Page, text: string) =>
 export async function search(page: Page, query: string) {
   await page.getByRole("combobox", { name: "Search" }).fill(query);
   await page.keyboard.press("Enter");
+}
+
+export const address = (path: string, params: Record<string, string>) => `${path}?${new URLSearchParams(params)}`;
+
+/** The cells of a table that are drawn. */
+export const cells = (page: Page) =>
+  page
+    .locator(".result-table .list-row")
+    .evaluateAll((rows) => rows.map((row) => [...row.children].map((cell) => cell.textContent)));
+
+/** The lines of the file that the CSV button saves. */
+export async function csv(page: Page) {
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.getByRole("button", { name: "CSV" }).click(),
+  ]);
+  return (await readFile(await download.path(), "utf8")).trim().split("\r\n");
 }

@@ -1,9 +1,8 @@
 // A shop takes an order every second for 40 minutes. For five of them, release 2.4.1 of `payments` takes every
 // other order, and fails them all. Both other services are busier, and have their everyday errors.
 
-import { readFile } from "node:fs/promises";
 import { expect, test } from "vitest";
-import { expectTotal, results, search, setUp } from "./browser";
+import { csv, expectTotal, results, search, setUp } from "./browser";
 import { logs, spanId, spans, traceId } from "./otlp";
 
 const { cluster, open } = setUp();
@@ -117,7 +116,8 @@ test("from a spike to the bad release, a failing trace and its logs, by links th
   await page.getByRole("button", { name: "What is different?" }).click();
   await difference.getByTitle("Only service.version:2.4.1").click();
   await expectTotal(page, "150 logs");
-  expect(await page.getByRole("combobox").inputValue()).toBe("service:payments service.version:2.4.1");
+  expect(await page.getByRole("combobox").inputValue()).toBe("service:payments");
+  expect(await page.getByRole("group", { name: "Filters" }).innerText()).toBe('service.version:"2.4.1"');
 
   await results(page).filter({ hasText: "order 1796" }).click();
   const record = page.getByRole("complementary", { name: "Record" });
@@ -199,12 +199,7 @@ test("SQL gives a table, a chart and a CSV file, with every digit", async () => 
   await page.getByRole("textbox", { name: "SQL" }).fill(sql);
   await page.keyboard.press("ControlOrMeta+Enter");
   await page.getByRole("cell", { name: "payments" }).waitFor();
-  const [download] = await Promise.all([
-    page.waitForEvent("download"),
-    page.getByRole("button", { name: "CSV" }).click(),
-  ]);
-  const lines = (await readFile(await download.path(), "utf8")).trim().split("\r\n");
-  expect(lines).toEqual([
+  expect(await csv(page)).toEqual([
     "service,n,big",
     ...["catalog,40", "payments,150", "storefront,40"].map((line) => `${line},9007199254740993`),
   ]);

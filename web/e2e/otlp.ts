@@ -4,7 +4,8 @@ interface Common {
   ms: number;
   traceId?: string;
   spanId?: string;
-  attributes?: Record<string, string>;
+  /** Each is a text, or any value as OTLP has it. */
+  attributes?: Record<string, string | object>;
 }
 
 export interface Line extends Common {
@@ -16,6 +17,7 @@ export interface Span extends Common {
   name: string;
   lastsMs: number;
   parentSpanId?: string;
+  kind?: number;
   failed?: boolean;
 }
 
@@ -25,8 +27,8 @@ export const traceId = (number: number) => (number + 1).toString(16).padStart(32
 export const spanId = (number: number) => (number + 1).toString(16).padStart(16, "0");
 
 const nanos = (ms: number) => `${ms}000000`;
-const pairs = (values: Resource = {}) =>
-  Object.entries(values).map(([key, stringValue]) => ({ key, value: { stringValue } }));
+const pairs = (values: Common["attributes"] = {}) =>
+  Object.entries(values).map(([key, it]) => ({ key, value: typeof it === "string" ? { stringValue: it } : it }));
 
 export function logs(resource: Resource, lines: Line[]) {
   const logRecords = lines.map(({ ms, body, level = "INFO", attributes, ...ids }) => ({

@@ -1,7 +1,7 @@
 // `/api/v1/search` and the routes under it, as docs/interface.md describes them.
 
 import type { Interval } from "../time/range";
-import { requestJson, type Answer, type OnPreview } from "./request";
+import { ApiError, requestJson, type Answer, type OnPreview } from "./request";
 import type { Table } from "./sql";
 
 export type Signal = "logs" | "spans";
@@ -147,9 +147,16 @@ interface Around {
 }
 
 const route =
-  <Extra, Reply>(path: string) =>
-  (body: Scope & Extra, signal: AbortSignal, onPreview?: OnPreview<Reply>) =>
-    requestJson<Reply>(`/api/v1/search${path}`, signal, body, onPreview);
+  <Extra, Reply extends SearchAnswer>(path: string) =>
+  async (body: Scope & Extra, signal: AbortSignal, onPreview?: OnPreview<Reply>) => {
+    // During an upgrade the node that answers may be too old to know of filters, or of `now`, which came with them.
+    const isUnfiltered = ({ stats }: Reply) => Boolean(body.filters?.length) && !stats.now;
+    const report: typeof onPreview = onPreview && ((soFar) => isUnfiltered(soFar) || onPreview(soFar));
+    const answer = await requestJson<Reply>(`/api/v1/search${path}`, signal, body, report);
+    if (isUnfiltered(answer))
+      throw new ApiError("A node of an earlier release answered, without the filters.", 503, true);
+    return answer;
+  };
 
 export const search = route<{ limit: number; order?: "newest" | "oldest"; cursor?: string }, Page>("");
 export const histogram = route<{ buckets: number }, Counts & SearchAnswer>("/histogram");

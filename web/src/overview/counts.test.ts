@@ -30,6 +30,18 @@ test("two incidents are two spikes", () => {
 
 test("a tail's rows are added to their own buckets, and the window slides", () => {
   const rows = [500, 1500, 3100, 3200].map((ms) => ({ time: new Date(ms).toISOString(), level: "INFO" }) as Row);
-  const moved = advance(histogram([10, 20, 30], [0, 0, 0]), tally(new Map(), rows, 1000), 3500);
+  const moved = advance(histogram([10, 20, 30], [0, 0, 0]), tally(new Map(), rows, 1000), 3500, true);
   expect([moved.buckets.map(totalOf), moved.total]).toEqual([[21, 30, 2], 53]);
+});
+
+test("a range with a fixed start keeps its first rows however long it grows", () => {
+  const arrivals = tally(new Map(), [{ time: new Date(3100).toISOString(), level: "INFO" } as Row], 1000);
+  const grown = (nowMs: number) => advance(histogram([10, 20, 30], [0, 0, 0]), arrivals, nowMs, false);
+  expect(grown(4500).buckets.map(totalOf)).toEqual([10, 20, 30, 1, 0]);
+  const later = grown(86_400_000);
+  expect([later.total, later.buckets[0]!.time, later.buckets.length <= 260]).toEqual([
+    61,
+    new Date(0).toISOString(),
+    true,
+  ]);
 });

@@ -1,7 +1,7 @@
 import "./records.css";
 import { CopyButton } from "../ui/CopyButton";
 import { IconButton } from "../ui/Icon";
-import { only, opposite } from "./filters";
+import { only, onlyParsed, opposite } from "./filters";
 import type { Property } from "./row";
 
 export interface FieldActions {
@@ -15,13 +15,15 @@ interface Props extends Partial<FieldActions> {
   properties: Property[];
 }
 
+const filterOf = ({ key, name, value, isParsed }: Property) => (isParsed ? onlyParsed(key, value) : only(name, value));
+
 export function Properties({ title, properties, columns, onNarrow, onToggleColumn }: Props) {
   if (properties.length === 0) return null;
   return (
     <>
       {title && <h3>{title}</h3>}
       <dl className="properties mono">
-        {properties.map(({ key, name, value }) => (
+        {properties.map(({ key, name, value, isParsed }) => (
           <div key={key} className={value.includes("\n") ? "multiline" : undefined}>
             <dt>{key}</dt>
             <dd>{value.replace(/^\n/, "")}</dd>
@@ -31,7 +33,7 @@ export function Properties({ title, properties, columns, onNarrow, onToggleColum
                   className="quiet small"
                   icon="plus"
                   label={`Only this ${key}`}
-                  onClick={() => onNarrow(only(name, value))}
+                  onClick={() => onNarrow(filterOf({ key, name, value, isParsed }))}
                 />
               )}
               {onNarrow && (
@@ -39,7 +41,7 @@ export function Properties({ title, properties, columns, onNarrow, onToggleColum
                   className="quiet small"
                   icon="minus"
                   label={`Leave out this ${key}`}
-                  onClick={() => onNarrow(opposite(only(name, value)))}
+                  onClick={() => onNarrow(opposite(filterOf({ key, name, value, isParsed })))}
                 />
               )}
               {onToggleColumn && (

@@ -3,12 +3,10 @@
 
 import type { Scope } from "../api/search";
 import type { Params, Route } from "../url/route";
-import { quote, spellName, spellValue, unquote } from "./query";
+import { quote, spellName, spellValue } from "./query";
 
 /** Begins a filter that names a field which the search parses. */
 const OF_PARSED = "| where ";
-/** Begins the name of such a field in a row. */
-export const PARSED = "parsed.";
 
 export function filtersOf({ filters = "[]" }: Params): string[] {
   try {
@@ -27,11 +25,10 @@ export const nameIn = (source: "attributes" | "resource", key: string) => spellN
 export const withoutSource = (text: string) => text.replace(/^(-?"?)(attributes|resource|parsed)\./, "$1");
 
 /** For exactly this value of the field with this spelt name. Unquoted, `5s` would also find 5000 in `took_ms`. */
-export function only(name: string, value: string): string {
-  const spelt = /^\d/.test(value) ? quote(value) : spellValue(value);
-  const key = unquote(name);
-  return key.startsWith(PARSED) ? `${OF_PARSED}${spellName(key.slice(PARSED.length))}:${spelt}` : `${name}:${spelt}`;
-}
+export const only = (name: string, value: string) => `${name}:${/^\d/.test(value) ? quote(value) : spellValue(value)}`;
+
+/** The same for a field that the search parses. */
+export const onlyParsed = (key: string, value: string) => OF_PARSED + only(spellName(key), value);
 
 /** Of a filter that is one term. */
 export function opposite(filter: string): string {

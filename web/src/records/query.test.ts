@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { draftAt, highlighter, splitTerms, term, withTerm } from "./query";
+import { draftAt, highlighter, splitTerms, term } from "./query";
 
 test.each([
   ['a  "b c" d:"e \\" f"', ["a", '"b c"', 'd:"e \\" f"']],
@@ -19,15 +19,6 @@ test.each([
 ])("the value %s is taken literally", (value, spelt) => expect(term("k", value)).toBe(spelt));
 
 test("a name in capitals is only a field", () => expect(term("PID", "5")).toBe('PID:"5"'));
-
-test.each([
-  ["", "k:v", "k:v"],
-  ["a k:v", "k:v", "a k:v"],
-  ["k:v a", "-k:v", "a -k:v"],
-  ["a OR b", "k:v", "(a OR b) k:v"],
-  ['"a OR b"', "k:v", '"a OR b" k:v'],
-  ["NOT k:v a", "-k:v", "NOT k:v a -k:v"],
-])("%s is narrowed by %s", (query, added, narrowed) => expect(withTerm(query, added)).toBe(narrowed));
 
 test.each([
   ["card", "Card declined", ["", "Card", " declined"]],

@@ -3,7 +3,7 @@
 import type { Row } from "../api/search";
 import { absolute } from "../time/range";
 import type { Route } from "../url/route";
-import { nameIn, PARSED } from "./filters";
+import { nameIn } from "./filters";
 import { spellName, term, unquote } from "./query";
 
 const COLUMNS = [
@@ -18,11 +18,15 @@ const COLUMNS = [
   "parent_span_id",
 ] as const;
 
+/** Begins the name of a field that a `parse` step has given a row. */
+const PARSED = "parsed.";
+
 export interface Property {
   key: string;
   value: string;
   /** What a search calls it. */
   name: string;
+  isParsed?: boolean;
 }
 
 export function columnsOf(row: Partial<Row>): Property[] {
@@ -44,7 +48,7 @@ export const parsedNames = (row?: Row) =>
 export const parsedOf = (row: Row): Property[] =>
   parsedNames(row).flatMap((name) => {
     const value = valueOf(row, name);
-    return value === undefined ? [] : [{ key: unquote(name).slice(PARSED.length), name, value }];
+    return value === undefined ? [] : [{ key: unquote(name).slice(PARSED.length), name, value, isParsed: true }];
   });
 
 export function valueOf(row: Row, spelt: string): string | undefined {

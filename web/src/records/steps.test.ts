@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { draftAt, splitSteps, withTerm } from "./query";
+import { draftAt, splitSteps } from "./query";
 import { readStats, rowsQuery, withAllGroups, writeSort, writeStats } from "./steps";
 
 test("a pipe starts a step where the server says that it does", () => {
@@ -9,9 +9,18 @@ test("a pipe starts a step where the server says that it does", () => {
     "lim",
   ]);
   expect(rowsQuery("| parse json | stats count() | limit 1")).toBe("| parse json");
+  expect(rowsQuery("a | fields b | where c")).toBe("a | where c");
+  expect(withAllGroups("a | fields b | stats count() | limit 1")).toBe("a | fields b | stats count()");
   expect(withAllGroups("a | stats count() by b | where count>1 | limit 1")).toBe("a | stats count() by b");
-  expect(withTerm("a OR b | limit 1", "c")).toBe("(a OR b) c | limit 1");
 });
+
+test.each(["10:00:01 | WARN  | main |\tslow", "10:00:01 call(a, failed", '10:00:01 said "hello'])(
+  "steps come and go, and leave the pasted line %s as it is",
+  (line) => {
+    const query = writeStats(line, { measure: "count", of: "", by: "", time: "" });
+    expect([query, rowsQuery(query)]).toEqual([`${line} | stats count()`, line]);
+  },
+);
 
 test("controls read back what they write", () => {
   for (const [by, time] of [

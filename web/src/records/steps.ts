@@ -4,19 +4,21 @@ import { joinSteps, splitSteps } from "./query";
 
 const keyword = (step: string) => /^\w*/.exec(step)![0];
 const isTableStep = (step: string, index: number) => index > 0 && ["stats", "fields"].includes(keyword(step));
+const isStats = (step: string, index: number) => index > 0 && keyword(step) === "stats";
 
-/** The start of the query that gives whole rows. It is shorter than the query if that gives a table. */
+/** The query for the whole rows that go into a table. It is the query itself if that gives no table. */
 export function rowsQuery(query: string): string {
   const parts = splitSteps(query);
-  const end = parts.findIndex(isTableStep);
-  return end < 0 ? query : joinSteps(parts.slice(0, end));
+  if (!parts.some(isTableStep)) return query;
+  const end = parts.findIndex(isStats);
+  return joinSteps(parts.slice(0, end < 0 ? undefined : end).filter((step, index) => !isTableStep(step, index)));
 }
 
 /** Without the steps that drop groups. Last week's top ten need not be this week's. */
 export function withAllGroups(query: string): string {
   const parts = splitSteps(query);
-  const stats = parts.findIndex(isTableStep);
-  return joinSteps(parts.filter((step, index) => index <= stats || keyword(step) === "fields"));
+  const stats = parts.findIndex(isStats);
+  return stats < 0 ? query : joinSteps(parts.filter((step, index) => index <= stats || keyword(step) === "fields"));
 }
 
 /** One measure, by at most one field and perhaps by time. What is absent is empty. */

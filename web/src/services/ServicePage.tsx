@@ -44,11 +44,11 @@ export function ServicePage({ service }: { service: string }) {
     ...range,
     allow_partial: Boolean(params.partial),
   });
-  const latency = useTable(scope, `${ENDPOINTS} | stats p50(duration), p95(duration) by time()`);
-  const endpoints = useTable(scope, `${ENDPOINTS} | stats count(), p95(duration) by name | limit ${ENDPOINTS_MAX}`);
-  const failures = useTable(scope, `${ENDPOINTS} status:error | stats count() by name | limit ${ENDPOINTS_MAX}`);
+  const latency = useTable(scope, [ENDPOINTS], "p50(duration), p95(duration) by time()");
+  const endpoints = useTable(scope, [ENDPOINTS], `count(), p95(duration) by name | limit ${ENDPOINTS_MAX}`);
+  const failures = useTable(scope, [ENDPOINTS, "status:error"], `count() by name | limit ${ENDPOINTS_MAX}`);
   // Counts by step come from summaries, where the exact first time would read every span.
-  const versions = useTable(scope, "resource.service.version:* | stats count() by resource.service.version, time()");
+  const versions = useTable(scope, ["resource.service.version:*"], "count() by resource.service.version, time()");
   const { data: links, error: linksError } = useCalls(scope);
 
   const answers = [overview.data, latency.data, endpoints.data, failures.data, versions.data];
@@ -155,8 +155,8 @@ export function ServicePage({ service }: { service: string }) {
   );
 }
 
-function useTable(scope: api.Scope | undefined, rest: string) {
-  const request = scope && { ...scope, query: `${scope.query} ${rest}` };
+function useTable(scope: api.Scope | undefined, filters: string[], stats: string) {
+  const request = scope && { ...scope, filters, query: `${scope.query} | stats ${stats}` };
   return useQuery({
     queryKey: ["table", request],
     queryFn: request ? ({ signal }) => api.table(request, signal) : skipToken,

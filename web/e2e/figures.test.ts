@@ -1,0 +1,137 @@
+// Figures are drawn and shown as the server states them, and for the range that is named beside them.
+
+import type { Page } from "playwright-core";
+import { expect, test } from "vitest";
+import { address, cells, csv, expectTotal, results, setUp } from "./browser";
+import { logs, spanId, spans, traceId, type Line } from "./otlp";
+
+const { cluster, open } = setUp();
+const [MINUTE_MS, WEEK_MS] = [60_000, 7 * 86_400_000];
+const START_MS = Math.floor(Date.now() / 600_000) * 600_000 - 60 * MINUTE_MS;
+const at = (minute: number) => new Date(START_MS + minute * MINUTE_MS).toISOString();
+const RANGE = { from: at(0), to: at(40) };
+
+const explore = (q: string, more = {}) => open(address("/logs", { q, ...RANGE, ...more }));
+const sendLines = (service: string, lines: Line[]) =>
+  cluster.send("/v1/logs", logs({ "service.name": service }, lines));
+const inMinutes = (minutes: number[], shiftMs = 0) =>
+  minutes.map((minute) => ({ ms: START_MS + minute * MINUTE_MS + shiftMs, body: "order placed" }));
+
+/** The values in the chart's tip at this minute of the range. */
+async function expectTip(page: Page, minute: number, values: string[]) {
+  const box = (await page.locator(".result-chart .u-over").boundingBox())!;
+  const tip = async () => {
+    await page.mouse.move(box.x + (box.width * minute) / 39, box.y + box.height / 2 + Math.random(), { steps: 2 });
+    return page.locator(".result-chart .tip b").allInnerTexts();
+  };
+  await expect.poll(tip).toEqual(values);
+}
+
+test("between bursts a count is 0, whatever its name, and another measure is absent", async () => {
+  await sendLines(
+    "bursts",
+    inMinutes([10, 20, 30]).map((line) => ({ ...line, attributes: { n: "7" } })),
+  );
+  const page = await explore("service:bursts | stats count() as errors, max(n) by time(1m)");
+  await expectTip(page, 20, ["7", "1"]);
+  for (const minute of [2, 15, 38]) await expectTip(page, minute, ["–", "0"]);
+});
+
+test("last week has what is missing now", async () => {
+  await sendLines("weekly", [...inMinutes([10]), ...inMinutes([10, 20, 20], -WEEK_MS)]);
+  await sendLines("weekly-mailer", inMinutes([10], -WEEK_MS));
+  const chart = await explore("service:weekly | stats count() by time(1m)", { week: "1" });
+  await chart.getByText("count a week earlier").waitFor();
+  await expectTip(chart, 20, ["2", "0"]);
+  const table = await explore("service:weekly* | stats count() by service", { week: "1", grid: "1" });
+  await expect
+    .poll(() => cells(table))
+    .toEqual([
+      ["weekly", "1", "3"],
+      ["weekly-mailer", "0", "1"],
+    ]);
+});
+
+test("a number keeps its digits and its unit, and NULL is not 0", async () => {
+  const id = "1798765432123456798";
+  const line = (kind: string, more = {}) => ({ ms: START_MS, body: "served", attributes: { kind, ...more } });
+  await sendLines("numbers", [line("a", { duration: "250", id }), line("b", { duration: "0.0004" }), line("c")]);
+  const bars = await explore("service:numbers | stats min(duration) by kind");
+  await expect.poll(() => bars.locator(".bars b").allInnerTexts()).toEqual(["250", "0.0004", "–"]);
+  expect(await csv(await explore("service:numbers | stats max(id)"))).toEqual(["max(id)", id]);
+  const sql = "SELECT CAST('12345678901234567.89' AS DECIMAL(38, 2)) AS n";
+  expect(await csv(await open(address("/sql", { sql })))).toEqual(["n", "12345678901234567.89"]);
+});
+
+test("an instant is shown in the reader's zone, and a clock's reading as it is", async () => {
+  const sql = "SELECT t, t AT TIME ZONE 'Asia/Tokyo' FROM (SELECT TIMESTAMPTZ '2027-01-01 08:00:00Z' AS t)";
+  const page = await open(address("/sql", { sql }));
+  await expect.poll(() => cells(page)).toEqual([["2027-01-01 13:30:00.000", "2027-01-01 17:00:00.000"]]);
+});
+
+const call = (number: number, ms: number, failed: boolean) => ({
+  ...{ traceId: traceId(number), spanId: spanId(0), name: "charge" },
+  ...{ ms, lastsMs: 1, failed },
+});
+
+test("Services counts nothing after an end that was typed, nor do its links", async () => {
+  const calls = [0, 5].map((minute) => call(minute, START_MS + minute * MINUTE_MS, minute > 0));
+  await cluster.send("/v1/traces", spans({ "service.name": "pay" }, calls));
+  const page = await open(address("/services", { from: at(-1440), to: at(1), find: "pay" }));
+  expect((await csv(page))[1]).toMatch(/^pay,1,0,/);
+  await page.locator("tbody td a").first().click();
+  await expectTotal(page, "1 span");
+});
+
+test("a sparkline does not fall where time has not yet come", async () => {
+  const nowMs = Date.now();
+  const calls = Array.from({ length: 900 }, (_, number) => call(100 + number, nowMs - number * 2000, true));
+  await cluster.send("/v1/traces", spans({ "service.name": "steady" }, calls));
+  const range = { from: new Date(nowMs - 20 * MINUTE_MS).toISOString(), to: new Date(nowMs + 3_600_000).toISOString() };
+  // However long the page takes to open, it is told that the last call has just been made.
+  const page = await open(address("/services", { ...range, find: "steady" }), (page) =>
+    page.route("**/histogram", async (route) => {
+      const json = await (await route.fetch()).json();
+      expect(Math.abs(Date.parse(json.stats.now) - nowMs)).toBeLessThan(10 * MINUTE_MS);
+      await route.fulfill({ json: { ...json, stats: { ...json.stats, now: new Date(nowMs).toISOString() } } });
+    }),
+  );
+  const points = await page.getByTitle("Show these errors").locator("polyline").getAttribute("points");
+  expect(1 - Number(points!.split(",").at(-1))).toBeGreaterThan(0.8);
+});
+
+test("Live keeps a start that was typed", async () => {
+  const ms = Date.now() - 5000;
+  await sendLines("released", [{ ms, body: "first" }]);
+  const params = { q: "service:released", from: new Date(ms).toISOString(), live: "1" };
+  const page = await open(address("/logs", params), (page) => page.clock.install());
+  await expectTotal(page, "1 log");
+  await page.clock.setSystemTime(Date.now() + 3_600_000);
+  await sendLines("released", [{ ms: Date.now(), body: "second" }]);
+  await results(page).getByText("second").waitFor();
+  await expectTotal(page, "2 logs");
+});
+
+test("a range that is applied unchanged stays, in the hour that a clock repeats", async () => {
+  const range = { from: "2026-11-01T06:30:00Z", to: "2026-11-01T06:40:00Z" };
+  const page = await open(address("/logs", range), undefined, "America/New_York");
+  await page.getByTitle("Time range").click();
+  const to = page.getByLabel("To", { exact: true });
+  await to.fill((await to.inputValue()).replace(":40", ":50"));
+  await page.getByRole("button", { name: "Apply" }).click();
+  expect(Object.fromEntries(new URL(page.url()).searchParams)).toEqual({ ...range, to: "2026-11-01T06:50:00Z" });
+});
+
+test("Live says that its node hangs, and asks again", async () => {
+  let hangs = true;
+  const page = await open("/logs?q=service:hung&live=1", async (page) => {
+    await page.clock.install();
+    await page.route("**/search/tail", (route) => (hangs ? undefined : route.continue()));
+  });
+  const footer = async () => (await page.clock.fastForward(5000), page.locator(".status-bar").innerText());
+  await page.getByText("0 arrived").waitFor();
+  await expect.poll(footer).toMatch(/reconnecting.*did not answer/);
+  await sendLines("hung", [{ ms: Date.now(), body: "the ledger is down" }]);
+  hangs = false;
+  await expect.poll(footer).toContain("1 arrived");
+});
