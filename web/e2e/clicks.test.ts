@@ -3,6 +3,7 @@
 import type { Page } from "playwright-core";
 import { beforeAll, expect, test } from "vitest";
 import { address, cells, csv, expectTotal, results, setUp } from "./browser";
+import { checkSidebar, below, pick, totalAfter } from "./clicking";
 import { logs, spanId, spans, traceId } from "./otlp";
 
 const { cluster, open } = setUp();
@@ -10,10 +11,6 @@ const START_MS = Math.floor(Date.now() / 60_000) * 60_000 - 600_000;
 const RANGE = { from: new Date(START_MS).toISOString(), to: new Date(START_MS + 300_000).toISOString() };
 const explore = (q: string, more = {}) => open(address("/logs", { q, ...RANGE, ...more }));
 
-/** The same numbers in every run. */
-let seed = 1;
-const below = (count: number) => (seed = (seed * 48_271) % 2_147_483_647) % count;
-const pick = <T>(values: T[]) => values[below(values.length)]!;
 const numbers = (count: number) => Array.from({ length: count }, (_, index) => index);
 
 const LINES = [
@@ -40,33 +37,11 @@ beforeAll(async () => {
   await Promise.all(sends);
 });
 
-/** Does something that changes the search, and gives the count of the new one. */
-async function totalAfter(page: Page, act: () => Promise<unknown>): Promise<number> {
-  const answers = ["histogram", "fields"].map((route) => page.waitForResponse(`**/search/${route}`));
-  await act();
-  await Promise.all(answers);
-  await page.locator("[aria-busy=true]").first().waitFor({ state: "detached" });
-  return parseInt(await page.getByTestId("total").innerText());
-}
-
 test.each([...LINES, "timeout OR(level:error)", '| parse "in *ms" as took_ms'])(
   "after the search %s, each value of the sidebar leads to as many rows as it counts",
   async (query) => {
     const page = await explore(query);
-    const fields = page.getByRole("complementary", { name: "Fields" });
-    await fields.locator(".value").first().waitFor();
-    const closed = fields.locator("[aria-expanded=false]");
-    while ((await closed.count()) > 0) await closed.first().click();
-    const total = parseInt(await page.getByTestId("total").filter({ hasText: "log" }).innerText());
-    for (const isLeftOut of [false, true, false, true, false]) {
-      const value = fields.locator(".value").nth(below(await fields.locator(".value").count()));
-      const count = Number(await value.locator(".muted").innerText());
-      await value.hover();
-      const found = await totalAfter(page, () => value.getByRole("button").nth(Number(isLeftOut)).click());
-      const filter = page.getByRole("group", { name: "Filters" }).getByRole("button");
-      expect(found, await filter.innerText()).toBe(isLeftOut ? total - count : count);
-      expect(await totalAfter(page, () => filter.click())).toBe(total);
-    }
+    await checkSidebar(page, 5);
     expect(await page.getByRole("combobox", { name: "Search" }).inputValue()).toBe(query);
   },
 );
@@ -123,7 +98,7 @@ test("a parsed field hides no column, and can be filtered by", async () => {
   await expect.poll(() => results(page).first().locator(".extra").allInnerTexts()).toEqual(["404", "13"]);
   expect(await totalAfter(page, () => page.getByTitle("Show only level:info").click())).toBe(2);
   await results(page).first().click();
-  await only(page, "time");
+  expect(await totalAfter(page, () => only(page, "time"))).toBe(2);
   const parsed = page.locator("h3:text('Parsed') + dl > div").first();
   await results(page).first().click();
   await parsed.hover();

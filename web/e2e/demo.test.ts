@@ -3,6 +3,7 @@
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import { results, search, setUp } from "./browser";
+import { checkPatterns, checkRows, checkSidebar } from "./clicking";
 import { Demo } from "./cluster";
 
 const demo = new Demo([]);
@@ -97,4 +98,16 @@ test("a slow region of the heat map names its cause, and lists its spans", async
   await expect.poll(() => firstSuspect(page).innerText()).toMatch(/^1\s+ledger-db\s+Slow operation/);
   await page.getByRole("button", { name: "List them" }).click();
   await expect.poll(() => results(page).first().innerText()).toMatch(/checkout.*\b\d\.\d+ s$/s);
+});
+
+test.each(["logs", "spans"])("each figure of the %s leads to as many rows as it counts", async (signal) => {
+  // The demo goes on storing records, late ones too, so every search reads the snapshot of the first.
+  const first = await fetch(`${demo.pageUrl}/api/v1/search`, { method: "POST", body: "{}" });
+  const { snapshot } = await first.json();
+  const page = await open(`${demo.startPath.replace("/logs", `/${signal}`)}&exact=1`, (page) =>
+    page.route("**/search", (route) => route.continue({ postData: { ...route.request().postDataJSON(), snapshot } })),
+  );
+  await checkSidebar(page, 4);
+  await checkPatterns(page, 2);
+  await checkRows(page, 2);
 });

@@ -133,5 +133,6 @@ test("Live says that its node hangs, and asks again", async () => {
   await expect.poll(footer).toMatch(/reconnecting.*did not answer/);
   await sendLines("hung", [{ ms: Date.now(), body: "the ledger is down" }]);
   hangs = false;
-  await expect.poll(footer).toContain("1 arrived");
+  await page.clock.fastForward(MINUTE_MS);
+  await results(page).getByText("the ledger is down").waitFor();
 });

@@ -1,6 +1,6 @@
 import "./table.css";
 import { Fragment, useMemo } from "react";
-import type uPlot from "uplot";
+import uPlot from "uplot";
 import { SEVERITIES, severityColor } from "../overview/counts";
 import { duration, fullTime, timeZone } from "../time/format";
 import type { Interval } from "../time/range";
@@ -41,10 +41,6 @@ function show(cell: unknown, isDuration: boolean): string {
   return height === null ? String(cell ?? "–") : isDuration ? duration(height) : figure(cell as number | string);
 }
 
-/** The places of the values that no line leads to. */
-const lonely = (values: (number | null)[]) =>
-  values.flatMap((value, at) => (value !== null && values[at - 1] == null && values[at + 1] == null ? [at] : []));
-
 function LineChart({ chart, elapsed, onSelect }: { chart: Lines } & Omit<Props, "table">) {
   const finishDrag = (plot: uPlot) => {
     const { left, width } = plot.select;
@@ -61,6 +57,20 @@ function LineChart({ chart, elapsed, onSelect }: { chart: Lines } & Omit<Props, 
     areSeverities ? severityColor(name) : seriesColor(kinds.indexOf(name.replace(EARLIER, ""))),
   );
   const heights = useMemo(() => lines.map(({ cells }) => cells.map(heightOf)), [chart]);
+  // Part of a step has fewer rows than a whole one, so a line to it would show a fall that is not there.
+  const isJoined = (values: (number | null)[], at: number) =>
+    [at, at + 1].every((end) => values[end] != null && !isPart(times[end]));
+  const placesOf = (holds: (at: number) => boolean) => [...times.keys()].filter(holds);
+  const lonely = (values: (number | null)[]) =>
+    placesOf((at) => values[at] !== null && !isJoined(values, at - 1) && !isJoined(values, at));
+  const gapsOf = (plot: uPlot, values: (number | null)[]) => {
+    const x = (at: number) => plot.valToPos(times[at]!, "x", true);
+    const gaps: [number, number][] = [];
+    placesOf((at) => at + 1 < times.length && !isJoined(values, at)).forEach((at) =>
+      uPlot.addGap(gaps, x(at), x(at + 1)),
+    );
+    return gaps;
+  };
   const data = useMemo((): uPlot.AlignedData => [times, ...heights], [chart]);
   const tip = (_: number, at: number) => (
     <>
@@ -106,6 +116,7 @@ function LineChart({ chart, elapsed, onSelect }: { chart: Lines } & Omit<Props, 
               stroke: paint(colors[index]!),
               width: 1.5,
               ...(!stepMs && { paths: () => null }),
+              gaps: (plot: uPlot) => gapsOf(plot, heights[index]!),
               points: {
                 size: stepMs ? 3 : 5,
                 fill: paint(colors[index]!),

@@ -19,7 +19,11 @@ export function Sparkline({ values = [], color }: { values?: (number | null)[]; 
         <g key={index}>
           <polygon points={`${points[0]![0]},1 ${points.join(" ")} ${points.at(-1)![0]},1`} />
           {/* The first point is there twice, so that one alone is drawn as a dot. */}
-          <polyline points={[points[0], ...points].join(" ")} strokeLinecap="round" />
+          <polyline
+            points={[points[0], ...points].join(" ")}
+            strokeLinecap="round"
+            style={points.length === 1 ? { strokeWidth: 3 } : undefined}
+          />
         </g>
       ))}
     </svg>
