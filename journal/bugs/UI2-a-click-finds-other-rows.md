@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `web/e2e/clicks.test.ts`; `tests::a_filter_gives_the_rows_of_both` in `stratum-search`. The browser's tests were seen to fail on c796b1d
+- **Test:** `web/e2e/clicks.test.ts`; `search_layers::filters_narrow_every_route_and_leave_a_pasted_line_alone`; `tests::a_filter_gives_the_rows_of_both` in `stratum-search`. The browser's tests were seen to fail on c796b1d
 
 ## How it showed
 After a pasted line with two spaces, a tab or `retries:3` at its end, a click on a value found nothing. After `a OR(b)` it narrowed only `b`. "Only this" beside an attribute named `pattern` or `under`, or one that the resource had too, searched for something else, as it did for a list with a 64-bit integer.

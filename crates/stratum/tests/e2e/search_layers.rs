@@ -499,3 +499,44 @@ async fn the_calls_of_a_burst_are_counted_and_so_are_those_of_a_quiet_service() 
         json!([["web", "db", 550_000], ["web", "mail", 7]])
     );
 }
+
+#[tokio::test]
+async fn filters_narrow_every_route_and_leave_a_pasted_line_alone() {
+    let text = "gave up on upstream [db] retries:3";
+    let bed = bed_with(&[(text, "zone", "a"), (text, "zone", "b")]).await;
+    let request = |zone: &str| {
+        let filters = [format!("attributes.zone:{zone}")];
+        json!({ "query": text, "filters": filters, "field": "zone" })
+    };
+    for route in ["", "/table"] {
+        let answer = ask(&bed, route, request("a")).await;
+        assert_eq!(answer["rows"].as_array().unwrap().len(), 1, "{answer}");
+    }
+    for route in ["/histogram", "/patterns"] {
+        assert_eq!(ask(&bed, route, request("a")).await["total"], 1);
+    }
+    let values = ask(&bed, "/values", request("b")).await;
+    assert_eq!(values["values"], json!([{ "value": "b", "count": 1 }]));
+    assert_eq!(ask(&bed, "/hints", request("c")).await["hints"], json!([]));
+    assert_eq!(post(&bed, 0, "", request("(")).await.0, 400);
+}
+
+#[tokio::test]
+async fn a_table_states_its_shape() {
+    let bed = bed_with(&[("a", "duration", "250"), ("b", "duration", "3")]).await;
+    let shape = async |signal: &str, query: &str| {
+        let answer = ask(&bed, "/table", json!({ "signal": signal, "query": query })).await;
+        json!(["roles", "units", "step_ms", "all_groups"].map(|it| &answer[it]))
+    };
+    let query = "| stats count() as n, p50(duration) by time(1m) as t | fields p50, t, n";
+    let roles = ["measure", "time", "count"];
+    assert_eq!(
+        shape("logs", query).await,
+        json!([roles, [null, null, null], 60_000.0, true])
+    );
+    assert_eq!(shape("spans", query).await[1], json!(["ns", null, null]));
+    for (step, has_all) in [("limit 3", true), ("limit 1", false), ("where n>1", false)] {
+        let query = format!("| stats count() as n by body | {step}");
+        assert_eq!(shape("logs", &query).await[3], has_all, "{step}");
+    }
+}
