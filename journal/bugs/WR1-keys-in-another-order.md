@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of c796b1d, on real processes
-- **Test:** `no_id_depends_on_the_order_of_keys_or_on_a_value_that_a_later_one_replaces`, `a_retry_of_what_was_stored_with_its_keys_unsorted_is_known_in_both_directions`. It was seen to fail with the fix switched off.
+- **Test:** `no_id_depends_on_the_order_of_keys_or_on_a_value_that_a_later_one_replaces`, `a_retry_of_what_was_stored_with_its_keys_unsorted_is_known_in_both_directions`. The first was seen to fail with the fix switched off.
 
 ## How it showed
 A Collector parsed 200 JSON lines with `ParseJSON`, which goes through a Go map. The same request came again, and all 200 were stored twice, even with a uid or a key.

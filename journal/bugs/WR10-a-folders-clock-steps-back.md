@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of c796b1d, on real processes
-- **Test:** `accidents::present::a_step_back_of_a_folders_clock_hides_no_recent_log_in_silence`. It was seen to fail on the server of c796b1d.
+- **Test:** `accidents::present::a_step_back_of_a_folders_clock_hides_no_recent_log_in_silence`. The same steps fail on the server of c796b1d, though this test was not run against it.
 
 ## How it showed
 After a step of an hour, the last five minutes lacked a current log for up to a minute. After one of three minutes they lacked a log that had been stamped before it. No answer was stale.

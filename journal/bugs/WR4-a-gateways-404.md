@@ -5,7 +5,7 @@
 - **Test:** `only_the_buckets_own_404_says_that_an_object_is_absent`. It was seen to fail with the fix switched off.
 
 ## How it showed
-A gateway without a route answered 404 for some milliseconds. Spans that came again then, and five seconds later, were stored twice.
+A gateway without a route answered 404 for some milliseconds. Spans that came again then, and five seconds later, were stored twice. A merge of ids in such a moment forgot them for good.
 
 ## Cause
 Any 404 was taken for a missing object, and the empty page was cached.

@@ -27,6 +27,8 @@ fn a_lone_leader_goes_on_after_a_read_has_missed_its_lease() {
             sleep(cluster.universe.millis(100..1500)).await;
         }
         sleep(seconds(10)).await;
+        let catalog = cluster.member(INGEST).worker.catalog;
+        assert_eq!(catalog.check_writable(), Ok(()));
         cluster.expect_service(INGEST, seconds(5)).await;
     });
 }
