@@ -16,14 +16,15 @@ But all who read a cached clock within one tick get the same nanosecond. So a ru
 None can keep these lines. In one history a block is stored, and a Collector sends a piece of it again. In the other, a second writer logs that line at those ticks. The node gets the same bytes,
 and one history wants the rows once and the other twice.
 
-But the silence can be ended where a block shows the ticks (`shows_ticks`): all its times lie whole steps of 1 to 17 ms apart, to within 20 ns a step, and some share a step or skip one. No time of such a block is certain,
+But the silence can be ended where a block shows the ticks (`shows_ticks`): all its times lie whole steps of 1 to 17 ms apart, to within 20 ns a step, and somewhere 2 to 16 steps apart. No time of such a block is certain,
 so a match is counted as rejected. A timer's wake-ups are microseconds off, and do not pass that test.
+A first attempt also went by times that are repeated, or by any longer gap. The recorder's evenly spaced blocks then lost their plain 200, in 12 of 10,362 replies.
 
 ## Cost
 A true retry of such a block is counted in `partial_success`, and is still stored once.
 
 ## Still open
-A writer that logs exactly once at each tick has evenly spaced times. Forty readings of `CLOCK_REALTIME_COARSE` were 4,000,000 ns apart, but for one at 3,999,999. A sender that computes its times has the same, and is promised a plain 200.
+A writer that logs at every tick has evenly spaced times. Forty readings of `CLOCK_REALTIME_COARSE` were 4,000,000 ns apart, but for one at 3,999,999. A sender that computes its times has the same, and is promised a plain 200.
 A clock that a timer caches has the timer's jitter, and shows no ticks either. In both cases, if two writers have the same resource and scope and log the very same line at the same three or more ticks in a row,
 the second's lines are left out with a plain 200. An observed time from a fine clock prevents it, and so does a `service.instance.id` for each writer, or a `log.record.uid` for each log.
 

@@ -38,6 +38,8 @@ const MILLISECOND: Nanos = 1_000_000;
 const TICKS: RangeInclusive<Nanos> = 900 * MICROSECOND..=17 * MILLISECOND;
 /// By how much a tick differs from the next. A timer's wake-ups differ by microseconds.
 const TICK_JITTER: Nanos = 20;
+/// In ticks. A longer gap could be whole by chance.
+const SKIPS: RangeInclusive<Nanos> = 2..=16;
 
 /// What the rule, and a receipt, need to know of a record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,8 +58,8 @@ pub(crate) struct Row {
 }
 
 /// Whether the times of a block were read from a clock that advances by ticks: they lie whole ticks
-/// apart, and some share a tick or skip one. Times that are all one step apart do not show that,
-/// since a sender that computes its times has those too.
+/// apart, and skip a few somewhere. Times that are all one step apart do not show that, even if some
+/// are repeated, since a sender that computes its times has those too.
 pub(crate) fn shows_ticks(rows: &[Row]) -> bool {
     let times = rows.iter().map(|row| row.clock).filter(|&time| time != 0);
     let is_within_a_tick = |(a, b): (Nanos, Nanos)| a != b && (a - b).abs() < *TICKS.start();
@@ -72,7 +74,7 @@ pub(crate) fn shows_ticks(rows: &[Row]) -> bool {
         let is_whole = |&gap: &Nanos| {
             (gap % tick).min(tick - gap % tick) <= ticks(gap).saturating_mul(TICK_JITTER)
         };
-        gaps.iter().all(is_whole) && gaps.iter().any(|&gap| ticks(gap) != 1)
+        gaps.iter().all(is_whole) && gaps.iter().any(|&gap| SKIPS.contains(&ticks(gap)))
     })
 }
 

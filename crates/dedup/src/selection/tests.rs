@@ -1,5 +1,5 @@
 use itertools::Itertools;
-use stratum_model::{Nanos, Signal, Tenant};
+use stratum_model::{Nanos, SECOND, Signal, Tenant};
 
 use super::*;
 use crate::{
@@ -165,16 +165,22 @@ fn lines_that_are_all_scattered_over_a_stored_block_may_be_new() {
     check(&[&busy, &quiet], &[&"+".repeat(60), &"+".repeat(20)]);
 }
 
-/// Each worker shares or skips some ticks, and for a while the two log at the same ones.
+/// Each worker skips some ticks, and for a while the two log at the same ones.
 #[test]
 fn a_match_of_times_that_show_ticks_is_never_silent() {
     let at = |ticks: &[Nanos]| {
         let time = |tick| 317_222_469 + tick * 4 * MILLISECOND - tick / 5;
         (ticks.iter().map(|&tick| format!("a@{}", time(tick)))).join(" ")
     };
-    let (first, skips, shares) = (at(&[1, 2, 3, 4, 6]), at(&[2, 3, 4, 7]), at(&[1, 2, 3, 3]));
+    let (first, skips, shares) = (
+        at(&[1, 2, 3, 4, 6]),
+        at(&[2, 3, 4, 7]),
+        at(&[1, 2, 3, 3, 5]),
+    );
     check(&[&first, &first], &["+++++", "-----5"]);
-    check(&[&first, &skips, &shares], &["+++++", "---+3", "---+3"]);
+    check(&[&first, &skips, &shares], &["+++++", "---+3", "---++3"]);
+    let evenly = lines(123_457, MILLISECOND, 3).repeat(2) + &lines(SECOND + 123_457, 0, 1);
+    check(&[&evenly, &evenly], &["+++++++", "-------"]);
     let on_a_timer = "a@1234567 a@5301234 a@9377777 a@17440001";
     check(&[on_a_timer, on_a_timer], &["++++", "----"]);
 }
