@@ -11,7 +11,7 @@
 Each of the row's columns took the first of a fixed list of names, and removed that member.
 
 ## Fix
-The logger is recognised first, by all its members and their order, and its own names count (`reading::json`). A level in words beats a number, and a number is a level only beside the members of a logger that has such a scale. A member stays an attribute unless the row has it exactly.
+The logger is recognised first, by all its members and their order, and its own names count (`reading::json`). A level in words beats a number, unless the line has all of pino's members, and a number is a level only beside the members of a logger that has such a scale. A member stays an attribute unless the row has it exactly.
 
 ## Cost
-Rows have more attributes: a numbered level, and a time with an offset or that is stored a nanosecond later. `severity_text` is the level as the line spells it.
+On a busy machine, 300,000 lines took the command 3.1 s of processor time, and 2.3 s before. Rows have more attributes: a numbered level, and a time with an offset or that is stored a nanosecond later. `severity_text` is the level as the line spells it.

@@ -15,3 +15,7 @@ A time and its offset are whole fields (`reading::stamp`, `reading::zone`), and 
 
 ## Cost
 Lines that begin with whole Unix seconds from before the retention are stored at their arrival and counted as unread, where they were refused: they cannot be told from ids. A load waits for a busy node before it reads.
+A line of a message that begins with a date is still taken for a log if most lines around it do, as in a long listing of `aws s3 ls`. Its text is that of a log without levels, so nothing tells the two apart.
+
+## Upgrade
+c796b1d loaded 661 files: the first 700 lines of real logs in many formats, and each line of the table of layouts. The new build loaded them twice into the same store, with the same notes. There were 34,623 rows before and after.

@@ -1,7 +1,7 @@
 //! What the header of one line of plain text offers as its time and its level.
 //!
-//! The header is the line's first fields. It ends at the level, at a quotation, or at the second
-//! word of a sentence. Only a whole field counts, so `[error-reporter]` and `/x?level=error` are no
+//! The header is the line's first fields. It ends at the level, at a quotation, or a few
+//! words into a sentence. Only a whole field counts, so `[error-reporter]` and `/x?level=error` are no
 //! levels. What one line cannot prove is offered as a guess, for `layout` to settle.
 
 use std::sync::LazyLock;
@@ -12,12 +12,10 @@ use stratum_model::Level;
 use super::{
     fields::{End, Field, Fields, without_colours},
     layout::{Layout, LevelOffer, Needs, Offer, TimeOffer},
-    level::{self, is_capitals},
-    stamp::{ACCESS_LOG, CLOCK, Calendar, LOGCAT, SYSLOG, Stamp, UNIX},
+    level::{self, Place, is_tag},
+    stamp::{ACCESS_LOG, CLOCK, Calendar, SYSLOG, Stamp, UNIX},
 };
 
-/// Under these a pair states the level of its line.
-const LEVEL_KEYS: [&str; 6] = ["level", "lvl", "severity", "loglevel", "log.level", "at"];
 /// A clock that begins further in is probably what the line is about.
 const UNREAD_BYTES: usize = 80;
 
@@ -100,20 +98,25 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
 struct Header {
     /// The first, since any other is of the message or of a line that this one wraps.
     stamp: Option<Stamp>,
+    /// Bits of [`before`].
     before: u8,
     is_level_after_time: bool,
     /// A host and a program follow the time.
     is_syslog: bool,
+    has_host: bool,
     /// A second only follows one in brackets or small letters, which may name a thread or a logger.
     levels: [Option<LevelOffer>; 2],
     prefers_second_level: bool,
     /// The first level as it is written, if it may be a name.
     doubtful_level: Option<String>,
+    /// No other can follow.
     has_level: bool,
-    /// Words that may be of a sentence, and names and numbers that may be, since the last sign of
-    /// a header.
+    /// Since the time: the words that may be of a sentence, and whether any token may be.
     words: u8,
-    loose_fields: u8,
+    has_loose_token: bool,
+    /// As in `result: ERROR`, which may be a message.
+    has_label: bool,
+    /// How many fields have been read.
     place: u8,
 }
 
@@ -129,7 +132,8 @@ impl Header {
             {
                 self.offer(level, Needs::Nothing);
                 self.note_time(stamp);
-                return self.is_level_after_time = true;
+                self.is_level_after_time = true;
+                return;
             }
             let Some(field) = fields.next() else { return };
             if let (Some(Field::Time(_)), Field::Token("stdout" | "stderr", _)) = (previous, field)
@@ -142,8 +146,17 @@ impl Header {
                 continue;
             }
             self.place = self.place.saturating_add(1);
-            let is_level =
-                !self.has_level && self.read_level(field, previous, fields.rest(), calendar);
+            let place = Place {
+                field,
+                previous,
+                rest: fields.rest(),
+                form: self.stamp.map_or("", |it| it.form),
+                is_early: !self.has_loose_token
+                    && self.place <= 7
+                    && self.before & before::INDENT == 0,
+                calendar,
+            };
+            let is_level = !self.has_level && self.read_level(&place);
             match field {
                 _ if is_level && self.stamp.is_none() => self.before |= before::LEVEL,
                 _ if is_level => self.is_level_after_time = true,
@@ -167,7 +180,9 @@ impl Header {
                     }
                 }
             }
-            if self.words > 1 || words > 3 || (self.has_level && self.stamp.is_some()) {
+            // After the time, a thread's name may have two words.
+            let words_max = 1 + u8::from(self.stamp.is_some());
+            if self.words > words_max || words > 3 || (self.has_level && self.stamp.is_some()) {
                 return;
             }
             previous = Some(field);
@@ -182,7 +197,8 @@ impl Header {
 
     fn note_time(&mut self, stamp: Stamp) {
         if self.stamp.is_none() {
-            (self.stamp, self.words, self.loose_fields) = (Some(stamp), 0, 0);
+            (self.stamp, self.words) = (Some(stamp), 0);
+            (self.has_loose_token, self.has_label) = (false, false);
         }
     }
 
@@ -204,57 +220,48 @@ impl Header {
                     .chars()
                     .all(|it| it.is_alphabetic() || it == '\''));
         let is_after_time = matches!(previous, Some(Field::Time(_)));
+        // `payment failed:` is not like `web-1 kernel:`.
+        let is_a_name = has_letters && !is_word && end == End::Space;
+        let is_before_tag = is_tag(rest)
+            || (is_a_name
+                && rest
+                    .split_whitespace()
+                    .next()
+                    .is_some_and(|it| it.ends_with(':')));
         let is_host =
-            is_after_time && (self.stamp.is_some_and(|it| it.form == SYSLOG) || is_tag(rest));
-        self.is_syslog |= is_after_time && is_tag(rest);
+            is_after_time && (self.stamp.is_some_and(|it| it.form == SYSLOG) || is_before_tag);
+        self.is_syslog |= is_host && is_before_tag;
+        self.has_host |= is_host;
         if end == End::Space && !is_host {
-            self.words += u8::from(is_word) + u8::from(is_foreign && self.stamp.is_some());
-            self.loose_fields = self.loose_fields.saturating_add(1);
+            self.words += u8::from(is_word) + 2 * u8::from(is_foreign && self.stamp.is_some());
+            self.has_loose_token = true;
         }
+        self.has_label |= end == End::Colon && is_word && !self.has_host;
         is_word && !is_host
     }
 
     /// Returns whether the field is a level.
-    fn read_level(
-        &mut self,
-        field: Field,
-        previous: Option<Field>,
-        rest: &str,
-        calendar: Calendar,
-    ) -> bool {
-        let Some((level, needs)) = self.level_in(field, previous, rest, calendar) else {
+    fn read_level(&mut self, place: &Place) -> bool {
+        let may_be_one = self.words < 2 || level::is_capitals(place.text());
+        let Some((level, needs)) = place.level().filter(|_| may_be_one) else {
             return false;
         };
-        let is_marked = !matches!(field, Field::Token(_, End::Space | End::Column));
-        let needs = needs.max(match field {
-            Field::Pair(..) if self.words > 0 => Needs::Info,
-            // As in `SERVICE ALERT:`. A shorter word may be a zone.
-            _ if matches!(previous, Some(Field::Token(word, End::Space)) if word.len() > 4 && word.bytes().all(|it| it.is_ascii_uppercase())) => Needs::Info,
-            _ if self.words > 0 || (self.loose_fields > 0 && !is_marked) => Needs::Majority,
+        let is_marked = !matches!(place.field, Field::Token(_, End::Space | End::Column));
+        let needs = needs.max(match (place.field, self.words) {
+            (Field::Pair(..), 1..) | (_, 2..) => Needs::Info,
+            _ if place.is_after_capitals() => Needs::Info,
+            (_, 1) => Needs::Majority,
+            _ if (self.has_loose_token || self.has_label) && !is_marked => Needs::Majority,
             _ => Needs::Nothing,
         });
-        let written = match field {
-            Field::Group(text) | Field::Token(text, _) | Field::Pair(_, text) => text,
-            _ => "",
-        };
-        if let Some(first) = &self.doubtful_level {
-            // `[trace] ERROR shop.Cart` has a thread, but `[info] ERROR count is 0` has none.
-            let logger = rest.split_whitespace().next().unwrap_or_default();
-            let is_usual = [
-                "debug", "info", "notice", "warn", "warning", "error", "Note", "Warning",
-            ];
-            self.prefers_second_level = !is_capitals(first)
-                && (matches!(field, Field::Group(_))
-                    || (is_capitals(written)
-                        && (matches!(field, Field::Token(_, End::Column))
-                            || logger.trim_end_matches('.').contains(['.', '['])
-                            || !is_usual.contains(&first.as_str()))));
-        } else if matches!(field, Field::Group(_))
-            || (matches!(field, Field::Token(..)) && !is_capitals(written))
-        {
-            self.doubtful_level = Some(written.to_owned());
-            self.offer(level, needs);
-            return true;
+        match &self.doubtful_level {
+            Some(first) => self.prefers_second_level = place.outranks(first),
+            None if place.may_be_a_name() => {
+                self.doubtful_level = Some(place.text().to_owned());
+                self.offer(level, needs);
+                return true;
+            }
+            None => {}
         }
         self.offer(level, needs);
         self.has_level = true;
@@ -268,116 +275,6 @@ impl Header {
             place,
             needs,
         });
-    }
-
-    fn level_in(
-        &self,
-        field: Field,
-        previous: Option<Field>,
-        rest: &str,
-        calendar: Calendar,
-    ) -> Option<(Level, Needs)> {
-        let form = self.stamp.map_or("", |it| it.form);
-        let is_after_time = matches!(previous, Some(Field::Time(_)));
-        let is_after_number =
-            matches!(previous, Some(Field::Token(it, _)) if it.parse::<u64>().is_ok());
-        let sure = |level: Option<Level>| Some((level?, Needs::Nothing));
-        let capitals = |word: &str| level::of_word(word).filter(|_| is_capitals(word));
-        match field {
-            Field::Pair(key, value) if LEVEL_KEYS.iter().any(|it| it.eq_ignore_ascii_case(key)) => {
-                // slog's `ERROR+2`.
-                sure(level::of_word(value.split('+').next()?))
-            }
-            // MySQL's.
-            Field::Group("System") if is_after_number => sure(Some(Level::Info)),
-            // Apache's `[core:error]` and `[rewrite:trace3]`.
-            Field::Group(text) if is_after_time && form == "b e t Y" && text.contains(':') => {
-                let word = text.rsplit(':').next()?;
-                sure(level::of_word(
-                    word.trim_end_matches(|it: char| it.is_ascii_digit()),
-                ))
-            }
-            Field::Group(text) => sure(
-                (level::of_plain_word(text).or_else(|| level::of_letter(text)))
-                    // Log4j's `[Server thread/ERROR]`.
-                    .or_else(|| capitals(text.rsplit_once('/').filter(|_| is_after_time)?.1)),
-            ),
-            // The method of a request.
-            Field::Token("TRACE", _) if rest.trim_start_matches([' ', '"']).starts_with('/') => {
-                None
-            }
-            // The name of a host.
-            Field::Token(word, _) if is_after_time && !is_capitals(word) && is_tag(rest) => None,
-            Field::Token(word, _)
-                if let Some(level) = capitals(word).filter(|_| word != "NOTE") =>
-            {
-                sure(Some(level))
-            }
-            // PostgreSQL's, loguru's and .NET's.
-            Field::Token("LOG", End::Colon) if self.stamp.is_some() => sure(Some(Level::Info)),
-            Field::Token("SUCCESS", End::Column) if rest.trim_start().starts_with('|') => {
-                sure(Some(Level::Info))
-            }
-            Field::Token("fail", End::Colon) if rest.ends_with(']') => sure(Some(Level::Error)),
-            // Ruby's `E, [`, and Android's `7 7 E Tag:` and `E/Tag(7):`.
-            Field::Token(letter, _)
-                if letter.len() == 1 && letter != "#" && letter != "*" && letter != "." =>
-            {
-                let next = rest.split_whitespace().next()?;
-                let is_before_time = self.place == 1
-                    && calendar
-                        .stamp(rest.trim_start_matches([',', ' ', '[']))
-                        .is_some_and(|it| it.form != UNIX);
-                let is_sure = is_before_time || (form == LOGCAT && is_after_number);
-                // MongoDB's `E NETWORK`.
-                let is_likely = is_after_time && next.len() > 1 && is_capitals(next);
-                let needs = if is_sure {
-                    Needs::Nothing
-                } else {
-                    Needs::Majority
-                };
-                Some((
-                    level::of_letter(letter).filter(|_| is_sure || is_likely)?,
-                    needs,
-                ))
-            }
-            Field::Token(mark, _)
-                if is_after_time && form.starts_with("e b ") && mark.len() == 1 =>
-            {
-                sure(level::of_redis(mark))
-            }
-            Field::Token(word, end) if let Some(level) = level::of_plain_word(word) => {
-                let is_a_part = matches!(previous, Some(Field::Token(_, End::Joint)));
-                let is_usual = (Level::Debug..=Level::Error).contains(&level)
-                    || word.eq_ignore_ascii_case("fatal")
-                    || ["crit", "trce", "panic", "dpanic"].contains(&word)
-                    || (word == "trace" && end == End::Column);
-                let is_early =
-                    self.loose_fields == 0 && self.place <= 7 && self.before & before::INDENT == 0;
-                match end {
-                    End::Joint => None,
-                    _ if is_a_part || rest.starts_with(['(', '[', '-']) => None,
-                    End::Colon | End::Column if is_usual && is_early => sure(Some(level)),
-                    _ if word.eq_ignore_ascii_case("warn") => Some((level, Needs::Majority)),
-                    _ => Some((level, Needs::Info)),
-                }
-            }
-            // Monolog's `shop.ERROR:`, Celery's `ERROR/MainProcess]` and Icinga's `warning/Api:`.
-            Field::Token(text, End::Colon)
-                if is_after_time && let Some((_, word)) = text.rsplit_once('.') =>
-            {
-                sure(capitals(word))
-            }
-            Field::Token(text, End::Colon | End::Column)
-                if let Some((word, _)) = text.split_once('/') =>
-            {
-                let letter =
-                    level::of_letter(word).filter(|_| rest.starts_with('(') || form == LOGCAT);
-                let small = || Some((level::of_plain_word(word)?, Needs::Info));
-                sure(letter.or(capitals(word).filter(|_| is_after_time))).or_else(small)
-            }
-            _ => None,
-        }
     }
 
     fn time(&self) -> Option<TimeOffer> {
@@ -413,13 +310,7 @@ impl Header {
             },
             is_guess: is_loose && !is_proved,
             is_proved,
+            has_level,
         })
     }
-}
-
-/// Whether syslog's `program[7]:` comes next.
-fn is_tag(rest: &str) -> bool {
-    rest.split_whitespace()
-        .next()
-        .is_some_and(|it| it.ends_with("]:"))
 }

@@ -6,6 +6,8 @@
 //!
 //! Invariant: a member leaves the attributes only if the row says exactly what it did.
 
+use std::cmp::Reverse;
+
 use serde_json::Value;
 use stratum_model::{Level, Nanos, SpanId, TraceId};
 
@@ -117,12 +119,20 @@ impl Objects {
         let time = find(&flat, names(Time, TIMES), |name, value| {
             Some((name, stamp(value, calendar)?))
         });
-        // A level in words beats a number, which may measure anything.
-        let level = find(&flat, names(LEVEL, LEVELS), level_in_words).or_else(|| {
+        // A number may measure anything, so words beat it, unless the line is plainly pino's or bunyan's.
+        let in_words = || find(&flat, names(LEVEL, LEVELS), level_in_words);
+        let in_digits = || {
             find(&flat, names(LEVEL, "level"), |name, value| {
                 level_in_digits(name, value, &flat)
             })
-        });
+        };
+        let level = match ["pid", "hostname", "time", "msg"]
+            .map(|it| flat.get(it))
+            .contains(&None)
+        {
+            true => in_words().or_else(in_digits),
+            false => in_digits().or_else(in_words),
+        };
         let text = |_, value: &Value| value.as_str().map(str::to_owned);
         let name = |name, value: &Value| text(name, value).filter(|it| !it.is_empty());
         let message = find(&flat, names(Message, MESSAGES), text);
@@ -209,11 +219,14 @@ impl Objects {
                 });
             (count, is_in_order)
         });
+        // A logger writes its own members before the program's.
+        let first_place =
+            |logger: Logger| logger.iter().filter_map(|it| Some(flat.get(it.0)?.0)).min();
         let best = scores.into_iter().max().unwrap_or_default();
         let tied = || (0..LOGGERS.len()).filter(|&index| scores[index] == best);
         let Some(index) = tied()
             .rev()
-            .max_by_key(|&index| self.lines[index])
+            .max_by_key(|&index| (self.lines[index], Reverse(first_place(LOGGERS[index]))))
             .filter(|_| best.0 > 1)
         else {
             return &[];
@@ -255,9 +268,8 @@ fn stamp(value: &Value, calendar: Calendar) -> Option<Stamp> {
 }
 
 fn time_offer(name: &'static str, stamp: Stamp, has_level: bool) -> Option<TimeOffer> {
-    // In a line that no logger wrote, these may as well be a birthday and a duration.
-    let is_guess = !has_level
-        && (name == "date" || (name == "time" && stamp.form == UNIX && stamp.bytes == 10));
+    // These may as well be a birthday and a duration.
+    let is_weak = name == "date" || (name == "time" && stamp.form == UNIX && stamp.bytes == 10);
     Some(TimeOffer {
         time: stamp.time?,
         time_without_offset: None,
@@ -266,8 +278,9 @@ fn time_offer(name: &'static str, stamp: Stamp, has_level: bool) -> Option<TimeO
             has_fraction: false,
             before: 0,
         },
-        is_guess,
-        is_proved: has_level,
+        is_guess: is_weak && !has_level,
+        is_proved: has_level && !is_weak,
+        has_level,
     })
 }
 

@@ -5,12 +5,12 @@
 //!
 //! | a time | is the line's if |
 //! |---|---|
-//! | in a layout that the file has shown: its first, one with a level, or a frequent one | always |
-//! | in another layout | it fits in between the times around it |
+//! | in a layout that the file has shown: its first line's, one with levels, or a frequent one | always |
+//! | in another layout, or without the level that the others have | it fits in between the times around it |
 //! | that is a guess, such as a bare number | most lines have one in that place |
 //!
 //! Invariant: only the first kind can get a line refused. Any other time that the node would refuse
-//! is not used, and is counted as unread.
+//! is not used among lines that it accepts, and is counted as unread.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -45,6 +45,7 @@ pub struct TimeOffer {
     pub is_guess: bool,
     /// The rest of the header shows that this is a log, as a level after the time does.
     pub is_proved: bool,
+    pub has_level: bool,
 }
 
 /// How a time is spelt, and which kinds of fields come before it.
@@ -83,6 +84,7 @@ pub struct Reading {
 #[derive(Default)]
 struct Tally {
     lines: u32,
+    proved_by_level: u32,
     with_doubtful_offset: u32,
     with_level: u32,
     /// By place: how many have a level there, and whether any was `info`.
@@ -94,6 +96,8 @@ pub struct Layouts {
     tallies: BTreeMap<Option<Layout>, Tally>,
     lines: u32,
     has_shown_any: bool,
+    /// Of the first line that was counted.
+    opening: Option<Option<Layout>>,
     /// Of the logs that the node accepts.
     age_max: Nanos,
     last_time: Option<Nanos>,
@@ -107,6 +111,7 @@ impl Layouts {
             tallies: BTreeMap::from([(None, Tally::default())]),
             lines: 0,
             has_shown_any: false,
+            opening: None,
             age_max: age_max.as_nanos().try_into().unwrap_or(Nanos::MAX),
             last_time: None,
             unread_times: 0,
@@ -151,11 +156,14 @@ impl Layouts {
             return;
         }
         self.lines += 1;
+        self.opening.get_or_insert(offer.time.map(|it| it.layout));
         let tally = self
             .tallies
             .entry(offer.time.map(|it| it.layout))
             .or_default();
         tally.lines += 1;
+        tally.proved_by_level +=
+            u32::from(offer.time.is_some_and(|it| it.is_proved && it.has_level));
         tally.with_doubtful_offset += u32::from(
             offer
                 .time
@@ -171,14 +179,19 @@ impl Layouts {
 
     fn show(&mut self, offer: TimeOffer) {
         let is_guess = self.is_guess(&offer);
+        let is_first = !self.has_shown_any && self.opening == Some(Some(offer.layout));
         let tally = self.tallies.entry(Some(offer.layout)).or_default();
-        if !is_guess && (offer.is_proved || !self.has_shown_any || tally.lines >= SHOWN_LINES) {
+        let is_frequent =
+            tally.lines >= SHOWN_LINES || (!self.has_shown_any && tally.lines * 2 > self.lines);
+        if !is_guess && (offer.is_proved || is_first || is_frequent) {
             (tally.is_shown, self.has_shown_any) = (true, true);
         }
     }
 
+    /// Among lines with levels, one without may be of a listing that the program printed.
     fn is_shown(&self, offer: &TimeOffer) -> bool {
-        self.tallies[&Some(offer.layout)].is_shown && !offer.is_guess
+        let tally = &self.tallies[&Some(offer.layout)];
+        tally.is_shown && !offer.is_guess && (offer.is_proved || tally.proved_by_level == 0)
     }
 
     /// Where most lines are like `INFO started`, the date of `INFO 2019-05-05 10:00:00 is past` is one.
@@ -201,17 +214,26 @@ impl Layouts {
         if self.is_shown(&offer) {
             return Some(time);
         }
+        let is_guess = self.is_guess(&offer);
         // Programs that share a file may be in different zones.
-        let slack = if self.is_guess(&offer) { 0 } else { DAY };
-        let fits = self.last_time.is_none_or(|last| time >= last - slack)
-            && next_time.is_none_or(|next| time <= next.saturating_add(slack));
-        let is_own = match self.is_guess(&offer) {
+        let slack = if is_guess { 0 } else { DAY };
+        let is_between = self.last_time.is_none_or(|last| time >= last - slack)
+            && next_time.is_none_or(|next| time - slack <= next);
+        let fits = is_between || next_time.is_some_and(|next| (time - next).abs() <= slack);
+        let is_own = match is_guess {
             // Its own lines may be out of order, as threads leave them.
             true if tally.is_shown => true,
             true => tally.lines * 2 >= self.lines && (fits || !self.has_shown_any),
-            false => fits || (next_time.is_none() && tally.lines >= APPENDED_LINES),
+            false if tally.is_shown && tally.proved_by_level * 2 < tally.lines => true,
+            false => {
+                fits || (next_time.is_none()
+                    && tally.lines - tally.proved_by_level >= APPENDED_LINES)
+            }
         };
-        (is_own && accepted.contains(&time)).then_some(time)
+        // The file is old, so its lines are refused whichever time they get.
+        let is_among_refused = (self.last_time.or(next_time))
+            .is_some_and(|other| !accepted.contains(&other) && !is_guess && fits);
+        (is_own && (accepted.contains(&time) || is_among_refused)).then_some(time)
     }
 
     fn level(&self, offer: &Offer) -> Option<Level> {
@@ -242,6 +264,7 @@ impl Tally {
         let places = self.places.values_mut().map(|it| &mut it.0);
         let counts = [
             &mut self.lines,
+            &mut self.proved_by_level,
             &mut self.with_doubtful_offset,
             &mut self.with_level,
         ];

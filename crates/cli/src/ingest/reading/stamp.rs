@@ -12,6 +12,7 @@ const AHEAD_MAX: TimeDelta = TimeDelta::days(30);
 
 pub const ACCESS_LOG: &str = "e/b/Y:t";
 pub const SYSLOG: &str = "b e t";
+pub const CTIME: &str = "b e t Y";
 pub const LOGCAT: &str = "m-d t";
 pub const UNIX: &str = "unix";
 /// A time of day, whose date is unknown.
@@ -26,7 +27,7 @@ pub const CLOCK: &str = "t";
 const FORMS: [&str; 25] = [
     "Y-m-dTt", "Y-m-d t", "Y-m-d_t", "Y/m/dTt", "Y/m/d t", "Y/m/d - t", "Y/m/d-t", "Y.m.d t",
     "Y-b-d t", "YmdTc", "Ymd t", "ymd t", "d.m.Y t", ACCESS_LOG, "e/b/Y t", "e-b-Y t", "e b Y t",
-    "e b t", "b e, Y t", "b e Y t", "b e t Y", "b e tz Y", SYSLOG, LOGCAT, CLOCK,
+    "e b t", "b e, Y t", "b e Y t", CTIME, "b e tz Y", SYSLOG, LOGCAT, CLOCK,
 ];
 /// These follow the letter of a level.
 const GLOG_FORMS: [&str; 2] = ["Ymd t", "md t"];

@@ -161,6 +161,69 @@ fn a_number_or_a_date_of_the_message_is_not_the_time() {
 }
 
 #[test]
+fn a_listing_or_a_result_that_a_program_prints_is_no_header() {
+    check(
+        &[
+            (
+                "03:00:00 INFO",
+                "2027-01-01 04:00:00 INFO listing the bucket",
+            ),
+            ("03:00:00", "2019-05-05 10:00:00    4096 a.txt"),
+            ("03:00:00", "2026-12-20 10:00:00    4096 b.txt"),
+            ("03:00:01", "2027-01-01 04:00:01 listed"),
+            ("03:00:01 INFO", "2027-01-01 04:00:01 INFO 2 files"),
+            ("03:00:02 INFO", "2027-01-01 04:00:02 INFO done"),
+        ],
+        2,
+    );
+    check(
+        &[
+            ("", "listing"),
+            ("", "2019-05-05 10:00:00 4096 a.txt"),
+            ("ERROR", "ERROR upload failed"),
+        ],
+        1,
+    );
+    check(
+        &[
+            ("03:00:00", "2027-01-01 04:00:00 checking"),
+            ("03:00:01", "2027-01-01 04:00:01 result: ERROR"),
+            ("03:00:02", "2027-01-01 04:00:02 done"),
+        ],
+        0,
+    );
+    let birthday = r#"{"level":"info","date":"2019-05-05 10:00:00"}"#;
+    check(&[("INFO", r#"{"level":"info"}"#), ("INFO", birthday)], 1);
+}
+
+#[test]
+fn generations_may_come_newest_first() {
+    check(
+        &[
+            ("03:00:00", "2027-01-01 04:00:00 up"),
+            ("2026-12-20 03:00:00", "2026-12-20 04:00:00 up"),
+            (
+                "2026-12-24 03:00:00 ERROR",
+                "2026-12-24 04:00:00 ERROR down",
+            ),
+        ],
+        0,
+    );
+}
+
+#[test]
+fn an_old_file_keeps_its_times_in_any_layout() {
+    check(
+        &[
+            ("2019-05-05 10:00:00", "2019-05-05 10:00:00Z starting"),
+            ("2019-05-05 10:00:01 INFO", "2019-05-05 10:00:01Z INFO up"),
+            ("2019-05-05 10:00:02", "2019/05/05 10:00:02Z listening"),
+        ],
+        0,
+    );
+}
+
+#[test]
 fn a_file_may_show_a_layout_that_one_line_cannot() {
     check(
         &[
