@@ -1,8 +1,8 @@
 # LI3: A number or a date in the message becomes the time
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `ingest::reading::tests::a_number_or_a_date_of_the_message_is_not_the_time`. Such lines are misread by the command of c796b1d, as `ingest-takes-a-number-in-the-message-for-a-time` and `ingest-takes-a-date-after-non-latin-words` show.
+- **Test:** `ingest::reading::tests::a_number_or_a_date_of_the_message_is_not_the_time`. Such lines are misread by the command of c796b1d, as `ingest-takes-a-number-in-the-message-for-a-time` and `ingest-takes-a-date-after-non-latin-words` show. Open: `ingest::reading::tests::known_issue_a_listing_in_the_layout_of_a_file_without_levels_is_taken_for_logs`
 
 ## How it showed
 `dd`'s `1073741824 bytes` was January 2004, so it and the lines after it were refused. `11:00:00 +12025550123` had the offset +12:02. A date after Chinese or Russian words was the line's time. A header of about 100 bytes lost its zone to the limit of 128.
@@ -15,7 +15,10 @@ A time and its offset are whole fields (`reading::stamp`, `reading::zone`), and 
 
 ## Cost
 Lines that begin with whole Unix seconds from before the retention are stored at their arrival and counted as unread, where they were refused: they cannot be told from ids. A load waits for a busy node before it reads.
-A line of a message that begins with a date is still taken for a log if most lines around it do, as in a long listing of `aws s3 ls`. Its text is that of a log without levels, so nothing tells the two apart.
+
+## Still open
+A listing whose lines begin with a date, as those of `aws s3 ls` do, is taken for logs if the file's own times are spelt alike and its lines have no levels. Its lines are stored at those dates, or refused and counted.
+The same bytes are a log whose clock was wrong for a while, whose stated times must be obeyed. With levels it is told apart, unless it is most of the file and no line with a level follows within some hundred lines.
 
 ## Upgrade
 c796b1d loaded 661 files: the first 700 lines of real logs in many formats, and each line of the table of layouts. The new build loaded them twice into the same store, with the same notes. There were 34,623 rows before and after.

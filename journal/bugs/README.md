@@ -272,7 +272,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-paused-compactor-reports-sound-files-as-lost.md) | A compactor that wakes from a long pause reports replaced files as lost | fixed | `tests::stepping::an_input_is_lost_only_if_the_catalog_still_lists_it` |
 | [LI1](LI1-a-name-is-taken-for-the-level.md) | A thread's name is taken for the level, and a level in colour is not read | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
 | [LI2](LI2-a-programs-field-beats-its-loggers.md) | A program's JSON field beats its logger's, and its value is then nowhere | fixed | `ingest::reading::tests::a_member_stays_unless_the_row_has_it_exactly` |
-| [LI3](LI3-the-message-gives-the-time.md) | A number or a date in the message becomes the time | fixed | `ingest::reading::tests::a_number_or_a_date_of_the_message_is_not_the_time` |
+| [LI3](LI3-the-message-gives-the-time.md) | A number or a date in the message becomes the time | partly fixed | `ingest::reading::tests::known_issue_a_listing_in_the_layout_of_a_file_without_levels_is_taken_for_logs` |
 | [LI4](LI4-common-layouts-are-not-read.md) | The times of glog, MariaDB and Apache's error log are not read, and another is used unsaid | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
 | [LI5](LI5-lines-lose-their-order.md) | Lines of one time, and JSON lines without times, lose their order | fixed | `ingest::reading::tests::lines_of_one_time_keep_their_order_though_others_come_between` |
 | [N](N-a-slip-beside-a-time-of-day.md) | A mistake in a query that has a time of day gives no rows in place of a 400 | fixed | `search_layers::a_line_that_is_no_valid_query_finds_itself` |

@@ -134,8 +134,16 @@ pub async fn run(args: Args) -> Result<()> {
                 Some(nothing_to_send) => nothing_to_send.map(drop),
             };
             if let count @ 1.. = std::mem::take(&mut totals.unread_times) {
-                let (path, lines) = (path.display(), counted(count, "line"));
-                eprintln!("{path}: {lines} {UNREAD_TIMES}");
+                let name = if path == "-" {
+                    Path::new("stdin")
+                } else {
+                    path
+                };
+                eprintln!(
+                    "{}: {} {UNREAD_TIMES}",
+                    name.display(),
+                    counted(count, "line")
+                );
             }
             if let Err(error) = outcome {
                 eprintln!("{}: {error}", path.display());

@@ -70,14 +70,18 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
         ..Header::default()
     };
     header.scan(text, calendar);
-    if header.levels[0].is_none()
+    if header
+        .levels
+        .iter()
+        .flatten()
+        .all(|it| it.needs != Needs::Nothing)
         && let Some((priority, _)) = prefix.strip_prefix('<').and_then(|it| it.split_once('>'))
         && let Some(level) = priority
             .parse()
             .ok()
             .and_then(|it: u64| level::of_syslog(it % 8))
     {
-        header.levels[0] = Some(LevelOffer {
+        header.levels[usize::from(header.levels[0].is_some())] = Some(LevelOffer {
             level,
             place: 0,
             needs: Needs::Nothing,

@@ -220,11 +220,15 @@ impl Layouts {
         let is_between = self.last_time.is_none_or(|last| time >= last - slack)
             && next_time.is_none_or(|next| time - slack <= next);
         let fits = is_between || next_time.is_some_and(|next| (time - next).abs() <= slack);
+        // The next line with a level takes up where the last left off.
+        let is_resumed = (self.last_time.zip(next_time)).is_some_and(|(last, next)| next >= last);
         let is_own = match is_guess {
             // Its own lines may be out of order, as threads leave them.
             true if tally.is_shown => true,
             true => tally.lines * 2 >= self.lines && (fits || !self.has_shown_any),
-            false if tally.is_shown && tally.proved_by_level * 2 < tally.lines => true,
+            false if tally.is_shown && tally.proved_by_level * 2 < tally.lines && !is_resumed => {
+                true
+            }
             false => {
                 fits || (next_time.is_none()
                     && tally.lines - tally.proved_by_level >= APPENDED_LINES)

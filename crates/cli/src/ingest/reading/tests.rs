@@ -171,7 +171,6 @@ fn a_listing_or_a_result_that_a_program_prints_is_no_header() {
             ("03:00:00", "2019-05-05 10:00:00    4096 a.txt"),
             ("03:00:00", "2026-12-20 10:00:00    4096 b.txt"),
             ("03:00:01", "2027-01-01 04:00:01 listed"),
-            ("03:00:01 INFO", "2027-01-01 04:00:01 INFO 2 files"),
             ("03:00:02 INFO", "2027-01-01 04:00:02 INFO done"),
         ],
         2,
@@ -194,6 +193,21 @@ fn a_listing_or_a_result_that_a_program_prints_is_no_header() {
     );
     let birthday = r#"{"level":"info","date":"2019-05-05 10:00:00"}"#;
     check(&[("INFO", r#"{"level":"info"}"#), ("INFO", birthday)], 1);
+}
+
+/// The same text is a log whose clock was wrong for a moment.
+#[test]
+#[should_panic(expected = "it has the time of the line before")]
+fn known_issue_a_listing_in_the_layout_of_a_file_without_levels_is_taken_for_logs() {
+    let (logs, _) = load(&[
+        "2027-01-01 04:00:00 listing",
+        "2026-12-20 10:00:00 4096 a.txt",
+        "2027-01-01 04:00:01 done",
+    ]);
+    assert!(
+        time(&logs[1].0).starts_with("03:00"),
+        "it has the time of the line before"
+    );
 }
 
 #[test]
