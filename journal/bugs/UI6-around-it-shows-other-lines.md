@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `web/e2e/clicks.test.ts`. The browser's tests were seen to fail on c796b1d
+- **Test:** `web/e2e/clicks.test.ts`; `web/src/explore/around.test.ts`. The browser's tests were seen to fail on c796b1d
 
 ## How it showed
 Lines that shared a time were listed backwards before the row. On a busy second neither the row nor its neighbours were shown.

@@ -26,22 +26,24 @@ export async function readAround(row: Row, search: Search) {
   const readTime = (time: string) => read(toNanos(time), toNanos(time) + 1n, "oldest", SAME_TIME_ROWS_MAX);
 
   const [nanos, same] = [toNanos(row.time), await readTime(row.time)];
-  const place = findRow(same.rows, rowKey([row], 0));
-  if (place < 0) return { answers, rows: [row], current: 0, isCut: same.next !== null };
+  const found = findRow(same.rows, rowKey([row], 0));
+  if (found < 0 && same.next) return { answers, rows: [row], current: 0, isCut: true };
+  // A row that a tail has just brought may be newer than this node's snapshot.
+  const place = found < 0 ? same.rows.length : found;
   let [before, after] = [same.rows.slice(0, place), same.rows.slice(place + 1)];
   let isCut = same.next !== null && after.length < ROWS_EACH_WAY;
   const [earlier, later] = await Promise.all([
     before.length < ROWS_EACH_WAY ? read(nanos - REACH_NANOS, nanos, "newest", ROWS_EACH_WAY) : undefined,
     after.length < ROWS_EACH_WAY && !isCut ? read(nanos + 1n, nanos + REACH_NANOS, "oldest", ROWS_EACH_WAY) : undefined,
   ]);
-  let found = earlier?.rows.toSorted((a, b) => Number(a.time > b.time) - Number(a.time < b.time)) ?? [];
-  if (earlier?.next && found[0]) {
-    const oldest = found[0].time;
+  let older = earlier?.rows.toSorted((a, b) => Number(a.time > b.time) - Number(a.time < b.time)) ?? [];
+  if (earlier?.next && older[0]) {
+    const oldest = older[0].time;
     const whole = await readTime(oldest);
     isCut ||= whole.next !== null;
-    found = [...(whole.next === null ? whole.rows : []), ...found.filter(({ time }) => time !== oldest)];
+    older = [...(whole.next === null ? whole.rows : []), ...older.filter(({ time }) => time !== oldest)];
   }
-  before = [...found, ...before].slice(-ROWS_EACH_WAY);
+  before = [...older, ...before].slice(-ROWS_EACH_WAY);
   after = [...after, ...(later?.rows ?? [])].slice(0, ROWS_EACH_WAY);
   return { answers, rows: [...before, row, ...after], current: before.length, isCut };
 }

@@ -116,3 +116,8 @@ test("steps that do not divide a week are not matched", () => {
   const step_ms = 11 * MINUTE_MS;
   expect(beside(stats(NOW, { step_ms }), { ...THEN, step_ms }, WEEK_MS)).toBeUndefined();
 });
+
+test("a step that is yet to come has last week's count, and none of this week", () => {
+  const table = beside(stats([["a", at(0), 5]]), stats([["a", at(1, 0), 9]]), WEEK_MS)!;
+  expect(toChart(table, minutes(0, 1))).toMatchObject({ lines: [{ cells: [0, 9] }, { cells: [5, null] }] });
+});

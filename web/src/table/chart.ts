@@ -129,10 +129,16 @@ function toLines(table: Drawable, layout: Layout, elapsed?: Interval): Lines {
   const lines = drawn.slice(0, LINES_MAX).map(({ rows, measure }) => {
     const cells = new Map(rows.map((row) => [timeOf(row, layout), row[measure]]));
     const absent = table.all_groups && roles?.[measure] === "count" ? 0 : null;
+    // Last week, or a sender's fast clock, can add steps that are yet to come. Nothing has failed to happen in those.
+    const isYetToCome = (ms: number) => elapsed && ms >= elapsed.toMs && !columns[measure]!.endsWith(EARLIER);
+    const cellAt = (ms: number) => {
+      const cell = cells.has(ms) ? cells.get(ms) : absent;
+      return cell === 0 && roles?.[measure] === "count" && isYetToCome(ms) ? null : cell;
+    };
     return {
       name: [...labelsOf(rows[0]!, layout), ...(namesMeasure ? [columns[measure]] : [])].join(" · "),
       isDuration: units?.[measure] === "ns",
-      cells: times.map((ms) => (cells.has(ms) ? cells.get(ms) : absent)),
+      cells: times.map(cellAt),
     };
   });
   const isWallClock = units?.[layout.time] === "wall_clock" || types[layout.time] === "date";
