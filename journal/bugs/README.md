@@ -286,3 +286,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [UI5](UI5-live-is-silent-while-its-node-hangs.md) | Live is silent while its node hangs | fixed | `web/e2e/figures.test.ts` |
 | [UI6](UI6-around-it-shows-other-lines.md) | "Around it" shows other lines, backwards | fixed | `web/e2e/clicks.test.ts` |
 | [UI7](UI7-links-and-exports-differ.md) | Links and exports differ from what they stand beside | fixed | `web/e2e/clicks.test.ts` |
+| [N](N-a-step-changes-a-line-that-ends-in-a-colon.md) | A step changes how a line that ends in a colon is read | fixed | `tests::a_step_does_not_change_how_the_text_before_it_reads` |

@@ -11,4 +11,4 @@ After a pasted line with two spaces, a tab or `retries:3` at its end, a click on
 The web UI cut the typed text into terms and joined them again with the new one. It had its own, incomplete list of the names that need `attributes.`, and wrote a span's values with `JSON.stringify`.
 
 ## Fix
-Requests take `filters`, which the server parses apart from the query and never as a pasted line. The web UI keeps them in the address and shows them under the search box. A clicked key always names its map, and the sidebar counts that same place. The controls that write steps leave the filter's text as it is. A span's values are written as the server writes them, which a test compares.
+Requests take `filters`, which the server parses apart from the query and never as a pasted line. The web UI keeps them in the address and shows them under the search box. A clicked key always names its map, and the sidebar counts that same place. The controls that write steps leave the filter's text as it is. A span's values are written as the server writes them, which a test compares. A service is found by the whole of a name that its column cuts at 255 bytes, as "Only this" gives it.

@@ -7,7 +7,7 @@ use stratum_model::{Level, Signal, SpanKind, SpanStatus, TraceId, token::Needle}
 use stratum_patterns::LINE_BREAK;
 use stratum_plan::{
     AttributeMap, Column, CompiledRegex, Extraction, Fixed, Literal, Pattern, Predicate,
-    RegexBudget, RegexError, RegexUse, Scalar, looks_like_id,
+    RegexBudget, RegexError, RegexUse, SERVICE_BYTES_MAX, Scalar, looks_like_id,
 };
 
 use crate::{
@@ -299,6 +299,13 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
             .ok_or_else(|| wrong("compare with a number, or with a duration such as 200ms")),
         _ if term.form == Form::Regex => Ok(matches(field, Pattern::Regex(term.value.clone()))),
         _ if is_pattern => Ok(matches(field, Pattern::Like(like(term.value.split('*'))))),
+        // A service goes by the start of a long name, which its resource shows whole.
+        Field::Column(Fixed::Service) | Field::Resource("service.name")
+            if term.value.len() > SERVICE_BYTES_MAX =>
+        {
+            let start = &term.value[..term.value.floor_char_boundary(SERVICE_BYTES_MAX)];
+            Ok(Predicate::equals(Fixed::Service, start))
+        }
         _ => {
             let as_text = in_any_place(field, |place| Predicate::equals(place, &*term.value));
             let is_length = quantity::unit_of(field.key()).is_some() || field.key() == "duration";

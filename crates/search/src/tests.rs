@@ -575,3 +575,26 @@ fn only_a_filter_after_where_names_a_parsed_field() {
     assert!(predicate("| where host:a").contains("body"));
     assert!(filtered("| limit 1").is_err());
 }
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..ProptestConfig::with_cases(20_000)
+    })]
+
+    #[test]
+    fn a_step_does_not_change_how_the_text_before_it_reads(text in hostile_text()) {
+        let read = |text: &str| Search::compile(Logs, text).ok().map(|it| it.predicate().to_string());
+        let text = text.trim();
+        prop_assert_eq!(read(&format!("{text} | limit 1")), read(text), "{}", text);
+    }
+}
+
+#[test]
+fn a_service_is_found_by_the_whole_of_a_long_name() {
+    let (name, start) = ("é".repeat(200), "é".repeat(127));
+    for field in ["service", "resource.service.name"] {
+        let query = format!("{field}:{name}");
+        check(Logs, &query, &format!("service = '{start}'"));
+    }
+}
