@@ -21,4 +21,4 @@ A listing whose lines begin with a date, as those of `aws s3 ls` do, is taken fo
 The same bytes are a log whose clock was wrong for a while, whose stated times must be obeyed. With levels it is told apart, unless it is most of the file and no line with a level follows within some hundred lines.
 
 ## Upgrade
-c796b1d loaded 661 files: the first 700 lines of real logs in many formats, and each line of the table of layouts. The new build loaded them twice into the same store, with the same notes. There were 34,623 rows before and after.
+c796b1d loaded 661 files: the first 700 lines of real logs in many formats, and each line of the table of layouts. The new build loaded them twice into the same store, with the same notes. There were 34,623 rows before and after. A later run with 675 files went from 34,707 to 34,708, by one line that c796b1d had refused.
