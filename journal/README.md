@@ -34,6 +34,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [fan-out.md](fan-out.md) | sharing a scan among nodes, and why not by datafusion-distributed |
 | [query-priority.md](query-priority.md) | keeping large queries out of the way of small ones |
 | [ingest.md](ingest.md), [write-cost.md](write-cost.md) | decoding, admission and acks; what a record costs to write |
+| [file-identity.md](file-identity.md) | which lines of a loaded file are the same lines, however they are read |
 | [retries.md](retries.md) | which repeats are retries, and where their ids are kept |
 | [acks.md](acks.md) | flushing at once while a budget of PUTs lasts |
 | [compaction.md](compaction.md) | which files merge, and when |

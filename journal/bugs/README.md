@@ -165,7 +165,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-floats-and-lists-as-keys.md) | Equal floats are different keys, and lists sort wrongly | fixed | `sql::scripts::keys` |
 | [N](N-functions-at-the-edges.md) | Functions and casts differ from PostgreSQL on edge values | fixed | `sql::scripts::functions` |
 | [N](N-ids-are-lost-with-the-checkpoints.md) | After a recovery without checkpoints, retries of merged records are doubled | fixed | `without_faults_ids_are_archived_before_their_files_are_deleted` |
-| [N](N-ingest-ignores-a-stated-zone.md) | `stratum ingest` ignores the zone or the half of the day that a line states | partly fixed | `cli::files::known_issue_a_misread_line_is_stored_again_without_the_notes_if_the_key_may_not_read` |
+| [N](N-ingest-ignores-a-stated-zone.md) | `stratum ingest` ignores the zone or the half of the day that a line states | partly fixed | `cli::reloads::known_issue_a_misread_line_with_its_own_uid_is_stored_again_without_the_notes` |
 | [N](N-jaeger-misses-a-nameless-service.md) | Jaeger's API cannot find a service with an empty name, and ignores one spelling of tags | fixed | `jaeger::a_service_with_an_empty_name_is_found_by_the_name_that_its_traces_show` |
 | [N](N-keep-all-doubles-records.md) | `recover --keep-all` keeps some records twice | partly fixed | `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows` |
 | [N](N-large-queries-are-refused.md) | Large queries are refused where they could wait, and get 200 or 400 by chance | fixed | `tests::reruns` |
@@ -287,3 +287,11 @@ The table names one test for each, and its file has the rest. A test named `know
 | [UI6](UI6-around-it-shows-other-lines.md) | "Around it" shows other lines, backwards | fixed | `web/e2e/clicks.test.ts` |
 | [UI7](UI7-links-and-exports-differ.md) | Links and exports differ from what they stand beside | fixed | `web/e2e/clicks.test.ts` |
 | [N](N-a-step-changes-a-line-that-ends-in-a-colon.md) | A step changes how a line that ends in a colon is read | fixed | `tests::a_step_does_not_change_how_the_text_before_it_reads` |
+| [FI1](FI1-equal-lines-of-different-files.md) | Equal lines of different files or machines are stored once | partly fixed | `ingest::identity::tests::equal_text_that_could_recur_is_kept_for_each_file` |
+| [FI2](FI2-a-rotated-file-is-stored-again.md) | A rotated file is stored again if its name has a number, or a date in another layout | fixed | `ingest::identity::tests::distinctive_text_is_stored_once_under_any_name_of_its_program` |
+| [FI3](FI3-a-mirrored-or-copied-file-is-stored-again.md) | A file without dates is stored again in a mirror, beside a newer copy, or after `scp -p` | partly fixed | `ingest::identity::tests::a_link_or_a_newer_copy_beside_a_file_doubles_nothing` |
+| [FI4](FI4-what-is-not-text-is-stored.md) | What is not text is stored as nonsense | fixed | `ingest::unpack::tests::all_valid_gzip_and_zstd_is_read` |
+| [FI5](FI5-over-1000-files-that-begin-alike.md) | Among over 1,000 files that begin alike, each reload doubles the banners | fixed | `ingest::identity::tests::no_number_of_files_that_begin_alike_is_too_many` |
+| [FI6](FI6-a-rename-or-truncation-during-a-load.md) | A rename or a truncation during a load doubles lines | fixed | `ingest::source::tests::a_pass_gives_the_text_that_was_opened_or_fails` |
+| [FI7](FI7-half-a-line-of-a-file-with-a-counter.md) | Half a line is stored if the live file's name has a counter | fixed | `cli::files::a_last_line_that_ends_where_a_buffer_does_waits_until_the_file_is_finished` |
+| [FI8](FI8-a-load-gives-up-under-a-write-limit.md) | Under a tenant's write limit a load gives up after two minutes | fixed | `ingest::tests::a_request_waits_for_as_long_as_others_are_being_stored` |

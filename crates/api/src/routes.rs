@@ -49,7 +49,11 @@ pub(crate) fn http_routes(node: Node) -> Router {
     };
     search::routes(DescribedRouter::default())
         .post("/v1/logs", export(Signal::Logs), otlp::http::about_logs)
-        .post("/v1/lines", export(Signal::Logs), otlp::http::about_lines)
+        .post(
+            otlp::http::LINES_PATH,
+            export(Signal::Logs),
+            otlp::http::about_lines,
+        )
         .post("/v1/traces", export(Signal::Spans), otlp::http::about_spans)
         .post("/api/v1/sql", sql::run, sql::about)
         .get("/api/services", jaeger::services, jaeger::about::services)

@@ -65,6 +65,13 @@ pub struct Stats {
     pub bytes_total: u64,
 }
 
+/// What only a node adds to OTLP's reply on `/v1/lines`.
+#[derive(prost::Message)]
+struct LinesReply {
+    #[prost(uint32, optional, tag = "100")]
+    known_records: Option<u32>,
+}
+
 /// What tells the lines of a progressive answer apart, and what any answer may say of itself.
 #[derive(Default, Deserialize)]
 struct Line {
@@ -208,14 +215,14 @@ impl Client {
         )))
     }
 
-    /// Whether a node takes this key's exports, or will once it is less busy. The inner result is how
+    /// Whether a node takes such exports with this key, or will once it is less busy. The inner result is how
     /// old a log may be, or why it is busy.
-    pub async fn probe_exports(&self, empty: Bytes) -> Result<Result<Duration>> {
-        let response = self.start(self.export("/v1/logs", empty, None)).await?;
+    pub async fn probe_exports(&self, empty: Bytes, key: Option<&str>) -> Result<Result<Duration>> {
+        let response = self.start_export(empty, key).await?;
         let will_pass = response.headers().contains_key("retry-after");
         let age_max = response.headers().get("stratum-age-max");
         let age_max = age_max.and_then(|it| it.to_str().ok()?.parse().ok());
-        match self.read_ack(response).await {
+        match self.finish_export(response, key).await {
             Err(Failure::Unavailable(why)) if will_pass && !why.contains(LACKS_ROLE) => {
                 Ok(Err(Failure::Unavailable(why)))
             }
@@ -225,37 +232,43 @@ impl Client {
     }
 
     /// `compressed` is OTLP protobuf in zstd. Without a key, its logs are lines of a file. Returns the
-    /// reply, and how many of them the node already had.
+    /// reply, and how many such lines the node already had.
     pub async fn export_logs(
         &self,
         compressed: Bytes,
         idempotency_key: Option<&str>,
     ) -> Result<(Bytes, u64)> {
-        let path = idempotency_key.map_or("/v1/lines", |_| "/v1/logs");
-        let request = self.export(path, compressed, idempotency_key);
-        let response = self.start(request).await?;
-        if idempotency_key.is_none() && response.status() == StatusCode::NOT_FOUND {
+        let response = self.start_export(compressed, idempotency_key).await?;
+        self.finish_export(response, idempotency_key).await
+    }
+
+    async fn start_export(&self, compressed: Bytes, key: Option<&str>) -> Result<Response> {
+        let path = key.map_or("/v1/lines", |_| "/v1/logs");
+        let request = self
+            .request(Method::POST, path, 4 * TIMEOUT_DEFAULT)
+            .header("content-type", "application/x-protobuf")
+            .header("content-encoding", "zstd")
+            .header("idempotency-key", key.unwrap_or_default());
+        self.start(request.body(compressed)).await
+    }
+
+    async fn finish_export(&self, response: Response, key: Option<&str>) -> Result<(Bytes, u64)> {
+        if key.is_some() {
+            return Ok((self.read_ack(response).await?, 0));
+        }
+        if response.status() == StatusCode::NOT_FOUND {
             return Err(Failure::Other(format!(
-                "{} has no /v1/lines: upgrade every node before this command, and let any proxy pass that path",
+                "{} has no /v1/lines. If that is the right --url, upgrade every node before this \
+                 command, and let any proxy pass that path",
                 self.url
             )));
         }
-        let known = response.headers().get("stratum-known-records");
-        let known = known.and_then(|it| it.to_str().ok()?.parse().ok());
-        Ok((self.read_ack(response).await?, known.unwrap_or(0)))
-    }
-
-    fn export(
-        &self,
-        path: &str,
-        compressed: Bytes,
-        idempotency_key: Option<&str>,
-    ) -> RequestBuilder {
-        self.request(Method::POST, path, 4 * TIMEOUT_DEFAULT)
-            .header("content-type", "application/x-protobuf")
-            .header("content-encoding", "zstd")
-            .header("idempotency-key", idempotency_key.unwrap_or_default())
-            .body(compressed)
+        let body = self.read(response, "").await?;
+        let reply: LinesReply = prost::Message::decode(&body[..]).unwrap_or_default();
+        match reply.known_records {
+            Some(known) => Ok((body, known.into())),
+            None => Err(self.not_stratum("it did not confirm that the lines are stored")),
+        }
     }
 
     /// The body of a reply that says that an export is stored.

@@ -18,10 +18,17 @@ use crate::{Node, access::Grant, failure::Failure, openapi::Operation};
 const PROTOBUF: &str = "application/x-protobuf";
 /// OTLP's ack is an empty 200, which a proxy or a Collector could give too. This tells ours apart.
 const ACK: [(&str, &str); 1] = [("stratum-ack", "durable")];
-/// In a reply in protobuf: how many of the records were stored before.
-const KNOWN_RECORDS: &str = "stratum-known-records";
 /// In a reply in protobuf: how many seconds old a record may be.
 const AGE_MAX: &str = "stratum-age-max";
+pub const LINES_PATH: &str = "/v1/lines";
+
+/// What a reply in protobuf has on [`LINES_PATH`], beside OTLP's fields.
+#[derive(Message)]
+struct LinesReply {
+    /// How many of the records were stored before.
+    #[prost(uint32, optional, tag = "100")]
+    known_records: Option<u32>,
+}
 
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
@@ -98,14 +105,14 @@ pub async fn handle(
     let envelope = export::envelope(tenant, signal, &head.headers);
     let answer = export::export(&node, envelope, allowance, packing, &head.extensions, body).await;
     match (answer, encoding.unwrap_or(Encoding::Json)) {
-        (Ok(stored), Encoding::Protobuf) => (
-            ACK,
-            [(CONTENT_TYPE, PROTOBUF)],
-            [(KNOWN_RECORDS, stored.known_records())],
-            (node.ingester().ok().and_then(|it| it.age_max())).map(|it| [(AGE_MAX, it.as_secs())]),
-            export::protobuf_response(stored),
-        )
-            .into_response(),
+        (Ok(stored), Encoding::Protobuf) => {
+            let known_records = (head.uri.path() == LINES_PATH).then(|| stored.known_records());
+            let mut body = export::protobuf_response(stored);
+            body.extend(LinesReply { known_records }.encode_to_vec());
+            let age_max = node.ingester().ok().and_then(|it| it.age_max());
+            let age_max = age_max.map(|it| [(AGE_MAX, it.as_secs())]);
+            (ACK, [(CONTENT_TYPE, PROTOBUF)], age_max, body).into_response()
+        }
         (Ok(stored), Encoding::Json) => (ACK, Json(json_response(signal, stored))).into_response(),
         (Err(failure), _) => refuse(failure, &head.headers),
     }

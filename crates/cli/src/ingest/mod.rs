@@ -108,7 +108,9 @@ struct Totals {
 pub async fn run(args: Args) -> Result<()> {
     let client = args.connection.open()?;
     // Uploads are patient, but a wrong --url should show at once.
-    let probe = || client.probe_exports(compress(&[]));
+    let has_files = !args.files.iter().all(|path| is_pipe(path));
+    let key = (!has_files).then_some("");
+    let probe = || client.probe_exports(compress(&[]), key);
     let age_max = match probe().await? {
         Ok(age_max) => age_max,
         Err(_) => Patience::new().retry(|| async { probe().await? }).await?,
@@ -118,12 +120,11 @@ pub async fn run(args: Args) -> Result<()> {
         host: args.host,
         zone: args.zone,
     };
-    let (mut totals, mut unread, mut has_files) = (Totals::default(), 0, false);
+    let (mut totals, mut unread) = (Totals::default(), 0);
     for paths in args.files.chunks(files_at_once()) {
         let are_pipes = paths.iter().map(|path| is_pipe(path)).collect_vec();
         let named = paths.iter().zip(&are_pipes).filter(|it| !it.1);
         let named = named.map(|it| it.0.as_path()).collect_vec();
-        has_files |= !named.is_empty();
         let mut files = identify(&named, &owner, args.state_dir.clone())?.into_iter();
         for (path, is_pipe) in paths.iter().zip(are_pipes) {
             let outcome = match (!is_pipe).then(|| files.next()).flatten() {
@@ -280,9 +281,9 @@ fn describe(doubt: Doubt, known_lines: u64) -> Option<String> {
              send them through a pipe, or give each machine's files their own --host",
             lines(shared)
         ),
-        Doubt::Unnoted if known_lines == 0 => return None,
-        Doubt::Unnoted => format!(
-            "is taken for a copy: the node already had {} of it, which these notes know nothing of. \
+        Doubt::Unnoted(noted) if known_lines <= noted => return None,
+        Doubt::Unnoted(_) => format!(
+            "is taken for a copy: the node already had {} of it, more than the notes account for. \
              If they are another machine's events, give each machine its own --host",
             lines(known_lines)
         ),

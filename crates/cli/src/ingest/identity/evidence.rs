@@ -66,6 +66,10 @@ impl Sighting {
         names::is_copy_of(&self.name, &other.name)
     }
 
+    fn lies_beside(&self, name: &str) -> bool {
+        Path::new(&self.folder).join(name).exists()
+    }
+
     fn has_fine_time(&self) -> bool {
         !self.written.is_multiple_of(SECOND)
     }
@@ -88,6 +92,11 @@ impl Note {
     /// No other file has taken it, and none has been seen at its path since.
     fn is_free(&self) -> bool {
         !self.is_taken && self.until.is_none()
+    }
+
+    /// Of two files that are first seen side by side, `worker.2.log` need be no copy of `worker.log`.
+    fn may_be_a_peer_of(&self, file: &Sighting) -> bool {
+        self.is_new && !file.is_named_as_copy_of(&self.file) && !self.file.is_named_as_copy_of(file)
     }
 
     /// Whether it is an earlier loader's, and covers only the start of what `file` may have been.
@@ -194,7 +203,9 @@ fn by_date(file: &File, note: &Note, files: &[File]) -> bool {
     }
     if new.name == old.name || one_adds_to_other(new, old) {
         let is_program = |name: &String| names::program(name) == names::program(&new.seed);
-        return is_program(&old.seed) || is_program(&note.label.name);
+        let has_suffix = new.name.starts_with(&old.name) || old.name.starts_with(&new.name);
+        return (has_suffix || !note.may_be_a_peer_of(new))
+            && (is_program(&old.seed) || is_program(&note.label.name));
     }
     let [this, other] = [new, old].map(|it| names::without_copy_suffixes(&it.name));
     let are_two_rotations = [this, other].iter().all(|it| it.starts_with(&new.seed))
@@ -202,7 +213,7 @@ fn by_date(file: &File, note: &Note, files: &[File]) -> bool {
     // A worker's name stays with its text.
     let has_other_text = |name: &str| {
         let is_there = |it: &&File| it.seen.name == name && it.seen.folder == new.folder;
-        Path::new(&new.folder).join(name).exists()
+        new.lies_beside(name)
             && !files
                 .iter()
                 .find(is_there)
@@ -231,7 +242,10 @@ fn by_last_write(file: &File, note: &Note) -> bool {
             || file.may_be_rotated_from(old)
     };
     let may_have_moved = || {
-        new.folder == old.folder || names::adds_to(&new.name, &old.name) || old.current().is_none()
+        let is_set_aside = names::adds_to(&new.name, &old.name) && !new.lies_beside(&old.name);
+        let is_same =
+            old.opening.is_distinctive || (is_exact && new.born.is_none_or(|it| it > new.written));
+        new.folder == old.folder || is_set_aside || (is_same && old.current().is_none())
     };
     new.is_named_as_copy_of(old)
         || (is_exact && new.is_copy_with_time() && (!old.is_copy_with_time() || is_beside()))
@@ -243,6 +257,7 @@ fn by_last_write(file: &File, note: &Note) -> bool {
 fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
     let (new, old) = (&file.seen, &note.file);
     if note.is_taken
+        || note.may_be_a_peer_of(new)
         || new.compare_writes(old).is_lt()
         || note.until.is_some_and(|until| new.written >= until)
         || !file.begins_with(old)
@@ -267,13 +282,21 @@ fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
         let (folder, home) = (Path::new(&new.folder), Path::new(&old.folder));
         let is_near =
             || folder.starts_with(home.parent().filter(|_| old.has_left()).unwrap_or(home));
-        folder == home || (is_near() && !folder.join(&old.name).exists())
+        folder == home || (is_near() && !new.lies_beside(&old.name))
+    };
+    // Renumbering keeps the order of generations, so no later one can have overtaken the noted one.
+    let has_overtaken = |name: &str| {
+        let counters = [&old.name, &new.name, name].map(names::counter);
+        matches!(counters, [Some(a), Some(b), Some(c)] if a != b && a.cmp(&b) == b.cmp(&c))
     };
     let is_between = |it: &File| {
         (old.written + 1..new.written).contains(&it.seen.written)
             && (&it.seen.folder, &it.seen.seed) == (&new.folder, &new.seed)
-            && (it.verdict.as_ref()).is_some_and(|it| it.label != note.label)
-            && it.begins_with(old)
+            && match &it.verdict {
+                Some(verdict) if verdict.label == note.label => false,
+                Some(_) if it.begins_with(old) => true,
+                _ => has_overtaken(&it.seen.name),
+            }
     };
     is_in_place && (new.has_inode_of(old) || !files.iter().any(is_between))
 }

@@ -7,7 +7,7 @@
 
 use std::{mem, sync::LazyLock};
 
-use chrono::{FixedOffset, Month, NaiveDate};
+use chrono::{DateTime, Datelike, FixedOffset, Month, NaiveDate, TimeDelta, Utc};
 use regex::{Captures, Regex};
 use serde_json::Value;
 use stratum_model::Nanos;
@@ -66,15 +66,18 @@ pub struct FormerLog {
 
 pub struct FormerReader {
     zone: FixedOffset,
+    /// Of the file. A missing year was guessed from it.
+    written: DateTime<Utc>,
     /// For either reading: the last time that was stated, and how many lines have had it since.
     last: [(Nanos, Nanos); 2],
     is_within_line: bool,
 }
 
 impl FormerReader {
-    pub fn new(zone: FixedOffset) -> Self {
+    pub fn new(zone: FixedOffset, written: Nanos) -> Self {
         Self {
             zone,
+            written: DateTime::from_timestamp_nanos(written),
             last: [(0, 0); 2],
             is_within_line: false,
         }
@@ -175,13 +178,20 @@ impl FormerReader {
         };
         let fraction = parts.name("fraction").map_or("", |it| it.as_str());
         let nanos = format!("{fraction:0<9}").parse().ok()?;
-        let day = NaiveDate::from_ymd_opt(number("y").unwrap_or(2000) as i32, month, number("d")?)?;
-        let local = day.and_hms_nano_opt(hour, number("min")?, number("s")?, nanos)?;
         let zone = zone.map_or(Some(self.zone), |it| self.zone_named(it))?;
-        let time = local
-            .and_local_timezone(zone)
-            .single()?
-            .timestamp_nanos_opt()?;
+        let in_year = |year: i32| {
+            let day = NaiveDate::from_ymd_opt(year, month, number("d")?)?;
+            let local = day.and_hms_nano_opt(hour, number("min")?, number("s")?, nanos)?;
+            local.and_local_timezone(zone).single()
+        };
+        let guesses = (-1..=1).filter_map(|ahead| in_year(self.written.year() + ahead));
+        let time = match number("y") {
+            Some(year) => in_year(year as i32),
+            None => guesses
+                .filter(|it| *it < self.written + TimeDelta::days(30))
+                .max(),
+        };
+        let time = time?.timestamp_nanos_opt()?;
         (time > 0).then(|| number("y").map_or(0, |_| time))
     }
 
@@ -256,7 +266,7 @@ mod tests {
 
     #[test]
     fn the_former_reading_never_changes() {
-        let mut reader = FormerReader::new("+01:00".parse().unwrap());
+        let mut reader = FormerReader::new("+01:00".parse().unwrap(), at(0, 0));
         for (line, time, misread_time) in [
             ("banner", 0, 0),
             ("2027-01-01 04:00:00 up", at(180, 0), at(180, 0)),

@@ -136,6 +136,7 @@ impl OldNote {
                 label,
                 until: None,
                 is_taken: false,
+                is_new: false,
                 is_dropped: false,
                 day: notes::today(),
             }

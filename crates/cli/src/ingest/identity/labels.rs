@@ -53,8 +53,15 @@ pub enum Doubt {
     TakenForNew(u64),
     /// It shares so many lines with a file that was seen before.
     TakenForCopy(u64),
-    /// No note has its long text. If the node has, it is taken for a copy.
-    Unnoted,
+    /// The notes have only so many lines of its long text. If the node has more, it is taken for a copy.
+    Unnoted(u64),
+}
+
+/// What a file has from the note whose label it takes.
+struct Heritage {
+    is_taken: bool,
+    is_new: bool,
+    lines: u64,
 }
 
 struct Labelling<'a> {
@@ -93,13 +100,17 @@ pub fn assign(files: &mut [File], notes: &mut Notes, owner: &Owner) {
             this.offer(*at, evidence, is_local);
         }
     }
-    // The shortest name makes the best service. But of generations, the oldest must claim the text.
+    // The shortest name is the one that copies add to. But of generations, the oldest must claim the text.
     order.sort_by_key(|at| {
-        let seen = &this.files[*at].seen;
-        (
-            (!seen.opening.is_distinctive).then_some(seen.written),
-            seen.name.len(),
-        )
+        let Sighting {
+            opening,
+            written,
+            name,
+            ..
+        } = &this.files[*at].seen;
+        let is_dated =
+            opening.is_distinctive || (opening.dated_lines.is_some() && opening.long.is_none());
+        ((!is_dated).then_some(*written), name.len())
     });
     for at in order {
         for evidence in Evidence::ALL {
@@ -153,22 +164,21 @@ impl Labelling<'_> {
             return;
         };
         let note = &mut self.notes.all[best];
-        let (old, mut is_taken) = (&note.file, false);
-        if new.has_path_of(old) {
-            is_taken = note.is_taken && new.is_unchanged_from(old);
-        } else {
-            let is_still_there = old.current().is_some_and(|it| it.ino() == old.inode);
-            let is_spare = match evidence {
-                Evidence::Length => is_still_there,
-                Evidence::LastWrite if !old.has_left() => true,
-                _ => is_still_there && new.is_named_as_copy_of(old),
-            };
-            note.is_taken |= !is_spare;
-        }
+        let old = &note.file;
+        let heritage = Heritage {
+            is_taken: note.is_taken && new.has_path_of(old) && new.is_unchanged_from(old),
+            is_new: note.is_new,
+            lines: old.opening.lines,
+        };
+        // A copy that is no rotation leaves the note to its file.
+        let is_spare =
+            evidence == Evidence::Length || new.name == old.name || new.is_named_as_copy_of(old);
+        let is_still_there = || old.current().is_some_and(|it| it.ino() == old.inode);
+        note.is_taken |= !(new.has_path_of(old) || (is_spare && is_still_there()));
         let shared = new.opening.lines.min(old.opening.lines);
         let doubt = (evidence == Evidence::Length).then_some(Doubt::TakenForCopy(shared));
         let label = note.label.clone();
-        self.give(at, label, is_taken, doubt);
+        self.give(at, label, heritage, doubt);
     }
 
     fn label_anew(&mut self, at: usize) {
@@ -217,7 +227,12 @@ impl Labelling<'_> {
         {
             label.mark = key;
         }
-        self.give(at, label, false, doubt);
+        let heritage = Heritage {
+            is_taken: false,
+            is_new: true,
+            lines: 0,
+        };
+        self.give(at, label, heritage, doubt);
     }
 
     /// Whether an earlier loader may have stored another file with the same long text.
@@ -232,7 +247,7 @@ impl Labelling<'_> {
         })
     }
 
-    fn give(&mut self, at: usize, label: Label, is_taken: bool, mut doubt: Option<Doubt>) {
+    fn give(&mut self, at: usize, label: Label, heritage: Heritage, mut doubt: Option<Doubt>) {
         let mut has_claim = false;
         if let Some(key) = claim_key(&self.files[at].seen, &label) {
             let (is_contested, opening) =
@@ -242,7 +257,10 @@ impl Labelling<'_> {
                 if opening.is_distinctive || is_contested {
                     return String::new();
                 }
-                doubt = doubt.or(label.former.is_none().then_some(Doubt::Unnoted));
+                doubt = doubt.or(label
+                    .former
+                    .is_none()
+                    .then_some(Doubt::Unnoted(heritage.lines)));
                 label.mark.clone()
             });
             has_claim = *holder == label.mark;
@@ -257,7 +275,8 @@ impl Labelling<'_> {
             file: file.seen.clone(),
             label: label.clone(),
             until: None,
-            is_taken,
+            is_taken: heritage.is_taken,
+            is_new: heritage.is_new,
             is_dropped: false,
             day: notes::today(),
         });

@@ -14,7 +14,7 @@ const ADDED_WORDS: [&str; 8] = ["gz", "zst", "zstd", "bak", "old", "log", "T", "
 static LONG_NUMBER: LazyLock<Regex> =
     LazyLock::new(|| Regex::new("[-_.]?[0-9]{6,}").expect("the pattern is valid"));
 static COUNTER: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(r"\.[0-9]{1,3}(\.|$)").expect("the pattern is valid"));
+    LazyLock::new(|| Regex::new(r"\.([0-9]{1,3})(\.|$)").expect("the pattern is valid"));
 
 /// What rotation adds, outermost first. Each pattern keeps its two groups.
 static SUFFIXES: LazyLock<[Regex; 5]> = LazyLock::new(|| {
@@ -120,10 +120,15 @@ pub fn without_copy_suffixes(name: &str) -> &str {
 pub fn is_renumbered(name: &str, other: &str) -> bool {
     let rest = |name| {
         COUNTER
-            .replace_all(&SUFFIXES[0].replace(name, "$1"), ".#$1")
+            .replace_all(&SUFFIXES[0].replace(name, "$1"), ".#$2")
             .into_owned()
     };
     COUNTER.is_match(name) && rest(name) == rest(other)
+}
+
+/// The last one.
+pub fn counter(name: &str) -> Option<u32> {
+    COUNTER.captures_iter(name).last()?[1].parse().ok()
 }
 
 /// As in `app.log.0`, which java.util.logging writes to.

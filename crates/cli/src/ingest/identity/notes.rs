@@ -50,6 +50,9 @@ pub struct Note {
     pub until: Option<u64>,
     /// Its file has been found at another path.
     pub is_taken: bool,
+    /// Its label was made in this run.
+    #[serde(skip)]
+    pub is_new: bool,
     /// A later note has taken its place.
     #[serde(skip)]
     pub is_dropped: bool,

@@ -140,6 +140,65 @@ fn equal_text_that_could_recur_is_kept_for_each_file() {
 }
 
 #[test]
+fn workers_that_are_first_seen_side_by_side_are_no_copies() {
+    let (mut disk, names) = (Disk::new(), ["worker.log", "worker.2.log", "worker.3.log"]);
+    for lines in [5, 10] {
+        for name in names {
+            disk.append(name, text(lines - 5..lines, timed));
+            tick();
+        }
+        let counts = names.map(|name| disk.load(&[name]));
+        assert_eq!(counts[2], 3 * lines as usize);
+    }
+}
+
+/// `scp -p` keeps only the seconds.
+#[test]
+fn equal_files_of_one_second_are_kept_though_each_is_deleted_once_it_is_loaded() {
+    let mut disk = Disk::new();
+    for (count, name) in [(1, "web-1/job.log"), (2, "web-2/job.log")] {
+        disk.append(name, "failed\n");
+        let written = std::time::UNIX_EPOCH + Duration::from_secs(1_700_000_000);
+        fs::File::open(disk.path(name))
+            .unwrap()
+            .set_modified(written)
+            .unwrap();
+        assert_eq!(disk.load(&[name]), count);
+        fs::remove_file(disk.path(name)).unwrap();
+    }
+}
+
+#[test]
+fn a_file_that_stays_behind_in_a_mirror_has_only_one_successor() {
+    let mut disk = Disk::new();
+    for (text, copy) in [("banner\n", "app.log.2"), ("banner\nup\n", "app.log.1")] {
+        fs::write(disk.path("source"), text).unwrap();
+        tick();
+        if disk.stored.is_empty() {
+            disk.copy("source", "app.log", true);
+            disk.load(&["app.log"]);
+        }
+        disk.copy("source", copy, true);
+    }
+    assert_eq!(disk.load(&["app.log", "app.log.1", "app.log.2"]), 3);
+}
+
+#[test]
+fn a_generation_is_not_taken_for_a_deleted_one_that_a_later_one_has_passed() {
+    let mut disk = Disk::new();
+    disk.append("job.log.1", "ok\n");
+    disk.load(&["job.log.1"]);
+    fs::remove_file(disk.path("job.log.1")).unwrap();
+    let names = ["job.log.3.gz", "job.log.2.gz", "job.log.1"];
+    for (name, text) in names.into_iter().zip(["failed\n", "ok\n", "ok\n"]) {
+        tick();
+        disk.append("source", text);
+        disk.pack("source", name, true);
+    }
+    assert_eq!(disk.load(&names), 4);
+}
+
+#[test]
 fn equal_long_text_is_kept_for_each_file_that_is_known_to_be_another() {
     let mut disk = Disk::new();
     let names = [
@@ -297,4 +356,44 @@ fn known_issue_a_long_file_that_is_overwritten_with_equal_text_is_taken_for_a_co
         disk.load(&["job.log"]);
     }
     assert_eq!(disk.stored.len(), 512, "both nights are stored");
+}
+
+/// A run sees the same if a second container loads the first one's file.
+#[test]
+#[should_panic(expected = "both files are stored")]
+fn known_issue_without_notes_two_machines_equal_long_files_are_stored_once() {
+    let mut disk = Disk {
+        keeps_notes: false,
+        ..Disk::new()
+    };
+    for name in ["web-1/job.log", "web-2/job.log"] {
+        disk.append(name, text(0..256, untimed));
+        disk.load(&[name]);
+    }
+    assert_eq!(disk.stored.len(), 512, "both files are stored");
+}
+
+/// A run sees the same if one machine's file is fetched twice.
+#[test]
+#[should_panic(expected = "both files are stored")]
+fn known_issue_equal_dated_files_that_are_fetched_to_one_path_are_stored_once() {
+    let mut disk = Disk::new();
+    for _ in 0..2 {
+        fs::write(disk.path("job.log"), text(0..2, timed)).unwrap();
+        disk.load(&["job.log"]);
+    }
+    assert_eq!(disk.stored.len(), 4, "both files are stored");
+}
+
+/// A run sees the same if the file was truncated too, and the job then wrote both lines.
+#[test]
+#[should_panic(expected = "each line is stored once")]
+fn known_issue_a_file_without_times_that_is_rotated_by_copy_is_stored_again() {
+    let mut disk = Disk::new();
+    disk.append("job.log", "started\n");
+    disk.load(&["job.log"]);
+    disk.copy("job.log", "job.log.1", false);
+    tick();
+    disk.append("job.log", "done\n");
+    assert_eq!(disk.load(&["job.log"]), 2, "each line is stored once");
 }

@@ -438,12 +438,14 @@ async fn a_file_that_cannot_be_read_to_its_end_stops_no_other() {
 #[tokio::test]
 async fn a_long_file_that_is_taken_for_a_copy_without_notes_says_how_much_the_node_had() {
     let shell = Shell::new().await;
+    shell.append("job.log", "started\n");
+    shell.load(&["job.log", "--state-dir", "here"]).await;
     for (state, is_told) in [("here", false), ("there", true), ("there", false)] {
         shell.append("job.log", lines_of(0..300));
         let run = shell
             .run(&["ingest", "job.log", "--state-dir", state])
             .await;
-        let told = run.err.contains("already had 300 lines") && run.err.contains("--host");
+        let told = run.err.contains("already had 45 lines") && run.err.contains("--host");
         assert_eq!(
             (told, run.err.contains("copy")),
             (is_told, is_told),
@@ -499,6 +501,18 @@ async fn an_equal_file_with_the_same_time_in_another_folder_is_kept_and_the_user
         assert_eq!(run.err.contains("as a new file"), is_told, "{run:?}");
     }
     assert_eq!(shell.bed.count("logs").await, 2);
+}
+
+/// Its program numbers its logs anew at each start.
+#[tokio::test]
+async fn a_line_with_its_own_uid_is_not_taken_for_that_of_twelve_hours_before() {
+    let shell = Shell::with_long_retention().await;
+    for (day, half) in [(1, "AM"), (2, "PM")] {
+        let time = format!("2025-01-01 09:00:00 {half}");
+        let line = json!({"time": time, "msg": "started", "log.record.uid": "1"});
+        shell.write_on(day, "job.log", format!("{line}\n"));
+        assert_eq!(shell.load(&["job.log"]).await, day);
+    }
 }
 
 #[tokio::test]

@@ -36,6 +36,8 @@ struct Host {
     generation: u64,
     has_written: bool,
     lines: u64,
+    /// So many of those were in earlier files.
+    earlier_lines: u64,
 }
 
 struct History {
@@ -46,6 +48,8 @@ struct History {
     way: &'static str,
     has_chores: bool,
     written: Vec<String>,
+    /// The lines with times that come before their file is distinctive.
+    early: HashSet<String>,
 }
 
 impl History {
@@ -93,6 +97,9 @@ impl History {
                 "short" | "untimed" => untimed(n),
                 _ => timed(n),
             };
+            if host.lines - host.earlier_lines < 64 {
+                self.early.insert(line.clone() + "\n");
+            }
             lines.push(line + "\n");
         }
         self.disk.append(&self.live(host), lines.concat());
@@ -128,6 +135,9 @@ impl History {
         }
         if !["copy", "dated"].contains(&scheme) {
             fs::write(disk.path(&live), "").unwrap();
+        }
+        if scheme != "copy" {
+            host.earlier_lines = host.lines;
         }
         (host.generation, host.has_written) = (host.generation + 1, scheme == "copy");
     }
@@ -187,6 +197,7 @@ fn judge(seed: u64) -> Option<String> {
         scheme,
         way,
         written: Vec::new(),
+        early: HashSet::new(),
     };
     for _ in 0..it.dice.random_range(6..16) {
         for host in &mut hosts {
@@ -210,7 +221,13 @@ fn judge(seed: u64) -> Option<String> {
         .iter()
         .filter(|(line, count)| written[*line] < **count);
     // Nothing tells `copy` from `copytruncate`, or a touched file from one that was written again.
-    let is_in_doubt = |line: &str| (scheme == "copy" || it.has_chores) && !line.starts_with("2027");
+    // A file with times that is not yet distinctive can then look like another worker's.
+    let is_in_doubt = |line: &str| match line.starts_with("2027") {
+        true => {
+            (it.has_chores || (scheme, kind) == ("copy", "long banner")) && it.early.contains(line)
+        }
+        false => it.has_chores || scheme == "copy",
+    };
     let (lost, doubled) = (
         lost.count(),
         doubled.filter(|it| !is_in_doubt(it.0)).count(),

@@ -1,0 +1,18 @@
+# FI1: Equal lines of different files or machines are stored once
+
+- **State:** partly fixed
+- **Found by:** an outside tester, finding 5; it repeated on c796b1d
+- **Test:** `ingest::identity::tests::equal_text_that_could_recur_is_kept_for_each_file`, `workers_that_are_first_seen_side_by_side_are_no_copies`, `equal_long_text_is_kept_for_each_file_that_is_known_to_be_another`, `equal_files_of_one_second_are_kept_though_each_is_deleted_once_it_is_loaded`, `sweep::no_history_loses_a_line_or_doubles_one_that_could_not_recur`; open: those of [equal openings](N-equal-openings-of-a-file.md)
+
+## How it showed
+Three machines' equal `backup.log` kept 2 of 6 lines, three `app.log` that differ later 5 of 9, and `worker.1.log` to `worker.3.log` 30 of 60. The exit code was 0, and nothing was said.
+
+## Cause
+One shared line with a time, however coarse, passed for the same events, and a file's first lines had no mark unless this machine knew of another that began alike.
+
+## Fix
+Text decides only once it could not recur by chance. Until then every file has a mark of its own, unless the file system shows that it is a file of the notes: see [file-identity.md](../file-identity.md).
+The first test has the steps of the tester's script, which fails on c796b1d and now passes.
+
+## Still open
+Two machines' equal text of 256 different lines or more is stored once if they give no `--host` and share no notes. The command says how many lines the node already had. [Equal openings](N-equal-openings-of-a-file.md#still-open) lists all that cannot be told apart.

@@ -1,0 +1,15 @@
+# FI2: A rotated file is stored again if its name has a number, or a date in another layout
+
+- **State:** fixed
+- **Found by:** an outside tester, finding 1; it repeated on c796b1d. Testers of c796b1d found the other names
+- **Test:** `ingest::identity::tests::distinctive_text_is_stored_once_under_any_name_of_its_program`, `in_one_service_a_copy_may_have_any_name_but_that_of_another_worker`, `a_renumbered_archive_is_the_same_file`
+
+## How it showed
+`ceph-osd.0.log` was stored again as `ceph-osd.0.log.1.gz`, `app.log` as `app.log-202701.gz`, and each archive that Log4j renumbered.
+
+## Cause
+Every uid covered the name before rotation, which was guessed from a list of layouts, and notes were found by that name.
+
+## Fix
+Notes are found by a file's first line. A file inherits the name of its note on the evidence of its inode, its text or its last write, and names can only rule that out. Without notes, distinctive text counts under the name's *program*, which also lacks every counter and long number.
+The tests have the names of three scripts, which fail on c796b1d and now pass.

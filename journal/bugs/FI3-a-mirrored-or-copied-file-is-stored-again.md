@@ -1,0 +1,18 @@
+# FI3: A file without dates is stored again in a mirror, beside a newer copy, or after `scp -p`
+
+- **State:** partly fixed
+- **Found by:** a tester of c796b1d
+- **Test:** `ingest::identity::tests::a_link_or_a_newer_copy_beside_a_file_doubles_nothing`, `a_copy_with_its_time_is_the_same_file`, `a_file_that_stays_behind_in_a_mirror_has_only_one_successor`, `sweep::no_history_loses_a_line_or_doubles_one_that_could_not_recur`; open: `known_issue_a_file_without_times_that_is_rotated_by_copy_is_stored_again`
+
+## How it showed
+A mirror with a link to the file of the day had 2,000 rows of 800 lines after four runs. A rotated file was stored again once `app.log.1.bak` lay beside it. Seven nights of two lines, fetched by `scp -p`, made 26 rows.
+
+## Cause
+Births decided which file was a copy, though a mirror's files are born anew at each fetch. A note kept one sighting for each folder, so a copy's replaced the original's.
+
+## Fix
+Times of day with fractions make text distinctive, and then no birth or time counts. Each path has its own note. Two names of one inode are one file. A last write counts as evidence if the file was renamed or given that time, whenever it was born.
+The three scripts that showed it fail on c796b1d and now pass.
+
+## Still open
+logrotate's `copy` of a short file without dates, or of a mirrored one without any times, looks like `copytruncate` with a program that writes the same lines again. Those lines are kept, so they are doubled at each rotation, and the command says so.
