@@ -357,3 +357,4 @@ What each later fix costs, and the formats and replies that it changes.
 - [A colon before a step](bugs/N-a-step-changes-a-line-that-ends-in-a-colon.md): `ERROR: | stats count()` is read as `ERROR:` alone is, and so is a 400 if no row has that text.
 - [FI1](bugs/FI1-equal-lines-of-different-files.md) to [FI3](bugs/FI3-a-mirrored-or-copied-file-is-stored-again.md): `stratum ingest` sends files to the new `/v1/lines`, so nodes are upgraded first, and it takes [about twice the CPU](file-identity.md#cost) there and in the command. Its uids and its notes, now in `files/`, are new. Text that could recur is doubled where it used to be lost: a short file that has grown, if there are no notes; one of under 256 different lines that is touched; one without times that is copied to another folder. Notes that cannot be updated end the run with 5.
 - [FI4](bugs/FI4-what-is-not-text-is-stored.md), [FI7](bugs/FI7-half-a-line-of-a-file-with-a-counter.md), [FI8](bugs/FI8-a-load-gives-up-under-a-write-limit.md): a packed file is unpacked once more, to check it. A rotated file that ends within a line can wait as a live one does. A node that is overloaded when a load starts is waited for.
+- SQL with an outer join, `EXCEPT` or a negated subquery is [never partial](bugs/N-partial-sql-negates-what-it-could-not-read.md): it fails while a file that it needs is unreadable.

@@ -30,6 +30,9 @@ The lists are checked after coercion. So `left(12345, 2)`, which PostgreSQL refu
 Of the statements of the sweep that c796b1d answered as PostgreSQL does, only `lcm` of decimals is now refused.
 One of our own tests compared `regexp_instr` with a group's number against DataFusion alone. It now leaves that argument out.
 
+Of 15,000 random statements over stored files, with maps carried through subqueries, reused names, `OFFSET` alone and windows over sorted subqueries, none differed from DuckDB's answer.
+Two ran out of time on a busy machine. We repeated one, a window of very many partitions, and c796b1d ran out of time on it too. That generator is not yet part of the tests.
+
 ## What the dropped rules cost
 
 The fastest of ten runs, in milliseconds, on 625,000 records. The machine was very busy, so only a factor of two means anything.

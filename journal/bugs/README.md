@@ -261,7 +261,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [SQ6](SQ6-rows-and-json-members-are-misread.md) | `ROW(a, b)` takes NULL for a value, and `->>` reads the first of two equal keys | fixed | `sql::scripts::rows` |
 | [SQ7](SQ7-results-have-other-types.md) | A sum of gaps loses its days, a date moves the wrong way in a zone, and `nvl2` makes text | fixed | `sql::scripts::time_types` |
 | [SQ8](SQ8-words-and-rare-values-are-misread.md) | `ISNULL` is an alias, `/*! */` is run, and rarer values are misread | fixed | `sql::scripts::grammar` |
-| [SQ9](SQ9-everyday-statements-are-refused.md) | Everyday statements get a 400 that blames something else | fixed | `sql::scripts::grammar` |
+| [SQ9](SQ9-everyday-statements-are-refused.md) | Everyday statements get a 400 that blames something else | partly fixed | `sql::scripts::known_issue_unnest_over_a_join_cannot_be_sorted_by_an_unselected_column` |
 | [SQ10](SQ10-a-window-drops-a-subquerys-order.md) | A window or `unnest` between a subquery's `ORDER BY` and a `LIMIT` drops the sort | fixed | `sql::scripts::orders` |
 | [SQ11](SQ11-a-value-differs-from-itself.md) | A NULL map keeps its keys, a `WITH` query differs from itself, and two draws are one | fixed | `sql::scripts::map_keys` |
 | [SQ12](SQ12-a-distinct-count-does-not-spill.md) | A plain distinct count does not spill | fixed | `large::tests::a_frugal_plan_whose_worker_was_killed_gets_a_smaller_pool` |
@@ -295,3 +295,5 @@ The table names one test for each, and its file has the rest. A test named `know
 | [FI6](FI6-a-rename-or-truncation-during-a-load.md) | A rename or a truncation during a load doubles lines | fixed | `ingest::source::tests::a_pass_gives_the_text_that_was_opened_or_fails` |
 | [FI7](FI7-half-a-line-of-a-file-with-a-counter.md) | Half a line is stored if the live file's name has a counter | fixed | `cli::files::a_last_line_that_ends_where_a_buffer_does_waits_until_the_file_is_finished` |
 | [FI8](FI8-a-load-gives-up-under-a-write-limit.md) | Under a tenant's write limit a load gives up after two minutes | fixed | `ingest::tests::a_request_waits_for_as_long_as_others_are_being_stored` |
+| [N](N-partial-sql-negates-what-it-could-not-read.md) | A partial answer of SQL negates what it could not read | fixed | `sql::a_partial_answer_concludes_nothing_from_rows_that_it_could_not_read` |
+| [N](N-a-sort-of-long-rows-does-not-spill.md) | A sort of long rows does not spill | fixed | `sql::spills::a_sort_of_long_rows_spills` |

@@ -223,6 +223,10 @@ fn traced(
 }
 
 impl Host for Session {
+    fn needs_every_row(&self) {
+        self.query.forbid_partial();
+    }
+
     fn scan(
         &self,
         request: ScanRequest,

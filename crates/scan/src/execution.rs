@@ -89,6 +89,7 @@ pub struct Execution {
     /// For DataFusion's operators. They charge the query's memory pool, and spill to the node's disk.
     pub(crate) operators: Arc<TaskContext>,
     has_head_start: AtomicBool,
+    needs_every_row: AtomicBool,
     rows_searched: AtomicU64,
     rows_left: AtomicU64,
     /// Cancelled when the bucket first fails to deliver some rows.
@@ -120,6 +121,7 @@ impl Execution {
             interrupt: Interrupt::at(deadline),
             account,
             has_head_start: true.into(),
+            needs_every_row: false.into(),
             rows_searched,
             rows_left,
             whole,
@@ -131,11 +133,16 @@ impl Execution {
     /// The only way to go on without some rows: it marks the answer, or gives the error back.
     pub fn tolerate(&self, error: QueryError) -> Result<()> {
         let is_of_storage = matches!(error, QueryError::Damaged(_) | QueryError::Unavailable(_));
-        if self.partial_at.is_none() || !is_of_storage {
+        if self.partial_at.is_none() || !is_of_storage || self.needs_every_row.load(Relaxed) {
             return Err(error);
         }
         self.whole.cancel();
         Ok(())
+    }
+
+    /// Takes back the leave to be partial. It is for a query that has not begun to read.
+    pub fn forbid_partial(&self) {
+        self.needs_every_row.store(true, Relaxed);
     }
 
     pub fn is_partial(&self) -> bool {

@@ -19,6 +19,10 @@ pub trait Host: Send + Sync {
     /// A guess at how many rows pass its predicate, good for comparing two requests.
     fn rows_expected(&self, request: &ScanRequest) -> u64;
 
+    /// Said before any scan, of a statement that would have false rows, and not only too few, if a scan left
+    /// some out. It then fails where it could have been partial.
+    fn needs_every_row(&self) {}
+
     /// Where to cut its times, for several nodes to read a slice each. Any cuts give right answers.
     fn time_cuts(&self, _request: &ScanRequest) -> TimeCuts {
         TimeCuts::default()

@@ -21,6 +21,7 @@ mod host;
 mod json;
 mod leaf;
 mod lower;
+mod negation;
 mod parse;
 mod pipeline;
 mod pushdown;
@@ -59,6 +60,9 @@ use self::{leaf::AggregateInLeaf, pipeline::SignalTable, shuffle::MayShuffle};
 
 /// Fewer rows are done sooner on one thread than they can be dealt out to several.
 const ROWS_PER_PARTITION: u64 = 1_000_000;
+
+/// A sort holds a few batches of each file that it merges, and counts a batch in rows.
+const FRUGAL_BATCH_BYTES: usize = 2 << 20;
 
 /// Plans and runs statements.
 pub struct Planner {
@@ -117,8 +121,9 @@ impl Planner {
         }
     }
 
-    /// Plans for little memory and not for speed: joins sort their inputs, which can spill.
-    pub fn frugal(mut self) -> Self {
+    /// Plans for little memory and not for speed: joins sort their inputs, which can spill. `row_bytes` is
+    /// how long the scans' rows are known to be, or 0.
+    pub fn frugal(mut self, row_bytes: usize) -> Self {
         let options = self.state.config_mut().options_mut();
         options.optimizer.prefer_hash_join = false;
         // It would join batches and cut them up again, and count the whole for each piece.
@@ -126,7 +131,7 @@ impl Planner {
         // DataFusion makes such joins only of inputs that it partitions.
         Self {
             partitions: 2..=(*self.partitions.end()).clamp(2, 4),
-            ..self.with_batches_of(1024)
+            ..self.with_batches_of((FRUGAL_BATCH_BYTES / row_bytes.max(1)).clamp(1, 1024))
         }
     }
 
@@ -173,8 +178,12 @@ impl Planner {
         host: &Arc<dyn Host>,
         plan: &LogicalPlan,
     ) -> Result<Arc<dyn ExecutionPlan>> {
+        let optimised = state.optimize(plan)?;
+        if negation::rests_on_absence(&optimised)? {
+            host.needs_every_row();
+        }
         let (lowered, expected) = lower::lower(
-            buffers::bound(state.optimize(plan)?)?,
+            buffers::bound(optimised)?,
             host,
             self.cores,
             self.shuffle_above_rows.is_some(),

@@ -86,7 +86,7 @@ fn parsed(sql: &str) -> Result<Statement> {
     dialect::spell_out_joins(query_of(&mut statement)?);
     dialect::fetch_as_limit(query_of(&mut statement)?);
     dialect::flatten_group_keys(query_of(&mut statement)?);
-    dialect::name_function_tables(query_of(&mut statement)?);
+    dialect::name_function_tables(query_of(&mut statement)?, sql);
     Ok(statement)
 }
 

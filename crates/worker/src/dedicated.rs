@@ -4,7 +4,14 @@
 //! of what it has taken.
 
 use std::{
-    collections::HashMap, fs::Permissions, os::unix::fs::PermissionsExt, path::Path, sync::Arc,
+    collections::HashMap,
+    fs::Permissions,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -37,8 +44,22 @@ pub(crate) struct Dedicated {
     room: HashMap<u64, Arc<Semaphore>>,
     /// Whether any of its scans has counted distinct values.
     counts_distinct: bool,
+    pub sent: Arc<Sent>,
     /// After `worker`, so that it is deleted after that is killed.
     dir: Option<TempDir>,
+}
+
+/// What a statement's scans have streamed to its workers.
+#[derive(Default)]
+pub(crate) struct Sent {
+    rows: AtomicUsize,
+    bytes: AtomicUsize,
+}
+
+impl Sent {
+    pub fn bytes_per_row(&self) -> usize {
+        self.bytes.load(Relaxed) / self.rows.load(Relaxed).max(1)
+    }
 }
 
 impl Dedicated {
@@ -65,6 +86,7 @@ impl Dedicated {
             feeders: JoinSet::new(),
             room: HashMap::new(),
             counts_distinct: false,
+            sent: Arc::default(),
             dir,
         };
         let how = Settings {
@@ -73,6 +95,7 @@ impl Dedicated {
             dir: path,
             is_frugal,
             always_spills: pool.always_spills,
+            row_bytes: 0,
         };
         Ok((dedicated, how))
     }
@@ -119,7 +142,13 @@ impl Dedicated {
                     let opened = held
                         .remove(&request)
                         .map_or_else(|| open(host, &request), Ok)?;
-                    let feeding = feed(self.worker.orders.clone(), scan, opened, room.clone());
+                    let feeding = feed(
+                        self.worker.orders.clone(),
+                        scan,
+                        opened,
+                        room.clone(),
+                        self.sent.clone(),
+                    );
                     self.feeders.spawn_on(feeding, &query.account.runtime());
                 }
                 Report::More(scan) => room
@@ -127,6 +156,7 @@ impl Dedicated {
                     .into_iter()
                     .for_each(|room| room.add_permits(1)),
                 Report::Stop(scan) => room.remove(&scan).into_iter().for_each(|room| room.close()),
+                Report::NeedsEveryRow => host.needs_every_row(),
                 Report::Spans(spans) => stratum_telemetry::forward(&spans),
                 other => return Ok(other),
             }
@@ -150,13 +180,25 @@ async fn first_failure(feeders: &mut JoinSet<Result<()>>) -> QueryError {
 }
 
 /// Sends a scan's batches, each when `room` has a permit. Closing `room` stops the scan.
-async fn feed(orders: Orders, scan: u64, held: HeldScan, room: Arc<Semaphore>) -> Result<()> {
+async fn feed(
+    orders: Orders,
+    scan: u64,
+    held: HeldScan,
+    room: Arc<Semaphore>,
+    sent: Arc<Sent>,
+) -> Result<()> {
     let mut batches = match held.results {
         Results::Whole(rows) => stream::iter([Ok(rows)]).boxed(),
         Results::Coming(batches) => batches
             .map_ok(|batch| stream::iter(pieces(batch)))
             .try_flatten()
-            .map(|piece| Ipc::of(&[piece?]))
+            .map(move |piece| {
+                let piece = piece?;
+                sent.rows.fetch_add(piece.num_rows(), Relaxed);
+                let rows = Ipc::of(&[piece])?;
+                sent.bytes.fetch_add(rows.0.len(), Relaxed);
+                Result::<_>::Ok(rows)
+            })
             .boxed(),
     };
     loop {

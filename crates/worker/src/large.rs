@@ -10,13 +10,13 @@
 //! | while shuffled | invites the nodes again, and the one after that runs here alone |
 //! | since its worker was killed | is the same, once |
 
-use std::{pin::pin, task::Poll};
+use std::{pin::pin, sync::Arc, task::Poll};
 
 use futures::poll;
 use stratum_scan::{QueryError, Result};
 
 use crate::{
-    dedicated::Dedicated,
+    dedicated::{Dedicated, Sent},
     process::Stopped,
     protocol::{Ipc, Order, Report, SHARED_BYTES_MAX},
     shuffle::Participants,
@@ -86,9 +86,10 @@ impl Driver {
             is_frugal,
             ..Attempt::FIRST
         };
+        let sent = Arc::default();
         loop {
             let mut others = Participants::default();
-            let outcome = self.run(&mut attempt, &mut others).await;
+            let outcome = self.run(&mut attempt, &mut others, &sent).await;
             let was_shuffled = !others.is_empty();
             if was_shuffled {
                 let outcome = if outcome.is_ok() {
@@ -138,10 +139,12 @@ impl Driver {
         &mut self,
         attempt: &mut Attempt,
         others: &mut Participants,
+        sent: &Arc<Sent>,
     ) -> Result<(), Stopped> {
         let (pool, query) = (self.pool.clone(), self.statement.query.clone());
         let (mut dedicated, mut how) = Dedicated::start(&pool, attempt.is_frugal).await?;
         let was_cramped = how.pool_bytes < pool.monitor.budget_bytes_max() / 4;
+        (dedicated.sent, how.row_bytes) = (sent.clone(), sent.bytes_per_row());
         if attempt.is_tight {
             how.pool_bytes /= TIGHT_POOL_DIVISOR;
         }

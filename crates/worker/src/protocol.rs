@@ -99,6 +99,8 @@ pub(crate) enum Report {
     Failed(Failure),
     /// Some of its own spans, in OTLP.
     Spans(Bytes),
+    /// No scan of the statement may leave rows out.
+    NeedsEveryRow,
 }
 oneof!(Report {
     1 Estimate(request),
@@ -115,6 +117,7 @@ oneof!(Report {
     12 Listening,
     13 Heading(columns),
     14 Spans(spans),
+    15 NeedsEveryRow,
 });
 
 /// All that a statement's plan depends on.
@@ -142,8 +145,10 @@ pub(crate) struct Settings {
     pub is_frugal: bool,
     /// Whether each operator is made to spill, for a test.
     pub always_spills: bool,
+    /// How long its scans' rows were on average in an earlier attempt, or 0.
+    pub row_bytes: usize,
 }
-message!(Settings { 1 threads, 2 pool_bytes, 3 dir, 4 is_frugal, 5 always_spills });
+message!(Settings { 1 threads, 2 pool_bytes, 3 dir, 4 is_frugal, 5 always_spills, 6 row_bytes });
 
 /// All the results of one scan.
 #[derive(Clone)]

@@ -230,6 +230,7 @@ impl Driver {
                     self.text.estimates.push(rows);
                     worker.orders.send(&Order::Numbers(vec![rows as i64])).await;
                 }
+                Report::NeedsEveryRow => self.statement.host.needs_every_row(),
                 Report::Spans(spans) => stratum_telemetry::forward(&spans),
                 report => return Ok(report),
             }

@@ -65,6 +65,10 @@ fn common_types(stock: &ScalarUDF, mut types: Vec<DataType>) -> Result<Vec<DataT
         let dates = types.iter_mut().filter(|it| **it == DataType::Date32);
         dates.for_each(|it| *it = instant());
     }
+    if types.contains(&DataType::Float32) {
+        let decimals = types.iter_mut().filter(|it| it.is_decimal());
+        decimals.for_each(|it| *it = DataType::Float32);
+    }
     stock.coerce_types(&types).or_else(|error| {
         let is_read = |it: &&DataType| it.is_temporal() || **it == DataType::Boolean;
         let to = types.iter().find(is_read).ok_or(error)?;

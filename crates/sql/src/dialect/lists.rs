@@ -81,15 +81,20 @@ pub(super) const ITEMS_TO_TEXT: Function = Function {
     },
 };
 
-/// For each list, one as long that counts from 0.
+/// Lists of the same shape as the first argument's, whose items count up. Each further argument makes that
+/// shape one level deeper.
 pub(super) const POSITIONS: Function = Function {
     name: "list_positions",
-    returns: |_| Ok(DataType::new_list(DataType::Int64, true)),
+    returns: |types| {
+        Ok((types.iter()).fold(DataType::Int64, |item, _| DataType::new_list(item, true)))
+    },
     kernel: |arguments| {
-        let lists = plain(&arguments[0])?;
-        let counted = lists.offsets().lengths().flat_map(|it| 0..it as i64);
-        let positions: ArrayRef = Arc::new(Int64Array::from_iter_values(counted));
-        with_items(lists, |_| Ok(positions.clone()))
+        with_items(plain(&arguments[0])?, |items| match arguments.len() {
+            1 => Ok(Arc::new(Int64Array::from_iter_values(
+                0..items.len() as i64,
+            ))),
+            _ => (POSITIONS.kernel)(&[std::slice::from_ref(items), &arguments[2..]].concat()),
+        })
     },
 };
 

@@ -249,3 +249,40 @@ fn is_whole(expr: &Expr, schema: &DFSchema) -> bool {
         _ => false,
     }
 }
+
+/// A `CASE` with a `REAL` among its results is one. If that is not its first, this was not known as the
+/// operator around it was planned.
+pub(super) fn widen_mixed_reals(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    use Operator::{Divide, Minus, Multiply, Plus};
+    let is = |it: &Expr, test: fn(&DataType) -> bool| it.get_type(schema).is_ok_and(|it| test(&it));
+    let is_exact: fn(&DataType) -> bool = |it| it.is_integer() || it.is_decimal();
+    let mut is_changed = false;
+    match &mut expr {
+        Expr::Case(case) => {
+            let results = case.when_then_expr.iter_mut().map(|it| &mut it.1);
+            let results = Vec::from_iter(results.chain(&mut case.else_expr));
+            if results
+                .iter()
+                .any(|it| is(it, |it| *it == DataType::Float32))
+            {
+                for result in results.into_iter().filter(|it| is(it, is_exact)) {
+                    (**result, is_changed) =
+                        (cast(std::mem::take(result), DataType::Float32), true);
+                }
+            }
+        }
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: Plus | Minus | Multiply | Divide,
+            right,
+        }) if [&left, &right]
+            .iter()
+            .any(|it| matches!(****it, Expr::Case(_))) =>
+        {
+            widen_reals(left, right, schema);
+            is_changed = true;
+        }
+        _ => {}
+    }
+    Ok(Transformed::new_transformed(expr, is_changed))
+}

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use datafusion::{
     common::{
-        Column, Result,
+        Column, RecursionUnnestOption, Result,
         alias::AliasGenerator,
         tree_node::{Transformed, TreeNode},
     },
@@ -156,15 +156,23 @@ fn unnest_in_order(
     let (rows, number) = numbered(rows, keys, name())?;
     let mut outputs = columns_of(&unnest.input);
     let (mut lists, mut keys) = (unnest.exec_columns.clone(), vec![number.clone()]);
-    for (at, _) in (unnest.list_type_columns.iter()).filter(|it| it.1.depth == 1) {
-        let name = name();
-        outputs.push(POSITIONS.call([outputs[*at].clone()]).alias(&name));
-        keys.push(ident(&name).sort(true, false));
-        lists.push(Column::from_name(name));
+    let mut options = unnest.options.clone();
+    for (at, list) in &unnest.list_type_columns {
+        let (column, depth) = (Column::from_name(name()), list.depth);
+        let mut arguments = vec![lit(true); depth];
+        arguments[0] = outputs[*at].clone();
+        outputs.push(POSITIONS.call(arguments).alias(&column.name));
+        keys.push(ident(&column.name).sort(true, false));
+        options.recursions.push(RecursionUnnestOption {
+            input_column: column.clone(),
+            output_column: column.clone(),
+            depth,
+        });
+        lists.push(column);
     }
     outputs.push(number.expr);
     let rows = rows.project(outputs)?;
-    let items = rows.unnest_columns_with_options(lists, unnest.options.clone())?;
+    let items = rows.unnest_columns_with_options(lists, options)?;
     Ok((items.build()?, keys))
 }
 

@@ -4,7 +4,7 @@ use std::{collections::HashSet, ops::ControlFlow};
 
 use datafusion::sql::sqlparser::ast::{
     Expr, Ident, Select, SelectItem, Statement, TableAliasColumnDef, TableFactor, VisitMut,
-    VisitorMut, visit_expressions,
+    VisitorMut,
 };
 
 use super::syntax::within_parentheses;
@@ -42,20 +42,10 @@ impl VisitorMut for ByText {
 }
 
 /// In `FROM generate_series(1, 3) AS n`, the alias names the column too. DataFusion calls that `value`,
-/// and so do we in a statement that uses this name.
-pub(crate) fn name_function_tables(statement: &mut Statement) {
-    let stop_at_value = |expr: &Expr| {
-        let name = match expr {
-            Expr::Identifier(name) => Some(name),
-            Expr::CompoundIdentifier(parts) => parts.last(),
-            _ => None,
-        };
-        match name.is_some_and(|it| it.value.eq_ignore_ascii_case("value")) {
-            true => ControlFlow::Break(()),
-            false => ControlFlow::Continue(()),
-        }
-    };
-    let names_value = visit_expressions(statement, stop_at_value).is_break();
+/// and so do we if the statement's text has that word.
+pub(crate) fn name_function_tables(statement: &mut Statement, text: &str) {
+    let mut words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
+    let names_value = words.any(|it| it.eq_ignore_ascii_case("value"));
     let _ = statement.visit(&mut FunctionTables { names_value });
 }
 

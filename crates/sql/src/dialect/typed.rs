@@ -37,6 +37,7 @@ const BEFORE_COERCION: &[Correction] = &[
     casts::quoted_results,
     keys::order_windows,
     numbers::widen_averages,
+    numbers::widen_mixed_reals,
     numbers::widen_products,
 ];
 const AFTER_COERCION: &[Correction] = &[

@@ -91,7 +91,7 @@ fn planner(how: &Settings) -> Result<Planner> {
         .with_disk_manager_builder(disk(how.dir.as_deref()));
     let planner = Planner::new(operators.build_arc()?, how.threads);
     let planner = if how.is_frugal {
-        planner.frugal()
+        planner.frugal(how.row_bytes)
     } else {
         planner
     };
@@ -201,6 +201,10 @@ impl Drop for OpenScan {
 }
 
 impl Host for Streams {
+    fn needs_every_row(&self) {
+        self.0.report(&Report::NeedsEveryRow);
+    }
+
     fn scan(
         &self,
         request: ScanRequest,

@@ -174,6 +174,10 @@ impl Results {
 }
 
 impl Host for Results {
+    fn needs_every_row(&self) {
+        self.node.report(&Report::NeedsEveryRow);
+    }
+
     fn scan(
         &self,
         request: ScanRequest,

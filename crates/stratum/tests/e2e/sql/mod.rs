@@ -8,7 +8,11 @@ mod workers;
 use std::collections::BTreeMap;
 
 use serde_json::json;
-use stratum_lab::s3::{Family, Operation};
+use stratum_lab::{
+    client::Query,
+    cluster::Store,
+    s3::{Family, Operation},
+};
 
 use crate::bed::{Bed, node};
 use crate::python::python_with;
@@ -205,4 +209,50 @@ fn assert_few_are_refused(tally: &BTreeMap<String, u64>) {
     );
     // Only forced spills may give this, where an operator has nothing to spill.
     assert!(tally.get("out of memory").unwrap_or(&0) * 10 < all);
+}
+
+#[tokio::test]
+async fn a_partial_answer_concludes_nothing_from_rows_that_it_could_not_read() {
+    // The second node runs each statement in a worker of its own.
+    let asking = [node("query"), node("query").flag("shuffle-above", 0)];
+    let bed = Bed::start(asking.into_iter().chain([node("catalog,ingest")])).await;
+    bed.store(&spans_of("shop", [span(1, 1, "pay", now())]))
+        .await;
+    for file in bed.objects(&[Family::Data]).await {
+        let path = file.path.trim_start_matches(Store::S3_PREFIX);
+        bed.put(path, vec![0; 100]).await;
+    }
+    bed.store(&logs_of("shop", [log(now(), "pay")])).await;
+    for (sql, may_be_partial) in [
+        (
+            "SELECT body FROM logs WHERE body NOT IN (SELECT name FROM spans)",
+            false,
+        ),
+        (
+            "SELECT body FROM logs WHERE NOT EXISTS (SELECT 1 FROM spans WHERE name = 'pay')",
+            false,
+        ),
+        ("SELECT body FROM logs EXCEPT SELECT name FROM spans", false),
+        (
+            "SELECT body, name FROM logs LEFT JOIN spans ON body = name",
+            false,
+        ),
+        (
+            "SELECT body FROM logs WHERE body IN (SELECT name FROM spans)",
+            true,
+        ),
+        (
+            "SELECT (SELECT max(body) FROM logs), (SELECT max(name) FROM spans)",
+            true,
+        ),
+    ] {
+        for at in 0..2 {
+            let query = Query {
+                allow_partial: true,
+                ..Query::new(sql)
+            };
+            let partial = bed.client(at).query(&query).await.map(|it| it.partial);
+            assert_eq!(partial.ok(), may_be_partial.then_some(true), "{sql}");
+        }
+    }
 }

@@ -204,6 +204,12 @@ async fn known_issue_a_test_with_a_subquery_and_a_division_does_not_guard_anothe
 }
 
 #[tokio::test]
+#[should_panic(expected = "No field named b.body")]
+async fn known_issue_unnest_over_a_join_cannot_be_sorted_by_an_unselected_column() {
+    run("unnest_over_join").await;
+}
+
+#[tokio::test]
 async fn time_without_colons() {
     run("time_without_colons").await;
 }

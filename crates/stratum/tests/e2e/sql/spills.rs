@@ -5,7 +5,7 @@ use stratum_lab::client::Query;
 
 use super::{agree_with_duckdb, agree_with_postgresql};
 use crate::bed::{Bed, node};
-use crate::records::{now, numbered};
+use crate::records::{log, logs_of, now, numbered};
 
 const ROWS: u64 = 160_000;
 /// Some 170 MB, which is more than a statement's operators may hold. With its two conditions it is
@@ -61,6 +61,21 @@ async fn distinct_counts_and_a_long_offset_spill() {
         ROWS - 1
     );
     assert_eq!(rows(&bed, &last).await, json!([[9]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sort_of_long_rows_spills() {
+    let bed = Bed::start([node("ingest,query,catalog").flag("memory", "512MiB")]).await;
+    for start in (0..1200).step_by(20) {
+        let long = |n| log(now(), &format!("{n:04} ").repeat(40_000));
+        bed.store(&logs_of("shop", (start..start + 20).map(long)))
+            .await;
+    }
+    let sorted = "SELECT body, row_number() OVER (ORDER BY body DESC) AS place FROM logs";
+    let sql = format!(
+        "SELECT sum(place), min(left(body, 4)) FILTER (WHERE place = 1) FROM ({sorted}) AS t"
+    );
+    assert_eq!(rows(&bed, &sql).await, json!([[600 * 1201, "1199"]]));
 }
 
 #[tokio::test]
