@@ -33,6 +33,8 @@ receivers:
     # With the rotated files, which have what was written since the last poll: those with a counter or a date after
     # `.log`, and no suffix of a compressor. Rotate with `delaycompress`.
     include: ["/var/log/apps/*.log", "/var/log/apps/*.log.[0-9]", "/var/log/apps/*.log[._-]*[0-9][0-9]"]
+    # Name here any link to such a file, as cronolog keeps. Otherwise the file's first 16 KiB are stored twice.
+    exclude: []
     start_at: beginning
     # Each poll makes a request of each file that grew, and saves every file's fingerprint.
     poll_interval: 1s

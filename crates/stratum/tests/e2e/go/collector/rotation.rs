@@ -135,6 +135,32 @@ async fn known_issue_a_shorter_file_that_follows_one_with_the_same_16_kib_is_ski
     assert_eq!(tail.stored().await.len(), 4, "the later file is read");
 }
 
+/// As with cronolog, `app.log` is a link to the file of the day.
+async fn assert_a_linked_file_is_read_once(collector: Collector) {
+    let folder = collector.folder();
+    fs::write(folder.join("app.log.20270104"), "1\n").unwrap();
+    std::os::unix::fs::symlink("app.log.20270104", folder.join("app.log")).unwrap();
+    let mut tail = Tail::start(collector).await;
+    tail.settle().await;
+    tail.collector.append("app", "2\n");
+    let lines = ["app.log: 1", "app.log: 2"];
+    assert_eq!(tail.stored().await, lines, "each line is stored once");
+}
+
+#[tokio::test]
+async fn a_file_whose_link_is_excluded_is_read_once() {
+    let mut collector = Collector::new("otlp_grpc");
+    let link = collector.folder().join("app.log");
+    collector.set(json!({ "receivers": { "file_log": { "exclude": [link] } } }));
+    assert_a_linked_file_is_read_once(collector).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "each line is stored once")]
+async fn known_issue_a_short_file_and_a_link_to_it_are_both_read() {
+    assert_a_linked_file_is_read_once(Collector::new("otlp_grpc")).await;
+}
+
 /// What is stored of a file of one line, which is away for at least `polls`.
 async fn stored_after_an_absence(collector: Collector, polls: u32) -> Vec<String> {
     let mut tail = Tail::start(collector).await;
