@@ -15,7 +15,8 @@
 //! 5. No wall clock can lose a row, and the bucket's only if it is wrong for the grace period.
 //!    How old a stale snapshot can be, and how long one stays readable, assume that monotonic
 //!    clocks run at about the same rate. The rest holds even if they stop.
-//! 6. Rows that expire, and objects that no entry accounts for, are kept for the grace period.
+//! 6. Rows that expire, and objects that no entry accounts for, are kept for the grace period. A data
+//!    file of another history is kept until its rows must have expired.
 //! 7. A catalog that is known not to be the newest is neither served nor collected from.
 //!
 //! The modules, each using only those above it:
@@ -28,6 +29,7 @@
 //! | `running_time` | a stopwatch in the lease, which no step of a clock moves |
 //! | `world` | all that the catalog needs from outside, as traits |
 //! | `identity` | tells one store from two in the same place |
+//! | `provenance` | tells the objects of this history from those of another |
 //! | `rebuild` | checkpoints, and which files are live if the ledger is lost |
 //! | `leader` | decides, writes, feeds and collects |
 //! | `election` | who may lead |
@@ -46,6 +48,7 @@ mod identity;
 mod leader;
 mod node;
 mod protocol;
+mod provenance;
 mod rebuild;
 mod running_time;
 mod settings;
@@ -65,4 +68,5 @@ pub use error::{CatalogError, Result};
 pub use protocol::Node;
 pub use rebuild::{Doubt, Lineages, Upload};
 pub use settings::Settings;
+pub use stratum_dedup::{Ids, NamedIds};
 pub use state::{Fingerprint, Revision, Snapshot, Totals};

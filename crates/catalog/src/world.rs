@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{future::BoxFuture, stream::BoxStream};
+use futures::{TryStreamExt, future::BoxFuture, stream::BoxStream};
 use stratum_dedup::SegmentStore;
 use stratum_model::{Nanos, ObjectName, Version};
 use tokio::time::Instant;
@@ -75,6 +75,10 @@ pub trait Bucket: Send + Sync {
     async fn has_path(&self, path: &str) -> Result<bool>;
     /// Every data file, index and rollup.
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>>;
+    /// The same, each with its length where the bucket tells it.
+    fn objects_with_lengths(&self) -> BoxStream<'_, Result<(ObjectName, Option<u64>)>> {
+        Box::pin(self.objects().map_ok(|object| (object, None)))
+    }
     /// The data file whose name holds the highest version.
     async fn newest_data_file(&self) -> Result<Option<ObjectName>>;
     /// The paths in a folder of a few control objects, in order.

@@ -295,6 +295,14 @@ impl FileIds {
         })
     }
 
+    /// Forgets the ids that also stand for rows of earlier files, which may be lost.
+    pub fn forget_shared(&mut self) {
+        self.revised = Ids::default();
+        for RequestIds { ids, kept, .. } in &mut self.requests {
+            (ids.0).retain(|part| kept.is_empty() || !kept[part.range()].contains(&false));
+        }
+    }
+
     /// Forgets each request that has a row for which `is_left_out` holds, by its place among the file's
     /// rows. Such a request does not count as stored.
     pub fn forget_requests(&mut self, is_left_out: impl Fn(usize) -> bool) {

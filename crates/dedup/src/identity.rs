@@ -39,7 +39,7 @@ use crate::{
 mod former;
 mod pairs;
 
-const UID_KEY: &str = "log.record.uid";
+pub(crate) const UID_KEY: &str = "log.record.uid";
 const INSTANCE_KEY: &str = "service.instance.id";
 /// Of one request, so that its ids fit in a commit.
 const PARTS_MAX: usize = 1_100_000;

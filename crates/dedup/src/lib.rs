@@ -23,6 +23,7 @@ mod id;
 mod identity;
 mod index;
 mod legacy;
+mod named;
 mod receipt;
 mod selection;
 mod set;
@@ -36,6 +37,7 @@ pub use index::{
     Unavailable, Update,
 };
 pub use legacy::LegacyDigest;
+pub use named::NamedIds;
 pub use receipt::{Notes, Receipt};
 pub use selection::{Known, Selection};
 pub use set::{IdSet, Ids, Item};

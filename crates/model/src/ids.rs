@@ -74,9 +74,9 @@ pub struct Version(pub u64);
 newtype!(Version(u64));
 
 impl Version {
-    /// How far a recovery skips ahead. The lost catalog's last versions may have left no trace in
-    /// the bucket, though clients have seen them. This is years of versions.
-    pub const RECOVERY_GAP: u64 = 1 << 30;
+    /// The least that a recovery skips ahead. The lost catalog's last versions may have left no
+    /// trace in the bucket, though clients have seen them. This is many hours of versions.
+    pub const RECOVERY_GAP: u64 = 1 << 20;
 
     /// Whether the catalog may have been recovered between `earlier` and this version.
     pub fn may_be_recovered_since(self, earlier: Self) -> bool {

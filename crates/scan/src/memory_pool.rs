@@ -10,6 +10,8 @@
 //! Between them, the queries may spill half of what the disk would have free without their spills.
 
 use std::{
+    fs::DirBuilder,
+    os::unix::fs::DirBuilderExt,
     fmt,
     sync::{
         Arc,
@@ -161,6 +163,10 @@ impl MemoryPool for Pool {
 
 /// Leaves room for the cache, for SQL's workers, and for a store that shares the disk.
 fn limit_spills(disk: &DiskManager) -> Result<()> {
+    // Anybody may empty `--cache-dir`. If this fails, so does the spill, and says why.
+    for folder in disk.temp_dir_paths().iter().filter(|it| !it.exists()) {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder).ok();
+    }
     let Some(Ok(state)) = disk.temp_dir_paths().first().map(statvfs) else {
         return Ok(());
     };
@@ -181,6 +187,18 @@ mod tests {
 
     use super::*;
     use crate::QueryError;
+
+    #[test]
+    fn a_spill_makes_its_folder_again() {
+        let folder = std::env::temp_dir().join(format!("spills-{}", std::process::id()));
+        let runtime = RuntimeEnvBuilder::new().with_temp_file_path(&folder);
+        let disk = runtime.build().unwrap().disk_manager;
+        std::fs::remove_dir_all(&folder).unwrap();
+        limit_spills(&disk).unwrap();
+        let spill = disk.create_tmp_file("a test").map(drop);
+        std::fs::remove_dir_all(&folder).unwrap();
+        spill.unwrap();
+    }
 
     /// As a new query.
     fn reserve(node: &QueryMemory, bytes: usize) -> Result<MemoryReservation, QueryError> {

@@ -1,24 +1,24 @@
 //! Has a damaged or outdated index, rollup or summary derived again, once a query has run into it.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
+use parking_lot::Mutex;
 use stratum_catalog::Catalog;
 use stratum_model::{Entry, token};
-use tokio::sync::Semaphore;
+
+/// Every query that meets an object reports it, so a report that is dropped comes again.
+const REPORTS_MAX: usize = 4096;
 
 pub struct Repairs {
     catalog: Catalog,
-    /// One at a time. Every query that meets the damage reports it, so a report that is dropped
-    /// comes again.
-    idle: Arc<Semaphore>,
+    /// The first is being sent to the leader, by a task that ends when there are none.
+    reports: Arc<Mutex<VecDeque<Arc<Entry>>>>,
 }
 
 impl Repairs {
     pub fn new(catalog: Catalog) -> Self {
-        Self {
-            catalog,
-            idle: Arc::new(Semaphore::new(1)),
-        }
+        let reports = Arc::default();
+        Self { catalog, reports }
     }
 
     /// For one whose tokens are of another version. A newer one is left for a newer node to read.
@@ -29,16 +29,28 @@ impl Repairs {
     }
 
     pub fn report(&self, damaged: Arc<Entry>) {
-        let Ok(busy) = self.idle.clone().try_acquire_owned() else {
+        let mut waiting = self.reports.lock();
+        if waiting.len() == REPORTS_MAX || waiting.iter().any(|it| it.object == damaged.object) {
             return;
-        };
-        let catalog = self.catalog.clone();
+        }
+        waiting.push_back(damaged.clone());
+        if waiting.len() > 1 {
+            return;
+        }
+        let (catalog, reports) = (self.catalog.clone(), self.reports.clone());
         // It outlives the query, and ends by the catalog's own deadlines.
         tokio::spawn(async move {
-            if let Err(error) = catalog.rederive(&damaged).await {
-                tracing::warn!(%error, object = %damaged.object, "could not ask for a rebuild");
+            let mut next = Some(damaged);
+            while let Some(damaged) = next {
+                let outcome = catalog.rederive(&damaged).await;
+                let mut waiting = reports.lock();
+                waiting.pop_front();
+                if let Err(error) = outcome {
+                    tracing::warn!(%error, object = %damaged.object, "could not ask for a rebuild");
+                    waiting.clear();
+                }
+                next = waiting.front().cloned();
             }
-            drop(busy);
         });
     }
 }

@@ -8,9 +8,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use stratum_catalog::{
-    CatalogError, DataFiles, InDoubt, Lineages, Opened, Progress, Recovery, Result, Upload,
+    CatalogError, DataFiles, Ids, InDoubt, Lineages, NamedIds, Opened, Progress, Recovery, Result, Upload,
 };
-use stratum_format::{EqualRows, FormatError, RowHashes, verify_checksums};
+use stratum_format::{EqualRows, FormatError, Named, RowHashes, verify_checksums};
 use stratum_model::{Entry, Extent, Kind, ObjectName};
 use stratum_store::{Reads, Store, without_echo};
 use tokio::time::Instant;
@@ -52,6 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
             }
         }
         Progress::Writing => eprintln!("Writing the catalog."),
+        Progress::Hashing { files } => eprintln!("Reading {files} data files, for the ids of their spans and uids."),
         Progress::CopyingIds { segments } => eprintln!(
             "The catalog is written. Copying {segments} files of ids that have lost a copy. If that takes too long, interrupt it and start the nodes: the leader goes on with it."
         ),
@@ -114,7 +115,12 @@ fn report(recovery: &Recovery) {
     }
     if let Some(version) = recovery.ids_lost_before {
         println!(
-            "ids/ and id-copies/ hold no ids, so a request from before snapshot {version} may be stored twice if it is sent again. Nothing is missing if no record ever had an identity, and no request a key. Otherwise, if there is a backup of either, put it back and run this again."
+            "ids/ and id-copies/ lack ids, so a log without a uid, or a request with a key, from before snapshot {version} may be stored twice if it is sent again. If there is a backup of either folder, put it back and run this again before a node starts."
+        );
+    }
+    if recovery.has_forgotten_ids {
+        println!(
+            "Some ids are forgotten, because their records may be missing. Send those again: what is missing is then stored. Spans and logs with a uid that are not missing stay single, unless their request has a key. Other logs may be stored twice."
         );
     }
     if let Some(error) = &recovery.copying_error {
@@ -132,6 +138,10 @@ fn report(recovery: &Recovery) {
     list(
         "These files are kept, but may hold records that others hold too:",
         &recovery.doubtful,
+    );
+    list(
+        "These uploads are kept, though nothing shows that they were acknowledged. If not, their logs without an identity may also be there from a retry:",
+        &recovery.unconfirmed,
     );
     list(
         "These files are missing or damaged, and queries of their times will fail until they are put back:",
@@ -264,6 +274,20 @@ impl DataFiles for Files {
             std::iter::zip(&mut repeats, rows.repeats()).for_each(|(all, it)| *all |= it);
         }
         Ok(repeats)
+    }
+
+    async fn named_ids(&self, file: &Entry) -> Result<Vec<Ids>> {
+        let (whole, mut ids) = (self.get(file).await?, NamedIds::new(&file.object.tenant, file.signal));
+        let add = &mut |origin: &_, record| match record {
+            Named::Log(log) => ids.add_log(origin, log),
+            Named::Span(span) => ids.add_span(origin, &span),
+        };
+        match stratum_format::visit_named(file, &whole, NamedIds::UID_KEY, add) {
+            Ok(()) => Ok(ids.finish()),
+            // None of its rows can be counted on.
+            Err(FormatError::Damaged { .. }) => Ok(Vec::new()),
+            Err(error) => Err(unusable(error)),
+        }
     }
 
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry> {

@@ -1,14 +1,18 @@
 //! A node's own folder for its cache and spills. It goes when the node exits or, after a crash,
 //! when the next starts.
+//!
+//! Its name proves nothing: a store or anything else may be called alike. So it holds a marker with
+//! the number of its own inode, which no copy and no other folder has.
 
 use std::{
     fs::{self, File, Permissions},
     io,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
 const PREFIX: &str = "stratum-scratch-";
+const MARKER: &str = "made-by-a-node";
 
 pub struct Scratch {
     path: PathBuf,
@@ -30,6 +34,7 @@ impl Scratch {
             .tempdir_in(parent)?;
         let lock = File::open(&unnamed)?;
         lock.lock()?;
+        fs::write(unnamed.path().join(MARKER), marker_of(&lock)?)?;
         let path = parent.join(format!(
             "{PREFIX}{}",
             unnamed.path().file_name().unwrap_or_default().display()
@@ -45,9 +50,21 @@ impl Scratch {
 
 impl Drop for Scratch {
     fn drop(&mut self) {
-        // What cannot be removed now is found again at the next start.
-        let _ = fs::remove_dir_all(&self.path);
+        // It may have been deleted, and its name taken. What cannot be removed now is found again at
+        // the next start.
+        if File::open(&self.path).is_ok_and(|folder| is_marked(&self.path, &folder)) {
+            let _ = fs::remove_dir_all(&self.path);
+        }
     }
+}
+
+fn marker_of(folder: &File) -> io::Result<String> {
+    Ok(folder.metadata()?.ino().to_string())
+}
+
+fn is_marked(path: &Path, folder: &File) -> bool {
+    let found = fs::read_to_string(path.join(MARKER));
+    found.is_ok_and(|found| marker_of(folder).is_ok_and(|own| own == found))
 }
 
 fn remove_abandoned(parent: &Path) {
@@ -56,7 +73,7 @@ fn remove_abandoned(parent: &Path) {
         let is_folder = entry.file_type().is_ok_and(|kind| kind.is_dir());
         if is_scratch
             && is_folder
-            && File::open(entry.path()).is_ok_and(|folder| folder.try_lock().is_ok())
+            && File::open(entry.path()).is_ok_and(|folder| is_marked(&entry.path(), &folder) && folder.try_lock().is_ok())
         {
             // It may be another user's.
             let _ = fs::remove_dir_all(entry.path());
@@ -79,13 +96,18 @@ mod tests {
     #[test]
     fn only_abandoned_folders_are_removed() {
         let parent = tempfile::tempdir().unwrap();
-        let [abandoned, foreign] =
-            ["stratum-scratch-old", "notes"].map(|name| parent.path().join(name));
-        fs::create_dir_all(abandoned.join("spill")).unwrap();
-        fs::create_dir(&foreign).unwrap();
+        let [abandoned, store, copy] = ["old", "logs", "copy"].map(|it| parent.path().join(format!("{PREFIX}{it}")));
+        let marker = |folder| marker_of(&File::open(folder).unwrap()).unwrap();
+        for folder in [&abandoned, &store, &copy] {
+            fs::create_dir_all(folder.join("data")).unwrap();
+        }
+        for folder in [&abandoned, &copy] {
+            fs::write(folder.join(MARKER), marker(&abandoned)).unwrap();
+        }
         let nodes = [(); 2].map(|()| Scratch::create_in(parent.path()).unwrap());
-        assert!(nodes[0].path().exists() && foreign.exists() && !abandoned.exists());
+        assert!(nodes[0].path().exists() && !abandoned.exists());
         drop(nodes);
-        assert_eq!(fs::read_dir(&parent).unwrap().count(), 1);
+        assert!(store.exists() && copy.exists());
+        assert_eq!(fs::read_dir(&parent).unwrap().count(), 2);
     }
 }

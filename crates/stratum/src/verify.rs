@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, stream};
-use stratum_catalog::Snapshot;
+use stratum_catalog::{Catalog, Snapshot};
 use stratum_compact::check_object;
 use stratum_format::FormatError;
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Signal, TimeRange, nanos};
@@ -66,8 +66,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         max: args.to.map_or(Nanos::MAX, |to| to - 1),
     };
     ensure!(!times.is_empty(), "--from must be before --to");
-    let current =
-        async || direct::with_catalog(&store, async |catalog| catalog.snapshot(None).await).await;
+    let current = async || Catalog::inspect(&store).await;
     let snapshot = current().await?;
     let mut files = live_files(&snapshot, times);
     let bytes = ByteSize(files.iter().map(|file| file.bytes).sum());

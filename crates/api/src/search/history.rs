@@ -34,8 +34,19 @@ pub(super) fn read_cursor<T: FromStr<Err = NotACursor>>(
         }
         None => (cursor, None),
     };
+    if place.is_some_and(is_of_an_earlier_release) {
+        let message = "this cursor is from before an upgrade, and does not say what range was asked for: start again without it";
+        return Err(QueryError::SnapshotGone(message.into()).into());
+    }
     let place = place.map(str::parse).transpose();
     Ok((place.map_err(Failure::invalid)?, History(seen)))
+}
+
+/// A page's place then had four numbers, where it now has six.
+fn is_of_an_earlier_release(place: &str) -> bool {
+    let page = place.split_once('.').map_or(place, |(_, page)| page);
+    let numbers = page.split('_').map(|it| it.parse::<i64>().ok());
+    numbers.collect::<Option<Vec<_>>>().is_some_and(|it| it.len() == 4)
 }
 
 impl History {

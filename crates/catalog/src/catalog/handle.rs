@@ -15,7 +15,7 @@ use super::{
 use crate::{
     config::Config,
     error::{CatalogError, Result},
-    leader::Surroundings,
+    leader::{self, Surroundings},
     node::{self, Contact, Heard, Link, Wanted},
     settings::Settings,
     state::{Revision, Snapshot},
@@ -25,6 +25,9 @@ use crate::{
 
 /// The longest that one ordinarily takes.
 const TAKEOVER: Duration = Duration::from_secs(6);
+
+/// Enough for damage to be told from an outage.
+const INSPECTIONS_MAX: u32 = 8;
 
 /// One node's catalog. It hides whether the leader is this process or a peer.
 #[derive(Clone)]
@@ -41,7 +44,12 @@ impl Catalog {
     pub async fn start(store: Store, config: Config, cancel: CancellationToken) -> Result<Self> {
         let bucket = Arc::new(StoreBucket::new(store));
         let new_store = config.may_create_store.then_some(config.new_store);
-        let (manifest, is_new_store) = ClusterManifest::load(&*bucket, new_store).await?;
+        let (mut manifest, is_new_store) = ClusterManifest::load(&*bucket, new_store).await?;
+        // A store that takes no writes can still be read. Its leader tries again.
+        if config.may_lead {
+            let raised = manifest.raise_format(&*bucket);
+            within(TAKEOVER, "raising the format", raised).await.ok();
+        }
         let ClusterManifest {
             secret, settings, ..
         } = &manifest;
@@ -65,6 +73,22 @@ impl Catalog {
         let keep = async move { stop.run_until_cancelled(keep).await.unwrap_or_default() };
         catalog.link.around.host.spawn(Box::pin(keep));
         Ok(catalog)
+    }
+
+    /// The current snapshot, read from the bucket without changing anything in it. It fails where a
+    /// node would refuse the store.
+    pub async fn inspect(store: &Store) -> Result<Snapshot> {
+        let bucket = StoreBucket::new(store.clone());
+        ClusterManifest::check_is_there(&bucket).await?;
+        let mut attempts = 1;
+        loop {
+            // A leader's compactor may replace a table while it is read.
+            match leader::inspect(&bucket).await {
+                Err(error) if error.is_retryable() && attempts < INSPECTIONS_MAX => attempts += 1,
+                state => return Ok(state?.snapshot()),
+            }
+            tokio::time::sleep(Duration::from_millis(20 << attempts)).await;
+        }
     }
 
     /// Whether the store has a catalog, and can be read just now.
@@ -322,7 +346,7 @@ impl Catalog {
 }
 
 /// While this node leads, writes the manifest again if something deletes it.
-async fn keep_manifest(link: Arc<Link>, manifest: ClusterManifest) {
+async fn keep_manifest(link: Arc<Link>, mut manifest: ClusterManifest) {
     let period = link
         .around
         .settings
@@ -330,8 +354,9 @@ async fn keep_manifest(link: Arc<Link>, manifest: ClusterManifest) {
         .min(Duration::from_mins(1));
     loop {
         tokio::time::sleep(period).await;
+        let bucket = &*link.around.bucket;
         if link.leads()
-            && let Err(error) = manifest.restore(&*link.around.bucket).await
+            && let Err(error) = (manifest.restore(bucket).await).and(manifest.raise_format(bucket).await)
             && !error.is_retryable()
         {
             tracing::error!(%error, "no further node will be able to start");

@@ -17,6 +17,8 @@ use crate::{
 
 /// The highest version that has a copy.
 pub struct LastCommit {
+    /// 0 if there is none.
+    pub version: Version,
     /// Those that are sound. Only a deposed leader's attempt makes a second.
     pub copies: Vec<CommitCopy>,
     /// Whether they tell of the last version that anybody has seen.
@@ -56,10 +58,22 @@ impl LastCommit {
             files.push(named);
         }
         Ok(Self {
+            version: last.unwrap_or_default(),
             copies,
             is_current,
             files,
         })
+    }
+
+    /// Each copy, with the files that it and its earlier ones name, unless one of those is lost.
+    pub fn with_files(&self) -> impl Iterator<Item = (&CommitCopy, Option<&HashSet<ObjectName>>)> {
+        self.copies.iter().zip(self.files.iter().map(Option::as_ref))
+    }
+
+    /// Whether a leader that came after this `checkpoint`, with no recovery between, wrote the last version.
+    pub fn relies_on(&self, checkpoint: &Checkpoint) -> bool {
+        let fits = |it: &CommitCopy| !it.is_of_recovery && it.checkpoint == Some(checkpoint.version);
+        self.is_current && self.copies.iter().all(fits)
     }
 
     /// Files that were committed, whichever of the copies is the true one.
@@ -156,6 +170,7 @@ mod tests {
             unique,
         };
         let last = LastCommit {
+            version: Version(9),
             copies: vec![copy; 2],
             is_current: true,
             files: [1, 2].map(|it| Some([file(it)].into())).into(),

@@ -9,10 +9,12 @@ mod holding;
 mod last_commit;
 mod recovered_ids;
 mod recovering;
+mod remains;
 mod status;
 mod stored_before;
 #[cfg(test)]
 mod tests;
+mod vouching;
 mod writing;
 
 pub use claiming::Claim;

@@ -5,14 +5,19 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::TryStreamExt;
-use stratum_dedup::{Archiver, IdIndex, IdKind, IdSet, Ids, Manifest, NextPack, Now};
-use stratum_model::{Nanos, Version};
+use futures::{StreamExt, TryStreamExt};
+use stratum_dedup::{Archiver, IdIndex, IdKind, IdSet, Ids, Manifest, NextPack, Now, SegmentStore};
+use stratum_model::{Entry, Kind, Nanos, SECOND, TimeRange, Version};
 use tokio::time::sleep;
 
+use super::{
+    recovering::{DataFiles, Recovery},
+    remains::Remains,
+};
 use crate::{
     error::{CatalogError, Result},
     leader::Surroundings,
+    provenance::{Vouched, first_segment_unique, has_segment},
     rebuild::{Flushed, Lineages, ids_of},
 };
 
@@ -20,7 +25,74 @@ use crate::{
 const MEMORY_BYTES_MAX: usize = 128 << 20;
 const PUBLISH_PERIOD: Duration = Duration::from_millis(5);
 
+/// Where ids come from, beside the flushed files.
+#[derive(Default)]
+pub struct Sources {
+    /// The segments that are kept as they are.
+    pub kept: Manifest,
+    /// Those that are written again, without the ids of the `lost` times.
+    pub cut: Manifest,
+    lost: Option<TimeRange>,
+    pub forgotten: Manifest,
+    /// The checkpoint's.
+    saved: Vec<Ids>,
+    /// The files whose records may have lost their ids. Those that name themselves get them back.
+    pub to_hash: Vec<Arc<Entry>>,
+    pub forgets_any: bool,
+}
+
+impl Sources {
+    pub(super) fn of(remains: &Remains, vouched: &Vouched, recovery: &Recovery) -> Self {
+        let mut kept = remains.segments.clone();
+        let forgotten = kept.take_out(|name, _| !has_segment(&vouched.epochs, name));
+        let losses = vouched.losses.iter();
+        let cut = kept.take_out(|name, newest_row| {
+            (losses.clone()).any(|it| name.began <= it.noticed && newest_row >= it.times.min)
+        });
+        let hull = |losses: &mut dyn Iterator<Item = TimeRange>| losses.reduce(TimeRange::hull);
+        let oldest_cut = cut.names().map(|it| it.began).min();
+        let applicable = losses.clone().filter(|it| oldest_cut.is_some_and(|began| began <= it.noticed));
+        let lost = hull(&mut applicable.map(|it| it.times));
+        let new_loss = losses.filter(|it| it.noticed == remains.newest);
+        let new_loss = hull(&mut new_loss.map(|it| it.times));
+        let saved = remains.saved_ids().iter();
+        let saved = saved.map(|ids| new_loss.map_or_else(|| ids.clone(), |it| ids.outside(it)));
+
+        let is_unwitnessed = remains.checkpoint_of_files().is_none() && !recovery.doubts.is_empty();
+        let may_lack_any = recovery.ids_lost_before.is_some() || is_unwitnessed;
+        let oldest = [
+            may_lack_any.then_some(Nanos::MIN),
+            forgotten.oldest_named_row(),
+            lost.map(|it| it.min.saturating_sub(SECOND)),
+            new_loss.map(|it| it.min.saturating_sub(SECOND)),
+            // Their own history's segments may be missing.
+            (remains.strangers.uploads.iter()).map(|it| it.entry.times.hull().min).min(),
+            // So may those of the flushes that a merged file stands in for.
+            (recovery.live.iter().filter(|it| recovery.doubtful.contains(&it.object)))
+                .map(|it| it.times.hull().min)
+                .min(),
+        ];
+        let oldest = oldest.into_iter().flatten().min();
+        let mut to_hash = recovery.live.clone();
+        to_hash.retain(|it| {
+            it.object.kind == Kind::Data
+                && oldest.is_some_and(|oldest| it.times.hull().max >= oldest)
+                && !recovery.unreadable.contains(&it.object)
+        });
+        Self {
+            forgets_any: lost.or(new_loss).is_some() || forgotten.names().next().is_some(),
+            kept,
+            cut,
+            lost,
+            forgotten,
+            saved: saved.collect(),
+            to_hash,
+        }
+    }
+}
+
 pub struct RecoveredIds {
+    store: Arc<dyn SegmentStore>,
     index: Arc<IdIndex>,
     archiver: Archiver,
     /// As if the versions that a recovery skips had added them.
@@ -31,18 +103,19 @@ pub struct RecoveredIds {
 }
 
 impl RecoveredIds {
-    /// `newest` is the last version before the recovery.
+    /// `newest` is the last version before the recovery, and `epoch` tags its segments.
     pub fn new(
         around: &Surroundings,
         segments: Manifest,
-        newest: Version,
+        (newest, epoch): (Version, u64),
         dropped_before: Nanos,
     ) -> Self {
         let memory_bytes = around.config.id_memory_bytes.min(MEMORY_BYTES_MAX);
         let index = Arc::new(IdIndex::new(around.bucket.id_segments(), memory_bytes));
         index.restore(segments);
         Self {
-            archiver: Archiver::new(index.clone(), around.host.random()),
+            store: around.bucket.id_segments(),
+            archiver: Archiver::new(index.clone(), first_segment_unique(epoch, around.host.random())),
             index,
             version: newest,
             dropped_before,
@@ -56,19 +129,41 @@ impl RecoveredIds {
     /// in none.
     pub async fn add_all(
         mut self,
-        saved: &[Ids],
+        sources: &Sources,
         flushed: &Flushed<'_>,
-        lineages: &dyn Lineages,
+        files: &dyn DataFiles,
     ) -> Result<(Arc<Manifest>, Vec<Ids>)> {
-        for ids in saved {
+        for ids in &sources.saved {
             self.add(ids).await?;
         }
-        let mut files = ids_of(lineages, &flushed.committed);
+        if let Some(lost) = sources.lost {
+            let mut segments = sources.cut.ids_outside(self.store.clone(), lost);
+            while let Some(ids) = segments.next().await {
+                self.add(&ids.map_err(CatalogError::unavailable)?).await?;
+            }
+        }
+        self.add_flushed(flushed, files).await?;
+        for file in &sources.to_hash {
+            for ids in files.named_ids(file).await? {
+                self.add(&ids).await?;
+            }
+        }
+        Ok((self.index.manifest(), self.index.unarchived()))
+    }
+
+    async fn add_flushed(&mut self, flushed: &Flushed<'_>, lineages: &dyn Lineages) -> Result<()> {
+        let ids_of = |files| {
+            ids_of(lineages, files).map_ok(|mut file| {
+                flushed.may_lack_rows.then(|| file.forget_shared());
+                file
+            })
+        };
+        let mut files = ids_of(&flushed.committed);
         while let Some(file) = files.try_next().await? {
             self.add(&file.to_ids()).await?;
         }
         // Two tries of a request may have had different records refused, and now both are kept.
-        let mut files = ids_of(lineages, &flushed.in_question);
+        let mut files = ids_of(&flushed.in_question);
         let mut uploads = flushed.in_question.iter();
         while let Some((mut file, upload)) = files.try_next().await?.zip(uploads.next()) {
             match flushed.set_aside.get(&upload.entry.object) {
@@ -83,7 +178,7 @@ impl RecoveredIds {
             self.add(&file.to_ids_beside(&stored.unwrap_or_default()))
                 .await?;
         }
-        Ok((self.index.manifest(), self.index.unarchived()))
+        Ok(())
     }
 
     async fn add(&mut self, ids: &Ids) -> Result<()> {
@@ -162,8 +257,9 @@ mod tests {
             ..Flushed::default()
         };
         let flushes = flushes.iter().collect_vec();
-        let ids = RecoveredIds::new(&around, Manifest::default(), Version(0), Nanos::MIN);
-        let (segments, rest) = ids.add_all(&[], &flushed, &InSurvey).await.unwrap();
+        let mut ids = RecoveredIds::new(&around, Manifest::default(), (Version(0), 0), Nanos::MIN);
+        ids.add_flushed(&flushed, &InSurvey).await.unwrap();
+        let (segments, rest) = (ids.index.manifest(), ids.index.unarchived());
         let in_memory = rest.iter().flat_map(Ids::iter).count();
         assert!(
             in_memory < 400,

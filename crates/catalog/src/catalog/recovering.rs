@@ -5,21 +5,21 @@
 //! 2. Work out the live files and the stored ids, from the newest checkpoint and the uploads since
 //!    (`rebuild`). If that leaves a doubt, stop, unless told to go on. Nothing has changed so far.
 //! 3. Files that repeat some rows of another are written again without them.
-//! 4. Write a commit's copy, of a version far beyond any in the bucket. From here on nodes refuse
-//!    the old catalog as out of date.
-//! 5. Gather the ids (`recovered_ids`), and save the outcome as a checkpoint. A second attempt starts
+//! 4. Write a commit's copy. Its version is the bucket's time in microseconds, so that no other
+//!    recovery, of any copy, has used it. From here on nodes refuse the old catalog as out of date.
+//! 5. Gather the ids (`vouching`, `recovered_ids`), and save the outcome as a checkpoint. A second attempt starts
 //!    from that. Mark the files that are left out, as a sweep would.
 //! 6. Move the old catalog aside, and write the new one under a path of its own, its head last.
 //!    Nodes refuse a catalog without a head too.
 //! 7. Give each segment of ids its second copy, if that is lost. A leader would, but may not last.
 //!
 //! So it can be killed at any step and run again. It deletes no data file: those that it leaves out
-//! are unknown to the new catalog, and wait out the grace.
+//! are unknown to the new catalog, and wait out the grace, or if they are strangers the retention.
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use itertools::Itertools;
 use stratum_dedup::{Ids, Manifest, Pack};
 use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, Version, nanos};
@@ -27,15 +27,21 @@ use stratum_net::Peers;
 use stratum_store::Store;
 use tokio::time::sleep;
 
-use super::{last_commit::LastCommit, recovered_ids::RecoveredIds, stored_before::StoredBefore};
+use super::{
+    recovered_ids::{RecoveredIds, Sources},
+    remains::Remains,
+    stored_before::StoredBefore,
+    vouching::vouch,
+};
 use crate::{
     config::Config,
     election::{self, Claim, Elector, Found},
     error::{CatalogError, Result},
-    leader::{self, CommitCopy, CopyName, Leadership, Mark, Surroundings, UNKNOWN_PATH, rows},
+    leader::{self, CommitCopy, CopyName, Leadership, Surroundings, UNKNOWN_PATH, rows},
+    provenance::{self, Baseline, Epoch, Provenance, Vouched},
     rebuild::{
-        Checkpoint, Doubt, Flushed, Lineages, LiveList, Markers, Survey, Upload, files_to_open,
-        files_to_search, rebuild,
+        Checkpoint, Doubt, Flushed, Lineages, Markers, Plan, Upload, may_share_rows, rebuild,
+        rebuild_strangers,
     },
     settings::Settings,
     state::{Head, Position, Record, State, Timeline},
@@ -51,7 +57,10 @@ const DOUBTS_SHOWN_MAX: usize = 20;
 /// A lease that is still held after this long is being renewed.
 const LEASE_WAIT: Duration = Duration::from_secs(8);
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
-const FILES_AT_ONCE_MAX: usize = 16;
+/// How long it waits for the bucket's clock to pass the versions of an earlier recovery.
+const CLOCK_WAIT_MAX: Duration = Duration::from_secs(3);
+/// Clients in JavaScript count exactly up to twice this.
+const CLOCK_VERSION_MAX: u64 = 1 << 52;
 const RECORDS_PER_WRITE: usize = 50_000;
 
 /// What a recovery needs done to data files, of whose insides the catalog knows nothing.
@@ -61,6 +70,8 @@ pub trait DataFiles: Lineages {
     async fn open(&self, file: &ObjectName) -> Result<Opened>;
     /// For each row of `file`, whether an equal row of the `others` is left to cancel it.
     async fn repeats(&self, file: &Entry, others: &[Arc<Entry>]) -> Result<Vec<bool>>;
+    /// The ids of its spans and its logs with a uid, as if they had come without a key.
+    async fn named_ids(&self, file: &Entry) -> Result<Vec<Ids>>;
     /// Uploads as `output` the rows of `input` that are not `repeats`. Its lineage must be that of
     /// a merge.
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry>;
@@ -92,6 +103,10 @@ pub enum Progress {
         of: usize,
     },
     Writing,
+    /// It works out ids again from the rows of so many files.
+    Hashing {
+        files: usize,
+    },
     /// The new catalog is complete by now.
     CopyingIds {
         segments: usize,
@@ -122,7 +137,12 @@ pub struct Recovery {
     pub saved: Vec<String>,
     /// The paths of checkpoints and segments of ids that could not be read, and were passed over.
     pub damaged: Vec<String>,
-    /// The ids that were stored before this version are in neither of their folders.
+    /// Whether it has forgotten some ids, for want of their rows or of proof of them.
+    pub has_forgotten_ids: bool,
+    /// Flushes that no commit is known to have added, and that it keeps, with rows that have no id. If
+    /// such a file's ingester died, and its clients sent those again, they are there twice.
+    pub unconfirmed: Vec<ObjectName>,
+    /// Some ids that were stored before this version are in neither of their folders.
     pub ids_lost_before: Option<Version>,
     /// Why some segment of ids may still have only one copy.
     pub copying_error: Option<String>,
@@ -176,31 +196,40 @@ pub(crate) async fn recover_in(
         let settings = settings.unwrap_or_default();
 
         progress(Progress::Writing);
-        let now = bucket.now().await?;
+        let now;
+        (rebuilt.recovery.version, now) = first_version(bucket, remains.newest).await?;
         let state = rebuilt.state(&remains, &around, settings, now);
         let (version, epoch) = (state.version(), around.host.random());
         leadership.until_valid().await?;
         // It fails if the two copies are of different stores, so the old catalog must still work.
-        let manifest = match manifest {
+        let mut manifest = match manifest {
             Some(manifest) => manifest,
             None => ClusterManifest::replace_lost(bucket, settings).await?,
         };
         manifest.restore(bucket).await?;
+        manifest.raise_format(bucket).await?;
         let mut copy = CommitCopy::of(state.head(), settings, now);
         copy.is_of_recovery = true;
         copy.has_doubts = !rebuilt.recovery.doubts.is_empty();
         copy.unreadable.clone_from(&rebuilt.recovery.unreadable);
         remains.last_commit.hand_on(&mut copy);
+        if rebuilt.vouched.losses.is_empty() {
+            copy.epochs.clone_from(&rebuilt.vouched.epochs);
+        }
         if remains.is_checkpoint_overruled {
             // So a second attempt does not trust it either.
             copy.checkpoint = Some(remains.newest);
         }
         CopyName { version, epoch }.write(bucket, &copy).await?;
 
-        let segments = remains.segments.clone();
-        let ids = RecoveredIds::new(&around, segments, remains.newest, remains.dropped_before());
-        let saved = remains.checkpoint.as_ref().map_or(&[][..], |it| &it.ids);
-        let (segments, ids) = ids.add_all(saved, &rebuilt.flushed, files).await?;
+        let sources = Sources::of(&remains, &rebuilt.vouched, &rebuilt.recovery);
+        rebuilt.recovery.has_forgotten_ids = sources.forgets_any;
+        if let files @ 1.. = sources.to_hash.len() {
+            progress(Progress::Hashing { files });
+        }
+        let (kept, dropped_before) = (sources.kept.clone(), remains.dropped_before());
+        let ids = RecoveredIds::new(&around, kept, (remains.newest, epoch), dropped_before);
+        let (segments, ids) = ids.add_all(&sources, &rebuilt.flushed, files).await?;
         let mut segments = Arc::unwrap_or_clone(segments);
         let folded = segments.fold(bucket.id_segments(), version, around.host.random());
         folded.await.map_err(CatalogError::unavailable)?;
@@ -208,9 +237,14 @@ pub(crate) async fn recover_in(
         // Retries are acknowledged on the strength of these files from now on.
         let (markers, live) = (&remains.survey.markers, &rebuilt.recovery.live);
         markers.remove_of(bucket, live).await?;
-        Checkpoint::save(bucket, &state, ids.clone(), settings).await?;
+        let baseline = Arc::new(rebuilt.baseline(&remains, epoch));
+        let history = Provenance {
+            epochs: Vec::new(),
+            baseline: baseline.clone(),
+        };
+        Checkpoint::save(bucket, &state, (&segments, ids.clone()), settings, history).await?;
         let listed: HashSet<_> = live.iter().map(|it| &it.object).collect();
-        let left_out = (remains.survey.present.iter()).filter(|it| !listed.contains(it));
+        let left_out = remains.present.iter().filter(|it| !listed.contains(it));
         let left_out: Markers = left_out.cloned().collect();
         left_out.write(bucket, markers, &state).await?;
         let mut recovery = rebuilt.recovery;
@@ -218,10 +252,14 @@ pub(crate) async fn recover_in(
         // Its times are in the lost catalog's uptime.
         bucket.remove(UNKNOWN_PATH).await?;
         let ledger = bucket.open_ledger(now, leadership.clone()).await?;
-        write(&*ledger, &state, &segments, ids).await?;
+        write(&*ledger, &state, &baseline, (&segments, ids)).await?;
+        // A recovery without checkpoints could not tell them from sound ones. A leader would sweep them.
+        for segments in [&sources.forgotten, &sources.cut] {
+            segments.delete(&*bucket.id_segments()).await.ok();
+        }
 
         let announce = |segments| progress(Progress::CopyingIds { segments });
-        let copied = (remains.segments).restore_copies(bucket.id_segments(), announce);
+        let copied = (sources.kept).restore_copies(bucket.id_segments(), announce);
         recovery.copying_error = copied.await.err().map(|it| it.to_string());
         Ok(recovery)
     };
@@ -235,6 +273,20 @@ pub(crate) async fn recover_in(
     leadership.ended.cancel();
     elector.leave().await.ok();
     outcome
+}
+
+/// Returns it, and the bucket's time. No catalog has a million versions in a second, so none that was
+/// recovered earlier has come this far, unless the clock has gone back since.
+async fn first_version(bucket: &dyn Bucket, newest: Version) -> Result<(Version, Nanos)> {
+    let least = newest.0.saturating_add(Version::RECOVERY_GAP);
+    let micros = |time: Nanos| ((time.max(0) / 1000) as u64).min(CLOCK_VERSION_MAX);
+    let mut now = bucket.now().await?;
+    let behind = Duration::from_micros(least.saturating_sub(micros(now)));
+    if !behind.is_zero() && behind <= CLOCK_WAIT_MAX {
+        sleep(behind).await;
+        now = bucket.now().await?;
+    }
+    Ok((Version(least.max(micros(now))), now))
 }
 
 async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Result<Leadership> {
@@ -254,150 +306,11 @@ async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Resu
     }
 }
 
-/// What the bucket holds outside `catalog/`.
-struct Remains {
-    checkpoint: Option<Checkpoint>,
-    /// Whether it is from before an earlier recovery, whose own is lost. That one may have listed files
-    /// below this one's floor, and their retries have been acknowledged since.
-    is_checkpoint_overruled: bool,
-    survey: Survey,
-    segments: Manifest,
-    /// See [`Recovery::damaged`].
-    damaged: Vec<String>,
-    /// The highest version of which there is any trace.
-    newest: Version,
-    last_commit: LastCommit,
-}
-
-impl Remains {
-    /// The lease knows of `version_min`.
-    async fn find(bucket: &dyn Bucket, version_min: Version) -> Result<Self> {
-        let id_segments = bucket.id_segments();
-        let ((checkpoint, mut damaged), objects, marks, copies, (segments, damaged_segments)) = futures::try_join!(
-            Checkpoint::load(bucket),
-            bucket.objects().try_collect::<HashSet<_>>(),
-            Mark::list(bucket),
-            CopyName::list(bucket),
-            async {
-                let rebuilt = Manifest::rebuild(&*id_segments, Version(0)).await;
-                rebuilt.map_err(CatalogError::unavailable)
-            },
-        )?;
-        damaged.extend(damaged_segments.iter().map(ToString::to_string));
-        let versions = objects.iter().map(|object| object.began);
-        let versions = versions.chain(marks.iter().map(|mark| mark.version));
-        let last_copied = copies.last().map(|it| it.version);
-        let newest = versions
-            .chain(last_copied)
-            .chain(Checkpoint::newest_version(bucket).await?)
-            .fold(version_min, Ord::max);
-        let last_commit = LastCommit::read(bucket, &copies, newest, checkpoint.as_ref()).await?;
-        let mut last_live = LiveList::read(bucket).await?;
-        if let Some(list) = &mut last_live {
-            last_commit.extend(list, newest, checkpoint.as_ref().map(|it| it.version));
-        }
-        let is_checkpoint_overruled = checkpoint.as_ref().is_some_and(|it| {
-            is_before_a_recovery(it, newest) && !last_commit.may_be_an_attempt_from(it)
-        });
-        let present = objects.into_iter().filter(|it| it.kind == Kind::Data);
-        Ok(Self {
-            checkpoint,
-            is_checkpoint_overruled,
-            survey: Survey {
-                present: present.collect(),
-                committed: last_commit.committed(),
-                knows_all_commits: last_commit.names_all_files(),
-                markers: Markers::list(bucket).await?,
-                last_live,
-                ..Survey::default()
-            },
-            segments,
-            damaged,
-            newest,
-            last_commit,
-        })
-    }
-
-    async fn open_files(
-        &mut self,
-        files: &dyn DataFiles,
-        in_doubt: InDoubt,
-        progress: &(dyn Fn(Progress) + Sync),
-    ) -> Result<()> {
-        let mut done = 0;
-        loop {
-            let checkpoint = self.checkpoint_of_files();
-            let mut to_open = files_to_open(checkpoint, &self.survey);
-            if to_open.is_empty() && in_doubt == InDoubt::KeepAll {
-                to_open = files_to_search(checkpoint, &self.survey, self.dropped_before());
-            }
-            if to_open.is_empty() {
-                return Ok(());
-            }
-            let of = done + to_open.len();
-            let mut opened = stream::iter(to_open)
-                .map(async |file| files.open(&file).await.map(|opened| (file, opened)))
-                .buffered(FILES_AT_ONCE_MAX);
-            while let Some((file, Opened { upload, is_damaged })) = opened.try_next().await? {
-                if is_damaged || upload.is_none() {
-                    self.survey.damaged.insert(file);
-                }
-                self.survey
-                    .uploads
-                    .extend(upload.map(Upload::without_ids).transpose()?);
-                done += 1;
-                progress(Progress::Reading { files: done, of });
-            }
-        }
-    }
-
-    fn checkpoint_of_files(&self) -> Option<&Checkpoint> {
-        (self.checkpoint.as_ref()).filter(|_| !self.is_checkpoint_overruled)
-    }
-
-    /// It only grows within one catalog, so an old checkpoint's is safe. But a recovery that did not
-    /// know it has set it back, and older rows may have been accepted since.
-    fn dropped_before(&self) -> Nanos {
-        let copied = self
-            .last_commit
-            .copies
-            .iter()
-            .map(|it| it.dropped_before)
-            .min();
-        let saved = (self.checkpoint.iter()).filter(|it| !is_before_a_recovery(it, self.newest));
-        saved
-            .map(|it| it.dropped_before)
-            .chain(copied.filter(|_| self.last_commit.is_current))
-            .fold(Nanos::MIN, Ord::max)
-    }
-
-    /// Only the loss of all segments shows, since nothing but the catalog lists them.
-    fn ids_lost_before(&self) -> Option<Version> {
-        let checkpoint = self.checkpoint.as_ref()?;
-        let has_ids = self.segments.names().next().is_some() || !checkpoint.ids.is_empty();
-        let is_old = |it: &Arc<Entry>| {
-            it.object.kind == Kind::Data
-                && (it.merges > 0 || !checkpoint.recent.contains(&it.object))
-        };
-        (!has_ids && checkpoint.live.iter().any(is_old)).then_some(checkpoint.commit_floor)
-    }
-
-    /// They never change.
-    fn settings(&self) -> Option<Settings> {
-        let copied = self.last_commit.copies.first().map(|it| it.settings);
-        copied.or(self.checkpoint.as_ref().and_then(|it| it.settings))
-    }
-}
-
-/// Whether one led to `version`. It may have skipped ahead from somewhat before the checkpoint's.
-fn is_before_a_recovery(checkpoint: &Checkpoint, version: Version) -> bool {
-    checkpoint.version.0 < version.0.saturating_sub(Version::RECOVERY_GAP / 2)
-}
-
 /// All that goes into the new catalog.
 struct Rebuilt<'a> {
     recovery: Recovery,
     flushed: Flushed<'a>,
+    vouched: Vouched,
 }
 
 impl<'a> Rebuilt<'a> {
@@ -414,17 +327,22 @@ impl<'a> Rebuilt<'a> {
         } else if plan.doubts.is_empty() {
             plan.doubts = (remains.last_commit).losses(checkpoint, survey, plan.rows_found());
         }
+        let strangers = remains.strangers.present.iter().sorted();
+        plan.doubts.extend(strangers.cloned().map(Doubt::Stranger));
         if in_doubt == InDoubt::Stop && !plan.doubts.is_empty() {
             return Err(refusal(&plan.doubts));
         }
         plan.keep_uncommitted_if_in_doubt(survey, files, remains.dropped_before())
             .await?;
 
+        let vouched = vouch(remains, &plan);
+        let surveys = (survey, &remains.strangers);
+        let strangers = rebuild_strangers(&plan, surveys, files, remains.dropped_before()).await?;
         let checkpoint = checkpoint.filter(|_| !plan.ignores_checkpoint);
         let mut recovery = Recovery {
-            version: Version(remains.newest.0.saturating_add(Version::RECOVERY_GAP)),
             checkpoint: checkpoint.map(|it| it.version),
-            repeats: plan.repeats - plan.refused,
+            repeats: plan.repeats + strangers.repeats - plan.refused,
+            unconfirmed: plan.unconfirmed,
             refused: plan.refused,
             doubts: plan.doubts,
             damaged: remains.damaged.clone(),
@@ -437,7 +355,7 @@ impl<'a> Rebuilt<'a> {
         let stored_before = (partial_list.and_then(|it| it.version))
             .map(|version| StoredBefore::new(around, &remains.segments, version));
         for file in plan.files {
-            let mut entry = file.entry;
+            let entry = file.entry;
             if entry.object.kind == Kind::Data && !survey.is_sound(&entry.object) {
                 recovery.unreadable.push(entry.object.clone());
             } else if named_before.contains(&entry.object) {
@@ -457,31 +375,20 @@ impl<'a> Rebuilt<'a> {
                     let mut stored = stored.rows_of(upload, files).await?.into_iter();
                     (found.iter_mut()).for_each(|it| *it &= stored.next() == Some(true));
                 }
-                repeats.resize(found.len(), false);
-                for (is_repeat, is_found) in repeats.iter_mut().zip(found) {
-                    recovery.repeats += u64::from(is_found && !*is_repeat);
-                    *is_repeat |= is_found;
-                }
+                recovery.add_repeats(&mut repeats, found);
             }
             if let Some(left_out) = plan.flushed.set_aside.get_mut(&entry.object) {
                 *left_out = Some(repeats.clone());
             }
-            if repeats.contains(&true) {
-                if !repeats.contains(&false) {
-                    continue;
-                }
-                // Below the new floor, so that no later recovery opens it.
-                let output = ObjectName {
-                    began: remains.newest,
-                    unique: around.host.random(),
-                    ..entry.object.clone()
-                };
-                entry = Arc::new(files.cut(&entry, &repeats, output).await?);
-            }
-            recovery
-                .doubtful
-                .extend(file.is_doubtful.then(|| entry.object.clone()));
-            recovery.live.push(entry);
+            let kept = cut(entry, &repeats, remains, around, files).await?;
+            recovery.keep(kept, file.is_doubtful);
+        }
+        let mut flushed = plan.flushed;
+        flushed.in_question.extend(&strangers.flushed.committed);
+        flushed.in_question.extend(&strangers.flushed.in_question);
+        recovery.add_strangers(strangers, remains, around, files).await?;
+        if !recovery.doubts.is_empty() {
+            flushed.keep_only_proven(survey);
         }
         for doubt in &recovery.doubts {
             if let Doubt::Damaged(file) = doubt
@@ -495,8 +402,46 @@ impl<'a> Rebuilt<'a> {
         }
         Ok(Self {
             recovery,
-            flushed: plan.flushed,
+            flushed,
+            vouched,
         })
+    }
+
+    /// `epoch` is that of the segments that it writes.
+    fn baseline(&self, remains: &Remains, epoch: u64) -> Baseline {
+        let Recovery { version, live, .. } = &self.recovery;
+        let mut baseline = Baseline {
+            version: *version,
+            seen: remains.seen.clone(),
+            ids: self.vouched.clone(),
+            ..Baseline::default()
+        };
+        baseline.ids.epochs.push(Epoch {
+            id: epoch,
+            first: Version(remains.newest.0 + 1),
+            last: *version,
+            has_tags: true,
+        });
+        let mut compared: HashSet<_> = remains.strangers.present.iter().map(|it| it.unique).collect();
+        if let Some(checkpoint) = remains.checkpoint_of_files() {
+            let earlier = checkpoint.provenance();
+            compared.extend(&earlier.baseline.compared);
+            // If any record may be missing, any file that turns up may have it.
+            if self.recovery.doubts.is_empty() {
+                let epochs = provenance::before(&earlier.epochs, checkpoint.commit_floor);
+                baseline.file_epochs.clone_from(&earlier.baseline.file_epochs);
+                baseline.file_epochs.extend(epochs);
+                baseline.files.clone_from(&earlier.baseline.files);
+            }
+        }
+        let listed = live.iter().map(|it| &it.object).filter(|it| it.kind == Kind::Data);
+        listed.clone().for_each(|it| _ = compared.remove(&it.unique));
+        let files = listed.chain(&remains.present);
+        let files = files.filter(|it| !provenance::has_file(&baseline.file_epochs, it));
+        let files = files.map(|it| it.unique).filter(|it| !compared.contains(it));
+        baseline.files = files.chain(baseline.files.clone()).sorted().dedup().collect();
+        baseline.compared = compared.into_iter().sorted().collect();
+        baseline
     }
 
     /// `now` is the bucket's time.
@@ -515,7 +460,7 @@ impl<'a> Rebuilt<'a> {
         if !remains.last_commit.is_current {
             let oldest = live.iter().map(|it| it.times.hull().min);
             let days = now.saturating_sub(oldest.fold(now, Ord::min)) / DAY + 366;
-            let saved = remains.checkpoint.iter().map(|it| it.retention);
+            let saved = remains.checkpoints.iter().take(1).map(|it| it.retention);
             let enough = Duration::from_hours(24 * days as u64);
             retention = saved
                 .chain([settings.retention, enough, RETENTION_IF_UNKNOWN])
@@ -555,11 +500,82 @@ impl<'a> Rebuilt<'a> {
     }
 }
 
+impl Recovery {
+    fn add_repeats(&mut self, repeats: &mut Vec<bool>, found: Vec<bool>) {
+        repeats.resize(found.len(), false);
+        for (is_repeat, is_found) in repeats.iter_mut().zip(found) {
+            self.repeats += u64::from(is_found && !*is_repeat);
+            *is_repeat |= is_found;
+        }
+    }
+
+    fn keep(&mut self, file: Option<Arc<Entry>>, is_doubtful: bool) {
+        let doubtful = file.iter().filter(|_| is_doubtful);
+        self.doubtful.extend(doubtful.map(|it| it.object.clone()));
+        self.live.extend(file);
+    }
+
+    /// Keeps their rows that equal none of the files so far. A flush has ids too, so its row gives
+    /// way only if that of its record has been stored.
+    async fn add_strangers(
+        &mut self,
+        strangers: Plan<'_>,
+        remains: &Remains,
+        around: &Surroundings,
+        files: &dyn DataFiles,
+    ) -> Result<()> {
+        let mut own = self.live.clone();
+        own.retain(|it| it.object.kind == Kind::Data && !self.unreadable.contains(&it.object));
+        let stored = StoredBefore::ever(around, remains);
+        for file in strangers.files {
+            let (entry, mut repeats) = (file.entry, file.repeats);
+            if !file.overlaps.is_empty() {
+                self.add_repeats(&mut repeats, files.repeats(&entry, &file.overlaps).await?);
+            }
+            let others = own.iter().filter(|it| may_share_rows(it, &entry)).cloned().collect_vec();
+            if !others.is_empty() {
+                let mut found = files.repeats(&entry, &others).await?;
+                let mut flushes = remains.strangers.uploads.iter().filter(|it| it.is_flushed());
+                if let Some(upload) = flushes.find(|it| it.entry.object == entry.object) {
+                    let mut stored = stored.rows_of(upload, files).await?.into_iter();
+                    (found.iter_mut()).for_each(|it| *it &= stored.next() == Some(true));
+                }
+                self.add_repeats(&mut repeats, found);
+            }
+            self.keep(cut(entry, &repeats, remains, around, files).await?, true);
+        }
+        Ok(())
+    }
+}
+
+/// What is left of a file without its `repeats`.
+async fn cut(
+    file: Arc<Entry>,
+    repeats: &[bool],
+    remains: &Remains,
+    around: &Surroundings,
+    files: &dyn DataFiles,
+) -> Result<Option<Arc<Entry>>> {
+    match (repeats.contains(&true), repeats.contains(&false)) {
+        (false, _) => Ok(Some(file)),
+        (true, false) => Ok(None),
+        (true, true) => {
+            // Below the new floor, so that no later recovery opens it.
+            let output = ObjectName {
+                began: remains.newest,
+                unique: around.host.random(),
+                ..file.object.clone()
+            };
+            Ok(Some(Arc::new(files.cut(&file, repeats, output).await?)))
+        }
+    }
+}
+
 async fn write(
     ledger: &dyn Ledger,
     state: &State,
-    segments: &Manifest,
-    ids: Vec<Ids>,
+    baseline: &Baseline,
+    (segments, ids): (&Manifest, Vec<Ids>),
 ) -> Result<()> {
     let records = state.records_from(Position::FIRST).collect_vec();
     for records in records.chunks(RECORDS_PER_WRITE) {
@@ -577,6 +593,7 @@ async fn write(
     });
     let mut last = Batch::from_iter(packs);
     last.insert(rows::ID_MANIFEST_KEY, Some(rows::encode(segments)));
+    last.insert(rows::BASELINE_KEY, Some(rows::encode(baseline)));
     last.insert(rows::HEAD_KEY, Some(rows::encode(&**state.head())));
     ledger.write(last).await?;
     ledger.close().await;
@@ -598,149 +615,4 @@ fn refusal(doubts: &[Doubt]) -> CatalogError {
 }
 
 #[cfg(test)]
-mod tests {
-    use bytes::Bytes;
-    use stratum_dedup::IdIndex;
-
-    use super::*;
-    use crate::rebuild::{ids_of, tests::flush_with_key};
-
-    /// Flushes that share no row.
-    struct Flushes(Vec<Upload>);
-
-    #[async_trait]
-    impl Lineages for Flushes {
-        async fn ids(&self, file: &Upload) -> Result<Bytes> {
-            let opened = self.open(&file.entry.object).await?;
-            Ok(opened.upload.unwrap().lineage.ids)
-        }
-    }
-
-    #[async_trait]
-    impl DataFiles for Flushes {
-        async fn open(&self, file: &ObjectName) -> Result<Opened> {
-            Ok(Opened {
-                upload: self.0.iter().find(|it| it.entry.object == *file).cloned(),
-                is_damaged: false,
-            })
-        }
-
-        async fn repeats(&self, _: &Entry, _: &[Arc<Entry>]) -> Result<Vec<bool>> {
-            unreachable!()
-        }
-
-        async fn cut(&self, _: &Arc<Entry>, _: &[bool], _: ObjectName) -> Result<Entry> {
-            unreachable!()
-        }
-    }
-
-    async fn take(bucket: &dyn Bucket, folders: &[&str]) -> Vec<(String, Bytes)> {
-        let mut objects = Vec::new();
-        for folder in folders {
-            for path in bucket.list(folder).await.unwrap() {
-                let (bytes, _) = bucket.read(&path).await.unwrap().unwrap();
-                bucket.remove(&path).await.unwrap();
-                objects.push((path, bytes));
-            }
-        }
-        objects
-    }
-
-    /// The second recovery has no checkpoint, and lists a file that the first one's passes over. A leader
-    /// then acknowledges that file's retry, by its ids.
-    #[tokio::test]
-    async fn a_checkpoint_from_before_a_recovery_hides_no_file_that_it_listed() {
-        for lost in [&["commits"][..], &[]] {
-            let store = Store::in_memory();
-            let bucket = &StoreBucket::new(store.clone());
-            let flush = |file: &str| flush_with_key(file, file.as_bytes(), 1);
-            let files = Flushes(vec![flush("2:a"), flush("1:b")]);
-            let upload = async |at: usize| {
-                let file = &files.0[at].entry.object;
-                store.put(file, Bytes::from_static(b"rows")).await.unwrap();
-            };
-            let recover = async || {
-                let recovery = recover(store.clone(), &files, InDoubt::KeepAll, &drop).await;
-                recovery.unwrap()
-            };
-            upload(0).await;
-            recover().await;
-            let backup = take(bucket, &["checkpoints", "spare"]).await;
-            upload(1).await;
-            let Recovery { version, live, .. } = recover().await;
-            assert_eq!(live.len(), 2);
-
-            let (version, epoch) = (Version(version.0 + 1), 1);
-            let copy = CommitCopy::of(&Head::default(), Settings::default(), 0);
-            (CopyName { version, epoch }.write(bucket, &copy).await).unwrap();
-            let write = async |(path, bytes): (String, Bytes)| {
-                bucket.write(&path, bytes, Condition::Always).await.unwrap();
-            };
-            write((Mark { version, epoch }.path(), Bytes::new())).await;
-            take(bucket, &["checkpoints", "spare"]).await;
-            take(bucket, lost).await;
-            stream::iter(backup).for_each(write).await;
-            assert_eq!(recover().await.live.len(), 2, "with {lost:?} lost");
-        }
-    }
-
-    /// Has a file's ids in segments alone, and then recovers after each of the `losses`, with no leader
-    /// in between. Returns whether a retry would be known, and the last recovery.
-    async fn lose_in_turn(losses: &[&[&str]]) -> (bool, Recovery) {
-        let store = Store::in_memory();
-        let bucket = Arc::new(StoreBucket::new(store.clone()));
-        let files = Flushes(vec![flush_with_key("1:a", b"key", 1)]);
-        let file = &files.0[0].entry.object;
-        store.put(file, Bytes::from_static(b"rows")).await.unwrap();
-        let around = Surroundings {
-            host: Arc::new(Process::new(Peers::new(""))),
-            bucket: bucket.clone(),
-            replica: Arc::default(),
-            config: Arc::new(Config {
-                id_memory_bytes: 8,
-                ..Config::default()
-            }),
-            settings: Settings::default(),
-            is_new_store: false,
-        };
-        let recover = async || {
-            let recovery = recover_in(around.clone(), &files, InDoubt::KeepAll, &drop).await;
-            recovery.unwrap()
-        };
-        let mut recovery = recover().await;
-        for folders in losses {
-            assert!(!take(&*bucket, folders).await.is_empty());
-            recovery = recover().await;
-        }
-
-        let remains = Remains::find(&*bucket, Version(0)).await.unwrap();
-        let index = IdIndex::new(bucket.id_segments(), 1 << 20);
-        index.restore(remains.segments);
-        for ids in remains.checkpoint.unwrap().ids {
-            let version = recovery.version;
-            index.replay(Pack { version, ids });
-        }
-        let uploads = [&files.0[0]];
-        let file = ids_of(&files, &uploads).try_next().await.unwrap();
-        let retry = file.unwrap().to_ids();
-        let is_known = index.find(&retry, Nanos::MIN).await.unwrap() == retry;
-        (is_known, recovery)
-    }
-
-    #[tokio::test]
-    async fn a_recovery_restores_either_copy_of_the_ids() {
-        for [first, second] in [["id-copies", "ids"], ["ids", "id-copies"]] {
-            let (is_known, recovery) = lose_in_turn(&[&[first], &[second]]).await;
-            assert!(is_known, "a retry would be stored twice");
-            assert_eq!(recovery.ids_lost_before, None);
-        }
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "a retry would be stored twice")]
-    async fn known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once() {
-        let (is_known, recovery) = lose_in_turn(&[&["ids", "id-copies"]]).await;
-        assert!(recovery.ids_lost_before.is_some(), "it said nothing");
-        assert!(is_known, "a retry would be stored twice");
-    }
-}
+mod tests;

@@ -4,9 +4,10 @@
 //! durable by then.
 
 use futures::TryStreamExt;
-use stratum_dedup::{IdIndex, Manifest};
+use stratum_dedup::{IdIndex, Manifest, Pack};
 use stratum_model::{Nanos, Version};
 
+use super::remains::Remains;
 use crate::{
     error::Result,
     leader::Surroundings,
@@ -23,6 +24,16 @@ impl StoredBefore {
         let index = IdIndex::new(around.bucket.id_segments(), MEMORY_BYTES_MAX);
         index.restore(segments.written_by(version));
         Self(index)
+    }
+
+    /// By any history, with or without their rows.
+    pub fn ever(around: &Surroundings, remains: &Remains) -> Self {
+        let stored = Self::new(around, &remains.segments, Version(u64::MAX));
+        for (ids, version) in remains.saved_ids().iter().zip(1..) {
+            let (version, ids) = (Version(version), ids.clone());
+            stored.0.replay(Pack { version, ids });
+        }
+        stored
     }
 
     /// In the order in which they were sent. A segment that cannot be read proves nothing.

@@ -417,7 +417,8 @@ async fn collects_replaced_and_orphaned_objects_but_no_others() {
     .await;
     let [replaced, kept, orphan, late] = [(); 4].map(|()| entry(&catalog, 0));
     for entry in [&replaced, &kept, &orphan] {
-        store.put(&entry.object, "rows".into()).await.unwrap();
+        let rows = vec![0; entry.bytes as usize];
+        store.put(&entry.object, rows.into()).await.unwrap();
     }
     commit(&catalog, &replaced, &[]).await;
     let old = catalog.snapshot(None).await.unwrap();

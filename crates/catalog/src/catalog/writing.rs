@@ -13,6 +13,7 @@ use super::handle::Catalog;
 use crate::{
     error::{CatalogError, Result},
     node::{Contact, Link},
+    provenance::file_unique,
     protocol::{Change, Operation, OperationId, Outcome, Reply, Request},
 };
 
@@ -202,10 +203,11 @@ impl Catalog {
         self.link.check_unobstructed()?;
         // Heartbeats may be seconds apart. A file's name is the last trace of the commits before it,
         // should all else be put back from a backup.
-        let heard = self.latest()?.heartbeat.version;
+        let revision = self.link.contact.read(Contact::revision);
+        let revision = revision.ok_or_else(|| CatalogError::unavailable("no leader found yet"))?;
         Ok(OperationId {
-            began: self.link.contact.read(Contact::version).unwrap_or(heard),
-            unique: self.link.around.host.random(),
+            began: revision.version,
+            unique: file_unique(revision.epoch, self.link.around.host.random()),
         })
     }
 

@@ -13,9 +13,13 @@
 //! - this leader refused to add it.
 //!
 //! Any other that a listing finds is *unknown*, and waits out the grace period from when it was
-//! found. Most are uploads whose writer died. But it may hold records that the catalog has lost.
-//! The files that have its rows too may go much sooner, so it is given one of the [`Markers`] before
-//! any of them does.
+//! found. Most are uploads whose writer died. The files that have its rows too may go much sooner, so
+//! it is given one of the [`Markers`] before any of them does. But a data file that this history does
+//! not account for (`provenance`) may hold records that the catalog lacks, and stays until they must
+//! have expired.
+//!
+//! A file that was replaced has the last copy of its rows if what replaced it is missing or cut
+//! short. It then becomes unknown, and nothing unknown goes until all live files are whole.
 //!
 //! A listing may hold anything: a name twice, or an operator's copy of a file under another tenant.
 //! So objects are only ever compared by their full names. And however one came to be chosen, it is
@@ -29,17 +33,18 @@ use std::{
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use stratum_model::{Kind, ObjectName, Version};
+use stratum_model::{DAY, Entry, Kind, ObjectName, Version, nanos};
 
 use super::{
-    clocks::Clocks, commit_copy::CommitCopies, ids::StoredIds, leadership::Leadership,
+    clocks::Clocks, commit_copy::CommitCopies, epochs::Epochs, ids::StoredIds, leadership::Leadership,
     surroundings::Surroundings,
 };
 use crate::{
     error::Result,
     identity,
-    rebuild::{Checkpoint, Markers},
-    state::{Position, Record, State},
+    provenance::Provenance,
+    rebuild::{Checkpoint, Markers, may_share_rows},
+    state::{Head, Position, Record, State},
     world::Condition,
 };
 
@@ -57,6 +62,7 @@ const REFUSED_OBJECTS_MAX: usize = 100_000;
 pub struct Garbage {
     refused: Mutex<BTreeSet<ObjectName>>,
     collected: Mutex<Version>,
+    wants_checkpoint: Mutex<bool>,
 }
 
 impl Garbage {
@@ -66,6 +72,11 @@ impl Garbage {
         let mut refused = self.refused.lock();
         let room = REFUSED_OBJECTS_MAX.saturating_sub(refused.len());
         refused.extend(objects.into_iter().take(room));
+    }
+
+    /// Whether the next sweep is to save one, even if it deletes nothing.
+    pub fn want_checkpoint(&self, is_wanted: bool) {
+        *self.wants_checkpoint.lock() = is_wanted;
     }
 
     /// The entries that were removed up to this version are needed no longer.
@@ -106,13 +117,13 @@ impl Collector {
         }
     }
 
-    pub async fn sweep(&mut self, state: State, copies: &CommitCopies) -> Result<()> {
+    pub async fn sweep(&mut self, state: State, epochs: &Epochs, copies: &CommitCopies) -> Result<()> {
         let floor = state.head().timeline.commit_floor;
-        // Each with whether the listing has shown it.
+        // Each with its length, once the listing has shown it.
         let (mut retained, mut removed) = (HashMap::new(), Vec::new());
         for record in state.records_from(Position::FIRST) {
             if is_retained(record, &state) {
-                retained.insert(&record.entry.object, false);
+                retained.insert(&record.entry.object, None);
             } else {
                 removed.push(record.clone());
             }
@@ -126,10 +137,10 @@ impl Collector {
 
         let to_delete: HashSet<_> = removed.iter().map(|it| &it.entry.object).collect();
         let mut unlisted = BTreeSet::new();
-        let mut listing = self.around.bucket.objects();
-        while let Some(object) = listing.try_next().await? {
-            if let Some(was_shown) = retained.get_mut(&object) {
-                *was_shown = true;
+        let mut listing = self.around.bucket.objects_with_lengths();
+        while let Some((object, bytes)) = listing.try_next().await? {
+            if let Some(shown) = retained.get_mut(&object) {
+                *shown = Some(bytes.unwrap_or(u64::MAX));
             } else if object.began < floor
                 && !to_delete.contains(&object)
                 && unlisted.len() < UNKNOWN_OBJECTS_MAX
@@ -138,19 +149,26 @@ impl Collector {
             }
         }
         drop(listing);
+        let missing = missing_data_files(&state, &retained).await;
+        drop(retained);
+        let removed = without_last_copies(removed, &missing, state.head()).await;
 
-        let bucket = &*self.around.bucket;
+        let (bucket, provenance) = (&*self.around.bucket, epochs.provenance(state.version()));
         let markers: Markers = unlisted.iter().cloned().collect();
         let old_markers = Markers::list(bucket).await?;
         // A full store refuses them, and deleting what is unknown may make room.
         let marked = markers.write(bucket, &old_markers, &state).await;
-        if !removed.is_empty() {
+        let lacks_a_copy = *self.garbage.wants_checkpoint.lock();
+        if !removed.is_empty() || lacks_a_copy && marked.is_ok() {
             marked?;
             self.ids.archive_through(floor).await?;
             // It replaces the older checkpoints.
             self.leadership.until_seen_afresh().await;
-            Checkpoint::save(bucket, &state, Vec::new(), self.around.settings).await?;
+            let (settings, history) = (self.around.settings, provenance.clone());
+            let segments = self.ids.manifest();
+            Checkpoint::save(bucket, &state, (&segments, Vec::new()), settings, history).await?;
             copies.rely_on_checkpoint(state.version());
+            self.garbage.want_checkpoint(false);
         }
         let deleted = self.delete_removed(&state, removed).await;
         // Entries must not pile up while the bucket refuses to delete. Their objects become
@@ -161,9 +179,7 @@ impl Collector {
         self.has_failed_to_delete = deleted.is_err();
         deleted?;
 
-        retained.retain(|_, was_shown| !*was_shown);
-        let missing = live_data_file_among(&state, &retained.into_keys().collect());
-        let uptime = state.head().uptime;
+        let head = state.head().clone();
         drop(state);
 
         let (refused, unknown): (Vec<_>, _) = {
@@ -183,7 +199,7 @@ impl Collector {
             .refused
             .lock()
             .retain(|object| object.began >= floor);
-        self.collect_unknown(unknown, missing, uptime, floor)
+        self.collect_unknown(unknown, &missing, &head, &provenance)
             .await?;
         let (bucket, grace) = (&*self.around.bucket, self.around.settings.grace);
         old_markers.remove(bucket, &markers).await?;
@@ -213,14 +229,16 @@ impl Collector {
         self.delete(&objects).await
     }
 
-    /// `missing` is a live data file that the listing lacked. `uptime` is the last that is durable.
+    /// `missing` are the live data files that the listing lacked. `head` is durable.
     async fn collect_unknown(
         &mut self,
         objects: Vec<ObjectName>,
-        missing: Option<ObjectName>,
-        uptime: Duration,
-        floor: Version,
+        missing: &[Arc<Entry>],
+        head: &Head,
+        provenance: &Provenance,
     ) -> Result<()> {
+        let (uptime, floor) = (head.uptime, head.timeline.commit_floor);
+        let accounts = provenance.accounts();
         metrics::gauge!("stratum_catalog_unknown_objects").set(objects.len() as f64);
         // Only an object below the floor is unknown, so a new store has never had a list of them.
         if floor == Version(0) {
@@ -238,12 +256,16 @@ impl Collector {
         let (mut unknown, mut due) = (Unknown::new(), Vec::new());
         for object in objects {
             let path = object.to_string();
+            let is_stranger = object.kind == Kind::Data && !accounts(&object);
             let found = before.get(&path).copied().unwrap_or_else(|| {
-                tracing::warn!(%object, ?grace, "keeping for the grace an object that the catalog does not know");
+                match is_stranger {
+                    true => tracing::warn!(%object, "keeping until it expires a data file of another history, whose records may be missing: see `stratum recover`"),
+                    false => tracing::warn!(%object, ?grace, "keeping for the grace an object that the catalog does not know"),
+                }
                 self.clocks.uptime()
             });
             unknown.insert(path, found);
-            if found.saturating_add(grace) <= uptime {
+            if found.saturating_add(grace) <= uptime && (!is_stranger || has_expired(found, head)) {
                 due.push(object);
             }
         }
@@ -258,9 +280,9 @@ impl Collector {
         if due.is_empty() {
             return Ok(());
         }
-        if let Some(missing) = missing {
+        if let Some(missing) = missing.first() {
             tracing::error!(
-                %missing,
+                missing = %missing.object,
                 objects = due.len(),
                 "keeping unknown objects beyond the grace, since they may hold the rows of a missing file"
             );
@@ -308,15 +330,46 @@ fn is_retained(record: &Record, state: &State) -> bool {
     record.removed.is_none_or(|version| version > floor)
 }
 
-fn live_data_file_among(state: &State, names: &HashSet<&ObjectName>) -> Option<ObjectName> {
-    if names.is_empty() {
-        return None;
+/// The live data files that a listing has not `shown` at their full length.
+async fn missing_data_files(
+    state: &State,
+    shown: &HashMap<&ObjectName, Option<u64>>,
+) -> Vec<Arc<Entry>> {
+    let mut missing = Vec::new();
+    for Record { entry, removed, .. } in state.records_from(Position::FIRST) {
+        let is_live = removed.is_none() && entry.object.kind == Kind::Data;
+        if is_live && shown[&entry.object] < Some(entry.bytes) {
+            missing.push(entry.clone());
+        }
+        tokio::task::consume_budget().await;
     }
-    let live = state
-        .records_from(Position::FIRST)
-        .filter(|record| record.removed.is_none());
-    let mut objects = live.map(|record| &record.entry.object);
-    objects
-        .find(|object| object.kind == Kind::Data && names.contains(object))
-        .cloned()
+    missing
+}
+
+/// Spares the `removed` data files that may hold rows of `missing` ones.
+async fn without_last_copies(removed: Vec<Record>, missing: &[Arc<Entry>], head: &Head) -> Vec<Record> {
+    let is_unexpired = |it: &Entry| {
+        it.object.kind == Kind::Data && it.times.hull().max >= head.timeline.dropped_before()
+    };
+    let unexpired = removed.iter().filter(|it| is_unexpired(&it.entry));
+    let oldest = unexpired.map(|it| it.entry.times.hull().min).min();
+    let missing = missing.iter().filter(|it| oldest.is_some_and(|oldest| it.times.hull().max >= oldest));
+    let (missing, mut spare) = (Vec::from_iter(missing), Vec::new());
+    for record in removed {
+        let (entry, object) = (&record.entry, &record.entry.object);
+        match missing.iter().find(|it| is_unexpired(entry) && may_share_rows(it, entry)) {
+            Some(it) => tracing::error!(%object, missing = %it.object, "keeping a replaced file, since it may hold the rows of one that is missing or cut short"),
+            None => spare.push(record),
+        }
+        tokio::task::consume_budget().await;
+    }
+    spare
+}
+
+/// Whether every row is gone for good that a file can hold, which was `found` at that uptime. No row is
+/// accepted a day ahead of its time. Uptime never gains on real time, so this errs towards keeping.
+fn has_expired(found: Duration, head: &Head) -> bool {
+    let since = nanos(head.uptime.saturating_sub(found));
+    let found = head.clock.time(head.uptime).saturating_sub(since);
+    found.saturating_add(DAY) < head.timeline.dropped_before()
 }

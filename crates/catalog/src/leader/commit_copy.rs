@@ -36,10 +36,11 @@ use stratum_model::{Entry, Kind, Nanos, ObjectName, Version, checksum};
 use stratum_wire::message;
 use tokio::time::{sleep, timeout};
 
-use super::surroundings::Surroundings;
+use super::{epochs::Epochs, surroundings::Surroundings};
 use crate::{
     error::{CatalogError, Result},
     protocol::Operation,
+    provenance::Epoch,
     settings::Settings,
     state::{Head, Position, State},
     watched::Watched,
@@ -55,6 +56,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const READS_MAX: usize = 3;
 /// Half a minute of flushes, or 16 kB of a copy. Compaction takes them within ten seconds.
 const FILES_MAX: usize = if cfg!(test) { 8 } else { 512 };
+/// Of a copy. A checkpoint comes every few minutes, and has all.
+const EPOCHS_MAX: usize = 64;
 /// Superseded copies that wait for their removal. Any others are left to the next sweep.
 const SUPERSEDED_MAX: usize = 32;
 
@@ -83,8 +86,11 @@ pub struct CommitCopy {
     pub unreadable: Vec<ObjectName>,
     /// Whether a recovery wrote it. Commit 646a48f did not say.
     pub is_of_recovery: bool,
+    /// Those that wrote the latest versions since `checkpoint`. Of a recovery: those whose ids it
+    /// keeps whole. Format 3 has none.
+    pub epochs: Vec<Epoch>,
 }
-message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery });
+message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs });
 
 impl CommitCopy {
     /// With no operations or files.
@@ -103,6 +109,7 @@ impl CommitCopy {
             names_all_files: false,
             unreadable: Vec::new(),
             is_of_recovery: false,
+            epochs: Vec::new(),
         }
     }
 }
@@ -204,7 +211,7 @@ where
 /// One leader's copies.
 pub struct CommitCopies {
     around: Surroundings,
-    epoch: u64,
+    epochs: Epochs,
     opened: Nanos,
     /// Lowest first. All but the last are superseded.
     stored: Watched<Vec<CopyName>>,
@@ -227,7 +234,7 @@ impl CommitCopies {
     /// `found` are the highest in the bucket, lowest first, and `checkpoint` is its newest.
     pub fn new(
         around: Surroundings,
-        epoch: u64,
+        epochs: Epochs,
         opened: Nanos,
         found: &[CopyName],
         checkpoint: Option<Version>,
@@ -236,7 +243,7 @@ impl CommitCopies {
         stored.update(|it| it.extend(found.rchunks(SUPERSEDED_MAX).next().unwrap_or_default()));
         Self {
             around,
-            epoch,
+            epochs,
             opened,
             stored,
             named: Mutex::new(Named {
@@ -297,6 +304,8 @@ impl CommitCopies {
             ..CommitCopy::of(head, self.around.settings, self.opened)
         };
         self.name_files(state, &mut copy);
+        copy.epochs = (self.epochs).since(copy.checkpoint.unwrap_or_default(), head.version);
+        (copy.epochs).drain(..copy.epochs.len().saturating_sub(EPOCHS_MAX));
         self.name(head).write(&*self.around.bucket, &copy).await
     }
 
@@ -336,7 +345,7 @@ impl CommitCopies {
     }
 
     fn name(&self, head: &Head) -> CopyName {
-        let (version, epoch) = (head.version, self.epoch);
+        let (version, epoch) = (head.version, self.epochs.own_id);
         CopyName { version, epoch }
     }
 
@@ -361,7 +370,7 @@ impl CommitCopies {
         }
         // Its predecessor's last copy may refer to any of them.
         let last = self.stored.read(|it| it.last().copied());
-        let Some(last) = last.filter(|it| it.epoch == self.epoch) else {
+        let Some(last) = last.filter(|it| it.epoch == self.epochs.own_id) else {
             return Ok(());
         };
         // There is no such copy. But while deletes are refused, a listing would only take ever longer.

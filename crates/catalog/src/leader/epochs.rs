@@ -5,33 +5,29 @@
 //! writes, its *epoch*, and updates it with every version. In one history the epochs follow each
 //! other. If two claim a version, or none does, the ledger is a mixture.
 
+use std::sync::Arc;
+
 use futures::TryStreamExt;
 use stratum_model::Version;
-use stratum_wire::message;
 
 use super::rows;
 use crate::{
     error::{CatalogError, Result},
+    provenance::{Baseline, Epoch, Provenance},
+    state::Revision,
     world::{Batch, Ledger},
 };
 
-/// A deposed leader's write may be late by this many takeovers, and still be noticed.
-const EPOCHS_MAX: usize = 64;
-
-#[derive(Clone, Copy, Debug)]
-struct Epoch {
-    /// Drawn at random.
-    id: u64,
-    first: Version,
-    last: Version,
-}
-message!(Epoch { 1 id, 2 first, 3 last });
+/// A deposed leader's write may be late by this many takeovers, and still be noticed. An
+/// unlisted file of an older epoch is a stranger.
+const EPOCHS_MAX: usize = 1024;
 
 /// The latest epochs, as one leader knows them.
 #[derive(Clone)]
 pub struct Epochs {
     /// Oldest first.
     earlier: Vec<Epoch>,
+    baseline: Arc<Baseline>,
     pub own_id: u64,
     own_first: Version,
 }
@@ -41,8 +37,15 @@ impl Epochs {
     pub async fn read(ledger: &dyn Ledger, version: Version, own_id: u64) -> Result<Self> {
         let rows = ledger.scan(rows::epoch_key(Version(0), 0)).await?;
         let earlier = rows.and_then(async |row| rows::decode::<Epoch>(&row));
+        let earlier: Vec<_> = earlier.try_collect().await?;
+        let first = earlier.first().map_or(version, |it| it.first);
+        let baseline = match first.0 < Version::RECOVERY_GAP {
+            true => None,
+            false => ledger.get(&rows::BASELINE_KEY).await?,
+        };
         Ok(Self {
-            earlier: earlier.try_collect().await?,
+            earlier,
+            baseline: Arc::new(rows::decode(&baseline.unwrap_or_default())?),
             own_id,
             own_first: Version(version.0.saturating_add(1)),
         })
@@ -61,7 +64,38 @@ impl Epochs {
     pub fn check_writer(&self, version: Version, id: u64) -> Result<()> {
         match self.writer(version) {
             Some(writer) if writer != id => Err(two_histories(version)),
+            None if self.baseline.has_missed(Revision { version, epoch: id }) => {
+                Err(CatalogError::Unusable(format!(
+                    "catalog/ was recovered without version {version}, of which watermark/ now tells: \
+                     objects of another copy of the store have been put here since. Nothing has been \
+                     deleted. Stop every node, let any copy finish, and run `stratum recover`"
+                )))
+            }
             _ => Ok(()),
+        }
+    }
+
+    /// The history up to `version`, which this leader has read or written.
+    pub fn provenance(&self, version: Version) -> Provenance {
+        let mut epochs = self.since(Version(0), version);
+        epochs.drain(..epochs.len().saturating_sub(EPOCHS_MAX));
+        let baseline = self.baseline.clone();
+        Provenance { epochs, baseline }
+    }
+
+    /// Those that wrote any version from `first` to `last`.
+    pub fn since(&self, first: Version, last: Version) -> Vec<Epoch> {
+        let earlier = &self.earlier[self.earlier.partition_point(|it| it.last < first)..];
+        let own = Some(self.own(last)).filter(|it| it.first <= last);
+        earlier.iter().copied().chain(own).collect()
+    }
+
+    fn own(&self, last: Version) -> Epoch {
+        Epoch {
+            id: self.own_id,
+            first: self.own_first,
+            last,
+            has_tags: true,
         }
     }
 
@@ -74,11 +108,7 @@ impl Epochs {
 
     /// What this leader must write with `version`.
     pub fn rows(&self, version: Version) -> Batch {
-        let own = Epoch {
-            id: self.own_id,
-            first: self.own_first,
-            last: version,
-        };
+        let own = self.own(version);
         let key = |epoch: &Epoch| rows::epoch_key(epoch.first, epoch.id);
         let oldest = self.earlier.iter().rev().skip(EPOCHS_MAX);
         let oldest = oldest.filter(|_| version == own.first);

@@ -19,6 +19,7 @@ use super::{clocks::Clocks, leadership::Leadership, rows, surroundings::Surround
 use crate::{
     error::{CatalogError, Result},
     protocol::{Change, Reply},
+    provenance::first_segment_unique,
     state::Head,
     world::{Batch, Condition, Horizon, Ledger},
 };
@@ -169,6 +170,10 @@ impl StoredIds {
         })
     }
 
+    pub fn manifest(&self) -> Arc<Manifest> {
+        self.index.manifest()
+    }
+
     pub async fn needs_write(&self) {
         self.index.needs_write().await;
     }
@@ -220,8 +225,9 @@ impl StoredIds {
     }
 
     /// Moves ids out of the ledger, for as long as the term lasts.
-    pub async fn archive(&self, clocks: &Clocks, leadership: Arc<Leadership>) {
-        let mut archiver = Archiver::new(self.index.clone(), self.around.host.random());
+    pub async fn archive(&self, clocks: &Clocks, leadership: Arc<Leadership>, epoch: u64) {
+        let first = first_segment_unique(epoch, self.around.host.random());
+        let mut archiver = Archiver::new(self.index.clone(), first);
         archiver.before_deleting = Box::new(move || {
             let leadership = leadership.clone();
             Box::pin(async move { leadership.until_seen_afresh().await })

@@ -26,7 +26,7 @@ pub use clocks::SUSPENSION_IGNORED;
 pub use collector::UNKNOWN_PATH;
 pub use commit_copy::{CommitCopy, CopyName};
 pub use leadership::{Confirmation, Leadership};
-pub use recovery::{Known, empty_state, recover};
+pub use recovery::{Known, empty_state, inspect, recover};
 pub use service::Leader;
 pub use surroundings::Surroundings;
 pub use term::{RECOVERY_TIMEOUT, lead};

@@ -16,7 +16,7 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use stratum_model::{DAY, Nanos, Version};
+use stratum_model::{DAY, Nanos, ObjectName, Version};
 
 use super::{
     commit_copy::CopyName, epochs::Epochs, rows, surroundings::Surroundings, watermark::Mark,
@@ -24,7 +24,7 @@ use super::{
 use crate::{
     error::{CatalogError, Result},
     identity,
-    rebuild::Checkpoint,
+    rebuild::{Checkpoint, Saved},
     state::{ClusterClock, DISAGREEMENT_MIN, Head, Position, State},
     world::{Bucket, Ledger},
 };
@@ -47,6 +47,7 @@ async fn check_new(bucket: &dyn Bucket, version_min: Version) -> Result<()> {
 }
 
 /// What a node knew of the catalog before it opened the ledger.
+#[derive(Default)]
 pub struct Known {
     /// Only what came after it is read.
     pub state: Option<State>,
@@ -57,13 +58,13 @@ pub struct Known {
 }
 
 /// `now` is the bucket's time. Also returns the copies of the ledger's last version and of the next,
-/// and the version of the newest checkpoint.
+/// and the newest checkpoint.
 pub async fn recover(
     around: &Surroundings,
     ledger: &dyn Ledger,
     known: Known,
     now: Nanos,
-) -> Result<(State, Epochs, Vec<CopyName>, Option<Version>)> {
+) -> Result<(State, Epochs, Vec<CopyName>, Option<Saved>)> {
     let (bucket, epoch) = (&*around.bucket, around.host.random());
     let Some(head) = ledger.get(&rows::HEAD_KEY).await? else {
         check_new(bucket, known.version_min).await?;
@@ -76,23 +77,67 @@ pub async fn recover(
     };
     let head: Arc<Head> = Arc::new(rows::decode(&head)?);
     let version = head.version;
-    let newest_file = async {
-        if known.is_recent {
-            Ok(None)
-        } else {
-            bucket.newest_data_file().await
-        }
-    };
-    let (epochs, marks, copies, checkpoint, file, _, state) = futures::try_join!(
+    let (epochs, witnesses, state) = futures::try_join!(
         Epochs::read(ledger, version, epoch),
-        Mark::list(bucket),
-        CopyName::list_from(bucket, version),
-        Checkpoint::newest_version(bucket),
-        newest_file,
-        identity::check_unmixed(bucket),
+        Witnesses::find(bucket, version, known.is_recent),
         read(ledger, known.state.clone(), head.clone()),
     )?;
+    check(&state, &head, &epochs, &known, &witnesses)?;
+    Ok((state, epochs, witnesses.copies, witnesses.checkpoint))
+}
 
+/// The same, for a process that writes nothing, whether or not a node leads.
+pub async fn inspect(bucket: &dyn Bucket) -> Result<State> {
+    // First, since a leader may go on meanwhile.
+    let witnesses = Witnesses::find(bucket, Version(0), false).await?;
+    let unled = || CatalogError::Unusable("no node has led it yet".into());
+    check_not_lost(bucket, Version(0)).await?;
+    if !bucket.has_ledger().await? {
+        return Err(unled());
+    }
+    let ledger = &*bucket.read_ledger().await?;
+    let Some(head) = ledger.get(&rows::HEAD_KEY).await? else {
+        check_new(bucket, Version(0)).await?;
+        return Err(unled());
+    };
+    let head: Arc<Head> = Arc::new(rows::decode(&head)?);
+    let epochs = Epochs::read(ledger, head.version, 0).await?;
+    let state = read(ledger, None, head).await?;
+    check(&state, state.head(), &epochs, &Known::default(), &witnesses)?;
+    Ok(state)
+}
+
+/// What the bucket says of the catalog, outside `catalog/`.
+struct Witnesses {
+    marks: Vec<Mark>,
+    copies: Vec<CopyName>,
+    checkpoint: Option<Saved>,
+    file: Option<ObjectName>,
+}
+
+impl Witnesses {
+    /// With the copies of commits from `version` on.
+    async fn find(bucket: &dyn Bucket, version: Version, skips_files: bool) -> Result<Self> {
+        let newest_file = async {
+            match skips_files {
+                true => Ok(None),
+                false => bucket.newest_data_file().await,
+            }
+        };
+        let (marks, copies, checkpoint, file, _) = futures::try_join!(
+            Mark::list(bucket),
+            CopyName::list_from(bucket, version),
+            Checkpoint::newest(bucket),
+            newest_file,
+            identity::check_unmixed(bucket),
+        )?;
+        Ok(Self { marks, copies, checkpoint, file })
+    }
+}
+
+fn check(state: &State, head: &Head, epochs: &Epochs, known: &Known, witnesses: &Witnesses) -> Result<()> {
+    let version = head.version;
+    let Witnesses { marks, copies, checkpoint, file } = witnesses;
     epochs.check_one_history()?;
     for mark in marks.iter().filter(|mark| mark.version <= version) {
         epochs.check_writer(mark.version, mark.epoch)?;
@@ -106,8 +151,8 @@ pub async fn recover(
         replica.map(|it| (it.version, "this node".to_owned())),
         marks.last().map(|mark| (mark.version, mark.path())),
         (copies.last()).map(|it| (Version(it.version.0.saturating_sub(1)), it.path())),
-        checkpoint.map(|version| (version, "a checkpoint".to_owned())),
-        file.map(|file| {
+        checkpoint.map(|it| (it.version, "a checkpoint".to_owned())),
+        file.as_ref().map(|file| {
             (
                 file.began,
                 format!("{file}, unless it is of another store,"),
@@ -129,7 +174,7 @@ pub async fn recover(
                 .into(),
         ));
     }
-    Ok((state, epochs, copies, checkpoint))
+    Ok(())
 }
 
 async fn read(ledger: &dyn Ledger, known: Option<State>, head: Arc<Head>) -> Result<State> {

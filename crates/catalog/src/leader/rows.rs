@@ -4,6 +4,7 @@
 //! | key | value |
 //! |---|---|
 //! | `a` | the manifest of the ids that have been archived under `ids/` |
+//! | `ab` | what the recovery that began this ledger had seen |
 //! | `d`, version | the ids that this version added, packed |
 //! | `e`, position | a record |
 //! | `h` | the head |
@@ -25,6 +26,7 @@ use crate::{
 };
 
 pub const ID_MANIFEST_KEY: Bytes = Bytes::from_static(b"a");
+pub const BASELINE_KEY: Bytes = Bytes::from_static(b"ab");
 pub const HEAD_KEY: Bytes = Bytes::from_static(b"h");
 /// Rows before it are only read when a term begins.
 pub const FIRST_LOOKED_UP_KEY: Bytes = Bytes::from_static(b"o");

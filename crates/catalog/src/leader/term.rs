@@ -87,10 +87,10 @@ pub async fn lead(
             within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
         let copies = CommitCopies::new(
             around.clone(),
-            epochs.own_id,
+            epochs.clone(),
             reading.time,
             &copies,
-            checkpoint,
+            checkpoint.map(|it| it.version),
         );
         let copies = Arc::new(copies);
         let again = copies.to_apply_again(state.version());
@@ -100,6 +100,7 @@ pub async fn lead(
         last_watermark = Some(watermark.clone());
 
         let garbage = Arc::new(Garbage::default());
+        garbage.want_checkpoint(checkpoint.is_some_and(|it| it.lacks_a_copy));
         let clocks = Arc::new(Clocks::new(
             around.host.clone(),
             leadership.clone(),
@@ -183,7 +184,7 @@ pub async fn lead(
     leadership.ended.cancel();
     let mark = async {
         if let Some(watermark) = last_watermark {
-            watermark.write().await.ok();
+            watermark.write_last().await.ok();
         }
     };
     futures::join!(ledger.close(), mark);
@@ -241,7 +242,7 @@ async fn collect(
     sleep(around.settings.sweep_period() / 8).await;
     while let Some(state) = around.replica.get() {
         let swept = match watermark.check_and_tidy().await {
-            Ok(()) => collector.sweep(state, copies).await,
+            Ok(()) => collector.sweep(state, &watermark.epochs, copies).await,
             Err(error) if error.is_retryable() => Err(error),
             Err(_) => return tracing::warn!("another node has led since this one began to"),
         };
@@ -271,7 +272,7 @@ async fn do_chores(
     );
     tokio::select! {
         biased;
-        () = ids.archive(&clocks, leadership) => {}
+        () = ids.archive(&clocks, leadership, watermark.epochs.own_id) => {}
         () = keep_time(&around, &clocks) => {}
         () = watermark.keep_writing() => {}
         () = copies.keep_tidying() => {}

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use stratum_model::Version;
 use tokio::time::{sleep, timeout};
 
-use super::{epochs::Epochs, surroundings::Surroundings};
+use super::{commit_copy::CopyName, epochs::Epochs, surroundings::Surroundings};
 use crate::{
     error::Result,
     watched::Watched,
@@ -99,13 +99,30 @@ impl Watermark {
         }
     }
 
-    /// Needs no lease: what it says stays true.
-    pub async fn write(&self) -> Result<()> {
-        let (bucket, epoch) = (&self.around.bucket, self.epochs.own_id);
+    fn unwritten(&self) -> Option<Mark> {
+        let epoch = self.epochs.own_id;
         let mark = self
             .acknowledged
             .read(|it| it.map(|version| Mark { version, epoch }));
-        let Some(mark) = mark.filter(|_| mark != *self.written.lock()) else {
+        mark.filter(|_| mark != *self.written.lock())
+    }
+
+    /// When the term ends. That needs no lease, since what a mark says stays true. But if this leader
+    /// has slept through a recovery, the new catalog would take its mark for that of another copy.
+    pub async fn write_last(&self) -> Result<()> {
+        let Some(Mark { version, .. }) = self.unwritten() else {
+            return Ok(());
+        };
+        let far = Version(version.0.saturating_add(Version::RECOVERY_GAP / 2));
+        let later = CopyName::list_from(&*self.around.bucket, far);
+        match within(QUIET, "looking for a recovery", later).await {
+            Ok(later) if !later.is_empty() => Ok(()),
+            _ => self.write().await,
+        }
+    }
+
+    async fn write(&self) -> Result<()> {
+        let (bucket, Some(mark)) = (&self.around.bucket, self.unwritten()) else {
             return Ok(());
         };
         within(REQUEST_TIMEOUT, "writing the high-water mark", async {

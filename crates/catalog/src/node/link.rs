@@ -89,6 +89,14 @@ impl Contact {
         applied.map(|it| it.0).max(Some(heartbeat.version))
     }
 
+    /// [`Self::version`], with the epoch that wrote it.
+    pub fn revision(&self) -> Option<Revision> {
+        let (heartbeat, version) = (self.newest()?.heartbeat, self.version()?);
+        let is_applied = version > heartbeat.version;
+        let epoch = if is_applied { heartbeat.term } else { heartbeat.epoch };
+        Some(Revision { version, epoch })
+    }
+
     /// `term` is that of the newest heartbeat before the operation was sent.
     pub fn note_applied(&mut self, version: Version, term: u64) {
         if self.newest().is_some_and(|it| it.heartbeat.term == term) {

@@ -14,14 +14,15 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use stratum_dedup::Ids;
+use stratum_dedup::{Ids, Manifest};
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Version, checksum};
 use stratum_wire::{Message, message};
 
 use crate::{
     error::{CatalogError, Result},
+    provenance::{Epoch, Provenance},
     settings::Settings,
-    state::{Position, State},
+    state::{Position, Revision, State},
     world::{Bucket, Condition},
 };
 
@@ -30,8 +31,17 @@ pub(crate) const FOLDERS: [&str; 2] = ["checkpoints", "spare"];
 const FORMAT: u8 = 1;
 /// Bytes can be damaged on their way, too.
 const READS_MAX: usize = 3;
+/// Each is held in memory.
+const LOADED_MAX: usize = 16;
 /// Encoded between two yields, since the lease is renewed on the same threads.
 const RECORDS_PER_STEP: usize = 1024;
+
+/// What a listing shows of a checkpoint.
+#[derive(Clone, Copy)]
+pub struct Saved {
+    pub version: Version,
+    pub lacks_a_copy: bool,
+}
 
 /// The catalog at one version, as far as a rebuild needs it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -51,6 +61,12 @@ pub struct Checkpoint {
     pub ids: Vec<Ids>,
     /// In case the cluster manifest is lost. Early checkpoints lack them.
     pub settings: Option<Settings>,
+    /// Format 3 has none. See [`Self::provenance`].
+    pub history: Option<Provenance>,
+    /// The data files that have been replaced and may not be deleted yet, by their `unique`.
+    pub replaced: Vec<u64>,
+    /// The top of the list of `ids/`, by which a recovery notices that some are lost.
+    pub segments: Option<Manifest>,
 }
 message!(Checkpoint {
     1 version,
@@ -61,6 +77,9 @@ message!(Checkpoint {
     6 recent,
     7 ids,
     20 settings,
+    21 history,
+    22 replaced,
+    23 segments,
 });
 
 impl Checkpoint {
@@ -79,7 +98,7 @@ impl Checkpoint {
 
     /// Messages that are put end to end decode as one, with all their lists, and the last one's
     /// other fields.
-    async fn encode(state: &State, ids: Vec<Ids>, settings: Settings) -> Vec<u8> {
+    async fn encode(state: &State, (segments, ids): (&Manifest, Vec<Ids>), settings: Settings, history: Provenance) -> Vec<u8> {
         let head = state.head();
         let commit_floor = head.timeline.commit_floor;
         let mut bytes = vec![FORMAT];
@@ -90,6 +109,9 @@ impl Checkpoint {
                 let object = &record.entry.object;
                 part.live
                     .extend(record.removed.is_none().then(|| record.entry.clone()));
+                if object.kind == Kind::Data && record.removed.is_some() {
+                    part.replaced.push(object.unique);
+                }
                 if object.kind == Kind::Data && record.added > commit_floor {
                     part.recent.push(object.clone());
                 }
@@ -104,6 +126,8 @@ impl Checkpoint {
             dropped_before: head.timeline.dropped_before(),
             ids,
             settings: Some(settings),
+            history: Some(history),
+            segments: Some(segments.clone()),
             ..Self::default()
         };
         rest.put_fields(&mut bytes);
@@ -118,37 +142,68 @@ impl Checkpoint {
         (FOLDERS.contains(&folder) && found == path(folder, version)).then_some(version)
     }
 
-    pub(crate) async fn newest_version(bucket: &dyn Bucket) -> Result<Option<Version>> {
-        Ok(list(bucket).await?.pop().map(|(version, _)| version))
+    pub(crate) async fn newest(bucket: &dyn Bucket) -> Result<Option<Saved>> {
+        let found = list(bucket).await?;
+        let copies = found.chunk_by(|a, b| a.0 == b.0).next_back();
+        Ok(copies.map(|it| Saved {
+            version: it[0].0,
+            lacks_a_copy: it.len() < FOLDERS.len(),
+        }))
     }
 
-    /// The newest that is sound, and the paths of the damaged ones that were passed over.
-    pub(crate) async fn load(bucket: &dyn Bucket) -> Result<(Option<Self>, Vec<String>)> {
-        let mut damaged = Vec::new();
-        for (_, path) in list(bucket).await?.into_iter().rev() {
-            for _ in 0..READS_MAX {
-                let (bytes, _) = bucket.read(&path).await?.ok_or_else(|| {
-                    CatalogError::unavailable("a checkpoint was replaced while it was read")
-                })?;
-                match Self::decode(&bytes) {
-                    Ok(checkpoint) => return Ok((Some(checkpoint), damaged)),
-                    Err(stratum_wire::Error::Malformed(_)) => {}
-                    Err(error) => return Err(CatalogError::undecodable(&path, error)),
-                }
+    /// Those that are sound, newest first, and the paths of the damaged ones that are newer than all
+    /// of them. There are several only where a store was copied on top of another copy.
+    pub(crate) async fn load(bucket: &dyn Bucket) -> Result<(Vec<Self>, Vec<String>)> {
+        let (mut sound, mut damaged) = (Vec::<Self>::new(), Vec::new());
+        for (version, path) in list(bucket).await?.into_iter().rev() {
+            if sound.len() == LOADED_MAX || sound.last().is_some_and(|it| it.version == version) {
+                continue;
             }
-            damaged.push(path);
+            match Self::read(bucket, &path).await? {
+                Some(checkpoint) => sound.push(checkpoint),
+                None => damaged.extend(sound.is_empty().then_some(path)),
+            }
         }
-        Ok((None, damaged))
+        Ok((sound, damaged))
+    }
+
+    async fn read(bucket: &dyn Bucket, path: &str) -> Result<Option<Self>> {
+        for _ in 0..READS_MAX {
+            let (bytes, _) = bucket.read(path).await?.ok_or_else(|| {
+                CatalogError::unavailable("a checkpoint was replaced while it was read")
+            })?;
+            match Self::decode(&bytes) {
+                Ok(checkpoint) => return Ok(Some(checkpoint)),
+                Err(stratum_wire::Error::Malformed(_)) => {}
+                Err(error) => return Err(CatalogError::undecodable(path, error)),
+            }
+        }
+        Ok(None)
+    }
+
+    /// One of format 3 takes every object for its own.
+    pub(crate) fn provenance(&self) -> Provenance {
+        self.history.clone().unwrap_or_else(|| Provenance {
+            epochs: vec![Epoch::untagged(Version(0), self.version)],
+            ..Provenance::default()
+        })
+    }
+
+    /// `None` unless a leader of this format wrote it.
+    pub(crate) fn revision(&self) -> Option<Revision> {
+        let (version, epoch) = (self.version, self.history.as_ref()?.epochs.last()?.id);
+        Some(Revision { version, epoch })
     }
 
     /// `state` must be durable, or about to be that of a recovered catalog.
     pub(crate) async fn save(
         bucket: &dyn Bucket,
         state: &State,
-        ids: Vec<Ids>,
+        ids: (&Manifest, Vec<Ids>),
         settings: Settings,
+        history: Provenance,
     ) -> Result<()> {
-        let bytes = Bytes::from(Self::encode(state, ids, settings).await);
+        let bytes = Bytes::from(Self::encode(state, ids, settings, history).await);
         let paths = FOLDERS.map(|folder| path(folder, state.version()));
         for path in &paths {
             bucket.write(path, bytes.clone(), Condition::Always).await?;

@@ -14,6 +14,10 @@ pub enum Doubt {
         output: ObjectName,
         input: ObjectName,
     },
+    #[error(
+        "{0} is of another copy of the store, or was put back after a recovery: only equal rows can tell which of its records the store has"
+    )]
+    Stranger(ObjectName),
     #[error("{0} is gone or damaged, so a second upload of its requests cannot be recognised")]
     Incomparable(ObjectName),
     #[error(

@@ -37,6 +37,17 @@ pub struct Flushed<'a> {
     /// theirs counts as stored only if all its rows are kept. Each has its final `repeats`, or `None`
     /// if no row of it is kept.
     pub set_aside: HashMap<ObjectName, Option<Vec<bool>>>,
+    /// Whether a file's id counts only if that file has all its rows.
+    pub may_lack_rows: bool,
+}
+
+impl Flushed<'_> {
+    /// For a plan with doubts.
+    pub fn keep_only_proven(&mut self, survey: &Survey) {
+        self.committed.retain(|it| survey.is_sound(&it.entry.object));
+        self.in_question.retain(|it| survey.is_sound(&it.entry.object));
+        self.may_lack_rows = true;
+    }
 }
 
 /// The ids of each of the `files`, in order.
@@ -102,6 +113,10 @@ pub(super) async fn compare<'a>(
                     plan.refused += u64::from(has_no_id);
                     *is_repeat |= has_no_id;
                 }
+            }
+            let is_unknown = |(has_no_id, is_repeat): (bool, &bool)| has_no_id && !is_repeat;
+            if ids.rows_without_ids().into_iter().zip(&repeats).any(is_unknown) {
+                plan.unconfirmed.push(file.clone());
             }
             keep(plan, survey, upload, repeats, is_doubtful);
         }

@@ -5,8 +5,8 @@
 //! merges that were cut short or overtaken. No file can say which it is. But none need:
 //!
 //! 1. Take the files of a [`Checkpoint`]. Having none is like having one of the empty store.
-//! 2. Pass over every other object that began below its commit floor. It was replaced long ago, or
-//!    never committed.
+//! 2. Pass over every other object that began below its commit floor, if it is of the checkpoint's
+//!    history. It was replaced long ago, or never committed. The rest are `strangers`.
 //! 3. Pass over every other merged file, provided that its inputs are there and sound. They will be
 //!    merged again.
 //! 4. That leaves flushed files that may have been committed. Keep those that are known to have been.
@@ -23,7 +23,7 @@
 //! plan then still holds every record that any sound file has, but may hold some twice (`merges`,
 //! `unlisted`).
 //!
-//! The ids are those of the segments under `ids/`, of the checkpoint, and of the flushed files that
+//! The ids are those of the segments under `ids/` that can be vouched for, of the checkpoint, and of the flushed files that
 //! were not refused. A commit that added no row left no file, so its ids may be forgotten. Its
 //! records are still known by the ids under which they were stored.
 
@@ -36,6 +36,7 @@ mod live_list;
 mod merges;
 #[cfg(test)]
 mod random_tests;
+mod strangers;
 mod survey;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -47,10 +48,11 @@ use stratum_model::{Entry, Kind, Nanos, ObjectName};
 
 use self::survey::Standing;
 pub use self::{
-    checkpoint::Checkpoint,
+    checkpoint::{Checkpoint, Saved},
     doubt::Doubt,
     flushes::{Flushed, ids_of},
     live_list::{LIVE_PATH, LiveList},
+    strangers::{Accounts, drop_older_generations},
     survey::{Lineages, Survey, Upload},
     unlisted::Markers,
 };
@@ -93,6 +95,8 @@ pub struct Plan<'a> {
     pub repeats: u64,
     /// How many of those are left out because their ingester refused them, whether or not others have them.
     pub refused: u64,
+    /// The flushes in question that are kept with rows that have no id.
+    pub unconfirmed: Vec<ObjectName>,
     /// Whether the checkpoint's list of files was of no use.
     pub ignores_checkpoint: bool,
     pub flushed: Flushed<'a>,
@@ -101,7 +105,7 @@ pub struct Plan<'a> {
     /// Sound legacy files that are left out, because the last commit does not know them.
     uncommitted: Vec<&'a Upload>,
     /// The files of the checkpoint that cannot be read, and that no merged file replaces.
-    lost: Vec<Arc<Entry>>,
+    pub lost: Vec<Arc<Entry>>,
 }
 
 impl Plan<'_> {
@@ -224,6 +228,7 @@ pub async fn rebuild<'a>(
     Ok(Plan {
         doubts: first.doubts,
         ignores_checkpoint: true,
+        lost: first.lost,
         ..plan(None, survey, lineages, dropped_before).await?
     })
 }
@@ -233,13 +238,31 @@ pub async fn rebuild<'a>(
 fn may_be_elsewhere(lost: &[Arc<Entry>], standing: &Standing, survey: &Survey) -> bool {
     let others = survey.uploads.iter().map(|it| &it.entry);
     let mut others = others.filter(|it| !standing.live.contains(&it.object));
-    others.any(|other| {
-        lost.iter().any(|lost| {
-            let shared = lost.times.hull().intersection(other.times.hull());
-            (&lost.object.tenant, lost.signal) == (&other.object.tenant, other.signal)
-                && !shared.is_empty()
-        })
-    })
+    others.any(|other| lost.iter().any(|lost| may_share_rows(lost, other)))
+}
+
+/// Whether one of two data files may have been made from the other, in any number of merges.
+pub fn may_share_rows(this: &Entry, other: &Entry) -> bool {
+    (&this.object.tenant, this.signal) == (&other.object.tenant, other.signal)
+        && this.times.hull().overlaps(other.times.hull())
+}
+
+/// A plan for the `strangers` alone. Their flushes give way to those of the `main` plan by their ids.
+/// What they share with its merged files is left to the caller.
+pub async fn rebuild_strangers<'a>(
+    main: &Plan<'a>,
+    (survey, strangers): (&Survey, &'a Survey),
+    lineages: &dyn Lineages,
+    dropped_before: Nanos,
+) -> Result<Plan<'a>> {
+    let (standing, mut plan) = (Standing::by(None), Plan::default());
+    let is_kept = |it: &&&Upload| {
+        survey.is_sound(&it.entry.object) && !strangers.uploads.is_empty()
+    };
+    plan.ranked.extend(main.ranked.iter().filter(is_kept));
+    flushes::add(&mut plan, &standing, strangers, lineages, dropped_before).await?;
+    plan.check_premise(&standing, strangers);
+    Ok(plan)
 }
 
 async fn plan<'a>(

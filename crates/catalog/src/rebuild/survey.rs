@@ -18,7 +18,7 @@ pub struct Upload {
 }
 
 impl Upload {
-    pub(super) fn is_flushed(&self) -> bool {
+    pub(crate) fn is_flushed(&self) -> bool {
         self.lineage.inputs.is_empty()
     }
 

@@ -166,8 +166,13 @@ async fn plant_an_object(universe: &Universe) {
         while universe.stored.lock().ledger.is_empty() {
             sleep(Duration::from_secs(1)).await;
         }
-        let (tenant, kind) = (Tenant::default(), Kind::Data);
-        universe.oracle.lock().appeared(ObjectName {
+        let (tenant, kind, oracle) = (Tenant::default(), Kind::Data, &mut *universe.oracle.lock());
+        // As an upload of this history is named, whose writer died.
+        if let Some(mut object) = oracle.live().keys().next().cloned() {
+            object.unique ^= 1 << 63;
+            oracle.appeared(object);
+        }
+        oracle.appeared_from_elsewhere(ObjectName {
             tenant,
             kind,
             began: Version(0),

@@ -18,6 +18,7 @@ use super::rebuilding::{Evidence, Expected};
 use crate::{
     Clock, Recovery,
     leader::rows,
+    provenance::{Epoch, has_file},
     settings::Settings,
     state::{Head, Record, Snapshot},
     world::Batch,
@@ -34,6 +35,7 @@ pub struct Row {
 }
 
 struct Truth {
+    epoch: u64,
     live: OrdMap<ObjectName, Arc<Entry>>,
     expired_before: Nanos,
     dropped_before: Nanos,
@@ -60,6 +62,11 @@ pub struct Oracle {
     retention_acknowledged: Option<Version>,
     /// Objects that no node uploaded, and when they appeared.
     strangers: HashMap<ObjectName, Instant>,
+    /// Those that are of no history that the catalog knows. No run lasts until they expire.
+    foreign: HashSet<ObjectName>,
+    /// What a node that slept through a recovery has uploaded since, under a name from before it. No
+    /// catalog can tell that from a file that was put back, so it is kept too.
+    pub late: HashSet<ObjectName>,
     pub objects: BTreeMap<ObjectName, Vec<Row>>,
     /// Each with whether it can still describe itself.
     pub damaged: BTreeMap<ObjectName, bool>,
@@ -88,9 +95,27 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn uploaded(&mut self, object: ObjectName, rows: Vec<Row>) {
+        if object.began < self.recovered && !self.is_recovering {
+            self.late.insert(object.clone());
+        }
         assert!(
             self.objects.insert(object, rows).is_none(),
             "a name was used twice"
+        );
+    }
+
+    /// A node has named a file. With another tag it would never be collected, were it not committed.
+    pub fn named(&self, object: &ObjectName) {
+        let versions = self.versions.range(object.began..).take(2);
+        let epochs = versions.map(|(&version, it)| Epoch {
+            id: it.epoch,
+            first: version,
+            last: version,
+            has_tags: true,
+        });
+        assert!(
+            !self.versions.contains_key(&object.began) || has_file(&epochs.collect_vec(), object),
+            "{object} has the tag of another epoch"
         );
     }
 
@@ -121,6 +146,11 @@ impl Oracle {
         self.uploaded(object, Vec::new());
     }
 
+    pub fn appeared_from_elsewhere(&mut self, object: ObjectName) {
+        self.foreign.insert(object.clone());
+        self.appeared(object);
+    }
+
     pub fn newest_object(&self) -> Option<ObjectName> {
         self.objects
             .keys()
@@ -129,6 +159,7 @@ impl Oracle {
     }
 
     pub fn deleted(&mut self, object: &ObjectName) {
+        assert!(!self.foreign.contains(object), "deleted {object}, of another history");
         let age = self
             .strangers
             .get(object)
@@ -239,6 +270,7 @@ impl Oracle {
         self.versions.insert(
             version,
             Truth {
+                epoch: head.epoch,
                 live,
                 expired_before,
                 dropped_before,
@@ -294,6 +326,7 @@ impl Oracle {
             self.may_be_doubled.extend(self.stored.keys());
         }
         let truth = Truth {
+            epoch: head.epoch,
             live: (recovery
                 .live
                 .iter()
@@ -498,7 +531,8 @@ impl Oracle {
         let left: Vec<_> = self
             .objects
             .keys()
-            .filter(|object| !needed.contains(object))
+            .filter(|object| !needed.contains(object) && !self.foreign.contains(object))
+            .filter(|object| !self.late.contains(object))
             .collect();
         assert!(left.is_empty(), "never collected {left:?}");
         let last = self

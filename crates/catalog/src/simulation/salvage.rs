@@ -242,12 +242,14 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     let mut has_lost_ids = harmed.segments != intact.segments;
     let mut given = &harmed;
     if let Err(refusal) = &outcome {
-        assert!(worst != intact, "only the catalog was lost, but: {refusal}");
+        let late = universe.oracle.lock().late.clone();
+        let is_late = late.iter().any(|it| refusal.to_string().contains(&it.to_string()));
+        assert!(worst != intact || is_late, "only the catalog was lost, but: {refusal}");
         assert!(
             worst == Contents::of(universe),
             "a refusal changed the store"
         );
-        if universe.chance(0.3) {
+        if universe.chance(0.3) && !late.iter().any(|it| intact.files.contains_key(it)) {
             universe.note("recovery after a put back");
             given = &intact;
             intact.put(universe);
@@ -376,6 +378,10 @@ impl DataFiles for Files {
         let rows = others.iter().flat_map(|it| &objects[&it.object]);
         let is_repeat = |row| rows.clone().contains(row);
         Ok(objects[&file.object].iter().map(is_repeat).collect())
+    }
+
+    async fn named_ids(&self, _: &Entry) -> Result<Vec<stratum_dedup::Ids>> {
+        Ok(Vec::new())
     }
 
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry> {

@@ -41,12 +41,14 @@ const FIXED_PATHS: [&str; 2] = [UNKNOWN_PATH, "ids/manifest"];
 pub struct StoreBucket {
     pub store: Store,
     damage: Arc<Damage>,
+    /// What readers of the ledger have met.
+    read_damage: Arc<Damage>,
 }
 
 impl StoreBucket {
     pub fn new(store: Store) -> Self {
-        let damage = Arc::default();
-        Self { store, damage }
+        let (damage, read_damage) = Default::default();
+        Self { store, damage, read_damage }
     }
 }
 
@@ -116,6 +118,15 @@ impl Bucket for StoreBucket {
 
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {
         stream::select_all(Kind::ALL.map(|kind| self.store.list(kind)))
+            .map_err(CatalogError::unavailable)
+            .boxed()
+    }
+
+    fn objects_with_lengths(&self) -> BoxStream<'_, Result<(ObjectName, Option<u64>)>> {
+        let list = |kind: Kind| self.store.raw().list(Some(&kind.folder().into()));
+        let parse = |it: ObjectMeta| Some((ObjectName::parse(it.location.as_ref())?, Some(it.size)));
+        stream::select_all(Kind::ALL.map(list))
+            .try_filter_map(move |it| futures::future::ok(parse(it)))
             .map_err(CatalogError::unavailable)
             .boxed()
     }
@@ -210,7 +221,9 @@ impl Bucket for StoreBucket {
     }
 
     async fn read_ledger(&self) -> Result<Arc<dyn Ledger>> {
-        Ok(Arc::new(SlateReader::open(self.store.clone()).await?))
+        self.read_damage.check()?;
+        let reader = SlateReader::open(self.store.clone(), self.read_damage.clone());
+        Ok(Arc::new(reader.await?))
     }
 
     fn id_segments(&self) -> Arc<dyn SegmentStore> {

@@ -33,10 +33,8 @@ struct Seen {
 impl Damage {
     pub fn is_shown_by(error: &slatedb::Error) -> bool {
         match error.kind() {
-            ErrorKind::Data => true,
-            // It has no other way to say that a manifest, or the compactor's state, does not decode.
-            ErrorKind::Internal => error.to_string().contains("CallbackError"),
-            ErrorKind::Invalid => error.to_string().contains("invalid compaction"),
+            // Whatever is neither an outage nor a takeover is in what it has read.
+            ErrorKind::Data | ErrorKind::Internal | ErrorKind::Invalid => true,
             // A table that was cut short. The client reports a read past its end like an outage.
             ErrorKind::Unavailable => ["status code: 416", "Requested range was invalid"]
                 .iter()

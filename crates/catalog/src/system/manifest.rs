@@ -18,12 +18,12 @@ use crate::{
 /// Every release looks here first, so that it can refuse a store of another format.
 const PATH: &str = "cluster/charter.json";
 /// Of everything in the store. Raise it when an older release would misread what this one writes.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 /// Earlier formats were never released, and the code that read them is gone.
 const FORMAT_OLDEST: u32 = 3;
 const ATTEMPTS_MAX: u32 = 8;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ClusterManifest {
     format: u32,
     /// Drawn at random when the store is created.
@@ -75,6 +75,18 @@ impl ClusterManifest {
                 result => return result,
             }
             tokio::time::sleep(Duration::from_millis(20 << attempts)).await;
+        }
+    }
+
+    /// Fails as [`Self::load`] would without settings, but writes nothing.
+    pub async fn check_is_there(bucket: &dyn Bucket) -> Result<()> {
+        let found = match Self::read(bucket, PATH).await? {
+            Some(manifest) => manifest,
+            None => (Self::find_copy(bucket).await?).ok_or_else(CatalogError::no_store)?,
+        };
+        match identity::check_unmixed(bucket).await? {
+            Some(other) if other != found.copy_path() => Err(identity::mixed(PATH, &other)),
+            _ => Ok(()),
         }
     }
 
@@ -138,6 +150,27 @@ impl ClusterManifest {
                 tracing::warn!(path, "wrote the cluster's manifest again: it was not there");
             }
         }
+        Ok(())
+    }
+
+    /// Shuts out the releases that would misread what this one writes, or delete what it keeps.
+    pub async fn raise_format(&mut self, bucket: &dyn Bucket) -> Result<()> {
+        if self.format == FORMAT {
+            return Ok(());
+        }
+        let raised = Self {
+            format: FORMAT,
+            ..self.clone()
+        };
+        let bytes = serde_json::to_vec_pretty(&raised).expect("plain data always encodes");
+        // The one that is read first comes last, so that an attempt that is cut short is made again.
+        for path in [&self.copy_path(), PATH] {
+            // This fails if a later release has raised it further.
+            Self::read(bucket, path).await?;
+            (bucket.write(path, bytes.clone().into(), Condition::Always)).await?;
+        }
+        tracing::warn!(from = self.format, to = FORMAT, "raised the store's format: earlier releases now refuse it");
+        *self = raised;
         Ok(())
     }
 

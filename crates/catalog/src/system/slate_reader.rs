@@ -12,19 +12,19 @@ use slatedb::{
     DbReader, DbReaderMode,
     config::{DbReaderOptions, ScanOptions},
 };
-use stratum_store::{Store, without_echo};
+use stratum_store::Store;
 use tokio::runtime::Handle;
 
-use super::{generation, slate::FirstByte};
+use super::{damage::Damage, generation, slate::FirstByte};
 use crate::{
     error::{CatalogError, Result},
     world::{Batch, Horizon, Ledger},
 };
 
-pub struct SlateReader(Arc<DbReader>, Handle);
+pub struct SlateReader(Arc<DbReader>, Handle, Arc<Damage>);
 
 impl SlateReader {
-    pub async fn open(store: Store) -> Result<Self> {
+    pub async fn open(store: Store, damage: Arc<Damage>) -> Result<Self> {
         let options = DbReaderOptions {
             // It must go on seeing the rows as they were when it was opened.
             manifest_poll_interval: Duration::from_hours(1),
@@ -36,28 +36,25 @@ impl SlateReader {
             .with_options(options)
             .with_segment_extractor(Arc::new(FirstByte))
             .with_db_cache_disabled();
-        let reader = reader.build().await.map_err(unavailable)?;
-        Ok(Self(Arc::new(reader), Handle::current()))
+        let reader = reader.build().await.map_err(|it| damage.note(it))?;
+        Ok(Self(Arc::new(reader), Handle::current(), damage))
     }
-}
-
-fn unavailable(error: slatedb::Error) -> CatalogError {
-    CatalogError::unavailable(without_echo(&error.to_string()))
 }
 
 #[async_trait]
 impl Ledger for SlateReader {
     async fn get(&self, key: &Bytes) -> Result<Option<Bytes>> {
-        self.0.get(key).await.map_err(unavailable)
+        self.0.get(key).await.map_err(|it| self.2.note(it))
     }
 
     async fn scan(&self, first: Bytes) -> Result<BoxStream<'static, Result<Bytes>>> {
         let end = Bytes::from(vec![first[0] + 1]);
         let options = ScanOptions::default().with_read_ahead_bytes(4 << 20);
         let rows = self.0.scan_with_options(first..end, &options).await;
-        let values = stream::try_unfold(rows.map_err(unavailable)?, async |mut rows| {
-            let row = rows.next().await.map_err(unavailable)?;
-            Ok(row.map(|row| (row.value, rows)))
+        let rows = (rows.map_err(|it| self.2.note(it))?, self.2.clone());
+        let values = stream::try_unfold(rows, async |(mut rows, damage)| {
+            let row = rows.next().await.map_err(|it| damage.note(it))?;
+            Ok(row.map(|row| (row.value, (rows, damage))))
         });
         Ok(values.boxed())
     }

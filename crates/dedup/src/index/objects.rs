@@ -34,8 +34,8 @@ pub(crate) type Result<T> = std::result::Result<T, Unavailable>;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SegmentName {
     /// The catalog's version when it was written.
-    pub(crate) began: Version,
-    pub(crate) unique: u64,
+    pub began: Version,
+    pub unique: u64,
 }
 message!(SegmentName { 1 began, 2 unique });
 

@@ -2,13 +2,14 @@
 //!
 //! Only durable ids are ever written to a segment, so every object under `ids/` tells the truth,
 //! even one that no manifest listed. And a segment is deleted only once its ids have expired or are
-//! in others. So the new manifest simply lists them all. It takes none of the old lists, and is
-//! folded into new ones.
+//! in others. So the new manifest begins by listing them all. But a segment tells of the history that
+//! wrote it, whose rows may be lost, so the caller takes out those that it cannot vouch for. The
+//! manifest takes none of the old lists, and is folded into new ones.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use stratum_model::{Extent, Version};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream::{self, BoxStream}};
+use stratum_model::{Extent, Nanos, SECOND, TimeRange, Version};
 use stratum_wire::Error;
 
 use super::{
@@ -20,7 +21,7 @@ use super::{
     reader::Reader,
     segment::{Footer, Section, Segment, TRAILER_BYTES},
 };
-use crate::{Id, IdKind};
+use crate::{Id, IdKind, IdSet, Ids, Item, set::{is_legacy_part, newest_row}};
 
 pub(super) const SEGMENTS_AT_ONCE_MAX: usize = 64;
 
@@ -64,6 +65,69 @@ impl Manifest {
         older
     }
 
+    /// Of one that was rebuilt: takes out the segments for which `is_taken` holds. It is given each
+    /// one's name, and the time of the newest row under its ids.
+    pub fn take_out(&mut self, is_taken: impl Fn(SegmentName, Nanos) -> bool) -> Self {
+        let is_taken = |it: &mut Segment| is_taken(it.name, it.newest_row.unwrap_or(Nanos::MAX));
+        Self {
+            segments: self.segments.extract_if(.., is_taken).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Of one that was rebuilt: whether an entry of an `older` one is gone, though it has not expired,
+    /// and no segment can have come of merging it.
+    pub fn lacks_any_of(&self, older: &Self, dropped_before: Nanos) -> bool {
+        let unexpired = |it: &&Segment| it.newest_row.is_some_and(|it| it >= dropped_before);
+        older.segments.iter().filter(unexpired).any(|old| {
+            let began = old.list.map_or(old.name.began, |it| it.began.0);
+            let may_hold = |it: &Segment| {
+                it.kind == old.kind && it.name.began >= began && it.overlaps(&old.range())
+            };
+            !self.segments.iter().any(may_hold)
+        })
+    }
+
+    /// No record that names itself, and has its id here, is older. `None` if there is no such id.
+    pub fn oldest_named_row(&self) -> Option<Nanos> {
+        let oldest = |it: &Segment| match it.kind {
+            IdKind::Request => None,
+            _ if it.first.is_timeless() || it.is_legacy() => Some(Nanos::MIN),
+            IdKind::Block => None,
+            IdKind::Record => Some(it.first.coarse_time_end().saturating_sub(SECOND)),
+        };
+        self.segments.iter().filter_map(oldest).min()
+    }
+
+    /// The ids of each segment, but for those that may stand for a row of the `lost` times. An id
+    /// without a receipt tells only when its newest row is.
+    pub fn ids_outside(
+        &self,
+        store: Arc<dyn SegmentStore>,
+        lost: TimeRange,
+    ) -> BoxStream<'_, Result<Ids>> {
+        let reader = Arc::new(Reader::new(store, 0));
+        let read = move |at: usize| {
+            let (reader, segment) = (reader.clone(), &self.segments[at]);
+            async move {
+                let (pages, mut ids) = (reader.all_pages(segment).await?, Ids::default());
+                let items = pages.iter().flat_map(IdSet::iter);
+                ids[segment.kind] = items.filter(|it| is_outside(it, lost)).collect();
+                Ok(ids)
+            }
+        };
+        stream::iter(0..self.segments.len()).then(read).boxed()
+    }
+
+    /// Deletes its segments, in both copies.
+    pub async fn delete(&self, store: &dyn SegmentStore) -> Result<()> {
+        let names = Vec::from_iter(self.names());
+        for store in with_copies(store).into_iter().filter(|_| !names.is_empty()) {
+            store.delete(&names).await?;
+        }
+        Ok(())
+    }
+
     /// Writes lists to `store`, so that a leader need not load the entries of all the segments.
     /// `version` is the first of the new ledger, and `random` keeps the lists' names apart.
     pub async fn fold(
@@ -82,6 +146,19 @@ impl Manifest {
         *self = edit.manifest;
         Ok(())
     }
+}
+
+impl Ids {
+    /// Those that cannot stand for a row of the `lost` times.
+    #[must_use]
+    pub fn outside(&self, lost: TimeRange) -> Self {
+        Self::from_fn(|kind| self[kind].iter().filter(|it| is_outside(it, lost)).collect())
+    }
+}
+
+fn is_outside(item: &Item, lost: TimeRange) -> bool {
+    let is_later = item.1.is_some_and(|receipt| receipt.oldest_row > lost.max);
+    is_later || newest_row(item) < lost.min && !is_legacy_part(item)
 }
 
 /// Where each object is, and its length there.

@@ -6,7 +6,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
-use stratum_model::{Entry, Lineage};
+use stratum_model::{Entry, Lineage, Origin};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     AttributeMap, EncodedFile, Fixed, FormatError, Storage,
-    rows::{Source, Table, sorted},
+    rows::{Named, Source, Table, sorted},
 };
 
 /// Which rows of one file equal some row of others, in every column that came from its sender. A row
@@ -127,6 +127,20 @@ pub fn without_repeats(
     }
     let lineage = Lineage::of_merge([entry]);
     writer.finish(&lineage::seal(&lineage, 0, std::iter::empty())?)
+}
+
+/// Visits each of a file's spans, or each of its logs that has a `uid_key`.
+pub fn visit_named(
+    entry: &Entry,
+    whole: &Bytes,
+    uid_key: &str,
+    visit: &mut dyn FnMut(&Origin, Named),
+) -> Result<(), FormatError> {
+    let file = WholeFile::open(entry, whole)?;
+    for group in 0..file.footer.groups().len() {
+        file.whole_rows(group)?.table().visit_named(uid_key, visit);
+    }
+    Ok(())
 }
 
 /// For each row of the file, its place among the `repeats`.

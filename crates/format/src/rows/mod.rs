@@ -12,6 +12,7 @@ mod table;
 
 pub use builder::{RowsBuilder, SERVICE_BYTES_MAX};
 pub(crate) use order::{RowRef, SortKey, sorted};
+pub use restore::Named;
 pub use row::Row;
 pub(crate) use source::Source;
 pub use table::Rows;

@@ -1,13 +1,20 @@
-//! Turns rows back into the spans that were sent.
+//! Turns rows back into the records that were sent.
 
 use std::{borrow::Cow, sync::Arc};
 
 use stratum_model::{
-    Attributes, Origin, Span, SpanId, SpanKind, SpanStatus, StoredSpan, TraceId, Value,
+    Attributes, Log, Origin, Signal, Span, SpanId, SpanKind, SpanStatus, StoredSpan, TraceId, Value,
 };
 
 use super::{Table, details};
 use crate::{AttributeMap, Fixed, column::HOST_KEY};
+
+/// A record that names itself.
+pub enum Named {
+    /// With only its times, uid, body and event's name.
+    Log(Log<'static>),
+    Span(Span<'static>),
+}
 
 impl Table {
     /// `None` if the columns contradict each other.
@@ -24,6 +31,35 @@ impl Table {
             spans.push((shared.unwrap_or_else(|| Arc::new(origin)), self.span(row)?));
         }
         Some(spans)
+    }
+
+    /// What its id is made of, if this is a log with a `uid_key`: the other fields are left empty.
+    fn log_with_uid(&self, row: usize, uid_key: &str) -> Option<Log<'static>> {
+        let mut signature = self.text_at(Fixed::Types, row)?;
+        let mut attributes = self.attributes(AttributeMap::Attributes, row, &mut signature)?;
+        attributes.retain(|it| it.0 == uid_key);
+        let body = self.text_at(Fixed::Body, row).unwrap_or_default();
+        Some(Log {
+            time: self.time_at(row),
+            observed_time: self.integer(Fixed::ObservedTime, row),
+            body: Value::restore(body, &mut signature).filter(|_| !attributes.is_empty())?,
+            attributes,
+            event_name: self.owned(Fixed::EventName, row),
+            ..Log::default()
+        })
+    }
+
+    /// Visits each span, or each log with a `uid_key`, that can be restored.
+    pub(crate) fn visit_named(&self, uid_key: &str, visit: &mut dyn FnMut(&Origin, Named)) {
+        for row in 0..self.len() {
+            let record = match self.signal {
+                Signal::Logs => self.log_with_uid(row, uid_key).map(Named::Log),
+                Signal::Spans => self.span(row).map(Named::Span),
+            };
+            if let Some((record, origin)) = record.and_then(|it| Some((it, self.origin(row)?))) {
+                visit(&origin, record);
+            }
+        }
     }
 
     fn origin(&self, row: usize) -> Option<Origin<'static>> {

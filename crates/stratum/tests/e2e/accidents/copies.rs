@@ -220,8 +220,8 @@ async fn nothing_unknown_is_deleted_while_a_listed_file_is_missing() {
     let mut bed = stopped_store(0..1).await;
     let file = copy_of(&bed, "data/").await;
     lose_all(&bed, "data/").await;
-    bed.put("data/00/default/1-0000000000000000.parquet", b"rows".into())
-        .await;
+    let unknown = super::salvage::renamed(file.keys().next().unwrap());
+    bed.put(&unknown, b"rows".into()).await;
     bed.cluster.start_stopped().await.unwrap();
     assert_eq!(status_of(bed.client(0).sql(CENSUS).await), 503);
     until_logged(&bed, "keeping unknown objects beyond the grace").await;

@@ -6,7 +6,7 @@ use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use serde_json::{Value, json};
 use stratum_lab::cluster::Store;
 
-use super::{data_files, node_with_grace, store_batch, until_logged};
+use super::{data_files, node_with_grace, salvage::renamed, store_batch, until_logged};
 use crate::bed::{Bed, eventually, node, status_of};
 use crate::records::{CENSUS, DAY, census_of, log, logs_of, now, span, spans_of, trace_id};
 
@@ -117,24 +117,24 @@ async fn after_the_grace_expired_records_are_deleted_by_name_and_stay_gone() {
 
 #[tokio::test]
 async fn an_unknown_object_waits_out_the_grace_from_when_it_is_found_whoever_leads() {
-    const UNKNOWN: &str = "data/00/default/1-0000000000000000.parquet";
     let grace = Duration::from_secs(25);
     let mut bed = Bed::start([node_with_grace("all", "25s")]).await;
     store_batch(&bed, 0).await;
-    bed.put(UNKNOWN, b"rows".into()).await;
+    let unknown = &renamed(&data_files(&bed).await[0][Store::S3_PREFIX.len()..]);
+    bed.put(unknown, b"rows".into()).await;
     let put = Instant::now();
-    until_logged(&bed, &format!("the catalog does not know object={UNKNOWN}")).await;
-    let marker = "unlisted/00/default/1-0000000000000000";
+    until_logged(&bed, &format!("the catalog does not know object={unknown}")).await;
+    let marker = &unknown.replace("data/", "unlisted/").replace(".parquet", "");
     assert!(super::copy_of(&bed, "unlisted/").await.contains_key(marker));
     bed.cluster.kill_all();
     bed.cluster.start_stopped().await.unwrap();
 
-    let is_gone = |files: &Vec<String>| !files.iter().any(|file| file.ends_with(UNKNOWN));
+    let is_gone = |files: &Vec<String>| !files.iter().any(|file| file.ends_with(unknown));
     eventually("it is deleted", async || data_files(&bed).await, is_gone).await;
     assert!(put.elapsed() >= grace);
     until_logged(
         &bed,
-        &format!("deleting an unknown object object={UNKNOWN}"),
+        &format!("deleting an unknown object object={unknown}"),
     )
     .await;
     let is_marked = async || super::copy_of(&bed, "unlisted/").await.contains_key(marker);

@@ -5,6 +5,7 @@ mod conditions;
 mod copies;
 mod folder;
 mod grace;
+mod histories;
 mod lifecycle;
 mod power_cut;
 mod present;

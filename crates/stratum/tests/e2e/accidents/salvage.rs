@@ -28,21 +28,21 @@ const LIVE_LIST: &str = "unlisted/live";
 const COMMITS_LOST: &str = "commits/ is gone, damaged or old";
 
 /// The exit code of a command, and what it said.
-async fn run(bed: &Bed, command: &str, args: &[&str]) -> (i32, String) {
+pub(super) async fn run(bed: &Bed, command: &str, args: &[&str]) -> (i32, String) {
     let mut command = tokio::process::Command::from(bed.cluster.nodes[0].command(command));
     let output = command.args(args).output().await.unwrap();
     let said = String::from_utf8([output.stdout, output.stderr].concat());
     (output.status.code().unwrap(), said.unwrap())
 }
 
-async fn recover(bed: &Bed) -> String {
+pub(super) async fn recover(bed: &Bed) -> String {
     let (code, said) = run(bed, "recover", &[]).await;
     assert_eq!(code, 0, "{said}");
     said
 }
 
 /// It refuses with these `words`, and changes nothing but the lease. Then it is told to go on.
-async fn recover_in_doubt(bed: &Bed, words: &str) -> String {
+pub(super) async fn recover_in_doubt(bed: &Bed, words: &str) -> String {
     let store = async || without(&copy_of(bed, "").await, &["cluster/lease", "probe/"]);
     let before = store().await;
     let (code, said) = run(bed, "recover", &[]).await;
@@ -53,26 +53,26 @@ async fn recover_in_doubt(bed: &Bed, words: &str) -> String {
     said
 }
 
-fn without(objects: &Objects, prefixes: &[&str]) -> Objects {
+pub(super) fn without(objects: &Objects, prefixes: &[&str]) -> Objects {
     let mut objects = objects.clone();
     objects.retain(|path, _| !prefixes.iter().any(|it| path.starts_with(it)));
     objects
 }
 
 /// The name of a data file that began at the same version.
-fn renamed(path: &str) -> String {
+pub(super) fn renamed(path: &str) -> String {
     let (start, unique) = path.rsplit_once('-').unwrap();
     format!("{start}-00000000{}", &unique[8..])
 }
 
 /// Another store, with no node running.
-async fn holding(objects: &Objects) -> Bed {
+pub(super) async fn holding(objects: &Objects) -> Bed {
     let bed = Bed::stopped([node(UNMERGING)]);
     put_all(&bed, &without(objects, &["cluster/lease"])).await;
     bed
 }
 
-async fn census(mut bed: Bed) -> Value {
+pub(super) async fn census(mut bed: Bed) -> Value {
     bed.cluster.start_stopped().await.unwrap();
     bed.rows(CENSUS).await
 }

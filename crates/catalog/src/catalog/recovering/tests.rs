@@ -1,0 +1,149 @@
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use stratum_dedup::IdIndex;
+
+use super::*;
+use crate::{leader::Mark, rebuild::{ids_of, tests::flush_with_key}};
+
+/// Flushes that share no row.
+struct Flushes(Vec<Upload>);
+
+#[async_trait]
+impl Lineages for Flushes {
+    async fn ids(&self, file: &Upload) -> Result<Bytes> {
+        let opened = self.open(&file.entry.object).await?;
+        Ok(opened.upload.unwrap().lineage.ids)
+    }
+}
+
+#[async_trait]
+impl DataFiles for Flushes {
+    async fn open(&self, file: &ObjectName) -> Result<Opened> {
+        Ok(Opened {
+            upload: self.0.iter().find(|it| it.entry.object == *file).cloned(),
+            is_damaged: false,
+        })
+    }
+
+    async fn repeats(&self, _: &Entry, _: &[Arc<Entry>]) -> Result<Vec<bool>> {
+        unreachable!()
+    }
+
+    async fn named_ids(&self, _: &Entry) -> Result<Vec<Ids>> {
+        Ok(Vec::new())
+    }
+
+    async fn cut(&self, _: &Arc<Entry>, _: &[bool], _: ObjectName) -> Result<Entry> {
+        unreachable!()
+    }
+}
+
+async fn take(bucket: &dyn Bucket, folders: &[&str]) -> Vec<(String, Bytes)> {
+    let mut objects = Vec::new();
+    for folder in folders {
+        for path in bucket.list(folder).await.unwrap() {
+            let (bytes, _) = bucket.read(&path).await.unwrap().unwrap();
+            bucket.remove(&path).await.unwrap();
+            objects.push((path, bytes));
+        }
+    }
+    objects
+}
+
+/// The second recovery has no checkpoint, and lists a file that the first one's passes over. A leader
+/// then acknowledges that file's retry, by its ids.
+#[tokio::test]
+async fn a_checkpoint_from_before_a_recovery_hides_no_file_that_it_listed() {
+    for lost in [&["commits"][..], &[]] {
+        let store = Store::in_memory();
+        let bucket = &StoreBucket::new(store.clone());
+        let flush = |file: &str| flush_with_key(file, file.as_bytes(), 1);
+        let files = Flushes(vec![flush("2:a"), flush("1:b")]);
+        let upload = async |at: usize| {
+            let file = &files.0[at].entry.object;
+            store.put(file, Bytes::from_static(b"rows")).await.unwrap();
+        };
+        let recover = async || {
+            let recovery = recover(store.clone(), &files, InDoubt::KeepAll, &drop).await;
+            recovery.unwrap()
+        };
+        upload(0).await;
+        recover().await;
+        let backup = take(bucket, &["checkpoints", "spare"]).await;
+        upload(1).await;
+        let Recovery { version, live, .. } = recover().await;
+        assert_eq!(live.len(), 2);
+
+        let (version, epoch) = (Version(version.0 + 1), 1);
+        let copy = CommitCopy::of(&Head::default(), Settings::default(), 0);
+        (CopyName { version, epoch }.write(bucket, &copy).await).unwrap();
+        let write = async |(path, bytes): (String, Bytes)| {
+            bucket.write(&path, bytes, Condition::Always).await.unwrap();
+        };
+        write((Mark { version, epoch }.path(), Bytes::new())).await;
+        take(bucket, &["checkpoints", "spare"]).await;
+        take(bucket, lost).await;
+        stream::iter(backup).for_each(write).await;
+        assert_eq!(recover().await.live.len(), 2, "with {lost:?} lost");
+    }
+}
+
+/// Has a file's ids in segments alone, and then recovers after each of the `losses`, with no leader
+/// in between. Returns whether a retry would be known, and the last recovery.
+async fn lose_in_turn(losses: &[&[&str]]) -> (bool, Recovery) {
+    let store = Store::in_memory();
+    let bucket = Arc::new(StoreBucket::new(store.clone()));
+    let files = Flushes(vec![flush_with_key("1:a", b"key", 1)]);
+    let file = &files.0[0].entry.object;
+    store.put(file, Bytes::from_static(b"rows")).await.unwrap();
+    let around = Surroundings {
+        host: Arc::new(Process::new(Peers::new(""))),
+        bucket: bucket.clone(),
+        replica: Arc::default(),
+        config: Arc::new(Config {
+            id_memory_bytes: 8,
+            ..Config::default()
+        }),
+        settings: Settings::default(),
+        is_new_store: false,
+    };
+    let recover = async || {
+        let recovery = recover_in(around.clone(), &files, InDoubt::KeepAll, &drop).await;
+        recovery.unwrap()
+    };
+    let mut recovery = recover().await;
+    for folders in losses {
+        assert!(!take(&*bucket, folders).await.is_empty());
+        recovery = recover().await;
+    }
+
+    let remains = Remains::find(&*bucket, Version(0)).await.unwrap();
+    let index = IdIndex::new(bucket.id_segments(), 1 << 20);
+    index.restore(remains.segments);
+    for ids in remains.checkpoints[0].ids.clone() {
+        let version = recovery.version;
+        index.replay(Pack { version, ids });
+    }
+    let uploads = [&files.0[0]];
+    let file = ids_of(&files, &uploads).try_next().await.unwrap();
+    let retry = file.unwrap().to_ids();
+    let is_known = index.find(&retry, Nanos::MIN).await.unwrap() == retry;
+    (is_known, recovery)
+}
+
+#[tokio::test]
+async fn a_recovery_restores_either_copy_of_the_ids() {
+    for [first, second] in [["id-copies", "ids"], ["ids", "id-copies"]] {
+        let (is_known, recovery) = lose_in_turn(&[&[first], &[second]]).await;
+        assert!(is_known, "a retry would be stored twice");
+        assert_eq!(recovery.ids_lost_before, None);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a retry would be stored twice")]
+async fn known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once() {
+    let (is_known, recovery) = lose_in_turn(&[&["ids", "id-copies"]]).await;
+    assert!(recovery.ids_lost_before.is_some(), "it said nothing");
+    assert!(is_known, "a retry would be stored twice");
+}

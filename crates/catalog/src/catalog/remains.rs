@@ -1,0 +1,257 @@
+//! What a recovery finds in the bucket, outside `catalog/`.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use stratum_dedup::{Ids, Manifest};
+use stratum_model::{Entry, Kind, Nanos, ObjectName, Version};
+
+use super::{
+    last_commit::LastCommit,
+    recovering::{DataFiles, InDoubt, Opened, Progress},
+};
+use crate::{
+    error::{CatalogError, Result},
+    leader::{CopyName, Mark},
+    rebuild::{
+        Accounts, Checkpoint, LiveList, Markers, Survey, Upload, drop_older_generations,
+        files_to_open, files_to_search,
+    },
+    settings::Settings,
+    state::Revision,
+    world::Bucket,
+};
+
+const FILES_AT_ONCE_MAX: usize = 16;
+
+pub(super) struct Remains {
+    /// Newest first.
+    pub checkpoints: Vec<Checkpoint>,
+    /// Whether the newest is from before an earlier recovery, whose own is lost. That one may have listed
+    /// files below this one's floor, and their retries have been acknowledged since.
+    pub is_checkpoint_overruled: bool,
+    /// Every data file.
+    pub present: HashSet<ObjectName>,
+    pub survey: Survey,
+    /// The sound files that the newest checkpoint does not account for. `survey` lacks their uploads.
+    pub strangers: Survey,
+    /// The files that a commit of another history names.
+    claimed: HashSet<ObjectName>,
+    pub segments: Manifest,
+    /// The paths of what could not be read, and is passed over.
+    pub damaged: Vec<String>,
+    /// The highest version of which there is any trace.
+    pub newest: Version,
+    /// How far the marks and the copies of commits show each epoch to have gone.
+    pub seen: Vec<Revision>,
+    pub last_commit: LastCommit,
+}
+
+impl Remains {
+    /// The lease knows of `version_min`.
+    pub async fn find(bucket: &dyn Bucket, version_min: Version) -> Result<Self> {
+        let id_segments = bucket.id_segments();
+        let ((checkpoints, mut damaged), objects, marks, copies, (segments, damaged_segments)) = futures::try_join!(
+            Checkpoint::load(bucket),
+            bucket.objects_with_lengths().try_collect::<HashMap<_, _>>(),
+            Mark::list(bucket),
+            CopyName::list(bucket),
+            async {
+                let rebuilt = Manifest::rebuild(&*id_segments, Version(0)).await;
+                rebuilt.map_err(CatalogError::unavailable)
+            },
+        )?;
+        damaged.extend(damaged_segments.iter().map(ToString::to_string));
+        let checkpoint = checkpoints.first();
+        let versions = objects.keys().map(|object| object.began);
+        let versions = versions.chain(marks.iter().map(|mark| mark.version));
+        let last_copied = copies.last().map(|it| it.version);
+        let newest = versions
+            .chain(last_copied)
+            .chain(Checkpoint::newest(bucket).await?.map(|it| it.version))
+            .fold(version_min, Ord::max);
+        let last_commit = LastCommit::read(bucket, &copies, newest, checkpoint).await?;
+        let mut last_live = LiveList::read(bucket).await?;
+        if let Some(list) = &mut last_live {
+            last_commit.extend(list, newest, checkpoint.map(|it| it.version));
+        }
+        let is_checkpoint_overruled = checkpoint.is_some_and(|it| {
+            is_before_a_recovery(it, newest, &last_commit) && !last_commit.may_be_an_attempt_from(it)
+        });
+        let marks = marks.iter().map(|&Mark { version, epoch }| Revision { version, epoch });
+        let claimed = claimed_by_rivals(bucket, checkpoint, marks.clone(), &copies).await?;
+        let copied = copies.iter().map(|&CopyName { version, epoch }| Revision { version, epoch });
+        let earlier = checkpoint.and_then(|it| it.history.as_ref());
+        let earlier = earlier.into_iter().flat_map(|it| it.baseline.seen.iter().copied());
+        let seen = marks.chain(copied).chain(earlier);
+        let seen = seen.sorted_by_key(|it| (it.epoch, std::cmp::Reverse(it.version)));
+        let seen = seen.dedup_by(|a, b| a.epoch == b.epoch).collect();
+
+        let listed = checkpoints.iter().flat_map(|it| &it.live);
+        let is_short = |it: &&Arc<Entry>| {
+            let bytes = objects.get(&it.object).copied().flatten();
+            it.object.kind == Kind::Data && bytes.is_some_and(|bytes| bytes < it.bytes)
+        };
+        let short = listed.filter(is_short).map(|it| it.object.clone()).collect();
+        let present: HashSet<_> = objects.into_keys().filter(|it| it.kind == Kind::Data).collect();
+        Ok(Self {
+            checkpoints,
+            is_checkpoint_overruled,
+            present: present.clone(),
+            strangers: Survey::default(),
+            claimed,
+            seen,
+            survey: Survey {
+                present,
+                damaged: short,
+                committed: last_commit.committed(),
+                knows_all_commits: last_commit.names_all_files(),
+                markers: Markers::list(bucket).await?,
+                last_live,
+                ..Survey::default()
+            },
+            segments,
+            damaged,
+            newest,
+            last_commit,
+        })
+    }
+
+    pub async fn open_files(
+        &mut self,
+        files: &dyn DataFiles,
+        in_doubt: InDoubt,
+        progress: &(dyn Fn(Progress) + Sync),
+    ) -> Result<()> {
+        let mut done = 0;
+        loop {
+            let checkpoint = self.checkpoint_of_files();
+            let mut to_open = files_to_open(checkpoint, &self.survey);
+            if let Some(accounts) = self.accounts().filter(|_| to_open.is_empty()) {
+                to_open = accounts.strangers_to_open(&self.survey);
+            }
+            if to_open.is_empty() && in_doubt == InDoubt::KeepAll {
+                to_open = files_to_search(checkpoint, &self.survey, self.dropped_before());
+            }
+            if to_open.is_empty() {
+                self.sort_files();
+                return Ok(());
+            }
+            let of = done + to_open.len();
+            let mut opened = stream::iter(to_open)
+                .map(async |file| files.open(&file).await.map(|opened| (file, opened)))
+                .buffered(FILES_AT_ONCE_MAX);
+            while let Some((file, Opened { upload, is_damaged })) = opened.try_next().await? {
+                if is_damaged || upload.is_none() {
+                    self.survey.damaged.insert(file);
+                }
+                self.survey
+                    .uploads
+                    .extend(upload.map(Upload::without_ids).transpose()?);
+                done += 1;
+                progress(Progress::Reading { files: done, of });
+            }
+        }
+    }
+
+    /// Once they have been opened.
+    fn sort_files(&mut self) {
+        let (mut survey, mut strangers) = (std::mem::take(&mut self.survey), Survey::default());
+        let mut damaged = Vec::new();
+        if let Some(accounts) = self.accounts() {
+            drop_older_generations(&mut survey, &self.checkpoints, &self.claimed);
+            strangers = accounts.take_strangers(&mut survey, self.dropped_before());
+            damaged.extend(survey.damaged.iter().filter(|it| accounts.is_stranger(it)).cloned());
+        }
+        damaged.sort();
+        self.damaged.extend(damaged.iter().map(ToString::to_string));
+        // No catalog accounts for them.
+        damaged.iter().for_each(|it| _ = self.present.remove(it));
+        (self.survey, self.strangers) = (survey, strangers);
+    }
+
+    fn accounts(&self) -> Option<Accounts<'_>> {
+        let checkpoint = self.checkpoint_of_files()?;
+        Some(Accounts::of(checkpoint, &self.checkpoints, &self.claimed))
+    }
+
+    fn is_before_a_recovery(&self) -> bool {
+        let newest = self.checkpoints.first();
+        newest.is_some_and(|it| is_before_a_recovery(it, self.newest, &self.last_commit))
+    }
+
+    /// Those that are in no segment.
+    pub fn saved_ids(&self) -> &[Ids] {
+        self.checkpoint_of_files().map_or(&[], |it| &it.ids)
+    }
+
+    pub fn checkpoint_of_files(&self) -> Option<&Checkpoint> {
+        (self.checkpoints.first()).filter(|_| !self.is_checkpoint_overruled)
+    }
+
+    /// It only grows within one catalog, so an old checkpoint's is safe. But a recovery that did not
+    /// know it has set it back, and older rows may have been accepted since.
+    pub fn dropped_before(&self) -> Nanos {
+        let copied = self
+            .last_commit
+            .copies
+            .iter()
+            .map(|it| it.dropped_before)
+            .min();
+        let saved = self.checkpoints.first().filter(|_| !self.is_before_a_recovery());
+        (saved.into_iter())
+            .map(|it| it.dropped_before)
+            .chain(copied.filter(|_| self.last_commit.is_current))
+            .fold(Nanos::MIN, Ord::max)
+    }
+
+    /// A checkpoint of format 3 names no segments, so then only the loss of all shows.
+    pub fn ids_lost_before(&self) -> Option<Version> {
+        let checkpoint = self.checkpoints.first()?;
+        if let Some(named) = &checkpoint.segments {
+            let lacks = self.segments.lacks_any_of(named, self.dropped_before());
+            return lacks.then_some(checkpoint.version);
+        }
+        let has_ids = self.segments.names().next().is_some() || !checkpoint.ids.is_empty();
+        let is_old = |it: &Arc<Entry>| {
+            it.object.kind == Kind::Data
+                && (it.merges > 0 || !checkpoint.recent.contains(&it.object))
+        };
+        (!has_ids && checkpoint.live.iter().any(is_old)).then_some(checkpoint.commit_floor)
+    }
+
+    /// They never change.
+    pub fn settings(&self) -> Option<Settings> {
+        let copied = self.last_commit.copies.first().map(|it| it.settings);
+        copied.or(self.checkpoints.first().and_then(|it| it.settings))
+    }
+}
+
+/// Whether one led to `version`. It may have skipped ahead from somewhat before the checkpoint's.
+fn is_before_a_recovery(checkpoint: &Checkpoint, version: Version, last: &LastCommit) -> bool {
+    checkpoint.version.0 < version.0.saturating_sub(Version::RECOVERY_GAP / 2)
+        && !last.relies_on(checkpoint)
+}
+
+/// The files that the `copies` of other histories than the checkpoint's name. A deposed leader leaves
+/// such a copy too, but only one that acknowledged a version leaves a mark.
+async fn claimed_by_rivals(
+    bucket: &dyn Bucket,
+    checkpoint: Option<&Checkpoint>,
+    mut marks: impl Iterator<Item = Revision>,
+    copies: &[CopyName],
+) -> Result<HashSet<ObjectName>> {
+    let (history, mut claimed) = (checkpoint.and_then(|it| it.history.as_ref()), HashSet::new());
+    if let Some(history) = history.filter(|history| marks.any(|it| history.excludes(it))) {
+        for &name @ CopyName { version, epoch } in copies {
+            if history.excludes(Revision { version, epoch }) {
+                claimed.extend(name.read(bucket).await?.into_iter().flat_map(|it| it.files));
+            }
+        }
+    }
+    Ok(claimed)
+}

@@ -1,0 +1,65 @@
+//! Which ids a recovery may keep. One whose rows it lacks would have a resent record acknowledged,
+//! and not stored.
+//!
+//! An id does not say which file holds its rows. But a segment has only ids that its history had
+//! stored by the version in its name, and a checkpoint or a commit's copy names the files that held
+//! them then. So a segment counts if such a *witness* of its history is as late as it, and that
+//! witness's files are kept. If some of a checkpoint's are lost, their times tell which ids to leave
+//! out. Every other segment is forgotten.
+
+use stratum_model::{TimeRange, Version};
+
+use super::remains::Remains;
+use crate::{
+    leader::CommitCopy,
+    provenance::{Epoch, Loss, Vouched, has_revision},
+    rebuild::Plan,
+};
+
+pub(super) fn vouch(remains: &Remains, plan: &Plan) -> Vouched {
+    let (checkpoint, survey) = (remains.checkpoint_of_files(), &remains.survey);
+    let saved = checkpoint.map(|it| it.provenance().vouched(it.version));
+    let mut vouched = saved.unwrap_or_default();
+    let lost = plan.lost.iter().map(|it| it.times.hull());
+    let noticed = remains.newest;
+    let lost = lost.reduce(TimeRange::hull);
+    (vouched.losses).extend(lost.map(|times| Loss { noticed, times }));
+    let dropped_before = remains.dropped_before();
+    (vouched.losses).retain(|it| it.times.max >= dropped_before);
+
+    let is_sure = plan.doubts.is_empty();
+    let is_whole = |it: &&_| survey.is_sound(it);
+    let has_live_list = (survey.last_live.as_ref())
+        .is_some_and(|it| it.is_current && it.files.iter().all(|it| is_whole(&it)));
+    let last = &remains.last_commit;
+    for (copy, files) in last.with_files() {
+        let has_files = copy.names_all_files && files.is_some_and(|it| it.iter().all(|it| is_whole(&it)));
+        if !(is_sure || has_files) || checkpoint.is_some_and(|it| it.version >= last.version) {
+            continue;
+        }
+        let is_continued = checkpoint.is_some_and(|checkpoint| {
+            let is_own = checkpoint.revision().map(|it| has_revision(&copy.epochs, it));
+            copy.checkpoint <= Some(checkpoint.version) && is_own != Some(Some(false))
+        });
+        let needs_no_checkpoint = copy.checkpoint.is_none() && !copy.is_of_recovery;
+        if is_continued && (copy.is_of_recovery || !copy.epochs.is_empty()) {
+            vouched.epochs.extend(&copy.epochs);
+        } else if is_continued {
+            let after = checkpoint.map_or(Version(0), |it| it.version);
+            vouched.epochs.push(Epoch::untagged(after, last.version));
+        } else if needs_no_checkpoint || has_live_list || plan.rows_found() == copy.rows {
+            vouched.epochs.extend(all_epochs(copy, last.version));
+        }
+    }
+    // An epoch that went on is there twice.
+    vouched.epochs.sort_by_key(|it| (it.first, it.id, std::cmp::Reverse(it.last)));
+    vouched.epochs.dedup_by_key(|it| (it.first, it.id));
+    vouched
+}
+
+/// A leader's copy names only the latest.
+fn all_epochs(copy: &CommitCopy, version: Version) -> impl Iterator<Item = Epoch> {
+    let known = copy.epochs.first().map_or(version.0 + 1, |it| it.first.0);
+    let earlier = (known > 1 && !copy.is_of_recovery).then(|| Epoch::untagged(Version(0), Version(known - 1)));
+    earlier.into_iter().chain(copy.epochs.iter().copied())
+}

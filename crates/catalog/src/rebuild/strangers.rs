@@ -1,0 +1,125 @@
+//! Data files that a checkpoint neither lists nor accounts for (`provenance`).
+//!
+//! They are of a copy that went on by itself, or were lost and have been put back. A rebuild plans for
+//! them apart, as if they were all that is left of a store, and then keeps the rows that the other files
+//! lack. Equal rows are all that can tell, so each is a doubt, and none is deleted before it expires.
+
+use std::collections::HashSet;
+
+use itertools::Itertools;
+use stratum_model::{Kind, Nanos, ObjectName};
+
+use super::{Checkpoint, Survey, may_share_rows, survey::Standing};
+
+type Test<'a> = Box<dyn Fn(&ObjectName) -> bool + Send + Sync + 'a>;
+
+/// What one checkpoint can say of the files that it does not list.
+pub struct Accounts<'a> {
+    standing: Standing<'a>,
+    is_own: Test<'a>,
+}
+
+impl<'a> Accounts<'a> {
+    /// `all` are the checkpoints in the bucket, and `claimed` are files that another history has
+    /// committed. A file that was in flight when a copy was made has the name of an upload that this
+    /// history never committed, so only such a claim tells it from one.
+    pub fn of(
+        checkpoint: &'a Checkpoint,
+        all: &'a [Checkpoint],
+        claimed: &'a HashSet<ObjectName>,
+    ) -> Self {
+        let standing = Standing::by(Some(checkpoint));
+        let Some(history) = &checkpoint.history else {
+            let is_own = Box::new(|_: &ObjectName| true);
+            return Self { standing, is_own };
+        };
+        let is_rival = |it: &&Checkpoint| it.revision().is_some_and(|it| history.excludes(it));
+        let rivals = all.iter().filter(is_rival).flat_map(|it| &it.live);
+        let claimed: HashSet<_> = rivals.map(|it| &it.object).chain(claimed).collect();
+        let baseline = &history.baseline;
+        let seen = [&checkpoint.replaced, &baseline.files, &baseline.compared];
+        let (seen, accounts) = (HashSet::<_>::from_iter(seen.into_iter().flatten()), history.accounts());
+        let is_own = move |file: &ObjectName| {
+            seen.contains(&file.unique) || accounts(file) && !claimed.contains(file)
+        };
+        let is_own = Box::new(is_own);
+        Self { standing, is_own }
+    }
+
+    fn is_old(&self, file: &ObjectName) -> bool {
+        let Standing { live, recent, .. } = &self.standing;
+        !self.standing.is_undecided(file) && !live.contains(file) && !recent.contains(file)
+    }
+
+    pub fn is_stranger(&self, file: &ObjectName) -> bool {
+        self.is_old(file) && !(self.is_own)(file)
+    }
+
+    /// Those of the `survey` that have yet to be opened.
+    pub fn strangers_to_open(&self, survey: &Survey) -> Vec<ObjectName> {
+        survey.unopened(|file| self.is_stranger(file))
+    }
+
+    /// Moves the strangers out of the uploads of a `survey`, with what was merged from any. Returns
+    /// those that are sound and have not expired.
+    pub fn take_strangers(&self, survey: &mut Survey, dropped_before: Nanos) -> Survey {
+        let mut strangers = Survey::default();
+        let by_age = survey.uploads.iter().sorted_by_key(|it| it.entry.object.began);
+        // A file is named after its inputs were.
+        for upload in by_age {
+            let (file, mut inputs) = (&upload.entry.object, upload.lineage.inputs.iter());
+            let is_strange = |it| self.is_stranger(it) || strangers.present.contains(it);
+            if self.is_stranger(file) || self.standing.is_undecided(file) && inputs.any(is_strange) {
+                strangers.present.insert(file.clone());
+            }
+        }
+        let taken = (survey.uploads).extract_if(.., |it| strangers.present.contains(&it.entry.object));
+        strangers.uploads = taken.collect();
+        strangers.uploads.retain(|it| {
+            survey.is_sound(&it.entry.object) && it.entry.times.hull().max >= dropped_before
+        });
+        strangers.present = (strangers.uploads.iter().map(|it| it.entry.object.clone())).collect();
+        strangers
+    }
+}
+
+/// Takes out of a `survey` the files that some checkpoint shows to be held by sound ones. A backup that
+/// is synced again and again has each record in a file of every run, and no lineage ties those together.
+///
+/// `checkpoints` are newest first. The files that one of them relies on are spared by the rest, so no
+/// two files give way to each other.
+pub fn drop_older_generations(
+    survey: &mut Survey,
+    checkpoints: &[Checkpoint],
+    claimed: &HashSet<ObjectName>,
+) {
+    let Some(newest) = checkpoints.first() else {
+        return;
+    };
+    let main = Accounts::of(newest, checkpoints, claimed);
+    let opened: HashSet<_> = survey.uploads.iter().map(|it| &it.entry.object).collect();
+    let (mut dropped, mut relied_on) = (HashSet::new(), HashSet::new());
+    for checkpoint in checkpoints {
+        let accounts = Accounts::of(checkpoint, checkpoints, claimed);
+        let live = checkpoint.live.iter().filter(|it| it.object.kind == Kind::Data);
+        let live = live.collect_vec();
+        for upload in survey.uploads.iter().sorted_by_key(|it| it.entry.object.began) {
+            let (file, mut inputs) = (&upload.entry.object, upload.lineage.inputs.iter());
+            // Its lineage may be all that ties an input that stays to the files that hold its rows.
+            let is_link = inputs.any(|it| opened.contains(it) && !dropped.contains(it));
+            let is_replaced = main.is_old(file) && accounts.is_old(file) && (accounts.is_own)(file);
+            if !is_replaced || is_link || relied_on.contains(file) || dropped.contains(file) {
+                continue;
+            }
+            let holders = live.iter().filter(|it| may_share_rows(it, &upload.entry));
+            let holders = holders.map(|it| &it.object).collect_vec();
+            let is_held = |it: &&ObjectName| opened.contains(it) && survey.is_sound(it);
+            if !holders.is_empty() && holders.iter().all(is_held) {
+                relied_on.extend(holders);
+                dropped.insert(file.clone());
+            }
+        }
+    }
+    (survey.uploads).retain(|it| !dropped.contains(&it.entry.object));
+    survey.present.retain(|it| !dropped.contains(it));
+}

@@ -1,0 +1,273 @@
+//! Stores that are put together from copies of different times, or of copies that went on by
+//! themselves. None may lose a record that a sound file holds, or acknowledge one that it lacks.
+
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use serde_json::{Value, json};
+use stratum_lab::client::Export;
+
+use super::salvage::{census, holding, recover, recover_in_doubt, run, without};
+use super::{Objects, copy_of, node_with_grace, put_all, stop, store_batch, until_logged};
+use crate::bed::{Bed, eventually, node};
+use crate::operation::starting::check_refusal;
+use crate::records::{
+    CENSUS, DAY, attributes, census_of, log, logs_of, now, numbered, span, spans_of,
+};
+
+const UNMERGING: &str = "ingest,query,catalog";
+const STRANGER: &str = "is of another copy of the store";
+
+/// Waits until all that has been stored is merged, and what that replaced is deleted. Its ids are then
+/// under `ids/`, and a checkpoint lists the files.
+async fn settle(bed: &Bed) {
+    let look = async || {
+        let status = bed.client(0).status().await.unwrap();
+        let (files, checkpoints) = (copy_of(bed, "data/").await, copy_of(bed, "spare/").await);
+        let is_merged = |(path, bytes): (&String, &Vec<u8>)| {
+            let name = stratum_model::ObjectName::parse(path).unwrap();
+            let file = stratum_format::describe(&name, &bytes.clone().into());
+            !file.unwrap().lineage.inputs.is_empty()
+        };
+        let is_settled = files.len() as u64 == status.files && files.iter().all(is_merged);
+        is_settled && status.compaction_backlog == 0 && !checkpoints.is_empty()
+    };
+    eventually("it settles", look, |it| *it).await;
+}
+
+/// Runs a node on these objects for the `story`, and returns what it leaves.
+async fn going_on(objects: &Objects, roles: &str, story: impl AsyncFnOnce(&Bed)) -> Objects {
+    let mut bed = holding(objects).await;
+    bed.cluster.nodes[0].spec = node_with_grace(roles, "1s");
+    bed.cluster.start_stopped().await.unwrap();
+    story(&bed).await;
+    stop(&mut bed).await;
+    copy_of(&bed, "").await
+}
+
+async fn with_batch(objects: &Objects, batch: u64) -> Objects {
+    going_on(objects, UNMERGING, async |bed| store_batch(bed, batch).await).await
+}
+
+async fn with_merged_batch(objects: &Objects, batch: u64) -> Objects {
+    let story = async |bed: &Bed| {
+        store_batch(bed, batch).await;
+        settle(bed).await;
+    };
+    going_on(objects, "all", story).await
+}
+
+/// As after a sync that deletes nothing.
+fn synced(target: &Objects, source: &Objects) -> Objects {
+    target.iter().chain(source).map(|(path, bytes)| (path.clone(), bytes.clone())).collect()
+}
+
+fn only(objects: &Objects, prefixes: &[&str]) -> Objects {
+    let mut objects = objects.clone();
+    objects.retain(|path, _| prefixes.iter().any(|it| path.starts_with(it)));
+    objects
+}
+
+/// Ten spans, and ten logs with a uid for each way of giving them a time.
+fn named(first: u64, time: u64) -> [Export; 2] {
+    let numbers = first..first + 10;
+    let lines = numbers.clone().flat_map(|number| {
+        [(time, 0), (0, time), (0, 0)].map(|(stated, observed)| LogRecord {
+            attributes: attributes(&[("log.record.uid", &format!("{number}-{stated}-{observed}"))]),
+            observed_time_unix_nano: observed,
+            ..log(stated, "paid")
+        })
+    });
+    let spans = numbers.map(|it| span(1, it, "pay", time));
+    [logs_of("shop", lines), spans_of("shop", spans)]
+}
+
+async fn store_all(bed: &Bed, exports: &[Export]) {
+    for export in exports {
+        bed.store(export).await;
+    }
+}
+
+#[tokio::test]
+async fn ids_that_were_copied_later_than_the_files_acknowledge_nothing() {
+    let (old, new) = (named(1, now()), named(11, now()));
+    let store = async |objects: &Objects, exports: &[Export]| {
+        let story = async |bed: &Bed| {
+            store_all(bed, exports).await;
+            settle(bed).await;
+        };
+        going_on(objects, "all", story).await
+    };
+    let earlier = store(&Objects::new(), &old).await;
+    let later = store(&earlier, &new).await;
+    let ids = ["ids/", "id-copies/"];
+    let check = async |objects: Objects, words| {
+        let mut bed = holding(&objects).await;
+        let said = recover(&bed).await;
+        assert!(said.contains(words), "{said}");
+        bed.cluster.start_stopped().await.unwrap();
+        store_all(&bed, &[old.clone(), new.clone()].concat()).await;
+        assert_eq!([bed.count("logs").await, bed.count("spans").await], [60, 20]);
+    };
+    tokio::join!(
+        check(synced(&earlier, &only(&later, &ids)), "Some ids are forgotten"),
+        check(synced(&without(&later, &ids), &only(&earlier, &ids)), "lack ids"),
+        check(without(&later, &ids), "lack ids"),
+    );
+}
+
+#[tokio::test]
+async fn the_records_of_a_lost_file_are_stored_when_they_are_sent_again() {
+    let (lost, spans) = (numbered(now() - 3 * DAY, 0..100), &named(1, now())[1]);
+    let story = async |bed: &Bed| {
+        store_all(bed, &[lost.clone(), spans.clone()]).await;
+        settle(bed).await;
+    };
+    let store = going_on(&Objects::new(), "all", story).await;
+    let mut file = only(&store, &["data/"]);
+    file.retain(|path, bytes| {
+        let name = stratum_model::ObjectName::parse(path).unwrap();
+        stratum_format::describe(&name, &bytes.clone().into()).unwrap().entry.rows == 100
+    });
+    let path = file.keys().next().unwrap();
+    let check = async |objects: Objects| {
+        let mut bed = holding(&objects).await;
+        recover_in_doubt(&bed, path).await;
+        bed.cluster.start_stopped().await.unwrap();
+        store_all(&bed, &[lost.clone(), spans.clone()]).await;
+        // It is still listed, so queries need it.
+        put_all(&bed, &file).await;
+        assert_eq!([bed.count("logs").await, bed.count("spans").await], [200, 10]);
+    };
+    let mut cut_short = store.clone();
+    cut_short.get_mut(path).unwrap().truncate(100);
+    tokio::join!(check(without(&store, &[path])), check(cut_short));
+}
+
+#[tokio::test]
+async fn a_second_sync_into_a_recovered_copy_is_refused_and_then_recovered() {
+    let first = with_batch(&Objects::new(), 0).await;
+    let copy = holding(&first).await;
+    recover(&copy).await;
+    put_all(&copy, &without(&with_batch(&first, 1).await, &["cluster/lease"])).await;
+    let mut bed = copy;
+    check_refusal(&mut bed, &["another copy", "stratum recover"]).await;
+    recover_in_doubt(&bed, STRANGER).await;
+    assert_eq!(census(bed).await, census_of(20));
+}
+
+#[tokio::test]
+async fn two_histories_that_merged_the_same_records_are_recovered_with_each_once() {
+    let shared = with_merged_batch(&Objects::new(), 0).await;
+    let (this, other) = tokio::join!(with_merged_batch(&shared, 1), with_merged_batch(&shared, 2));
+    let this = with_merged_batch(&this, 3).await;
+    let bed = holding(&synced(&this, &other)).await;
+    recover_in_doubt(&bed, STRANGER).await;
+    assert_eq!(census(bed).await, census_of(40));
+}
+
+#[tokio::test]
+async fn a_file_that_is_put_back_after_a_recovery_outlasts_the_grace_and_is_taken_in() {
+    let first = with_batch(&Objects::new(), 0).await;
+    let store = with_batch(&first, 1).await;
+    let mut file = only(&store, &["data/"]);
+    file.retain(|path, _| !first.contains_key(path));
+    let path = file.keys().next().unwrap();
+    let bed = holding(&without(&store, &["catalog/", path])).await;
+    recover_in_doubt(&bed, path).await;
+
+    // An unknown index goes in the sweep in which the file would.
+    let index = "index/00/default/1-0000000000000000.index";
+    let story = async |bed: &Bed| {
+        put_all(bed, &file).await;
+        bed.put(index, b"keys".into()).await;
+        let is_there = async || !copy_of(bed, index).await.is_empty();
+        eventually("it is deleted", is_there, |it| !it).await;
+    };
+    let bed = holding(&going_on(&copy_of(&bed, "").await, UNMERGING, story).await).await;
+    recover_in_doubt(&bed, STRANGER).await;
+    assert_eq!(census(bed).await, census_of(20));
+}
+
+#[tokio::test]
+async fn the_inputs_of_a_missing_merged_file_are_not_deleted() {
+    let flushed = with_batch(&with_batch(&Objects::new(), 0).await, 1).await;
+    let merged = going_on(&flushed, "all", async |bed| {
+        let files = async || bed.client(0).status().await.unwrap().files;
+        eventually("they are merged", files, |it| *it == 1).await;
+    });
+    let store = synced(&without(&merged.await, &["data/"]), &only(&flushed, &["data/"]));
+    let story = async |bed: &Bed| until_logged(bed, "keeping unknown objects beyond").await;
+    let bed = holding(&going_on(&store, UNMERGING, story).await).await;
+    assert_eq!(run(&bed, "recover", &["--keep-all"]).await.0, 3);
+    assert_eq!(census(bed).await, census_of(20));
+}
+
+/// The last sync read `spare/` later than `data/`.
+#[tokio::test]
+async fn a_backup_that_was_synced_again_and_again_has_each_record_once() {
+    let (mut store, mut backup) = (Objects::new(), Objects::new());
+    let mut first = 0;
+    for runs_left in (0..3).rev() {
+        let story = async |bed: &Bed| {
+            // Each is larger than all before it, so they are merged.
+            for _ in 0..2 {
+                let end = 2 * first + 10;
+                bed.store(&numbered(now(), first..end)).await;
+                let files = async || bed.client(0).status().await.unwrap().files;
+                eventually("they are merged", files, |it| *it == 1).await;
+                first = end;
+            }
+            settle(bed).await;
+        };
+        store = going_on(&store, "all", story).await;
+        backup = synced(&backup, &match runs_left {
+            0 => only(&store, &["spare/"]),
+            _ => store.clone(),
+        });
+    }
+    let bed = holding(&backup).await;
+    assert_eq!(run(&bed, "recover", &["--keep-all"]).await.0, 3);
+    assert_eq!(census(bed).await, census_of(150));
+}
+
+#[tokio::test]
+async fn two_restores_of_one_backup_share_no_snapshot_number() {
+    let backup = with_batch(&Objects::new(), 0).await;
+    let restore = async || {
+        let said = recover(&holding(&backup).await).await;
+        said.split([' ', ':']).nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    let first = restore().await;
+    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+    assert!(restore().await > first + 100_000);
+}
+
+#[tokio::test]
+async fn verify_changes_nothing() {
+    let store = without(&with_batch(&Objects::new(), 0).await, &["cluster/lease"]);
+    let bed = holding(&store).await;
+    assert_eq!(run(&bed, "verify", &[]).await.0, 0);
+    assert!(copy_of(&bed, "").await == store);
+}
+
+#[tokio::test]
+async fn a_new_leader_gives_the_checkpoint_its_second_copy() {
+    let store = without(&with_merged_batch(&Objects::new(), 0).await, &["spare/"]);
+    // So that nothing is left to delete, which would bring a checkpoint anyway.
+    let store = going_on(&store, UNMERGING, async |bed| settle(bed).await).await;
+    let story = async |bed: &Bed| {
+        settle(bed).await;
+        assert_eq!(bed.rows(CENSUS).await, census_of(10));
+    };
+    going_on(&without(&store, &["spare/"]), UNMERGING, story).await;
+}
+
+#[tokio::test]
+async fn a_node_that_may_lead_raises_the_format_of_an_older_store() {
+    let sample = crate::operation::samples::store_of_e3ae1b8();
+    let mut bed = crate::operation::samples::restore(&sample).await;
+    bed.cluster.nodes[0].spec = node(UNMERGING);
+    bed.cluster.start_stopped().await.unwrap();
+    let copies = only(&copy_of(&bed, "").await, &["cluster/charter", "catalog/store/"]);
+    let format = |it: &Vec<u8>| serde_json::from_slice::<Value>(it).unwrap()["format"].take();
+    assert_eq!(Vec::from_iter(copies.values().map(format)), [json!(4), json!(4)]);
+}
