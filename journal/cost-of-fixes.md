@@ -358,3 +358,11 @@ What each later fix costs, and the formats and replies that it changes.
 - [FI1](bugs/FI1-equal-lines-of-different-files.md) to [FI3](bugs/FI3-a-mirrored-or-copied-file-is-stored-again.md): `stratum ingest` sends files to the new `/v1/lines`, so nodes are upgraded first, and it takes [about twice the CPU](file-identity.md#cost) there and in the command. Its uids and its notes, now in `files/`, are new. Text that could recur is doubled where it used to be lost: a short file that has grown, if there are no notes; one of under 256 different lines that is touched; one without times that is copied to another folder. Notes that cannot be updated end the run with 5.
 - [FI4](bugs/FI4-what-is-not-text-is-stored.md), [FI7](bugs/FI7-half-a-line-of-a-file-with-a-counter.md), [FI8](bugs/FI8-a-load-gives-up-under-a-write-limit.md): a packed file is unpacked once more, to check it. A rotated file that ends within a line can wait as a live one does. A node that is overloaded when a load starts is waited for.
 - SQL with an outer join, `EXCEPT` or a negated subquery is [never partial](bugs/N-partial-sql-negates-what-it-could-not-read.md): it fails while a file that it needs is unreadable.
+- The store's format is 4. A node with the `catalog` role raises it when it starts, and no earlier release starts on it from then on ([RC13](bugs/RC13-an-old-node-leads-an-upgraded-store.md)).
+- A data file of another history takes room until its rows must have expired, not for the grace. So does an upload that a node of format 3 leaves under a new leader, or that an overlooked node makes after a recovery. While one is there, `stratum recover` needs `--keep-all` once. Names of files have 40 random bits, not 64. The ledger and each checkpoint keep up to 1,024 epochs, not 64, and after a recovery up to 10 bytes for each file that it saw. A commit's copy gains about 25 bytes ([RC2](bugs/RC2-a-second-sync-is-lost.md)).
+- A recovery that forgets ids writes again the segments from the oldest lost row on, and reads every data file of those times, or all if it cannot tell which. Logs without a uid, and requests with a key, are then doubled more often if they are sent again ([RC1](bugs/RC1-lost-records-are-acknowledged.md)).
+- After a recovery, snapshots' numbers have 16 digits. A recovery within a second of the last waits for up to 3 s ([RC8](bugs/RC8-snapshot-numbers-repeat-after-recover.md)).
+- While a live file is missing or cut short, replaced files of its times are not deleted ([RC5](bugs/RC5-the-inputs-of-a-missing-file-are-deleted.md)).
+- A folder `stratum-scratch-…` that an earlier release left behind, or that a node made again after it was deleted, is not removed ([RC6](bugs/RC6-a-store-named-like-a-scratch-folder.md)).
+- A cursor of commit e3ae1b8 gets a 410, not a 400 ([RC14](bugs/RC14-old-indexes-and-cursors-after-an-upgrade.md)).
+- A compactor also reads back the lineage of each file that it writes ([a flipped bit](bugs/N-recover-drops-a-file-that-verify-passes.md)).

@@ -45,6 +45,7 @@ A cure thus needs a new format that shuts out earlier releases, and a change to 
 ## Still open
 A bare number, given as `snapshot` or as a tail's `after`, is still answered from the new history once that has reached it. A restored store is byte for byte a store that was stopped at the backup and never went further, so it cannot know which numbers were given out since.
 So a restored store cannot be treated apart from one that is merely started again, and only numbers that jump at every such start would cure it. That was tried, and failed: see below.
+Putting the epoch into the number was weighed too. A number must stay below 2⁵³ for JavaScript, which leaves no room beside [a recovery's version](RC8-snapshot-numbers-repeat-after-recover.md), and a text in its place would break every client that compares two.
 After restoring a whole store, run `stratum recover` before any node starts, as the runbook now says: old numbers are then refused (seed 61136).
 
 ## Review

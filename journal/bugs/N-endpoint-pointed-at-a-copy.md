@@ -28,6 +28,8 @@ While this HEAD fails, each write ends the leader's term, and its successor ackn
 A leader does not notice a copy that has both its latest lease and its last commit. What it acknowledges from then on is in the copy alone.
 No cure exists: such a copy answers every request as the original would have. Peers whose uploads the leader lacks prove only that somebody has moved, and not who.
 
+To refuse whenever peers and the leader see different stores was weighed and not built: one ingester with a wrong endpoint would then stop every write. What the leader acknowledged into the copy [can now be brought back](RC3-recover-drops-one-of-two-histories.md), by syncing the copy into the original and running `stratum recover --keep-all`.
+
 An endpoint that sends some of the *leader's* requests to each copy is not always noticed either, since a look says nothing of where another request went.
 
 ## Review

@@ -25,7 +25,7 @@ A catalog that lacks only its last commit is refused, and not mended from `commi
 With such a backup, `stratum recover` now sees that `commits/` is old, and asks for `--keep-all`. With that, copies that lacked 2, 5 and 20 commits had every record once.
 
 ## Still open
-Such a copy is still served if no newer file's name has a later version: if it lacks a single commit, or only commits whose files were named before their node had heard of any of them, as when several are in flight at once. Their files are deleted after the grace.
+Such a copy is still served if no newer file's name has a later version: if it lacks a single commit, or only commits whose files were named before their node had heard of any of them, as when several are in flight at once. Their files are deleted after the grace, if the leader of the backup's last version named them. Those of any later leader [now stay](RC2-a-second-sync-is-lost.md), and a recovery takes them in at any time. So a backup of a stopped store loses nothing for good.
 No name can cure that. The bucket is the same, object for object, as if the copy were current and those ingesters had died before their commits, which happens at any crash and must not stop a start.
 Nor may a leader adopt every such file. Let it hold one log without an identity. If the copy lacks its commit, the log was acknowledged and must be served. If its ingester refused the client and died, it [must never be committed](N-a-refused-write-is-committed-later.md), since the retry stores it.
 After putting back anything but the whole store, run `stratum recover` before any node starts. It keeps those files, and asks for `--keep-all` if their names show that `commits/` is old.

@@ -298,3 +298,20 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-partial-sql-negates-what-it-could-not-read.md) | A partial answer of SQL negates what it could not read | fixed | `sql::a_partial_answer_concludes_nothing_from_rows_that_it_could_not_read` |
 | [N](N-a-sort-of-long-rows-does-not-spill.md) | A sort of long rows does not spill | fixed | `sql::spills::a_sort_of_long_rows_spills` |
 | [N](N-the-collector-reads-a-file-and-its-link.md) | The Collector stores a file's first 16 KiB twice if `app.log` is a link to it | open | `go::collector::rotation::known_issue_a_short_file_and_a_link_to_it_are_both_read` |
+| [RC1](RC1-lost-records-are-acknowledged.md) | After a recovery, missing records that are sent again get a plain 200 and are not stored | partly fixed | `accidents::histories::ids_that_were_copied_later_than_the_files_acknowledge_nothing` |
+| [RC2](RC2-a-second-sync-is-lost.md) | A recovered copy that is synced again is served without the new records, which are then deleted | fixed | `accidents::histories::a_second_sync_into_a_recovered_copy_is_refused_and_then_recovered` |
+| [RC3](RC3-recover-drops-one-of-two-histories.md) | `recover` exits with 0 and drops one of two histories | partly fixed | `accidents::histories::two_histories_that_merged_the_same_records_are_recovered_with_each_once` |
+| [RC4](RC4-a-file-that-is-put-back-is-passed-over.md) | A lost file that is put back after `--keep-all` is passed over, and deleted | fixed | `accidents::histories::a_file_that_is_put_back_after_a_recovery_outlasts_the_grace_and_is_taken_in` |
+| [RC5](RC5-the-inputs-of-a-missing-file-are-deleted.md) | A restore that lacks a merged file has its inputs deleted in minutes | fixed | `accidents::histories::the_inputs_of_a_missing_merged_file_are_not_deleted` |
+| [RC6](RC6-a-store-named-like-a-scratch-folder.md) | A store in the temporary folder whose name begins with `stratum-scratch-` is deleted | fixed | `scratch::tests::only_abandoned_folders_are_removed` |
+| [RC7](RC7-keep-all-doubles-generations.md) | `--keep-all` keeps every generation of a backup that was synced more than once | fixed | `accidents::histories::a_backup_that_was_synced_again_and_again_has_each_record_once` |
+| [RC8](RC8-snapshot-numbers-repeat-after-recover.md) | A restore and `recover` use snapshot numbers twice | fixed | `accidents::histories::two_restores_of_one_backup_share_no_snapshot_number` |
+| [RC9](RC9-recover-exits-with-0-beside-a-cut-file.md) | `recover` exits with 0 beside a data file that is cut short | fixed | `accidents::histories::the_records_of_a_lost_file_are_stored_when_they_are_sent_again` |
+| [RC10](RC10-verify-writes-to-a-backup.md) | `verify` writes to a stopped backup, and after the next sync a node on it loops for ever | fixed | `accidents::histories::verify_changes_nothing` |
+| [RC11](RC11-an-emptied-cache-folder-fails-spills.md) | Emptying `--cache-dir` fails every search that spills, until a restart | fixed | `memory_pool::tests::a_spill_makes_its_folder_again` |
+| [RC12](RC12-an-upgraded-store-has-no-spare-checkpoint.md) | A store upgraded from e3ae1b8 has no spare checkpoint | fixed | `accidents::histories::a_new_leader_gives_the_checkpoint_its_second_copy` |
+| [RC13](RC13-an-old-node-leads-an-upgraded-store.md) | e3ae1b8 leads an upgraded store, says that it is ready, and refuses every write | fixed | `accidents::histories::a_node_that_may_lead_raises_the_format_of_an_older_store` |
+| [RC14](RC14-old-indexes-and-cursors-after-an-upgrade.md) | After an upgrade each search renews one old index, and old cursors are "not a cursor" | fixed | `repairs::tests::every_object_that_one_query_reports_is_derived_again` |
+| [N](N-keep-all-doubles-what-a-recovery-left-out.md) | `--keep-all` without checkpoints doubles what an earlier recovery had left out | fixed | `rebuild::unlisted::tests::a_marked_input_does_not_stand_in_for_a_live_file` |
+| [N](N-recover-drops-a-file-that-verify-passes.md) | A flipped bit in Parquet's footer passes `verify`, and costs a recovery the whole file | fixed | `data::lineage::tests::a_file_describes_itself_though_parquets_footer_is_damaged` |
+| [N](N-recover-gives-up-at-a-reset.md) | `recover` gives up at one reset connection | fixed | `system::generation::tests::a_delete_is_repeated` |

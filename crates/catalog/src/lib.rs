@@ -68,5 +68,5 @@ pub use error::{CatalogError, Result};
 pub use protocol::Node;
 pub use rebuild::{Doubt, Lineages, Upload};
 pub use settings::Settings;
-pub use stratum_dedup::{Ids, NamedIds};
 pub use state::{Fingerprint, Revision, Snapshot, Totals};
+pub use stratum_dedup::{Ids, NamedIds};

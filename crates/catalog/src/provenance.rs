@@ -57,8 +57,12 @@ pub fn first_segment_unique(epoch: u64, random: u64) -> u64 {
 
 /// Whether `version` is of the epoch that has this `tag`. `None` if it is of none of the `epochs`.
 fn is_of(epochs: &[Epoch], version: Version, tag: u64) -> Option<bool> {
-    let writers = epochs.iter().filter(|it| (it.first..=it.last).contains(&version));
-    writers.map(|it| !it.has_tags || (it.id ^ tag) & TAG_MASK == 0).max()
+    let writers = epochs
+        .iter()
+        .filter(|it| (it.first..=it.last).contains(&version));
+    writers
+        .map(|it| !it.has_tags || (it.id ^ tag) & TAG_MASK == 0)
+        .max()
 }
 
 /// Whether a `revision` is in the history of the `epochs`, if they reach it.
@@ -162,8 +166,7 @@ impl Provenance {
     pub fn excludes(&self, revision: Revision) -> bool {
         match has_revision(&self.epochs, revision) {
             Some(is_own) => !is_own,
-            None if revision.version >= self.baseline.version => false,
-            None => has_revision(&self.baseline.file_epochs, revision) != Some(true),
+            None => self.baseline.has_missed(revision),
         }
     }
 

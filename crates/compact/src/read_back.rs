@@ -6,7 +6,7 @@ use stratum_model::{Entry, Kind};
 use stratum_summary::SummaryFooter;
 
 /// Verifies and decodes all that Stratum reads of a `whole` object. Parquet's own footer, which is
-/// there for other readers, has no checksum and is left out.
+/// there for other readers, has no checksum, and need only lead to ours.
 pub fn check_object(entry: &Entry, whole: &Bytes) -> Result<(), FormatError> {
     match entry.object.kind {
         Kind::Data => check_file(entry, whole),

@@ -40,7 +40,10 @@ impl NamedIds {
     pub fn add_log(&mut self, origin: &Origin, mut log: Log) {
         let time: Nanos = log.time;
         let may_be_given = log.observed_time.is_none_or(|it| it == time);
-        for sent in [Some(time), may_be_given.then_some(0)].into_iter().flatten() {
+        for sent in [Some(time), may_be_given.then_some(0)]
+            .into_iter()
+            .flatten()
+        {
             log.time = sent;
             (self.builder).add_log(origin, &log, LegacyDigest::default(), time, Ok(()));
             self.end_record();

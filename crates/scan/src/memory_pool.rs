@@ -10,9 +10,9 @@
 //! Between them, the queries may spill half of what the disk would have free without their spills.
 
 use std::{
+    fmt,
     fs::DirBuilder,
     os::unix::fs::DirBuilderExt,
-    fmt,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -165,7 +165,11 @@ impl MemoryPool for Pool {
 fn limit_spills(disk: &DiskManager) -> Result<()> {
     // Anybody may empty `--cache-dir`. If this fails, so does the spill, and says why.
     for folder in disk.temp_dir_paths().iter().filter(|it| !it.exists()) {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder).ok();
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(folder)
+            .ok();
     }
     let Some(Ok(state)) = disk.temp_dir_paths().first().map(statvfs) else {
         return Ok(());

@@ -54,3 +54,61 @@ impl Repairs {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use stratum_model::{DAY, Kind, Part, Signal, Tenant, TimeRange};
+    use stratum_store::Store;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn every_object_that_one_query_reports_is_derived_again() {
+        let (catalog, tenant) = (
+            Catalog::for_tests(Store::in_memory()).await,
+            Tenant::default(),
+        );
+        let index = |days| Entry {
+            object: catalog.new_object(&tenant, Kind::Index).unwrap(),
+            signal: Signal::Logs,
+            bytes: 1,
+            rows: 1,
+            group_bytes: 0,
+            times: TimeRange::at(catalog.clock().unwrap().now - days * DAY).into(),
+            services: Default::default(),
+            part: Part::WHOLE,
+            merges: 0,
+            covered: false,
+            summarized: false,
+            retention_days: None,
+            rederiving: None,
+            setback: None,
+            token_version: 0,
+            footer: Default::default(),
+        };
+        catalog
+            .swap(Vec::new(), (0..3).map(index).collect())
+            .await
+            .unwrap();
+        let listed = async || {
+            let snapshot = catalog.snapshot(None).await.unwrap();
+            Vec::from_iter(snapshot.entries(&tenant, Signal::Logs, Kind::Index, TimeRange::ALL))
+        };
+        let repairs = Repairs::new(catalog.clone());
+        listed()
+            .await
+            .into_iter()
+            .for_each(|it| repairs.report_outdated(it));
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        assert_eq!(
+            listed()
+                .await
+                .iter()
+                .filter(|it| it.rederiving.is_some())
+                .count(),
+            3
+        );
+    }
+}

@@ -8,7 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use stratum_catalog::{
-    CatalogError, DataFiles, Ids, InDoubt, Lineages, NamedIds, Opened, Progress, Recovery, Result, Upload,
+    CatalogError, DataFiles, Ids, InDoubt, Lineages, NamedIds, Opened, Progress, Recovery, Result,
+    Upload,
 };
 use stratum_format::{EqualRows, FormatError, Named, RowHashes, verify_checksums};
 use stratum_model::{Entry, Extent, Kind, ObjectName};
@@ -52,7 +53,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
             }
         }
         Progress::Writing => eprintln!("Writing the catalog."),
-        Progress::Hashing { files } => eprintln!("Reading {files} data files, for the ids of their spans and uids."),
+        Progress::Hashing { files } => {
+            eprintln!("Reading {files} data files, for the ids of their spans and uids.")
+        }
         Progress::CopyingIds { segments } => eprintln!(
             "The catalog is written. Copying {segments} files of ids that have lost a copy. If that takes too long, interrupt it and start the nodes: the leader goes on with it."
         ),
@@ -277,7 +280,10 @@ impl DataFiles for Files {
     }
 
     async fn named_ids(&self, file: &Entry) -> Result<Vec<Ids>> {
-        let (whole, mut ids) = (self.get(file).await?, NamedIds::new(&file.object.tenant, file.signal));
+        let (whole, mut ids) = (
+            self.get(file).await?,
+            NamedIds::new(&file.object.tenant, file.signal),
+        );
         let add = &mut |origin: &_, record| match record {
             Named::Log(log) => ids.add_log(origin, log),
             Named::Span(span) => ids.add_span(origin, &span),

@@ -73,7 +73,8 @@ fn remove_abandoned(parent: &Path) {
         let is_folder = entry.file_type().is_ok_and(|kind| kind.is_dir());
         if is_scratch
             && is_folder
-            && File::open(entry.path()).is_ok_and(|folder| is_marked(&entry.path(), &folder) && folder.try_lock().is_ok())
+            && File::open(entry.path())
+                .is_ok_and(|folder| is_marked(&entry.path(), &folder) && folder.try_lock().is_ok())
         {
             // It may be another user's.
             let _ = fs::remove_dir_all(entry.path());
@@ -96,7 +97,8 @@ mod tests {
     #[test]
     fn only_abandoned_folders_are_removed() {
         let parent = tempfile::tempdir().unwrap();
-        let [abandoned, store, copy] = ["old", "logs", "copy"].map(|it| parent.path().join(format!("{PREFIX}{it}")));
+        let [abandoned, store, copy] =
+            ["old", "logs", "copy"].map(|it| parent.path().join(format!("{PREFIX}{it}")));
         let marker = |folder| marker_of(&File::open(folder).unwrap()).unwrap();
         for folder in [&abandoned, &store, &copy] {
             fs::create_dir_all(folder.join("data")).unwrap();

@@ -46,7 +46,9 @@ pub(super) fn read_cursor<T: FromStr<Err = NotACursor>>(
 fn is_of_an_earlier_release(place: &str) -> bool {
     let page = place.split_once('.').map_or(place, |(_, page)| page);
     let numbers = page.split('_').map(|it| it.parse::<i64>().ok());
-    numbers.collect::<Option<Vec<_>>>().is_some_and(|it| it.len() == 4)
+    numbers
+        .collect::<Option<Vec<_>>>()
+        .is_some_and(|it| it.len() == 4)
 }
 
 impl History {
@@ -64,6 +66,21 @@ impl History {
         match self.0 {
             Some(Revision { version, epoch }) => format!("{place}@{version}_{epoch:x}"),
             None => place.to_string(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_from_before_the_upgrade_is_told_from_any_other() {
+        for place in ["7_-1_5_2", "3.7_-1_5_2"] {
+            assert!(is_of_an_earlier_release(place));
+        }
+        for place in ["7", "7_0_9_-1_5_2", "3.7_0_9_-1_5_2~ab~1", "a_b_c_d"] {
+            assert!(!is_of_an_earlier_release(place));
         }
     }
 }

@@ -356,7 +356,8 @@ async fn keep_manifest(link: Arc<Link>, mut manifest: ClusterManifest) {
         tokio::time::sleep(period).await;
         let bucket = &*link.around.bucket;
         if link.leads()
-            && let Err(error) = (manifest.restore(bucket).await).and(manifest.raise_format(bucket).await)
+            && let Err(error) =
+                (manifest.restore(bucket).await).and(manifest.raise_format(bucket).await)
             && !error.is_retryable()
         {
             tracing::error!(%error, "no further node will be able to start");

@@ -67,12 +67,15 @@ impl LastCommit {
 
     /// Each copy, with the files that it and its earlier ones name, unless one of those is lost.
     pub fn with_files(&self) -> impl Iterator<Item = (&CommitCopy, Option<&HashSet<ObjectName>>)> {
-        self.copies.iter().zip(self.files.iter().map(Option::as_ref))
+        self.copies
+            .iter()
+            .zip(self.files.iter().map(Option::as_ref))
     }
 
     /// Whether a leader that came after this `checkpoint`, with no recovery between, wrote the last version.
     pub fn relies_on(&self, checkpoint: &Checkpoint) -> bool {
-        let fits = |it: &CommitCopy| !it.is_of_recovery && it.checkpoint == Some(checkpoint.version);
+        let fits =
+            |it: &CommitCopy| !it.is_of_recovery && it.checkpoint == Some(checkpoint.version);
         self.is_current && self.copies.iter().all(fits)
     }
 

@@ -51,7 +51,9 @@ impl Sources {
         });
         let hull = |losses: &mut dyn Iterator<Item = TimeRange>| losses.reduce(TimeRange::hull);
         let oldest_cut = cut.names().map(|it| it.began).min();
-        let applicable = losses.clone().filter(|it| oldest_cut.is_some_and(|began| began <= it.noticed));
+        let applicable = losses
+            .clone()
+            .filter(|it| oldest_cut.is_some_and(|began| began <= it.noticed));
         let lost = hull(&mut applicable.map(|it| it.times));
         let new_loss = losses.filter(|it| it.noticed == remains.newest);
         let new_loss = hull(&mut new_loss.map(|it| it.times));
@@ -66,11 +68,16 @@ impl Sources {
             lost.map(|it| it.min.saturating_sub(SECOND)),
             new_loss.map(|it| it.min.saturating_sub(SECOND)),
             // Their own history's segments may be missing.
-            (remains.strangers.uploads.iter()).map(|it| it.entry.times.hull().min).min(),
-            // So may those of the flushes that a merged file stands in for.
-            (recovery.live.iter().filter(|it| recovery.doubtful.contains(&it.object)))
-                .map(|it| it.times.hull().min)
+            (remains.strangers.uploads.iter())
+                .map(|it| it.entry.times.hull().min)
                 .min(),
+            // So may those of the flushes that a merged file stands in for.
+            (recovery
+                .live
+                .iter()
+                .filter(|it| recovery.doubtful.contains(&it.object)))
+            .map(|it| it.times.hull().min)
+            .min(),
         ];
         let oldest = oldest.into_iter().flatten().min();
         let mut to_hash = recovery.live.clone();
@@ -115,7 +122,10 @@ impl RecoveredIds {
         index.restore(segments);
         Self {
             store: around.bucket.id_segments(),
-            archiver: Archiver::new(index.clone(), first_segment_unique(epoch, around.host.random())),
+            archiver: Archiver::new(
+                index.clone(),
+                first_segment_unique(epoch, around.host.random()),
+            ),
             index,
             version: newest,
             dropped_before,

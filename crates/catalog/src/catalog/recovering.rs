@@ -386,7 +386,9 @@ impl<'a> Rebuilt<'a> {
         let mut flushed = plan.flushed;
         flushed.in_question.extend(&strangers.flushed.committed);
         flushed.in_question.extend(&strangers.flushed.in_question);
-        recovery.add_strangers(strangers, remains, around, files).await?;
+        recovery
+            .add_strangers(strangers, remains, around, files)
+            .await?;
         if !recovery.doubts.is_empty() {
             flushed.keep_only_proven(survey);
         }
@@ -422,24 +424,42 @@ impl<'a> Rebuilt<'a> {
             last: *version,
             has_tags: true,
         });
-        let mut compared: HashSet<_> = remains.strangers.present.iter().map(|it| it.unique).collect();
+        let mut compared: HashSet<_> = remains
+            .strangers
+            .present
+            .iter()
+            .map(|it| it.unique)
+            .collect();
         if let Some(checkpoint) = remains.checkpoint_of_files() {
             let earlier = checkpoint.provenance();
             compared.extend(&earlier.baseline.compared);
             // If any record may be missing, any file that turns up may have it.
             if self.recovery.doubts.is_empty() {
                 let epochs = provenance::before(&earlier.epochs, checkpoint.commit_floor);
-                baseline.file_epochs.clone_from(&earlier.baseline.file_epochs);
+                baseline
+                    .file_epochs
+                    .clone_from(&earlier.baseline.file_epochs);
                 baseline.file_epochs.extend(epochs);
                 baseline.files.clone_from(&earlier.baseline.files);
             }
         }
-        let listed = live.iter().map(|it| &it.object).filter(|it| it.kind == Kind::Data);
-        listed.clone().for_each(|it| _ = compared.remove(&it.unique));
+        let listed = live
+            .iter()
+            .map(|it| &it.object)
+            .filter(|it| it.kind == Kind::Data);
+        listed
+            .clone()
+            .for_each(|it| _ = compared.remove(&it.unique));
         let files = listed.chain(&remains.present);
         let files = files.filter(|it| !provenance::has_file(&baseline.file_epochs, it));
-        let files = files.map(|it| it.unique).filter(|it| !compared.contains(it));
-        baseline.files = files.chain(baseline.files.clone()).sorted().dedup().collect();
+        let files = files
+            .map(|it| it.unique)
+            .filter(|it| !compared.contains(it));
+        baseline.files = files
+            .chain(baseline.files.clone())
+            .sorted()
+            .dedup()
+            .collect();
         baseline.compared = compared.into_iter().sorted().collect();
         baseline
     }
@@ -532,10 +552,18 @@ impl Recovery {
             if !file.overlaps.is_empty() {
                 self.add_repeats(&mut repeats, files.repeats(&entry, &file.overlaps).await?);
             }
-            let others = own.iter().filter(|it| may_share_rows(it, &entry)).cloned().collect_vec();
+            let others = own
+                .iter()
+                .filter(|it| may_share_rows(it, &entry))
+                .cloned()
+                .collect_vec();
             if !others.is_empty() {
                 let mut found = files.repeats(&entry, &others).await?;
-                let mut flushes = remains.strangers.uploads.iter().filter(|it| it.is_flushed());
+                let mut flushes = remains
+                    .strangers
+                    .uploads
+                    .iter()
+                    .filter(|it| it.is_flushed());
                 if let Some(upload) = flushes.find(|it| it.entry.object == entry.object) {
                     let mut stored = stored.rows_of(upload, files).await?.into_iter();
                     (found.iter_mut()).for_each(|it| *it &= stored.next() == Some(true));

@@ -19,7 +19,7 @@ use crate::{
     leader::{CopyName, Mark},
     rebuild::{
         Accounts, Checkpoint, LiveList, Markers, Survey, Upload, drop_older_generations,
-        files_to_open, files_to_search,
+        drop_replaced_inputs, files_to_open, files_to_search,
     },
     settings::Settings,
     state::Revision,
@@ -80,13 +80,20 @@ impl Remains {
             last_commit.extend(list, newest, checkpoint.map(|it| it.version));
         }
         let is_checkpoint_overruled = checkpoint.is_some_and(|it| {
-            is_before_a_recovery(it, newest, &last_commit) && !last_commit.may_be_an_attempt_from(it)
+            is_before_a_recovery(it, newest, &last_commit)
+                && !last_commit.may_be_an_attempt_from(it)
         });
-        let marks = marks.iter().map(|&Mark { version, epoch }| Revision { version, epoch });
+        let marks = marks
+            .iter()
+            .map(|&Mark { version, epoch }| Revision { version, epoch });
         let claimed = claimed_by_rivals(bucket, checkpoint, marks.clone(), &copies).await?;
-        let copied = copies.iter().map(|&CopyName { version, epoch }| Revision { version, epoch });
+        let copied = copies
+            .iter()
+            .map(|&CopyName { version, epoch }| Revision { version, epoch });
         let earlier = checkpoint.and_then(|it| it.history.as_ref());
-        let earlier = earlier.into_iter().flat_map(|it| it.baseline.seen.iter().copied());
+        let earlier = earlier
+            .into_iter()
+            .flat_map(|it| it.baseline.seen.iter().copied());
         let seen = marks.chain(copied).chain(earlier);
         let seen = seen.sorted_by_key(|it| (it.epoch, std::cmp::Reverse(it.version)));
         let seen = seen.dedup_by(|a, b| a.epoch == b.epoch).collect();
@@ -96,8 +103,14 @@ impl Remains {
             let bytes = objects.get(&it.object).copied().flatten();
             it.object.kind == Kind::Data && bytes.is_some_and(|bytes| bytes < it.bytes)
         };
-        let short = listed.filter(is_short).map(|it| it.object.clone()).collect();
-        let present: HashSet<_> = objects.into_keys().filter(|it| it.kind == Kind::Data).collect();
+        let short = listed
+            .filter(is_short)
+            .map(|it| it.object.clone())
+            .collect();
+        let present: HashSet<_> = objects
+            .into_keys()
+            .filter(|it| it.kind == Kind::Data)
+            .collect();
         Ok(Self {
             checkpoints,
             is_checkpoint_overruled,
@@ -165,7 +178,15 @@ impl Remains {
         if let Some(accounts) = self.accounts() {
             drop_older_generations(&mut survey, &self.checkpoints, &self.claimed);
             strangers = accounts.take_strangers(&mut survey, self.dropped_before());
-            damaged.extend(survey.damaged.iter().filter(|it| accounts.is_stranger(it)).cloned());
+            damaged.extend(
+                survey
+                    .damaged
+                    .iter()
+                    .filter(|it| accounts.is_stranger(it))
+                    .cloned(),
+            );
+        } else {
+            drop_replaced_inputs(&mut survey);
         }
         damaged.sort();
         self.damaged.extend(damaged.iter().map(ToString::to_string));
@@ -202,7 +223,10 @@ impl Remains {
             .iter()
             .map(|it| it.dropped_before)
             .min();
-        let saved = self.checkpoints.first().filter(|_| !self.is_before_a_recovery());
+        let saved = self
+            .checkpoints
+            .first()
+            .filter(|_| !self.is_before_a_recovery());
         (saved.into_iter())
             .map(|it| it.dropped_before)
             .chain(copied.filter(|_| self.last_commit.is_current))
@@ -245,7 +269,10 @@ async fn claimed_by_rivals(
     mut marks: impl Iterator<Item = Revision>,
     copies: &[CopyName],
 ) -> Result<HashSet<ObjectName>> {
-    let (history, mut claimed) = (checkpoint.and_then(|it| it.history.as_ref()), HashSet::new());
+    let (history, mut claimed) = (
+        checkpoint.and_then(|it| it.history.as_ref()),
+        HashSet::new(),
+    );
     if let Some(history) = history.filter(|history| marks.any(|it| history.excludes(it))) {
         for &name @ CopyName { version, epoch } in copies {
             if history.excludes(Revision { version, epoch }) {

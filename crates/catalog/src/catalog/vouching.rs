@@ -33,15 +33,18 @@ pub(super) fn vouch(remains: &Remains, plan: &Plan) -> Vouched {
         .is_some_and(|it| it.is_current && it.files.iter().all(|it| is_whole(&it)));
     let last = &remains.last_commit;
     for (copy, files) in last.with_files() {
-        let has_files = copy.names_all_files && files.is_some_and(|it| it.iter().all(|it| is_whole(&it)));
+        let has_files =
+            copy.names_all_files && files.is_some_and(|it| it.iter().all(|it| is_whole(&it)));
         if !(is_sure || has_files) || checkpoint.is_some_and(|it| it.version >= last.version) {
             continue;
         }
         let is_continued = checkpoint.is_some_and(|checkpoint| {
-            let is_own = checkpoint.revision().map(|it| has_revision(&copy.epochs, it));
+            let is_own = checkpoint
+                .revision()
+                .map(|it| has_revision(&copy.epochs, it));
             copy.checkpoint <= Some(checkpoint.version) && is_own != Some(Some(false))
         });
-        let needs_no_checkpoint = copy.checkpoint.is_none() && !copy.is_of_recovery;
+        let needs_no_checkpoint = copy.checkpoint.is_none() && (is_sure || !copy.is_of_recovery);
         if is_continued && (copy.is_of_recovery || !copy.epochs.is_empty()) {
             vouched.epochs.extend(&copy.epochs);
         } else if is_continued {
@@ -52,7 +55,9 @@ pub(super) fn vouch(remains: &Remains, plan: &Plan) -> Vouched {
         }
     }
     // An epoch that went on is there twice.
-    vouched.epochs.sort_by_key(|it| (it.first, it.id, std::cmp::Reverse(it.last)));
+    vouched
+        .epochs
+        .sort_by_key(|it| (it.first, it.id, std::cmp::Reverse(it.last)));
     vouched.epochs.dedup_by_key(|it| (it.first, it.id));
     vouched
 }
@@ -60,6 +65,7 @@ pub(super) fn vouch(remains: &Remains, plan: &Plan) -> Vouched {
 /// A leader's copy names only the latest.
 fn all_epochs(copy: &CommitCopy, version: Version) -> impl Iterator<Item = Epoch> {
     let known = copy.epochs.first().map_or(version.0 + 1, |it| it.first.0);
-    let earlier = (known > 1 && !copy.is_of_recovery).then(|| Epoch::untagged(Version(0), Version(known - 1)));
+    let earlier = (known > 1 && !copy.is_of_recovery)
+        .then(|| Epoch::untagged(Version(0), Version(known - 1)));
     earlier.into_iter().chain(copy.epochs.iter().copied())
 }

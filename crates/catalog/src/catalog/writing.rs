@@ -13,8 +13,8 @@ use super::handle::Catalog;
 use crate::{
     error::{CatalogError, Result},
     node::{Contact, Link},
-    provenance::file_unique,
     protocol::{Change, Operation, OperationId, Outcome, Reply, Request},
+    provenance::file_unique,
 };
 
 /// Outlasts a takeover several times over.

@@ -36,8 +36,8 @@ use parking_lot::Mutex;
 use stratum_model::{DAY, Entry, Kind, ObjectName, Version, nanos};
 
 use super::{
-    clocks::Clocks, commit_copy::CommitCopies, epochs::Epochs, ids::StoredIds, leadership::Leadership,
-    surroundings::Surroundings,
+    clocks::Clocks, commit_copy::CommitCopies, epochs::Epochs, ids::StoredIds,
+    leadership::Leadership, surroundings::Surroundings,
 };
 use crate::{
     error::Result,
@@ -117,7 +117,12 @@ impl Collector {
         }
     }
 
-    pub async fn sweep(&mut self, state: State, epochs: &Epochs, copies: &CommitCopies) -> Result<()> {
+    pub async fn sweep(
+        &mut self,
+        state: State,
+        epochs: &Epochs,
+        copies: &CommitCopies,
+    ) -> Result<()> {
         let floor = state.head().timeline.commit_floor;
         // Each with its length, once the listing has shown it.
         let (mut retained, mut removed) = (HashMap::new(), Vec::new());
@@ -347,18 +352,29 @@ async fn missing_data_files(
 }
 
 /// Spares the `removed` data files that may hold rows of `missing` ones.
-async fn without_last_copies(removed: Vec<Record>, missing: &[Arc<Entry>], head: &Head) -> Vec<Record> {
+async fn without_last_copies(
+    removed: Vec<Record>,
+    missing: &[Arc<Entry>],
+    head: &Head,
+) -> Vec<Record> {
     let is_unexpired = |it: &Entry| {
         it.object.kind == Kind::Data && it.times.hull().max >= head.timeline.dropped_before()
     };
     let unexpired = removed.iter().filter(|it| is_unexpired(&it.entry));
     let oldest = unexpired.map(|it| it.entry.times.hull().min).min();
-    let missing = missing.iter().filter(|it| oldest.is_some_and(|oldest| it.times.hull().max >= oldest));
+    let missing = missing
+        .iter()
+        .filter(|it| oldest.is_some_and(|oldest| it.times.hull().max >= oldest));
     let (missing, mut spare) = (Vec::from_iter(missing), Vec::new());
     for record in removed {
         let (entry, object) = (&record.entry, &record.entry.object);
-        match missing.iter().find(|it| is_unexpired(entry) && may_share_rows(it, entry)) {
-            Some(it) => tracing::error!(%object, missing = %it.object, "keeping a replaced file, since it may hold the rows of one that is missing or cut short"),
+        match missing
+            .iter()
+            .find(|it| is_unexpired(entry) && may_share_rows(it, entry))
+        {
+            Some(it) => {
+                tracing::error!(%object, missing = %it.object, "keeping a replaced file, since it may hold the rows of one that is missing or cut short")
+            }
             None => spare.push(record),
         }
         tokio::task::consume_budget().await;

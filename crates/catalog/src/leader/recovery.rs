@@ -131,13 +131,29 @@ impl Witnesses {
             newest_file,
             identity::check_unmixed(bucket),
         )?;
-        Ok(Self { marks, copies, checkpoint, file })
+        Ok(Self {
+            marks,
+            copies,
+            checkpoint,
+            file,
+        })
     }
 }
 
-fn check(state: &State, head: &Head, epochs: &Epochs, known: &Known, witnesses: &Witnesses) -> Result<()> {
+fn check(
+    state: &State,
+    head: &Head,
+    epochs: &Epochs,
+    known: &Known,
+    witnesses: &Witnesses,
+) -> Result<()> {
     let version = head.version;
-    let Witnesses { marks, copies, checkpoint, file } = witnesses;
+    let Witnesses {
+        marks,
+        copies,
+        checkpoint,
+        file,
+    } = witnesses;
     epochs.check_one_history()?;
     for mark in marks.iter().filter(|mark| mark.version <= version) {
         epochs.check_writer(mark.version, mark.epoch)?;

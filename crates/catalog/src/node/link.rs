@@ -93,7 +93,11 @@ impl Contact {
     pub fn revision(&self) -> Option<Revision> {
         let (heartbeat, version) = (self.newest()?.heartbeat, self.version()?);
         let is_applied = version > heartbeat.version;
-        let epoch = if is_applied { heartbeat.term } else { heartbeat.epoch };
+        let epoch = if is_applied {
+            heartbeat.term
+        } else {
+            heartbeat.epoch
+        };
         Some(Revision { version, epoch })
     }
 

@@ -98,7 +98,12 @@ impl Checkpoint {
 
     /// Messages that are put end to end decode as one, with all their lists, and the last one's
     /// other fields.
-    async fn encode(state: &State, (segments, ids): (&Manifest, Vec<Ids>), settings: Settings, history: Provenance) -> Vec<u8> {
+    async fn encode(
+        state: &State,
+        (segments, ids): (&Manifest, Vec<Ids>),
+        settings: Settings,
+        history: Provenance,
+    ) -> Vec<u8> {
         let head = state.head();
         let commit_floor = head.timeline.commit_floor;
         let mut bytes = vec![FORMAT];

@@ -44,8 +44,10 @@ pub struct Flushed<'a> {
 impl Flushed<'_> {
     /// For a plan with doubts.
     pub fn keep_only_proven(&mut self, survey: &Survey) {
-        self.committed.retain(|it| survey.is_sound(&it.entry.object));
-        self.in_question.retain(|it| survey.is_sound(&it.entry.object));
+        self.committed
+            .retain(|it| survey.is_sound(&it.entry.object));
+        self.in_question
+            .retain(|it| survey.is_sound(&it.entry.object));
         self.may_lack_rows = true;
     }
 }
@@ -115,7 +117,12 @@ pub(super) async fn compare<'a>(
                 }
             }
             let is_unknown = |(has_no_id, is_repeat): (bool, &bool)| has_no_id && !is_repeat;
-            if ids.rows_without_ids().into_iter().zip(&repeats).any(is_unknown) {
+            if ids
+                .rows_without_ids()
+                .into_iter()
+                .zip(&repeats)
+                .any(is_unknown)
+            {
                 plan.unconfirmed.push(file.clone());
             }
             keep(plan, survey, upload, repeats, is_doubtful);

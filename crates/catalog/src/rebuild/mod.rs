@@ -47,6 +47,8 @@ use std::{collections::HashSet, sync::Arc};
 use stratum_model::{Entry, Kind, Nanos, ObjectName};
 
 use self::survey::Standing;
+#[cfg(test)]
+pub(crate) use self::{checkpoint::FOLDERS, survey::InSurvey};
 pub use self::{
     checkpoint::{Checkpoint, Saved},
     doubt::Doubt,
@@ -54,10 +56,8 @@ pub use self::{
     live_list::{LIVE_PATH, LiveList},
     strangers::{Accounts, drop_older_generations},
     survey::{Lineages, Survey, Upload},
-    unlisted::Markers,
+    unlisted::{Markers, drop_replaced_inputs},
 };
-#[cfg(test)]
-pub(crate) use self::{checkpoint::FOLDERS, survey::InSurvey};
 use crate::error::Result;
 
 /// An object for the new catalog to list.
@@ -256,9 +256,8 @@ pub async fn rebuild_strangers<'a>(
     dropped_before: Nanos,
 ) -> Result<Plan<'a>> {
     let (standing, mut plan) = (Standing::by(None), Plan::default());
-    let is_kept = |it: &&&Upload| {
-        survey.is_sound(&it.entry.object) && !strangers.uploads.is_empty()
-    };
+    let is_kept =
+        |it: &&&Upload| survey.is_sound(&it.entry.object) && !strangers.uploads.is_empty();
     plan.ranked.extend(main.ranked.iter().filter(is_kept));
     flushes::add(&mut plan, &standing, strangers, lineages, dropped_before).await?;
     plan.check_premise(&standing, strangers);

@@ -38,7 +38,10 @@ impl<'a> Accounts<'a> {
         let claimed: HashSet<_> = rivals.map(|it| &it.object).chain(claimed).collect();
         let baseline = &history.baseline;
         let seen = [&checkpoint.replaced, &baseline.files, &baseline.compared];
-        let (seen, accounts) = (HashSet::<_>::from_iter(seen.into_iter().flatten()), history.accounts());
+        let (seen, accounts) = (
+            HashSet::<_>::from_iter(seen.into_iter().flatten()),
+            history.accounts(),
+        );
         let is_own = move |file: &ObjectName| {
             seen.contains(&file.unique) || accounts(file) && !claimed.contains(file)
         };
@@ -64,16 +67,21 @@ impl<'a> Accounts<'a> {
     /// those that are sound and have not expired.
     pub fn take_strangers(&self, survey: &mut Survey, dropped_before: Nanos) -> Survey {
         let mut strangers = Survey::default();
-        let by_age = survey.uploads.iter().sorted_by_key(|it| it.entry.object.began);
+        let by_age = survey
+            .uploads
+            .iter()
+            .sorted_by_key(|it| it.entry.object.began);
         // A file is named after its inputs were.
         for upload in by_age {
             let (file, mut inputs) = (&upload.entry.object, upload.lineage.inputs.iter());
             let is_strange = |it| self.is_stranger(it) || strangers.present.contains(it);
-            if self.is_stranger(file) || self.standing.is_undecided(file) && inputs.any(is_strange) {
+            if self.is_stranger(file) || self.standing.is_undecided(file) && inputs.any(is_strange)
+            {
                 strangers.present.insert(file.clone());
             }
         }
-        let taken = (survey.uploads).extract_if(.., |it| strangers.present.contains(&it.entry.object));
+        let taken =
+            (survey.uploads).extract_if(.., |it| strangers.present.contains(&it.entry.object));
         strangers.uploads = taken.collect();
         strangers.uploads.retain(|it| {
             survey.is_sound(&it.entry.object) && it.entry.times.hull().max >= dropped_before
@@ -101,9 +109,16 @@ pub fn drop_older_generations(
     let (mut dropped, mut relied_on) = (HashSet::new(), HashSet::new());
     for checkpoint in checkpoints {
         let accounts = Accounts::of(checkpoint, checkpoints, claimed);
-        let live = checkpoint.live.iter().filter(|it| it.object.kind == Kind::Data);
+        let live = checkpoint
+            .live
+            .iter()
+            .filter(|it| it.object.kind == Kind::Data);
         let live = live.collect_vec();
-        for upload in survey.uploads.iter().sorted_by_key(|it| it.entry.object.began) {
+        for upload in survey
+            .uploads
+            .iter()
+            .sorted_by_key(|it| it.entry.object.began)
+        {
             let (file, mut inputs) = (&upload.entry.object, upload.lineage.inputs.iter());
             // Its lineage may be all that ties an input that stays to the files that hold its rows.
             let is_link = inputs.any(|it| opened.contains(it) && !dropped.contains(it));

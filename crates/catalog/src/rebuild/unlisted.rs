@@ -164,6 +164,30 @@ impl FromIterator<ObjectName> for Markers {
     }
 }
 
+/// Takes out of a `survey` the marked files that live ones were merged from, if every live file is sound.
+/// A plan would otherwise keep them in place of those, beside later merges that have their other rows.
+pub fn drop_replaced_inputs(survey: &mut Survey) {
+    let is_whole = |it: &&LiveList| it.is_current && it.files.iter().all(|it| survey.is_sound(it));
+    let Some(live) = survey.last_live.as_ref().filter(is_whole) else {
+        return;
+    };
+    let uploads = survey.uploads.iter();
+    let inputs: HashMap<_, _> = uploads
+        .map(|it| (&it.entry.object, &it.lineage.inputs))
+        .collect();
+    let (mut committed, mut replaced) = (Vec::from_iter(&live.files), HashSet::new());
+    while let Some(file) = committed.pop() {
+        for input in inputs.get(file).copied().into_iter().flatten() {
+            let is_marked = survey.markers.files.contains(input) && !live.files.contains(input);
+            if is_marked && replaced.insert(input.clone()) {
+                committed.push(input);
+            }
+        }
+    }
+    (survey.uploads).retain(|it| !replaced.contains(&it.entry.object));
+    survey.present.retain(|it| !replaced.contains(it));
+}
+
 /// The marked files that a plan can do without.
 pub(super) fn set_aside<'a>(standing: &Standing, survey: &'a Survey) -> HashSet<&'a ObjectName> {
     let is_sound = |list: &&LiveList| list.files.iter().all(|it| survey.is_sound(it));
@@ -243,6 +267,36 @@ mod tests {
 
     use super::*;
     use crate::{rebuild::tests::entry, system::StoreBucket};
+
+    /// The other output of its merge was merged again, and is gone.
+    #[test]
+    fn a_marked_input_does_not_stand_in_for_a_live_file() {
+        let upload = |file, inputs: &[&str]| crate::Upload {
+            entry: entry(file),
+            lineage: stratum_model::Lineage::of_merge(
+                &inputs.iter().map(|it| entry(it)).collect_vec(),
+            ),
+        };
+        let name = |file| entry(file).object.clone();
+        let mut survey = Survey {
+            present: ["1:ab", "2:a", "4:bc"].map(name).into(),
+            uploads: vec![
+                upload("1:ab", &[]),
+                upload("2:a", &["1:ab"]),
+                upload("4:bc", &["2:b", "3:c"]),
+            ],
+            markers: Markers::from_iter([name("1:ab")]),
+            last_live: Some(LiveList {
+                files: ["2:a", "4:bc"].map(name).into(),
+                is_current: true,
+                version: None,
+            }),
+            ..Survey::default()
+        };
+        drop_replaced_inputs(&mut survey);
+        let kept = crate::rebuild::tests::plan_of(None, &survey).files;
+        assert_eq!(kept.iter().map(|it| it.entry.rows).sum::<u64>(), 3);
+    }
 
     #[tokio::test]
     async fn an_ingesters_marker_goes_once_its_file_is_committed_or_gone() {

@@ -159,7 +159,10 @@ impl Oracle {
     }
 
     pub fn deleted(&mut self, object: &ObjectName) {
-        assert!(!self.foreign.contains(object), "deleted {object}, of another history");
+        assert!(
+            !self.foreign.contains(object),
+            "deleted {object}, of another history"
+        );
         let age = self
             .strangers
             .get(object)

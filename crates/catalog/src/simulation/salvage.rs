@@ -243,8 +243,13 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     let mut given = &harmed;
     if let Err(refusal) = &outcome {
         let late = universe.oracle.lock().late.clone();
-        let is_late = late.iter().any(|it| refusal.to_string().contains(&it.to_string()));
-        assert!(worst != intact || is_late, "only the catalog was lost, but: {refusal}");
+        let is_late = late
+            .iter()
+            .any(|it| refusal.to_string().contains(&it.to_string()));
+        assert!(
+            worst != intact || is_late,
+            "only the catalog was lost, but: {refusal}"
+        );
         assert!(
             worst == Contents::of(universe),
             "a refusal changed the store"

@@ -48,7 +48,11 @@ pub struct StoreBucket {
 impl StoreBucket {
     pub fn new(store: Store) -> Self {
         let (damage, read_damage) = Default::default();
-        Self { store, damage, read_damage }
+        Self {
+            store,
+            damage,
+            read_damage,
+        }
     }
 }
 
@@ -124,7 +128,8 @@ impl Bucket for StoreBucket {
 
     fn objects_with_lengths(&self) -> BoxStream<'_, Result<(ObjectName, Option<u64>)>> {
         let list = |kind: Kind| self.store.raw().list(Some(&kind.folder().into()));
-        let parse = |it: ObjectMeta| Some((ObjectName::parse(it.location.as_ref())?, Some(it.size)));
+        let parse =
+            |it: ObjectMeta| Some((ObjectName::parse(it.location.as_ref())?, Some(it.size)));
         stream::select_all(Kind::ALL.map(list))
             .try_filter_map(move |it| futures::future::ok(parse(it)))
             .map_err(CatalogError::unavailable)
@@ -180,10 +185,8 @@ impl Bucket for StoreBucket {
     }
 
     async fn remove(&self, path: &str) -> Result<()> {
-        match self.store.raw().delete(&path.into()).await {
-            Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(CatalogError::unavailable(error)),
-        }
+        let deleted = generation::delete(&*self.store.raw(), &path.into()).await;
+        deleted.map_err(CatalogError::unavailable)
     }
 
     async fn delete(&self, objects: &[ObjectName]) -> Result<()> {

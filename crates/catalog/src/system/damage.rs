@@ -100,6 +100,15 @@ mod tests {
         check("dddd!d!d!-ddd-");
     }
 
+    #[test]
+    fn only_an_outage_or_a_takeover_is_no_damage() {
+        let mixed = slatedb::Error::internal("WAL replay saw out-of-order seqs".into());
+        assert!(Damage::is_shown_by(&mixed));
+        assert!(!Damage::is_shown_by(&slatedb::Error::unavailable(
+            String::new()
+        )));
+    }
+
     #[tokio::test]
     async fn a_table_that_is_cut_short_is_not_taken_for_an_outage() {
         let dir = tempfile::tempdir().unwrap();

@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future::try_join_all};
-use object_store::{Error, ObjectStoreExt, path::Path};
+use object_store::{Error, ObjectStore, ObjectStoreExt, path::Path};
 use stratum_model::Version;
 use stratum_store::Store;
 
@@ -28,6 +28,8 @@ const OWN_FOLDERS: [&str; 6] = [
     "gc",
     "generations",
 ];
+/// With one connection in ten reset, one object in a million is then left.
+const DELETES_MAX: u32 = 6;
 /// Its largest objects are 32 MiB.
 const MOVES_AT_ONCE_MAX: usize = 32;
 
@@ -62,7 +64,7 @@ pub async fn replace_ledger(
             found => found?.bytes().await?,
         };
         raw.put(&new, bytes.into()).await?;
-        raw.delete(path).await
+        delete(&*raw, path).await
     };
     for paths in paths.chunks(MOVES_AT_ONCE_MAX) {
         permit.wait().await?;
@@ -73,6 +75,26 @@ pub async fn replace_ledger(
     let pointed = raw.put(&pointer(version), Bytes::new().into()).await;
     pointed.map_err(CatalogError::unavailable)?;
     Ok((!paths.is_empty()).then_some(folder))
+}
+
+/// Succeeds if it is gone. S3's client sends this as a POST, which it does not repeat if the connection
+/// breaks.
+pub async fn delete(store: &dyn ObjectStore, path: &Path) -> object_store::Result<()> {
+    repeat_delete(|| store.delete(path)).await
+}
+
+async fn repeat_delete<F>(request: impl Fn() -> F) -> object_store::Result<()>
+where
+    F: Future<Output = object_store::Result<()>>,
+{
+    let mut attempts = 1;
+    loop {
+        match request().await {
+            Err(Error::Generic { .. }) if attempts < DELETES_MAX => attempts += 1,
+            Err(Error::NotFound { .. }) => return Ok(()),
+            outcome => return outcome,
+        }
+    }
 }
 
 /// Of any generation.
@@ -90,4 +112,28 @@ async fn list(store: &Store, folder: &str) -> Result<Vec<Path>> {
     let listing = store.raw().list(Some(&folder.into()));
     let paths = listing.map_ok(|it| it.location).try_collect();
     paths.await.map_err(CatalogError::unavailable)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, future::ready};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_delete_is_repeated() {
+        for (resets, is_deleted) in [(2, true), (DELETES_MAX, false)] {
+            let attempts = Cell::new(0);
+            let request = || {
+                let (store, source) = ("S3", "connection reset".into());
+                let is_reset = attempts.replace(attempts.get() + 1) < resets;
+                ready(if is_reset {
+                    Err(Error::Generic { store, source })
+                } else {
+                    Ok(())
+                })
+            };
+            assert_eq!(repeat_delete(request).await.is_ok(), is_deleted);
+        }
+    }
 }

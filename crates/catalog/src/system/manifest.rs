@@ -169,7 +169,11 @@ impl ClusterManifest {
             Self::read(bucket, path).await?;
             (bucket.write(path, bytes.clone().into(), Condition::Always)).await?;
         }
-        tracing::warn!(from = self.format, to = FORMAT, "raised the store's format: earlier releases now refuse it");
+        tracing::warn!(
+            from = self.format,
+            to = FORMAT,
+            "raised the store's format: earlier releases now refuse it"
+        );
         *self = raised;
         Ok(())
     }

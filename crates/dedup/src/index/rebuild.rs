@@ -8,7 +8,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use futures::{FutureExt, StreamExt, TryStreamExt, stream::{self, BoxStream}};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use stratum_model::{Extent, Nanos, SECOND, TimeRange, Version};
 use stratum_wire::Error;
 
@@ -21,7 +24,10 @@ use super::{
     reader::Reader,
     segment::{Footer, Section, Segment, TRAILER_BYTES},
 };
-use crate::{Id, IdKind, IdSet, Ids, Item, set::{is_legacy_part, newest_row}};
+use crate::{
+    Id, IdKind, IdSet, Ids, Item,
+    set::{is_legacy_part, newest_row},
+};
 
 pub(super) const SEGMENTS_AT_ONCE_MAX: usize = 64;
 
@@ -152,7 +158,12 @@ impl Ids {
     /// Those that cannot stand for a row of the `lost` times.
     #[must_use]
     pub fn outside(&self, lost: TimeRange) -> Self {
-        Self::from_fn(|kind| self[kind].iter().filter(|it| is_outside(it, lost)).collect())
+        Self::from_fn(|kind| {
+            self[kind]
+                .iter()
+                .filter(|it| is_outside(it, lost))
+                .collect()
+        })
     }
 }
 

@@ -154,8 +154,23 @@ impl<'a> Container<'a> {
     }
 }
 
-/// Where our footer is in a whole data file.
+/// Where our footer is in a whole data file. Parquet's has no checksum and no query needs it, so it may be
+/// damaged in a file whose rows are all sound. Then only its last pair of a key and a value is read.
 pub(super) fn find_footer(whole: &bytes::Bytes) -> Result<Extent, Damage> {
+    let after_key = || {
+        let key = whole
+            .windows(FOOTER_KEY.len())
+            .rposition(|it| it == FOOTER_KEY.as_bytes())?;
+        let [_field, length, rest @ ..] = &whole[key + FOOTER_KEY.len()..] else {
+            return None;
+        };
+        let place = hex::decode(rest.get(..usize::from(*length))?).ok()?;
+        stratum_wire::decode(&place).ok()
+    };
+    find_footer_by_parquets(whole).or_else(|damage| after_key().ok_or(damage))
+}
+
+fn find_footer_by_parquets(whole: &bytes::Bytes) -> Result<Extent, Damage> {
     let metadata = ParquetMetaDataReader::new().parse_and_finish(whole)?;
     let mut pairs = metadata
         .file_metadata()

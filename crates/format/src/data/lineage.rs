@@ -83,7 +83,33 @@ fn open(sealed: &[u8], rows: u64) -> Result<(Lineage, Vec<u32>), Damage> {
 
 #[cfg(test)]
 mod tests {
+    use stratum_model::{Kind, Log, Origin, Signal, Version};
+
     use super::*;
+
+    #[test]
+    fn a_file_describes_itself_though_parquets_footer_is_damaged() {
+        let mut rows = crate::RowsBuilder::new(Signal::Logs);
+        rows.set_origin(&Origin::default());
+        rows.push_log(&Log::default());
+        let file = crate::encode_file(&[rows.finish()]).unwrap();
+        let entry = file.entry(ObjectName {
+            tenant: Default::default(),
+            kind: Kind::Data,
+            began: Version(1),
+            unique: 1,
+        });
+        let is_lost = |at: &usize| {
+            let mut bytes = file.bytes.to_vec();
+            bytes[*at] ^= 4;
+            let is_lost = describe(&entry.object, &bytes.clone().into()).is_err();
+            assert_eq!(crate::check_file(&entry, &bytes.into()).is_err(), is_lost);
+            is_lost
+        };
+        let after_ours = entry.footer.range().end as usize..file.bytes.len();
+        // The place of our footer, with its key.
+        assert!(after_ours.filter(is_lost).count() < 50);
+    }
 
     #[test]
     fn a_flush_of_any_number_of_rows_can_be_described() {

@@ -73,12 +73,13 @@ pub fn verify_checksums(entry: &Entry, whole: &Bytes) -> Result<Footer, FormatEr
     Ok(footer)
 }
 
-/// The same, and decodes every row.
+/// The same, and decodes every row, and all that a recovery would read.
 pub fn check_file(entry: &Entry, whole: &Bytes) -> Result<(), FormatError> {
     let file = WholeFile {
         footer: verify_checksums(entry, whole)?.into(),
         bytes: whole,
         parquet_footer: OnceCell::new(),
     };
-    (0..file.footer.groups().len()).try_for_each(|group| file.whole_rows(group).map(drop))
+    (0..file.footer.groups().len()).try_for_each(|group| file.whole_rows(group).map(drop))?;
+    super::describe(&entry.object, whole).map(drop)
 }

@@ -3,7 +3,10 @@ use futures::{StreamExt, stream};
 use stratum_dedup::IdIndex;
 
 use super::*;
-use crate::{leader::Mark, rebuild::{ids_of, tests::flush_with_key}};
+use crate::{
+    leader::Mark,
+    rebuild::{ids_of, tests::flush_with_key},
+};
 
 /// Flushes that share no row.
 struct Flushes(Vec<Upload>);

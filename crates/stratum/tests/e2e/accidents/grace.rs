@@ -124,7 +124,9 @@ async fn an_unknown_object_waits_out_the_grace_from_when_it_is_found_whoever_lea
     bed.put(unknown, b"rows".into()).await;
     let put = Instant::now();
     until_logged(&bed, &format!("the catalog does not know object={unknown}")).await;
-    let marker = &unknown.replace("data/", "unlisted/").replace(".parquet", "");
+    let marker = &unknown
+        .replace("data/", "unlisted/")
+        .replace(".parquet", "");
     assert!(super::copy_of(&bed, "unlisted/").await.contains_key(marker));
     bed.cluster.kill_all();
     bed.cluster.start_stopped().await.unwrap();

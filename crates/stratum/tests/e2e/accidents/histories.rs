@@ -44,7 +44,10 @@ async fn going_on(objects: &Objects, roles: &str, story: impl AsyncFnOnce(&Bed))
 }
 
 async fn with_batch(objects: &Objects, batch: u64) -> Objects {
-    going_on(objects, UNMERGING, async |bed| store_batch(bed, batch).await).await
+    going_on(objects, UNMERGING, async |bed| {
+        store_batch(bed, batch).await
+    })
+    .await
 }
 
 async fn with_merged_batch(objects: &Objects, batch: u64) -> Objects {
@@ -57,7 +60,11 @@ async fn with_merged_batch(objects: &Objects, batch: u64) -> Objects {
 
 /// As after a sync that deletes nothing.
 fn synced(target: &Objects, source: &Objects) -> Objects {
-    target.iter().chain(source).map(|(path, bytes)| (path.clone(), bytes.clone())).collect()
+    target
+        .iter()
+        .chain(source)
+        .map(|(path, bytes)| (path.clone(), bytes.clone()))
+        .collect()
 }
 
 fn only(objects: &Objects, prefixes: &[&str]) -> Objects {
@@ -105,11 +112,20 @@ async fn ids_that_were_copied_later_than_the_files_acknowledge_nothing() {
         assert!(said.contains(words), "{said}");
         bed.cluster.start_stopped().await.unwrap();
         store_all(&bed, &[old.clone(), new.clone()].concat()).await;
-        assert_eq!([bed.count("logs").await, bed.count("spans").await], [60, 20]);
+        assert_eq!(
+            [bed.count("logs").await, bed.count("spans").await],
+            [60, 20]
+        );
     };
     tokio::join!(
-        check(synced(&earlier, &only(&later, &ids)), "Some ids are forgotten"),
-        check(synced(&without(&later, &ids), &only(&earlier, &ids)), "lack ids"),
+        check(
+            synced(&earlier, &only(&later, &ids)),
+            "Some ids are forgotten"
+        ),
+        check(
+            synced(&without(&later, &ids), &only(&earlier, &ids)),
+            "lack ids"
+        ),
         check(without(&later, &ids), "lack ids"),
     );
 }
@@ -125,7 +141,11 @@ async fn the_records_of_a_lost_file_are_stored_when_they_are_sent_again() {
     let mut file = only(&store, &["data/"]);
     file.retain(|path, bytes| {
         let name = stratum_model::ObjectName::parse(path).unwrap();
-        stratum_format::describe(&name, &bytes.clone().into()).unwrap().entry.rows == 100
+        stratum_format::describe(&name, &bytes.clone().into())
+            .unwrap()
+            .entry
+            .rows
+            == 100
     });
     let path = file.keys().next().unwrap();
     let check = async |objects: Objects| {
@@ -135,7 +155,10 @@ async fn the_records_of_a_lost_file_are_stored_when_they_are_sent_again() {
         store_all(&bed, &[lost.clone(), spans.clone()]).await;
         // It is still listed, so queries need it.
         put_all(&bed, &file).await;
-        assert_eq!([bed.count("logs").await, bed.count("spans").await], [200, 10]);
+        assert_eq!(
+            [bed.count("logs").await, bed.count("spans").await],
+            [200, 10]
+        );
     };
     let mut cut_short = store.clone();
     cut_short.get_mut(path).unwrap().truncate(100);
@@ -147,7 +170,11 @@ async fn a_second_sync_into_a_recovered_copy_is_refused_and_then_recovered() {
     let first = with_batch(&Objects::new(), 0).await;
     let copy = holding(&first).await;
     recover(&copy).await;
-    put_all(&copy, &without(&with_batch(&first, 1).await, &["cluster/lease"])).await;
+    put_all(
+        &copy,
+        &without(&with_batch(&first, 1).await, &["cluster/lease"]),
+    )
+    .await;
     let mut bed = copy;
     check_refusal(&mut bed, &["another copy", "stratum recover"]).await;
     recover_in_doubt(&bed, STRANGER).await;
@@ -194,7 +221,10 @@ async fn the_inputs_of_a_missing_merged_file_are_not_deleted() {
         let files = async || bed.client(0).status().await.unwrap().files;
         eventually("they are merged", files, |it| *it == 1).await;
     });
-    let store = synced(&without(&merged.await, &["data/"]), &only(&flushed, &["data/"]));
+    let store = synced(
+        &without(&merged.await, &["data/"]),
+        &only(&flushed, &["data/"]),
+    );
     let story = async |bed: &Bed| until_logged(bed, "keeping unknown objects beyond").await;
     let bed = holding(&going_on(&store, UNMERGING, story).await).await;
     assert_eq!(run(&bed, "recover", &["--keep-all"]).await.0, 3);
@@ -219,10 +249,13 @@ async fn a_backup_that_was_synced_again_and_again_has_each_record_once() {
             settle(bed).await;
         };
         store = going_on(&store, "all", story).await;
-        backup = synced(&backup, &match runs_left {
-            0 => only(&store, &["spare/"]),
-            _ => store.clone(),
-        });
+        backup = synced(
+            &backup,
+            &match runs_left {
+                0 => only(&store, &["spare/"]),
+                _ => store.clone(),
+            },
+        );
     }
     let bed = holding(&backup).await;
     assert_eq!(run(&bed, "recover", &["--keep-all"]).await.0, 3);
@@ -234,7 +267,11 @@ async fn two_restores_of_one_backup_share_no_snapshot_number() {
     let backup = with_batch(&Objects::new(), 0).await;
     let restore = async || {
         let said = recover(&holding(&backup).await).await;
-        said.split([' ', ':']).nth(1).unwrap().parse::<u64>().unwrap()
+        said.split([' ', ':'])
+            .nth(1)
+            .unwrap()
+            .parse::<u64>()
+            .unwrap()
     };
     let first = restore().await;
     tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
@@ -267,7 +304,45 @@ async fn a_node_that_may_lead_raises_the_format_of_an_older_store() {
     let mut bed = crate::operation::samples::restore(&sample).await;
     bed.cluster.nodes[0].spec = node(UNMERGING);
     bed.cluster.start_stopped().await.unwrap();
-    let copies = only(&copy_of(&bed, "").await, &["cluster/charter", "catalog/store/"]);
+    let copies = only(
+        &copy_of(&bed, "").await,
+        &["cluster/charter", "catalog/store/"],
+    );
     let format = |it: &Vec<u8>| serde_json::from_slice::<Value>(it).unwrap()["format"].take();
-    assert_eq!(Vec::from_iter(copies.values().map(format)), [json!(4), json!(4)]);
+    assert_eq!(
+        Vec::from_iter(copies.values().map(format)),
+        [json!(4), json!(4)]
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "it was acknowledged and not stored")]
+async fn known_issue_the_ids_of_a_lost_file_count_until_a_recovery() {
+    let (bed, export) = (Bed::start([node(UNMERGING)]).await, numbered(now(), 0..100));
+    bed.store(&export).await;
+    super::lose_all(&bed, "data/").await;
+    bed.store(&export).await;
+    let is_stored = !copy_of(&bed, "data/").await.is_empty();
+    assert!(is_stored, "it was acknowledged and not stored");
+}
+
+#[tokio::test]
+#[should_panic(expected = "one of two records is left out")]
+async fn known_issue_equal_records_of_two_histories_are_kept_once() {
+    let line = logs_of("shop", [log(now() / DAY * DAY, "equal")]);
+    let shared = with_batch(&Objects::new(), 0).await;
+    let history = async || {
+        let story = async |bed: &Bed| {
+            bed.store(&line).await;
+            settle(bed).await;
+        };
+        going_on(&shared, "all", story).await
+    };
+    let (this, other) = tokio::join!(history(), history());
+    let this = with_merged_batch(&this, 1).await;
+    let mut bed = holding(&synced(&other, &this)).await;
+    recover_in_doubt(&bed, STRANGER).await;
+    bed.cluster.start_stopped().await.unwrap();
+    let kept = bed.count("logs WHERE body = 'equal'").await;
+    assert!(kept == 2, "one of two records is left out");
 }
