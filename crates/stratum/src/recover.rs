@@ -12,7 +12,7 @@ use stratum_catalog::{
     Upload,
 };
 use stratum_format::{EqualRows, FormatError, Named, RowHashes, verify_checksums};
-use stratum_model::{Entry, Extent, Kind, ObjectName};
+use stratum_model::{Entry, Extent, Kind, ObjectName, Origin};
 use stratum_store::{Reads, Store, without_echo};
 use tokio::time::Instant;
 
@@ -284,7 +284,7 @@ impl DataFiles for Files {
             self.get(file).await?,
             NamedIds::new(&file.object.tenant, file.signal),
         );
-        let add = &mut |origin: &_, record| match record {
+        let add = &mut |origin: &Origin<'_>, record| match record {
             Named::Log(log) => ids.add_log(origin, log),
             Named::Span(span) => ids.add_span(origin, &span),
         };
