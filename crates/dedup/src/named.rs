@@ -1,8 +1,8 @@
 //! Works out again the ids of stored records that name themselves, for a recovery that has lost them.
 
-use stratum_model::{Log, Nanos, Origin, Signal, Span, Tenant};
+use stratum_model::{Log, Nanos, Origin, Signal, Span, Tenant, Value};
 
-use crate::{IdentityBuilder, Ids, LegacyDigest, Shape};
+use crate::{IdentityBuilder, Ids, LegacyDigest, Shape, identity::line};
 
 /// Far fewer than a request may have ids.
 const RECORDS_PER_SET: usize = 50_000;
@@ -36,7 +36,7 @@ impl NamedIds {
     }
 
     /// `log` is as it is stored. That does not tell whether it stated its time or was given one, so it
-    /// gets the id of either case that is possible.
+    /// gets the id of either case that is possible, and that of a line of a file.
     pub fn add_log(&mut self, origin: &Origin, mut log: Log) {
         let time: Nanos = log.time;
         let may_be_given = log.observed_time.is_none_or(|it| it == time);
@@ -48,6 +48,10 @@ impl NamedIds {
             (self.builder).add_log(origin, &log, LegacyDigest::default(), time, Ok(()));
             self.end_record();
         }
+        log.time = time;
+        (log.attributes).push((line::KEY.into(), Value::Array(vec![Value::Empty])));
+        (self.builder).add_log(origin, &log, LegacyDigest::default(), time, Ok(()));
+        self.end_record();
     }
 
     pub fn finish(mut self) -> Vec<Ids> {

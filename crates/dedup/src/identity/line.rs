@@ -25,7 +25,7 @@ use crate::{
     evidence::Row,
 };
 
-const KEY: &str = "stratum.line";
+pub(crate) const KEY: &str = "stratum.line";
 /// Further ones are ignored, so that a request's ids stay in proportion to its records.
 const FORMER_LOGS_MAX: usize = 8;
 
