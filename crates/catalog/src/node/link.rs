@@ -101,9 +101,10 @@ impl Contact {
         Some(Revision { version, epoch })
     }
 
-    /// `term` is that of the newest heartbeat before the operation was sent.
+    /// `term` is that of the newest heartbeat before the operation was sent. It is 0 if no leader gave
+    /// that, and then says nothing of the one that has answered.
     pub fn note_applied(&mut self, version: Version, term: u64) {
-        if self.newest().is_some_and(|it| it.heartbeat.term == term) {
+        if term != 0 && self.newest().is_some_and(|it| it.heartbeat.term == term) {
             let version = self.version().map_or(version, |it| it.max(version));
             self.applied = Some((version, term));
         }

@@ -31,6 +31,9 @@ fn copy_store(from: &Universe, to: &Universe) {
     let (from, mut to) = (from.stored.lock(), to.stored.lock());
     (to.control, to.id_segments) = (from.control.clone(), from.id_segments.clone());
     (to.ledger, to.ledger_epoch) = (from.ledger.clone(), from.ledger_epoch);
+    for universe in [from, to] {
+        universe.oracle.lock().has_copies = true;
+    }
 }
 
 fn copy_of(original: &Cluster) -> Cluster {

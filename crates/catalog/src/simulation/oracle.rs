@@ -67,6 +67,8 @@ pub struct Oracle {
     /// What a node that slept through a recovery has uploaded since, under a name from before it. No
     /// catalog can tell that from a file that was put back, so it is kept too.
     pub late: HashSet<ObjectName>,
+    /// Whether a node may have heard of versions of a copy of the store.
+    pub has_copies: bool,
     pub objects: BTreeMap<ObjectName, Vec<Row>>,
     /// Each with whether it can still describe itself.
     pub damaged: BTreeMap<ObjectName, bool>,
@@ -114,7 +116,9 @@ impl Oracle {
             has_tags: true,
         });
         assert!(
-            !self.versions.contains_key(&object.began) || has_file(&epochs.collect_vec(), object),
+            self.has_copies
+                || !self.versions.contains_key(&object.began)
+                || has_file(&epochs.collect_vec(), object),
             "{object} has the tag of another epoch"
         );
     }
