@@ -213,9 +213,7 @@ pub(crate) async fn recover_in(
         copy.has_doubts = !rebuilt.recovery.doubts.is_empty();
         copy.unreadable.clone_from(&rebuilt.recovery.unreadable);
         remains.last_commit.hand_on(&mut copy);
-        if rebuilt.vouched.losses.is_empty() {
-            copy.epochs.clone_from(&rebuilt.vouched.epochs);
-        }
+        copy.epochs.clone_from(&rebuilt.vouched.epochs);
         if remains.is_checkpoint_overruled {
             // So a second attempt does not trust it either.
             copy.checkpoint = Some(remains.newest);

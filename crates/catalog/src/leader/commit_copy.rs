@@ -87,7 +87,7 @@ pub struct CommitCopy {
     /// Whether a recovery wrote it. Commit 646a48f did not say.
     pub is_of_recovery: bool,
     /// Those that wrote the latest versions since `checkpoint`. Of a recovery: those whose ids it
-    /// keeps whole. Format 3 has none.
+    /// vouches for. Format 3 has none.
     pub epochs: Vec<Epoch>,
 }
 message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs });
