@@ -102,9 +102,10 @@ impl Contact {
     }
 
     /// `term` is that of the newest heartbeat before the operation was sent. It is 0 if no leader gave
-    /// that, and then says nothing of the one that has answered.
+    /// that. It then says nothing of the one that has answered, and nor does it once a call has failed.
     pub fn note_applied(&mut self, version: Version, term: u64) {
-        if term != 0 && self.newest().is_some_and(|it| it.heartbeat.term == term) {
+        let is_known = term != 0 && self.failing_since.is_none();
+        if is_known && self.newest().is_some_and(|it| it.heartbeat.term == term) {
             let version = self.version().map_or(version, |it| it.max(version));
             self.applied = Some((version, term));
         }

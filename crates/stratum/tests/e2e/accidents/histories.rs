@@ -10,7 +10,7 @@ use super::{Objects, copy_of, node_with_grace, put_all, stop, store_batch, until
 use crate::bed::{Bed, eventually, node};
 use crate::operation::starting::check_refusal;
 use crate::records::{
-    CENSUS, DAY, attributes, census_of, log, logs_of, now, numbered, span, spans_of,
+    DAY, attributes, census_of, log, logs_of, now, numbered, span, spans_of,
 };
 
 const UNMERGING: &str = "ingest,query,catalog";
@@ -288,14 +288,15 @@ async fn verify_changes_nothing() {
 
 #[tokio::test]
 async fn a_new_leader_gives_the_checkpoint_its_second_copy() {
-    let store = without(&with_merged_batch(&Objects::new(), 0).await, &["spare/"]);
-    // So that nothing is left to delete, which would bring a checkpoint anyway.
-    let store = going_on(&store, UNMERGING, async |bed| settle(bed).await).await;
+    // There is nothing to delete, which would bring a checkpoint anyway.
+    let bed = holding(&with_batch(&Objects::new(), 0).await).await;
+    recover(&bed).await;
     let story = async |bed: &Bed| {
-        settle(bed).await;
-        assert_eq!(bed.rows(CENSUS).await, census_of(10));
+        let spares = async || copy_of(bed, "spare/").await.len();
+        eventually("it has a copy", spares, |it| *it > 0).await;
     };
-    going_on(&without(&store, &["spare/"]), UNMERGING, story).await;
+    let store = without(&copy_of(&bed, "").await, &["spare/"]);
+    going_on(&store, UNMERGING, story).await;
 }
 
 #[tokio::test]
