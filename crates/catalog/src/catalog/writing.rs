@@ -230,7 +230,7 @@ impl Catalog {
                 change: change.clone(),
                 is_first_attempt,
             }));
-            let term = self.latest().map(|it| it.heartbeat.term);
+            let term = self.link.term();
             match self.link.call(&request, ATTEMPT_TIMEOUT).await {
                 Ok(Reply::Outcome(Outcome::Forgotten)) if is_first_attempt => {
                     return Ok(Outcome::BelowFloor);
@@ -241,7 +241,7 @@ impl Catalog {
                     ));
                 }
                 Ok(Reply::Outcome(outcome)) => {
-                    if let (Outcome::Applied(version), Ok(term)) = (&outcome, term) {
+                    if let (Outcome::Applied(version), Some(term)) = (&outcome, term) {
                         (self.link.contact).update(|it| it.note_applied(*version, term));
                     }
                     return Ok(outcome);

@@ -70,6 +70,8 @@ pub struct Contact {
     /// The newest version that applied an operation of this node's, with the term of the heartbeat
     /// that it had then.
     applied: Option<(Version, u64)>,
+    /// How often the target had changed when `latest` came.
+    target_changes: u64,
 }
 
 impl Contact {
@@ -439,6 +441,14 @@ impl Link {
         }
     }
 
+    /// The epoch of the leader that a call would go to, if a heartbeat has told it.
+    pub fn term(&self) -> Option<u64> {
+        let changes = self.target.read(|target| target.1);
+        let contact = self.contact.read(|contact| *contact);
+        let heard = contact.newest().filter(|_| contact.target_changes == changes);
+        heard.map(|it| it.heartbeat.term)
+    }
+
     pub fn hear(&self, heartbeat: Heartbeat, asked: Instant) -> Heard {
         let heard = Heard {
             heartbeat,
@@ -446,13 +456,14 @@ impl Link {
             answered: self.around.host.now(),
         };
         let company = self.leader().map_or(heard.answered, |it| it.last_company());
+        let changes = self.target.read(|target| target.1);
         self.contact.update(|contact| {
             (contact.failing_since, contact.company) = (None, Some(company));
             if contact
                 .latest
                 .is_none_or(|latest| latest.heartbeat.version <= heartbeat.version)
             {
-                contact.latest = Some(heard);
+                (contact.latest, contact.target_changes) = (Some(heard), changes);
             }
         });
         self.obstacle.update(Option::take);
