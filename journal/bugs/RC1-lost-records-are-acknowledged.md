@@ -20,3 +20,7 @@ A checkpoint now names the top of the list of segments, so their loss shows too.
 A node that runs on a store which lacks a listed file still counts that file's ids, until a recovery. Queries of its times fail and name it. The leader's sweep sees the loss, and could void the ids of those times as a recovery does. That was not built: ids would have to count again once the file is put back.
 
 Without any checkpoint, an equal number of rows is taken as proof that the last commit's files are kept. Segments of format 3 have no tags, so those of two histories are told apart only by their versions.
+
+## Runs
+32 random histories on real nodes, half on S3 and half on a folder, had syncs under load in any order, lost and returned files, recoveries, and nodes that ran past the grace. Of 34,940 records none was deleted, left out or falsely acknowledged.
+Five were doubled by a recovery that exited with 3. When every request was sent again, no log with a uid was doubled, and 2,370 without one were.

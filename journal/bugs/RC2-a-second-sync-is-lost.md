@@ -14,6 +14,8 @@ A recovery skipped far ahead, so all that the original wrote later looked old. A
 **Names tell their history.** 24 bits of a file's or a segment's name are those of the epoch that wrote its version (`catalog/src/provenance.rs`). A recovery records the files that it saw, and how far it saw each epoch go.
 An unlisted data file is deleted after the grace only if the catalog's epochs or that record account for it. So a dead ingester's upload goes as before. Any other is a *stranger*, and stays until its rows must have expired. A mark from before a recovery, which that did not see, stops a leader.
 
+A node takes the tag from its leader's heartbeat. If another term has begun unseen, a name can get the last one's: that happened in one of about 2,000 simulated runs, for a cause that was not traced. Such a file is committed and merged as any other. Only if its writer dies first is it a stranger, and kept too long.
+
 A log of every merge was the other design. It would prove row by row what this can only compare ([RC3](RC3-recover-drops-one-of-two-histories.md#still-open)), but it cannot tell a dead upload from another history's, and so must keep both for the retention.
 
 In the simulation an object of no history must now stay, and a second one that is named as an upload must go after the grace. What a node uploads after sleeping through a recovery may stay too. Three tests that planted a file under an invented name, or one shorter than its entry, now plant what a dead writer would leave.

@@ -445,7 +445,9 @@ impl Link {
     pub fn term(&self) -> Option<u64> {
         let changes = self.target.read(|target| target.1);
         let contact = self.contact.read(|contact| *contact);
-        let heard = contact.newest().filter(|_| contact.target_changes == changes);
+        let heard = contact
+            .newest()
+            .filter(|_| contact.target_changes == changes);
         heard.map(|it| it.heartbeat.term)
     }
 

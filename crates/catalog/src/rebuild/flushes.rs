@@ -117,12 +117,7 @@ pub(super) async fn compare<'a>(
                 }
             }
             let is_unknown = |(has_no_id, is_repeat): (bool, &bool)| has_no_id && !is_repeat;
-            if ids
-                .rows_without_ids()
-                .into_iter()
-                .zip(&repeats)
-                .any(is_unknown)
-            {
+            if ids.rows_without_ids().zip(&repeats).any(is_unknown) {
                 plan.unconfirmed.push(file.clone());
             }
             keep(plan, survey, upload, repeats, is_doubtful);

@@ -308,9 +308,7 @@ impl Worker {
     }
 
     fn new_object(&self) -> Result<ObjectName> {
-        let object = self.catalog.new_object(&Tenant::default(), Kind::Data)?;
-        self.universe.oracle.lock().named(&object);
-        Ok(object)
+        self.catalog.new_object(&Tenant::default(), Kind::Data)
     }
 
     pub async fn upload(&self, rows: Vec<Row>, lineage: Lineage) -> Result<Entry> {

@@ -9,9 +9,7 @@ use super::salvage::{census, holding, recover, recover_in_doubt, run, without};
 use super::{Objects, copy_of, node_with_grace, put_all, stop, store_batch, until_logged};
 use crate::bed::{Bed, eventually, node};
 use crate::operation::starting::check_refusal;
-use crate::records::{
-    DAY, attributes, census_of, log, logs_of, now, numbered, span, spans_of,
-};
+use crate::records::{DAY, attributes, census_of, log, logs_of, now, numbered, span, spans_of};
 
 const UNMERGING: &str = "ingest,query,catalog";
 const STRANGER: &str = "is of another copy of the store";
