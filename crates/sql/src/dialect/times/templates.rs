@@ -161,7 +161,7 @@ impl Value {
                     0
                 };
                 text += &format!("{number:0width$}");
-                let suffix = match (number % 100 / 10, number % 10) {
+                let suffix = match (number.abs() % 100 / 10, number.abs() % 10) {
                     (1, _) | (_, ..=0 | 4..) => "th",
                     (_, 1) => "st",
                     (_, 2) => "nd",
