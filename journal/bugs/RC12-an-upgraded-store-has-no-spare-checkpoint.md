@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `accidents::histories::a_new_leader_gives_the_checkpoint_its_second_copy`. It was seen to fail with the server of c796b1d.
+- **Test:** `accidents::histories::a_new_leader_gives_the_checkpoint_its_second_copy`. It was not run on c796b1d, which saves no checkpoint while there is nothing to delete.
 
 ## How it showed
 With `catalog/` and `checkpoints/` lost soon after the upgrade, `recover` refused, and retries were doubled.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `accidents::histories::a_second_sync_into_a_recovered_copy_is_refused_and_then_recovered`, `provenance::tests`, and in the simulation `the_invariants_hold_whatever_the_accidents`. It was seen to fail with the server of c796b1d.
+- **Test:** `accidents::histories::a_second_sync_into_a_recovered_copy_is_refused_and_then_recovered`, `provenance::tests`, and in the simulation `the_invariants_hold_whatever_the_accidents`. With the server of c796b1d the first still waited after four minutes, and was stopped.
 
 ## How it showed
 A store was moved in two passes, and `stratum recover` was tried on the copy after the first. A node then answered without what the second had brought, and deleted those files after the grace.

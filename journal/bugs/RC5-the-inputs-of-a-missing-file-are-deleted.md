@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `accidents::histories::the_inputs_of_a_missing_merged_file_are_not_deleted`. It was seen to fail with the server of c796b1d.
+- **Test:** `accidents::histories::the_inputs_of_a_missing_merged_file_are_not_deleted`. With the server of c796b1d the first still waited after four minutes, and was stopped.
 
 ## How it showed
 A backup read `data/` before a merge, and the catalog after it. A node on it deleted the inputs, which were the only copy of their rows.
