@@ -349,7 +349,6 @@ What each later fix costs, and the formats and replies that it changes.
 - A statement whose worker is killed for its memory by both plans is [tried a third time](bugs/SQ12-a-distinct-count-does-not-spill.md) before it is refused.
 - A node that has connections open takes up to 250 ms longer to stop ([AC1](bugs/AC1-a-rolling-restart-drops-batches.md)). `--retention 0` and `--query-timeout-max 0` stop its start ([zero](bugs/N-settings-of-zero.md)).
 - [SE9](bugs/SE9-a-used-idle-node-says-try-again.md): a lone query that is stopped twice for want of memory empties the node's caches.
-- **`stratum ingest` reads lines otherwise,** and rows that are stored keep their reading. A level in the message is none ([LI1](bugs/LI1-a-name-is-taken-for-the-level.md)). JSON lines keep more attributes, and their own spelling in `severity_text` ([LI2](bugs/LI2-a-programs-field-beats-its-loggers.md)). Whole Unix seconds from before the retention are stored at their arrival, with a notice, and the reply to an export has the header `Stratum-Age-Max` ([LI3](bugs/LI3-the-message-gives-the-time.md)).
 - [A pasted line that is no valid query](bugs/N-a-slip-beside-a-time-of-day.md) takes one more scan, and gets a 400 if no row in the range has it.
 - [UI1](bugs/UI1-charts-draw-what-is-not-there.md) to [UI3](bugs/UI3-values-are-shown-wrongly.md): searches take `filters` and `qualify_parsed`, and give `stats.now`. `/table` gains `roles`, `step_ms` and `all_groups`, and both it and SQL `units`. An SQL chart over time has dots where it had lines. A click no longer edits the search's text. During an upgrade, the web UI refuses an old node's answer to a search with filters.
 - [UI4](bugs/UI4-the-range-shown-is-not-the-one-counted.md), [UI6](bugs/UI6-around-it-shows-other-lines.md): Services reads the rows at the edges of a typed range. "Around it" takes up to four requests in three rounds, where it took two at once.

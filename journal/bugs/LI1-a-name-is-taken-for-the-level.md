@@ -15,3 +15,6 @@ Colours are taken off, and the line is cut into whole fields (`reading::fields`)
 
 ## Cost
 A level in the middle of a sentence is no longer the line's. Rows that are stored keep their levels. If every line of a file has one word and then a level, as in `11:00:00 got ERROR`, the word is taken for a logger's name.
+
+## Review
+A second engineer compared 150 layouts and 400 real files with c796b1d, and found [levels that were no longer read](N-levels-that-were-read-are-missed.md).

@@ -15,3 +15,6 @@ The logger is recognised first, by all its members and their order, and its own 
 
 ## Cost
 On a busy machine, 300,000 lines took the command 3.1 s of processor time, and 2.3 s before. Rows have more attributes: a numbered level, and a time with an offset or that is stored a nanosecond later. `severity_text` is the level as the line spells it.
+
+## Review
+A second engineer tried Go's slog and colliding members. No value was lost, but [some ties between loggers went wrong](N-levels-that-were-read-are-missed.md). The former test of a nested `service.name` is back.

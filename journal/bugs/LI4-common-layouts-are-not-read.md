@@ -15,3 +15,6 @@ A time has one of a table of forms, wherever in the header it stands. `reading/t
 
 ## Cost
 A time of day without a date, as in Logback's default, and a date such as `03/04/2027` do not say which day is meant. They are counted, and not read.
+
+## Review
+A second engineer ran nginx, HAProxy, Wget, Java and `date`, and found [a host that was taken for the year](N-a-syslog-host-is-taken-for-the-year.md) and [times that were missed](N-times-that-were-read-are-missed.md).

@@ -15,3 +15,6 @@ Each of the last 65,000 times or more has its count (`reading::order`). Lines wi
 
 ## Cost
 Up to about 7 MB of memory for each load, and larger requests where such lines alternate between hosts.
+
+## Review
+A second engineer read the change, and loaded real logs with many lines in one second. They kept their order.

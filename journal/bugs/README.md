@@ -315,3 +315,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-keep-all-doubles-what-a-recovery-left-out.md) | `--keep-all` without checkpoints doubles what an earlier recovery had left out | fixed | `rebuild::unlisted::tests::a_marked_input_does_not_stand_in_for_a_live_file` |
 | [N](N-recover-drops-a-file-that-verify-passes.md) | A flipped bit in Parquet's footer passes `verify`, and costs a recovery the whole file | fixed | `data::lineage::tests::a_file_describes_itself_though_parquets_footer_is_damaged` |
 | [N](N-recover-gives-up-at-a-reset.md) | `recover` gives up at one reset connection | fixed | `system::generation::tests::a_delete_is_repeated` |
+| [N](N-one-error-stores-expired-lines-as-new.md) | One `ERROR` in a log without levels gets its expired lines stored as new | fixed | `ingest::reading::tests::a_rare_level_does_not_put_the_other_times_in_doubt` |
+| [N](N-a-syslog-host-is-taken-for-the-year.md) | A syslog host such as `2001:db8::7` is taken for the year | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
+| [N](N-times-that-were-read-are-missed.md) | Times that c796b1d read are missed, and some zones are ignored | fixed | `ingest::reading::tests::a_stated_time_needs_no_majority` |
+| [N](N-levels-that-were-read-are-missed.md) | Levels that c796b1d read are missed in many layouts | fixed | `ingest::reading::tests::a_file_may_show_its_levels_wherever_they_stand` |

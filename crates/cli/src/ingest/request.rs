@@ -127,14 +127,16 @@ impl Encoder {
             return;
         }
         let (text, calendar) = (String::from_utf8_lossy(line), self.calendar);
-        let object = (!goes_on).then(|| self.objects.read(&text, calendar));
+        // Neither a byte order mark nor a return to the margin is part of a header.
+        let start = text.trim_start_matches(['\u{feff}', '\r']);
+        let object = (!goes_on).then(|| self.objects.read(start, calendar));
         let (offer, content) = object.flatten().unwrap_or_else(|| {
             let offer = match goes_on {
                 true => Offer {
                     is_indented: true,
                     ..Offer::default()
                 },
-                false => header::read(&text, calendar),
+                false => header::read(start, calendar),
             };
             (offer, Content::default())
         });

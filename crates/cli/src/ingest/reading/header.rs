@@ -23,7 +23,8 @@ const UNREAD_BYTES: usize = 80;
 static PREFIX: LazyLock<Regex> = LazyLock::new(|| {
     let prefixes = [
         r"<\d{1,3}>(?:1 )?",                         // syslog
-        r"[A-Za-z][\w.-]* +\| ",                     // Docker Compose
+        r"(?:[\d:]{8} )?[A-Za-z][\w.-]* +\| ",       // Docker Compose and Foreman
+        r"(?:[\d:]{8} )?\d+\|[\w.-]+ +\| ",          // PM2
         r"\d+:[MSCX] ",                              // Redis
         r"(?:node=[!-~]+ )?type=[!-~]+ msg=audit\(", // auditd
         r"(?:https?|h2|grpcs|wss?) ",                // AWS's load balancers
@@ -56,11 +57,15 @@ mod before {
 
 pub fn read(line: &str, calendar: Calendar) -> Offer {
     let line = without_colours(line);
-    let prefix = PREFIX.find(&line).map_or("", |it| it.as_str());
+    // Wget's time is between pairs of dashes.
+    let line = (line.strip_prefix("--"))
+        .filter(|it| calendar.stamp(it).is_some())
+        .unwrap_or(&line);
+    let prefix = PREFIX.find(line).map_or("", |it| it.as_str());
     // Before a bar there may be a level, in place of a container's name.
-    let is_level = level::of_plain_word(prefix.trim_end_matches([' ', '|'])).is_some();
+    let is_level = (prefix.split([' ', '|'])).any(|it| level::of_plain_word(it).is_some());
     let text = if is_level {
-        &line
+        line
     } else {
         &line[prefix.len()..]
     };
@@ -70,11 +75,7 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
         ..Header::default()
     };
     header.scan(text, calendar);
-    if header
-        .levels
-        .iter()
-        .flatten()
-        .all(|it| it.needs != Needs::Nothing)
+    if !header.is_level_sure()
         && let Some((priority, _)) = prefix.strip_prefix('<').and_then(|it| it.split_once('>'))
         && let Some(level) = priority
             .parse()
@@ -93,6 +94,9 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
         seems_timed: time.is_none() && !is_indented && LOOKS_LIKE_A_TIME.is_match(start),
         time,
         levels: header.levels,
+        loose_level: (!is_indented && !header.is_level_sure())
+            .then(|| level::loose(text))
+            .flatten(),
         prefers_second_level: header.prefers_second_level,
         is_indented,
     }
@@ -105,6 +109,8 @@ struct Header {
     /// Bits of [`before`].
     before: u8,
     is_level_after_time: bool,
+    /// Only the level came before the time, as in `level=info ts=2027-01-01T04:00:00Z`.
+    is_logfmt: bool,
     /// A host and a program follow the time.
     is_syslog: bool,
     has_host: bool,
@@ -164,7 +170,21 @@ impl Header {
             match field {
                 _ if is_level && self.stamp.is_none() => self.before |= before::LEVEL,
                 _ if is_level => self.is_level_after_time = true,
-                Field::Time(stamp) => self.note_time(stamp),
+                // An access log's user may be a number.
+                Field::Time(stamp)
+                    if stamp.form == UNIX
+                        && (fields.rest().strip_prefix(" ["))
+                            .and_then(|it| calendar.stamp(it))
+                            .is_some_and(|it| it.form == ACCESS_LOG) =>
+                {
+                    self.note(before::CELL)
+                }
+                Field::Time(stamp) => {
+                    self.is_logfmt |= self.stamp.is_none()
+                        && self.before == before::LEVEL
+                        && matches!(previous, Some(Field::Pair(..)));
+                    self.note_time(stamp)
+                }
                 Field::Group(_) => self.note(before::GROUP),
                 Field::Pair(..) => self.note(before::PAIR),
                 // In an access log, the name of a site may come before it and a user's after it.
@@ -193,6 +213,10 @@ impl Header {
         }
     }
 
+    fn is_level_sure(&self) -> bool {
+        (self.levels.iter().flatten()).any(|it| it.needs == Needs::Nothing)
+    }
+
     fn note(&mut self, kind: u8) {
         if self.stamp.is_none() {
             self.before |= kind;
@@ -206,7 +230,7 @@ impl Header {
         }
     }
 
-    /// Returns whether it is a word.
+    /// Returns whether it is a word that may be of a sentence.
     fn note_token(&mut self, token: &str, end: End, previous: Option<Field>, rest: &str) -> bool {
         let has_letters = token.contains(char::is_alphabetic);
         let is_cell = rest.trim_start().starts_with('|');
@@ -241,7 +265,8 @@ impl Header {
             self.has_loose_token = true;
         }
         self.has_label |= end == End::Colon && is_word && !self.has_host;
-        is_word && !is_host
+        // A header may have any number of columns after its time.
+        is_word && !is_host && (end != End::Column || self.stamp.is_none())
     }
 
     /// Returns whether the field is a level.
@@ -288,12 +313,7 @@ impl Header {
         let is_request = stamp.form == ACCESS_LOG
             && before & before::INDENT == 0
             && (before & before::NAME == 0 || before & before::DASH != 0);
-        let has_level = self.is_level_after_time
-            && self
-                .levels
-                .iter()
-                .flatten()
-                .any(|it| it.needs == Needs::Nothing);
+        let has_level = (self.is_level_after_time || self.is_logfmt) && self.is_level_sure();
         // Ten digits are too often a size or an id.
         let is_short_number = stamp.form == UNIX && stamp.bytes == 10;
         let is_proved = is_request

@@ -35,7 +35,7 @@ type Logger = &'static [(&'static str, Role)];
 
 /// Each with its members in the order in which it writes them. The first wins a tie.
 #[rustfmt::skip]
-const LOGGERS: [Logger; 20] = [
+const LOGGERS: [Logger; 21] = [
     // zap, slog, zerolog and logrus
     &[("level", LEVEL), ("ts", Time), ("caller", Sign), ("msg", Message)],
     &[("time", Time), ("level", LEVEL), ("msg", Message)],
@@ -49,7 +49,8 @@ const LOGGERS: [Logger; 20] = [
     &[("@timestamp", Time), ("log.level", LEVEL), ("message", Message), ("ecs.version", Sign), ("host.name", Host)],
     &[("@timestamp", Time), ("@version", Sign), ("message", Message), ("level", LEVEL)],
     &[("timeMillis", Time), ("level", LEVEL), ("loggerName", Sign), ("message", Message)],
-    // python-json-logger, structlog and tracing
+    // python-json-logger, also with the usual new names, structlog and tracing
+    &[("timestamp", Time), ("level", LEVEL), ("message", Message)],
     &[("asctime", Time), ("levelname", LEVEL), ("message", Message)],
     &[("event", Message), ("level", LEVEL), ("timestamp", Time)],
     &[("timestamp", Time), ("level", LEVEL), ("fields.message", Message), ("target", Sign)],
@@ -219,9 +220,11 @@ impl Objects {
                 });
             (count, is_in_order)
         });
-        // A logger writes its own members before the program's.
-        let first_place =
-            |logger: Logger| logger.iter().filter_map(|it| Some(flat.get(it.0)?.0)).min();
+        // A logger writes its level, or else its first member, before the program's.
+        let first_place = |logger: Logger| {
+            let found = (logger.iter()).filter_map(|it| Some((it.1 != LEVEL, flat.get(it.0)?.0)));
+            found.min()
+        };
         let best = scores.into_iter().max().unwrap_or_default();
         let tied = || (0..LOGGERS.len()).filter(|&index| scores[index] == best);
         let Some(index) = tied()
@@ -297,10 +300,14 @@ fn level_in_words(name: &str, value: &Value) -> Option<Level> {
 /// Only where other members show whose scale it is.
 fn level_in_digits(name: &str, value: &Value, flat: &Flat) -> Option<Level> {
     let has = |name| flat.get(name).is_some();
+    // Whatever else its settings rename or leave out, pino begins with these two.
+    let names = flat.0.iter().take(2).map(|it| it.0.as_str());
+    let is_pinos = matches!(Vec::from_iter(names)[..], ["level", "time"]);
+    let is_of_node = has("pid") && (has("time") || has("hostname"));
     match value.as_u64()? {
         number if name == "PRIORITY" || has("short_message") => level::of_syslog(number),
         // pino's and bunyan's, between which a program may define its own.
-        number @ 10..70 if (has("pid") && has("time")) || (number % 10 == 0 && has("msg")) => {
+        number @ 10..70 if is_of_node || (number % 10 == 0 && (has("msg") || is_pinos)) => {
             Some(Level::ALL[number as usize / 10 - 1])
         }
         _ => None,

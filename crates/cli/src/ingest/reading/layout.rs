@@ -6,13 +6,18 @@
 //! | a time | is the line's if |
 //! |---|---|
 //! | in a layout that the file has shown: its first line's, one with levels, or a frequent one | always |
+//! | in such a layout, which began without levels and has few | unless the log resumes after it, as after a listing |
 //! | in another layout, or without the level that the others have | it fits in between the times around it |
 //! | that is a guess, such as a bare number | most lines have one in that place |
 //!
-//! Invariant: only the first kind can get a line refused. Any other time that the node would refuse
+//! Invariant: only the first two kinds can get a line refused. Any other time that the node would refuse
 //! is not used among lines that it accepts, and is counted as unread.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use chrono::{DateTime, Utc};
 use stratum_model::{DAY, Level, Nanos};
@@ -31,6 +36,8 @@ pub struct Offer {
     /// It offers no time, but has something like one.
     pub seems_timed: bool,
     pub levels: [Option<LevelOffer>; 2],
+    /// A word that is the level only if most lines have one, and those differ as levels do.
+    pub loose_level: Option<Level>,
     /// If the file does not say which of two it is.
     pub prefers_second_level: bool,
     pub is_indented: bool,
@@ -89,6 +96,10 @@ struct Tally {
     with_level: u32,
     /// By place: how many have a level there, and whether any was `info`.
     places: BTreeMap<u8, (u32, bool)>,
+    with_loose_level: u32,
+    loose_levels: BTreeSet<Level>,
+    /// Whether the first line had a level after its time.
+    began_with_level: Option<bool>,
     is_shown: bool,
 }
 
@@ -170,6 +181,9 @@ impl Layouts {
                 .is_some_and(|it| it.time_without_offset.is_some()),
         );
         tally.with_level += u32::from(offer.levels[0].is_some());
+        tally.with_loose_level += u32::from(offer.loose_level.is_some());
+        tally.loose_levels.extend(offer.loose_level);
+        (tally.began_with_level).get_or_insert(offer.time.is_some_and(|it| it.has_level));
         for offered in offer.levels.iter().flatten() {
             let (lines, has_info) = tally.places.entry(offered.place).or_default();
             *lines += 1;
@@ -227,6 +241,10 @@ impl Layouts {
             true if tally.is_shown => true,
             true => tally.lines * 2 >= self.lines && (fits || !self.has_shown_any),
             false if tally.is_shown && tally.proved_by_level * 2 < tally.lines && !is_resumed => {
+                // The lines with levels are the exceptions, as in a script's log.
+                if tally.began_with_level == Some(false) {
+                    return Some(time);
+                }
                 true
             }
             false => {
@@ -259,11 +277,19 @@ impl Layouts {
         let is_second = first.zip(second).is_some_and(|(first, second)| {
             (place(&second).0, offer.prefers_second_level) > (place(&first).0, false)
         });
-        Some(if is_second { second } else { first.or(second) }?.level)
+        let offered = if is_second { second } else { first.or(second) };
+        let loose = offer.loose_level.filter(|_| tally.shows_loose_levels());
+        offered.map(|it| it.level).or(loose)
     }
 }
 
 impl Tally {
+    fn shows_loose_levels(&self) -> bool {
+        let has = |level| self.loose_levels.contains(&level);
+        self.with_loose_level * 2 > self.lines
+            && (has(Level::Info) || (has(Level::Warn) && has(Level::Error)))
+    }
+
     fn halve(&mut self) {
         let places = self.places.values_mut().map(|it| &mut it.0);
         let counts = [
@@ -271,6 +297,7 @@ impl Tally {
             &mut self.proved_by_level,
             &mut self.with_doubtful_offset,
             &mut self.with_level,
+            &mut self.with_loose_level,
         ];
         counts
             .into_iter()

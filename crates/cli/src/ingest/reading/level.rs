@@ -9,7 +9,12 @@ use super::{
 };
 
 /// Under these a pair states the level of its line.
-const KEYS: [&str; 6] = ["level", "lvl", "severity", "loglevel", "log.level", "at"];
+#[rustfmt::skip]
+const KEYS: [&str; 8] = [
+    "level", "lvl", "severity", "loglevel", "log.level", "log_level", "levelname", "at",
+];
+/// No [`loose`] level begins further in.
+const LOOSE_BYTES: usize = 128;
 /// These spellings are as likely to name a part of a program.
 const NAMES: [&str; 5] = ["config", "fine", "alert", "trace", "verbose"];
 
@@ -72,7 +77,22 @@ fn of_redis(mark: &str) -> Option<Level> {
 }
 
 fn of_capitals(word: &str) -> Option<Level> {
-    of_word(word).filter(|_| is_capitals(word) && word != "NOTE")
+    (is_capitals(word) && word != "NOTE").then(|| of_word(word))?
+}
+
+/// The first word in capitals that spells a level and is no part of a URL, wherever it stands. Only
+/// other lines can show that it is of the header.
+pub fn loose(text: &str) -> Option<Level> {
+    let mut bytes = 0;
+    let early = text.split(' ').take_while(|it| {
+        bytes += it.len() + 1;
+        bytes - it.len() <= LOOSE_BYTES
+    });
+    early
+        .filter(|it| !it.starts_with('/') && !it.contains('?') && !it.contains("://"))
+        .flat_map(|it| it.split(|it: char| !it.is_alphanumeric() && it != '_'))
+        .filter(|it| it.starts_with(|it: char| it.is_ascii_uppercase()))
+        .find_map(of_capitals)
 }
 
 pub fn is_capitals(word: &str) -> bool {
@@ -106,7 +126,11 @@ impl Place<'_> {
             Field::Pair(key, value) if KEYS.iter().any(|it| it.eq_ignore_ascii_case(key)) => {
                 sure(of_word(value.split('+').next()?))
             }
-            Field::Group(text) => sure(self.of_group(text)),
+            // Away from a time it may be the sign of a copyright.
+            Field::Group(text) if text.len() == 1 && !self.is_beside_time() => {
+                Some((of_letter(text)?, Needs::Majority))
+            }
+            Field::Group(text) => sure(self.of_group(text)).or_else(|| self.of_columns(text)),
             // The method of a request.
             Field::Token("TRACE", _) if rest.trim_start_matches([' ', '"']).starts_with('/') => {
                 None
@@ -142,6 +166,13 @@ impl Place<'_> {
             _ => (of_plain_word(text).or_else(|| of_letter(text)))
                 .or_else(|| of_capitals(text.rsplit_once('/').filter(|_| self.is_after_time())?.1)),
         }
+    }
+
+    /// Brackets may hold the whole header, as in `[ERROR shop::pay]` and `[ERROR/MainProcess]`.
+    fn of_columns(&self, text: &str) -> Option<(Level, Needs)> {
+        let mut columns = text.split([' ', '/', '|', ':']);
+        let level = columns.find_map(of_capitals);
+        Some((level.filter(|_| self.previous.is_none())?, Needs::Majority))
     }
 
     /// Redis's `#`, Ruby's `E, [`, Android's `7 7 E Tag:` and MongoDB's `E NETWORK`.
@@ -233,6 +264,11 @@ impl Place<'_> {
 
     fn is_after_time(&self) -> bool {
         matches!(self.previous, Some(Field::Time(_)))
+    }
+
+    fn is_beside_time(&self) -> bool {
+        let next = self.rest.trim_start_matches([' ', '[']);
+        !self.form.is_empty() || self.calendar.stamp(next).is_some()
     }
 
     fn is_after_number(&self) -> bool {

@@ -24,10 +24,10 @@ pub const CLOCK: &str = "t";
 /// digits and `e` one of 1 or 2, `t` and `c` a clock with and without colons, and `z` a zone. A
 /// space is any number of them, or a tab. `03/04/2027` is missing, since it could be March or April.
 #[rustfmt::skip]
-const FORMS: [&str; 25] = [
+const FORMS: [&str; 26] = [
     "Y-m-dTt", "Y-m-d t", "Y-m-d_t", "Y/m/dTt", "Y/m/d t", "Y/m/d - t", "Y/m/d-t", "Y.m.d t",
     "Y-b-d t", "YmdTc", "Ymd t", "ymd t", "d.m.Y t", ACCESS_LOG, "e/b/Y t", "e-b-Y t", "e b Y t",
-    "e b t", "b e, Y t", "b e Y t", CTIME, "b e tz Y", SYSLOG, LOGCAT, CLOCK,
+    "e b tz Y", "e b t", "b e, Y t", "b e Y t", CTIME, "b e tz Y", SYSLOG, LOGCAT, CLOCK,
 ];
 /// These follow the letter of a level.
 const GLOG_FORMS: [&str; 2] = ["Ymd t", "md t"];
@@ -72,7 +72,8 @@ impl Calendar {
     pub fn stamp(self, text: &str) -> Option<Stamp> {
         let after_weekday = WEEKDAYS.iter().find_map(|day| {
             let rest = text.strip_prefix(day)?;
-            rest.strip_prefix(", ").or(rest.strip_prefix(' '))
+            let rest = rest.strip_prefix(", ").or(rest.strip_prefix(' '))?;
+            Some(rest.trim_start_matches(' '))
         });
         let date = after_weekday.unwrap_or(text);
         let is_date = date.starts_with(|it: char| it.is_ascii_digit()) || month(date).is_some();
@@ -97,7 +98,10 @@ impl Calendar {
             if parts.rest.starts_with(|it: char| it.is_ascii_digit()) {
                 return None;
             }
-            // The word after syslog's time is a host, which may be called `pm` or `CET`.
+            // The word after syslog's time is a host, which may be called `2001:db8::7`, `pm` or `CET`.
+            if form.ends_with('Y') && !ends_a_word(parts.rest) {
+                return None;
+            }
             if form.ends_with(['t', 'c']) {
                 parts.read_zone(self.zone, parts.year.is_some());
             }
@@ -174,6 +178,13 @@ impl Parts<'_> {
             }
             b'z' => {
                 self.read_zone(default_zone, true);
+                // Before a year, hours alone are an offset too.
+                if self.zone.is_none()
+                    && let Some((minutes, rest)) = zone::offset(self.rest.trim_start(), 2)
+                {
+                    (self.zone, self.rest) = (FixedOffset::east_opt(minutes * 60), rest);
+                }
+                self.is_offset_in_doubt = false;
                 if self.zone.is_none() {
                     self.rest = zone::after_any_name(self.rest).unwrap_or(self.rest);
                     self.is_zone_unknown = true;
@@ -225,6 +236,11 @@ impl Parts<'_> {
             self.is_zone_unknown = stated.is_ambiguous;
         }
     }
+}
+
+/// Whether `rest` goes on with nothing that the name or the address of a host could.
+fn ends_a_word(rest: &str) -> bool {
+    !(rest.trim_start_matches([':', '.', '-', '_'])).starts_with(char::is_alphanumeric)
 }
 
 fn month(text: &str) -> Option<(u32, &str)> {

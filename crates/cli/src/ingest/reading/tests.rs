@@ -11,7 +11,7 @@ use proptest::prelude::*;
 use prost::Message;
 use stratum_model::Level;
 
-use super::Calendar;
+use super::{Calendar, json::Objects};
 use crate::ingest::request::Encoder;
 
 const WRITTEN: &str = "2027-01-02T00:00:00Z";
@@ -223,6 +223,67 @@ fn generations_may_come_newest_first() {
         ],
         0,
     );
+}
+
+#[test]
+fn a_rare_level_does_not_put_the_other_times_in_doubt() {
+    let old = ("2026-10-01 03:00:00", "2026-10-01 04:00:00 saved");
+    let recent = ("2026-12-20 03:00:00", "2026-12-20 04:00:00 saved");
+    let error = ("03:00:00 ERROR", "2027-01-01 04:00:00 ERROR not saved");
+    check(&[old, recent, error], 0);
+    check(&[recent, error, old], 0);
+}
+
+#[test]
+fn a_file_may_show_its_levels_wherever_they_stand() {
+    for layout in [
+        "2027-01-01 04:00:00 MainProcess MainThread root {} paid",
+        "2027-01-01 04:00:00 *{}* [main] paid",
+        "2027-01-01 04:00:00 [{} shop] paid",
+        r#""2027-01-01 04:00:00","shop","{}","paid""#,
+    ] {
+        for other in ["INFO", "WARN"] {
+            let lines = [other, "ERROR"].map(|it| layout.replace("{}", it));
+            let (logs, _) = load(&lines);
+            assert_eq!([level(&logs[0].0), level(&logs[1].0)], [other, "ERROR"]);
+        }
+    }
+    check(
+        &[
+            ("03:00:00", "2027-01-01 04:00:00 GET /logs?level=INFO"),
+            ("03:00:01", "2027-01-01 04:00:01 GET /logs/ERROR"),
+            ("03:00:02", "2027-01-01 04:00:02 the level is now INFO"),
+        ],
+        0,
+    );
+    check(&[("", "Shop 1.2"), ("", "(C) 2019 Acme")], 0);
+}
+
+#[test]
+fn a_stated_time_needs_no_majority() {
+    check(
+        &[
+            ("03:00:00", "\u{feff}2027-01-01 04:00:00 up"),
+            ("03:00:01", "\r2027-01-01 04:00:01 up"),
+            ("03:00:02", "2027-01-01 05:00:02 +0200 up"),
+            ("03:00:02 INFO", "INFO: GET /"),
+            ("03:00:02 INFO", "INFO: GET /"),
+            ("03:00:03 WARN", "level=warn ts=2027-01-01T03:00:03Z msg=up"),
+        ],
+        0,
+    );
+}
+
+#[test]
+fn a_nested_member_may_name_the_service() {
+    let calendar = Calendar {
+        zone: "+00:00".parse().unwrap(),
+        written: None,
+    };
+    let line = r#"{"msg":"no","service":{"name":"pay"}}"#;
+    let (_, content) = Objects::default().read(line, calendar).unwrap();
+    assert_eq!(content.service.as_deref(), Some("pay"));
+    assert_eq!(content.attributes, []);
 }
 
 #[test]

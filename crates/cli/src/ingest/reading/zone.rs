@@ -67,7 +67,10 @@ pub fn read(text: &str, default: FixedOffset, may_be_named: bool) -> Option<Stat
         let is_field = number.starts_with('-') && rest.starts_with('-') && !number.contains(':');
         let rest = after_known_name(rest).unwrap_or(rest);
         return (!is_message && !is_field).then_some(Stated {
-            may_be_a_number: is_apart && !number.contains(':') && rest.starts_with(' '),
+            may_be_a_number: is_apart
+                && !number.contains(':')
+                && !number[1..].starts_with('0')
+                && rest.starts_with(' '),
             ..stated(minutes, rest)?
         });
     }
@@ -108,7 +111,7 @@ pub fn read(text: &str, default: FixedOffset, may_be_named: bool) -> Option<Stat
 }
 
 /// Minutes east of UTC, if some place has them.
-fn offset(text: &str, digits_min: usize) -> Option<(i32, &str)> {
+pub fn offset(text: &str, digits_min: usize) -> Option<(i32, &str)> {
     let unsigned = text.strip_prefix(['+', '-'])?;
     let first = digits(unsigned);
     let rest = &unsigned[first.len()..];
