@@ -14,4 +14,4 @@ Once any line of a layout had a level, those without were in doubt, as a listing
 Where a layout began without levels and has few, its times are obeyed, unless the log resumes after them (`reading::layout`).
 
 ## Cost
-A second log that follows in another layout, without levels, is still in doubt. Its lines from before the retention get the time of the line before, and are counted as unread.
+A second log that follows in another layout, without levels, is [still in doubt](N-a-second-log-gets-borrowed-times.md). Its lines from before the retention get the time of the line before, and are counted as unread.

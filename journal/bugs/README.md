@@ -319,3 +319,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-syslog-host-is-taken-for-the-year.md) | A syslog host such as `2001:db8::7` is taken for the year | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
 | [N](N-times-that-were-read-are-missed.md) | Times that c796b1d read are missed, and some zones are ignored | fixed | `ingest::reading::tests::a_stated_time_needs_no_majority` |
 | [N](N-levels-that-were-read-are-missed.md) | Levels that c796b1d read are missed in many layouts | fixed | `ingest::reading::tests::a_file_may_show_its_levels_wherever_they_stand` |
+| [N](N-a-second-log-gets-borrowed-times.md) | A second log in one stream may get borrowed times | open | `ingest::reading::tests::known_issue_an_expired_log_after_another_in_one_stream_gets_a_borrowed_time` |

@@ -210,6 +210,22 @@ fn known_issue_a_listing_in_the_layout_of_a_file_without_levels_is_taken_for_log
     );
 }
 
+/// The same text is a listing that the first log's program printed.
+#[test]
+#[should_panic(expected = "it has the time that it states")]
+fn known_issue_an_expired_log_after_another_in_one_stream_gets_a_borrowed_time() {
+    let (logs, _) = load(&[
+        "2027-01-01 04:00:00 INFO up",
+        "2026/10/01 04:00:00 listening",
+        "2026/10/01 04:00:01 serving",
+        "2026/10/01 04:00:02 stopping",
+    ]);
+    assert!(
+        time(&logs[1].0).starts_with("2026-10-01"),
+        "it has the time that it states"
+    );
+}
+
 #[test]
 fn generations_may_come_newest_first() {
     check(
