@@ -9,7 +9,12 @@ export const below = (count: number) => (seed = (seed * 48_271) % 2_147_483_647)
 export const pick = <T>(values: T[]) => values[below(values.length)]!;
 
 const numberIn = (text: string) => parseInt(text.replaceAll(",", ""));
-const anyOf = async (all: Locator) => all.nth(below(await all.count()));
+
+/** Waits for the list, which may come later than the count does. */
+async function anyOf(all: Locator) {
+  await all.first().waitFor();
+  return all.nth(below(await all.count()));
+}
 
 /** The histogram's count, once nothing is loading. */
 export async function settledTotal(page: Page): Promise<number> {
@@ -35,7 +40,7 @@ async function check(page: Page, item: Locator, count: number, isLeftOut: boolea
 }
 
 export async function checkSidebar(page: Page, clicks: number) {
-  for (let click = 0; click < clicks; click++) {
+  for (let click = 0; click < clicks;) {
     await settledTotal(page);
     const field = await anyOf(page.locator(".field"));
     const closed = field.locator("[aria-expanded=false]");
@@ -44,7 +49,7 @@ export async function checkSidebar(page: Page, clicks: number) {
     // Long values are not listed.
     if ((await field.locator(".value").count()) === 0) continue;
     const value = await anyOf(field.locator(".value"));
-    await check(page, value, numberIn((await value.locator(".muted").getAttribute("title"))!), click % 2 === 1);
+    await check(page, value, numberIn((await value.locator(".muted").getAttribute("title"))!), click++ % 2 === 1);
   }
 }
 
@@ -65,7 +70,6 @@ export async function checkRows(page: Page, clicks: number) {
   for (let click = 0; click < clicks; click++) {
     await page.locator(".list-row.result").nth(below(10)).click();
     const properties = page.locator(".properties > div");
-    await properties.first().waitFor();
     const property = await anyOf(properties);
     await property.hover();
     const count = await totalAfter(page, () => property.getByRole("button").first().click());

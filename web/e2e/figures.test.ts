@@ -19,8 +19,10 @@ const inMinutes = (minutes: number[], shiftMs = 0) =>
 
 /** The values in the chart's tip at this minute of the range. */
 async function expectTip(page: Page, minute: number, values: string[]) {
-  const box = (await page.locator(".result-chart .u-over").boundingBox())!;
   const tip = async () => {
+    // Each new answer replaces the plot.
+    const box = await page.locator(".result-chart .u-over").boundingBox();
+    if (!box) return [];
     await page.mouse.move(box.x + (box.width * minute) / 39, box.y + box.height / 2 + Math.random(), { steps: 2 });
     return page.locator(".result-chart .tip b").allInnerTexts();
   };
