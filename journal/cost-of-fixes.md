@@ -353,7 +353,7 @@ What each later fix costs, and the formats and replies that it changes.
 - [UI1](bugs/UI1-charts-draw-what-is-not-there.md) to [UI3](bugs/UI3-values-are-shown-wrongly.md): searches take `filters` and `qualify_parsed`, and give `stats.now`. `/table` gains `roles`, `step_ms` and `all_groups`, and both it and SQL `units`. An SQL chart over time has dots where it had lines. A click no longer edits the search's text. During an upgrade, the web UI refuses an old node's answer to a search with filters.
 - [UI4](bugs/UI4-the-range-shown-is-not-the-one-counted.md), [UI6](bugs/UI6-around-it-shows-other-lines.md): Services reads the rows at the edges of a typed range. "Around it" takes up to four requests in three rounds, where it took two at once.
 - **`stratum ingest` reads lines otherwise,** and rows that are stored keep their reading. A level in the message is none ([LI1](bugs/LI1-a-name-is-taken-for-the-level.md)). JSON lines take the command about a third more processor time, and keep more attributes, and their own spelling in `severity_text` ([LI2](bugs/LI2-a-programs-field-beats-its-loggers.md)). Whole Unix seconds from before the retention are stored at their arrival, with a notice, and the reply to an export has the header `Stratum-Age-Max` ([LI3](bugs/LI3-the-message-gives-the-time.md)).
-- [A colon before a step](bugs/N-a-step-changes-a-line-that-ends-in-a-colon.md): `ERROR: | stats count()` is read as `ERROR:` alone is, and so is a 400 if no row has that text.
+- [A colon before a step](bugs/N-a-step-changes-a-line-that-ends-in-a-colon.md): `ERROR: | stats count()`, or `ERROR:` and a space, is read as `ERROR:` alone is, and so is a 400 if no row has that text.
 - [FI1](bugs/FI1-equal-lines-of-different-files.md) to [FI3](bugs/FI3-a-mirrored-or-copied-file-is-stored-again.md): `stratum ingest` sends files to the new `/v1/lines`, so nodes are upgraded first, and it takes [about twice the CPU](file-identity.md#cost) there and in the command. Its uids and its notes, now in `files/`, are new. Text that could recur is doubled where it used to be lost: a short file that has grown, if there are no notes; one of under 256 different lines that is touched; one without times that is copied to another folder. Notes that cannot be updated end the run with 5.
 - [FI4](bugs/FI4-what-is-not-text-is-stored.md), [FI7](bugs/FI7-half-a-line-of-a-file-with-a-counter.md), [FI8](bugs/FI8-a-load-gives-up-under-a-write-limit.md): a packed file is unpacked once more, to check it. A rotated file that ends within a line can wait as a live one does. A node that is overloaded when a load starts is waited for.
 - SQL with an outer join, `EXCEPT` or a negated subquery is [never partial](bugs/N-partial-sql-negates-what-it-could-not-read.md): it fails while a file that it needs is unreadable.

@@ -12,3 +12,6 @@ A name and a colon are a mistake at the end of a text, which is then tried as a 
 
 ## Fix
 The end of the filter counts as the end of the text.
+
+## Review
+A second engineer compared 608 made-up lines with and without `stats`. One that ended in a colon and a space was still read as words, which the test had missed by trimming its text. Spaces at the end now change nothing, and the test tries them.

@@ -12,3 +12,6 @@ The web UI guessed the step from the times that had rows, and what was a count f
 
 ## Fix
 `/table` states `roles`, `step_ms` and `all_groups`, and every search `stats.now`. A chart has each step of the elapsed range. A count is 0 there only if no step can have dropped its group, and any other line breaks. SQL states no step, so its points are not joined. Its leading numbers become labels until every row has a point of its own, or else the chart is refused. Last week is a full join, unless the steps drop groups or do not divide a week, which the view then says. Sparklines, those of patterns too, scale a step by the part of it that has happened, and break where they have no value.
+
+## Review
+A second engineer compared 400 random tables, with their `roles`, `step_ms` and `all_groups`, with counts of their own, and all agreed. Last week [failed for some pasted lines](N-a-pasted-line-stops-its-tail.md).

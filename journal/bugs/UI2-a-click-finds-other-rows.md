@@ -12,3 +12,7 @@ The web UI cut the typed text into terms and joined them again with the new one.
 
 ## Fix
 Requests take `filters`, which the server parses apart from the query and never as a pasted line. The web UI keeps them in the address and shows them under the search box. A clicked key always names its map, and the sidebar counts that same place. The controls that write steps leave the filter's text as it is. A span's values are written as the server writes them, which a test compares. A service is found by the whole of a name that its column cuts at 255 bytes, as "Only this" gives it.
+
+## Review
+A second engineer compared 6,800 clicks' filters with their counts, on hostile names and on the demo, and 150 sets of filters with relations. Beside a node of c796b1d, no unfiltered answer was shown. The random clicks of the tests were skipped while the sidebar loaded, and now wait.
+Left as they are: services whose names share 255 bytes are one to "Only this", and a field that is parsed `as under` is refused as a filter.

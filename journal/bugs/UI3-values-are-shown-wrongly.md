@@ -12,3 +12,6 @@ Units were guessed from a column's name, and parsed fields from a list of both t
 
 ## Fix
 Answers have `units`: `ns` for spans' durations, and `wall_clock`. With `qualify_parsed`, rows keep every column and have parsed fields as `parsed.x`. One function reads all answers, and keeps as text any number in a table that a double would change.
+
+## Review
+A second engineer tried 14 expressions of time in SQL, and 1,500 random values of spans against the server's text, and found nothing. A node of c796b1d still answers a parsed `time` in the way that stops the view.

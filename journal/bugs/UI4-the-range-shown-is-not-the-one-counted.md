@@ -12,3 +12,6 @@ Services let the server round typed bounds. Live slid every range. The picker wr
 
 ## Fix
 Services rounds only a relative range, and shows the answer's bounds. Live slides only a relative start; otherwise it adds bars, and merges them once they are many. The picker writes the offset where a time is ambiguous, and keeps an end that was left alone.
+
+## Review
+A second engineer read the change and ran its tests with answers delayed at random, and found nothing.

@@ -12,3 +12,6 @@ No request had a deadline.
 
 ## Fix
 Every request fails after 45 s without a byte. The tail then says so, and asks again with the same cursor.
+
+## Review
+A second engineer ran Live with a filter through a balancer over a new node and one of c796b1d. It showed each row once. Live [stopped for some pasted lines](N-a-pasted-line-stops-its-tail.md).

@@ -12,3 +12,6 @@ It took 40 rows each way from the row's time, and reversed the earlier ones. Row
 
 ## Fix
 It reads the row's own time whole, finds the row there, and goes outward on one snapshot. A time that the earlier page may have cut is read whole too. The order is that of a search for the oldest first. The store does not know in which order rows of one time were written, and the panel says so, as it does if over 10,000 share one.
+
+## Review
+A second engineer checked that the filters of service and host give exactly a row's process, for empty, long and odd names, and found nothing.

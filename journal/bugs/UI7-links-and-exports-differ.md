@@ -12,3 +12,6 @@ Each was built apart from the request that gave the figure.
 
 ## Fix
 The links of Services' figures carry that request's filters and resolved bounds, and are not rounded again. "Open in SQL" takes the statement of the answer that is shown. The CSV has the span's own `parent_span_id`.
+
+## Review
+A second engineer read the change and ran its tests with answers delayed at random, and found nothing.

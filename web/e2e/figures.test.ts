@@ -54,6 +54,14 @@ test("last week has what is missing now", async () => {
     ]);
 });
 
+test("a pasted line that is new this week has its chart", async () => {
+  const body = "init() took too long today";
+  await sendLines("new", [{ ms: START_MS, body }]);
+  const page = await explore(`${body} | stats count() by service`, { week: "1" });
+  await page.getByText("Nothing matched a week earlier").waitFor();
+  expect(await page.locator(".bars b").allInnerTexts()).toEqual(["1"]);
+});
+
 test("a number keeps its digits and its unit, and NULL is not 0", async () => {
   const id = "1798765432123456798";
   const line = (kind: string, more = {}) => ({ ms: START_MS, body: "served", attributes: { kind, ...more } });
@@ -111,6 +119,15 @@ test("Live keeps a start that was typed", async () => {
   await page.clock.setSystemTime(Date.now() + 3_600_000);
   await sendLines("released", [{ ms: Date.now(), body: "second" }]);
   await results(page).getByText("second").waitFor();
+  await expectTotal(page, "2 logs");
+});
+
+test("Live waits for a pasted line that was last seen hours ago", async () => {
+  const body = "stop() took too long today";
+  await sendLines("rare", [{ ms: Date.now() - 180 * MINUTE_MS, body }]);
+  const page = await open(address("/logs", { q: body, from: "now-6h", live: "1" }));
+  await expectTotal(page, "1 log");
+  await sendLines("rare", [{ ms: Date.now() - 120 * MINUTE_MS, body }]);
   await expectTotal(page, "2 logs");
 });
 

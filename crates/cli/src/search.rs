@@ -136,12 +136,11 @@ pub async fn run(args: Args) -> Result<()> {
                 "earlier rows match than these {count}: give --since to get them all"
             ));
         }
-        return follow(
-            &client,
-            &args,
-            json!({ "query": args.scope.query, "signal": request["signal"], "after": last.snapshot }),
-        )
-        .await;
+        // The range is where a pasted line that is no valid query has a row to show for itself.
+        let (query, signal, from) = (&args.scope.query, &request["signal"], &request["from"]);
+        let tail =
+            json!({ "query": query, "signal": signal, "from": from, "after": last.snapshot });
+        return follow(&client, &args, tail).await;
     }
     if count == 0 && !has_trace {
         let advice = if args.scope.since.is_none() && last.trace_id.is_none() {

@@ -255,10 +255,9 @@ impl Parser<'_> {
             .is_none_or(|next| next.is_whitespace() || next == ')')
         {
             // As in a pasted `ERROR: connection refused`. After a column's name it is a slip.
-            // At the filter's end it is one too, whether or not steps follow.
+            // At the filter's end it is one too, whether or not spaces or steps follow.
             let mut rest = Parser { ..*self };
-            rest.skip_spaces();
-            let goes_on = self.peek(0).is_some() && !rest.sees_pipe();
+            let goes_on = rest.skip_spaces().is_some() && !rest.sees_pipe();
             if !is_column(&name) && has_colon && comparison.is_none() && goes_on {
                 return Ok(None);
             }

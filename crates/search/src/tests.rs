@@ -587,6 +587,7 @@ proptest! {
         let read = |text: &str| Search::compile(Logs, text).ok().map(|it| it.predicate().to_string());
         let text = text.trim();
         prop_assert_eq!(read(&format!("{text} | limit 1")), read(text), "{}", text);
+        prop_assert_eq!(read(&format!("{text} ")), read(text), "{}", text);
     }
 }
 

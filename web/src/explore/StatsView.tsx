@@ -1,6 +1,7 @@
 // The table that a query's steps give, and controls that write a `stats` step for those who would rather click.
 
 import { useMemo } from "react";
+import { ApiError } from "../api/request";
 import type * as api from "../api/search";
 import { readStats, withAllGroups, writeStats, type SimpleStats } from "../records/steps";
 import { ExportButton } from "../table/ExportButton";
@@ -37,6 +38,9 @@ export function StatsView({ scope, now, elapsed, query, fields, onCompare }: Pro
   const weekAgo =
     scope && params.week && toMs ? { ...scope, ...absolute({ fromMs, toMs }), query: withAllGroups(query) } : undefined;
   const then = useTable(weekAgo);
+  // A pasted line that is no valid query is a mistake in a range that lacks it.
+  const lacksLine = then.error instanceof ApiError && then.error.at !== undefined;
+  const wasEmpty = lacksLine || then.data?.rows.length === 0;
   const shown = now.data ?? now.preview;
   // Beside a preview, groups that are yet to be found would seem to have vanished.
   const joined = useMemo(
@@ -48,14 +52,14 @@ export function StatsView({ scope, now, elapsed, query, fields, onCompare }: Pro
   const remark =
     params.week && scope && !scope.to
       ? "Stop Live to see last week."
-      : !now.data || !then.data
+      : !now.data || !(then.data || wasEmpty)
         ? undefined
-        : then.data.rows.length === 0
+        : wasEmpty
           ? "Nothing matched a week earlier."
           : !joined
             ? "Last week cannot be set beside this. That takes a stats step, all its groups, and steps of time that divide a week."
             : !joined.all_groups && "Last week is shown only for the groups that the steps keep this week.";
-  const [stats, error] = [readStats(query), now.error ?? then.error];
+  const [stats, error] = [readStats(query), now.error ?? (lacksLine ? null : then.error)];
   return (
     <>
       <Caveats answers={[now.data, then.data]} />

@@ -49,7 +49,8 @@ async function follow(
     let pauseMs;
     try {
       const { rows, next, ...last } = await tail(
-        { signal, query, filters, qualify_parsed, ...position, limit: BATCH_ROWS },
+        // Only a row since `from` can show that a text which is no valid query is a pasted line.
+        { signal, query, filters, qualify_parsed, from, ...position, limit: BATCH_ROWS },
         stop,
       );
       position = { cursor: next };

@@ -140,6 +140,11 @@ pub trait Route: Clone + DeserializeOwned + JsonSchema + Send + 'static {
     fn wait(&self) -> Duration {
         Duration::ZERO
     }
+
+    /// It carries on from an earlier answer, which has shown that a doubtful text is a line.
+    fn carries_on(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -295,6 +300,7 @@ async fn handle<T: Route>(
             stats: Stats::default(),
         };
         if let Some((line, mistake)) = doubt
+            && !request.particulars.carries_on()
             && !context.has_match(&line).await?
         {
             return Ok(point_at(mistake));

@@ -118,6 +118,10 @@ impl Route for TailRequest {
         tail_wait(self.wait_ms)
     }
 
+    fn carries_on(&self) -> bool {
+        self.cursor.is_some()
+    }
+
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
         let search = &context.search;
         if !search.is_by_time() || search.stats().is_some() || search.unresolved().is_some() {

@@ -196,6 +196,23 @@ async fn a_patterns_query_finds_its_rows_whatever_was_typed() {
 }
 
 #[tokio::test]
+async fn a_tail_waits_for_a_line_that_is_no_valid_query_however_long_ago_it_was_seen() {
+    let (bed, query) = (Bed::single().await, "init() took too long today");
+    let at = |time| logs_of("app", [line(time, "info", query, &[])]);
+    bed.store(&at(now() - 3 * 3600 * SECOND)).await;
+    let found = ask(&bed, "", json!({ "query": query, "from": "now-6h" })).await;
+    let unproved = json!({ "query": query, "wait_ms": 0 });
+    assert_eq!(post(&bed, 0, "/tail", unproved).await.0, 400);
+
+    let (from, snapshot) = (&found["from"], &found["snapshot"]);
+    let after = json!({ "query": query, "from": from, "after": snapshot, "wait_ms": 0 });
+    let cursor = &ask(&bed, "/tail", after).await["next"];
+    bed.store(&at(now() - 2 * 3600 * SECOND)).await;
+    let news = ask(&bed, "/tail", json!({ "query": query, "cursor": cursor })).await;
+    assert_eq!(news["rows"].as_array().unwrap().len(), 1, "{news}");
+}
+
+#[tokio::test]
 async fn a_line_that_is_no_valid_query_finds_itself() {
     let lines = [
         "Dec 10 06:55:46 sshd[24200]: failure; logname= uid=0 ruser= rhost=10.0.0.1",
