@@ -7,7 +7,9 @@ use std::{cmp::Ordering, os::unix::fs::MetadataExt, path::Path};
 use super::{
     File, Owner, names,
     notes::{Note, Sighting},
+    opening::Opening,
 };
+use crate::ingest::source::Source;
 
 const SECOND: u64 = 1_000_000_000;
 
@@ -68,6 +70,15 @@ impl Sighting {
 
     fn lies_beside(&self, name: &str) -> bool {
         Path::new(&self.folder).join(name).exists()
+    }
+
+    /// Whether its path still has its text. Then no rotation has moved that to another name.
+    fn keeps_its_text(&self) -> bool {
+        let opening = || Opening::of(&Source::open(&self.path())?);
+        self.current().is_some_and(|it| it.is_file())
+            && opening().is_ok_and(|it| {
+                it.bytes >= self.opening.bytes && it.is_compatible(&self.opening)
+            })
     }
 
     fn has_fine_time(&self) -> bool {
@@ -188,9 +199,12 @@ fn by_text(file: &File, note: &Note, owner: &Owner) -> bool {
     let [program, seen, labelled] =
         [&new.seed, &old.seed, &note.label.name].map(|it| names::program(it));
     let is_one_service = owner.service_of(&program) == owner.service_of(&labelled);
+    // Workers that start together do write the same lines in the same seconds.
+    let may_be_peers = || !new.opening.is_fine && new.folder == old.folder && old.keeps_its_text();
     program == seen
         || (!names::differ_in_numbers(&program, &labelled)
-            && (is_one_service || one_adds_to_other(new, old)))
+            && (is_one_service || one_adds_to_other(new, old))
+            && !may_be_peers())
 }
 
 /// One writer does not state the same date and second again in its next file. But two workers in one
@@ -201,10 +215,17 @@ fn by_date(file: &File, note: &Note, files: &[File]) -> bool {
     if !shares_date || new.folder != old.folder || !file.agrees_with(old) {
         return false;
     }
+    // The date may be in a banner, or of a clock that starts anew with its machine.
+    let is_next_generation = new.born.is_some_and(|it| it > old.written)
+        && !file.was_handled()
+        && (names::adds_to(&old.name, &new.name) || (new.name == old.name && note.is_taken));
+    if is_next_generation {
+        return false;
+    }
     if new.name == old.name || one_adds_to_other(new, old) {
         let is_program = |name: &String| names::program(name) == names::program(&new.seed);
         let has_suffix = new.name.starts_with(&old.name) || old.name.starts_with(&new.name);
-        return (has_suffix || !note.may_be_a_peer_of(new))
+        return (has_suffix || !(note.may_be_a_peer_of(new) || old.keeps_its_text()))
             && (is_program(&old.seed) || is_program(&note.label.name));
     }
     let [this, other] = [new, old].map(|it| names::without_copy_suffixes(&it.name));
@@ -233,7 +254,8 @@ fn by_last_write(file: &File, note: &Note) -> bool {
         return false;
     }
     // Two machines' jobs write the same in the same second, but hardly in the same nanosecond.
-    let is_exact = new.has_fine_time() && old.has_fine_time() && new.seed == old.seed;
+    let are_fine = new.has_fine_time() && old.has_fine_time();
+    let is_exact = are_fine && new.seed == old.seed;
     let is_beside = || new.folder == old.folder && one_adds_to_other(new, old);
     let is_related = || {
         is_exact
@@ -247,7 +269,7 @@ fn by_last_write(file: &File, note: &Note) -> bool {
             old.opening.is_distinctive || (is_exact && new.born.is_none_or(|it| it > new.written));
         new.folder == old.folder || is_set_aside || (is_same && old.current().is_none())
     };
-    new.is_named_as_copy_of(old)
+    (new.is_named_as_copy_of(old) && (are_fine || new.folder == old.folder))
         || (is_exact && new.is_copy_with_time() && (!old.is_copy_with_time() || is_beside()))
         || (is_related() && may_have_moved() && old.has_left())
 }
@@ -264,8 +286,9 @@ fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
     {
         return false;
     }
-    // Only in a mirror does a file stay behind while its successor grows.
-    if new.opening.bytes > old.opening.bytes && !file.was_handled() && !old.has_left() {
+    // Only in a mirror does a file stay behind beside its successor.
+    let is_backup = new.is_named_as_copy_of(old) && new.opening.bytes == old.opening.bytes;
+    if !is_backup && !file.was_handled() && !old.has_left() {
         return false;
     }
     let is_in_place = if new.is_named_as_copy_of(old) {
@@ -280,8 +303,10 @@ fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
     } else {
         // As logrotate's `olddir` is, which has no live file of its own.
         let (folder, home) = (Path::new(&new.folder), Path::new(&old.folder));
+        // Rotation renames a file, or gives its copy a time, or leaves the original in its place.
+        let may_have_moved = || old.has_left() && (file.was_handled() || old.current().is_some());
         let is_near =
-            || folder.starts_with(home.parent().filter(|_| old.has_left()).unwrap_or(home));
+            || folder.starts_with(home.parent().filter(|_| may_have_moved()).unwrap_or(home));
         folder == home || (is_near() && !new.lies_beside(&old.name))
     };
     // Renumbering keeps the order of generations, so no later one can have overtaken the noted one.

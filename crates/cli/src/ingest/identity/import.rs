@@ -4,7 +4,7 @@
 use std::{fs, ops::Range, path::Path};
 
 use serde::{Deserialize, Serialize};
-use stratum_model::Nanos;
+use stratum_model::{Nanos, SECOND};
 
 use super::{
     Owner,
@@ -92,7 +92,13 @@ impl OldNote {
     fn converted(&self) -> impl Iterator<Item = Note> {
         let whole_lines = self.lines.saturating_sub(self.is_open.into());
         self.sightings.iter().map(move |seen| {
-            let (first, seed) = (&self.sightings[0], names::original_name(&seen.name));
+            // They took equal files of several machines for one, whose further lines must all be kept.
+            let is_same = |it: &&OldSighting| {
+                it.folder == seen.folder
+                    || (it.written == seen.written && !it.written.is_multiple_of(SECOND as u64))
+            };
+            let first = self.sightings.iter().find(is_same).unwrap_or(seen);
+            let seed = names::original_name(&seen.name);
             let marks = self.beside.iter().chain(&self.shared).chain(&self.marks);
             let label = Label {
                 name: seed.clone(),

@@ -4,7 +4,7 @@
 
 use std::{path::Path, sync::LazyLock};
 
-use regex::Regex;
+use regex::{Captures, Regex};
 
 /// What packing or a backup adds to a name, any number of times.
 const COPY_SUFFIXES: [&str; 5] = [".gz", ".zst", ".zstd", ".bak", "~"];
@@ -12,7 +12,12 @@ const COPY_SUFFIXES: [&str; 5] = [".gz", ".zst", ".zstd", ".bak", "~"];
 const ADDED_WORDS: [&str; 8] = ["gz", "zst", "zstd", "bak", "old", "log", "T", "Z"];
 
 static LONG_NUMBER: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new("[-_.]?[0-9]{6,}").expect("the pattern is valid"));
+    LazyLock::new(|| Regex::new("[-_.]?([0-9]{6,})").expect("the pattern is valid"));
+/// A Unix time, or a date that begins or ends with its year. A process's or a job's number is neither.
+static STAMP: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new("^(?:1[5-9][0-9]{8}|20[23][0-9]|[0-9]{4}20[23][0-9]|(?:0[1-9]|1[0-2])20[23][0-9]$)")
+        .expect("the pattern is valid")
+});
 static COUNTER: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\.([0-9]{1,3})(\.|$)").expect("the pattern is valid"));
 
@@ -49,10 +54,14 @@ pub fn original_name(name: &str) -> String {
 }
 
 /// What is left of a name without all that any rotation might have added. It is too little to tell
-/// `job-123456.log` from `job-123457.log`, so it serves only for text that cannot recur.
+/// `job.1.log.1` from `job.2.log.1`, so it serves only for text that cannot recur.
 pub fn program(name: &str) -> String {
     let shorter = original_name(name);
-    match LONG_NUMBER.replace_all(&shorter, "") {
+    let unless_stamp = |number: &Captures| match STAMP.is_match(&number[1]) {
+        true => String::new(),
+        false => number[0].to_owned(),
+    };
+    match LONG_NUMBER.replace_all(&shorter, unless_stamp) {
         shorter if shorter == name => name.replace(".log", ""),
         shorter => program(&shorter),
     }
@@ -199,6 +208,7 @@ mod tests {
             ("consul-1799000000123456789.log", "consul"),
             ("app.err.log.1", "app.err"),
             ("worker-1.log.2", "worker-1"),
+            ("worker-412345.log.2", "worker-412345"),
             ("10.0.0.1.log", "10.0.0.1"),
         ] {
             assert_eq!(program(name), expected);

@@ -3,7 +3,8 @@
 //! Text is distinctive once it could not recur by chance: its lines' own times have had
 //! [`FRACTIONS`] different fractions of a second, or [`EVENTS`] lines have each differed from those
 //! counted before both in their time and in the rest. Replicas that cron starts do write the same
-//! few lines, or one line again and again, in the same seconds.
+//! few lines, or one line again and again, in the same seconds. And a time without a date may be
+//! that since a job's start, so it counts only if it has [`FINE_DIGITS`] significant decimals.
 //!
 //! Text that is not distinctive is *long* from its [`LONG_LINES`]th different line.
 //!
@@ -25,6 +26,7 @@ use crate::ingest::source::{Source, without_break};
 
 const FRACTIONS: usize = 8;
 const EVENTS: usize = 64;
+const FINE_DIGITS: usize = 3;
 const LONG_LINES: usize = 256;
 /// So many first lines are hashed one by one, however short the opening is.
 pub const HASHED_LINES_MIN: usize = 256;
@@ -32,12 +34,12 @@ const HASHED_LINES_MAX: usize = 1024;
 /// In plain text, a time that begins further in is part of the message.
 const HEADER_BYTES_MAX: usize = 128;
 
-/// A time of day with any date before it, or a Unix time.
+/// A time of day with any date before it, or a Unix time. Few digits after a comma are the next column.
 static TIME: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = concat!(
         r"(?-u)(?<date>\d{1,4}[-/.]\d\d?[-/.]\d{1,4}(?:T|,? +)|\d\d?[-/ ][A-Z][a-z]{2}[-/ ]\d{4}[: ]",
         r"|(?:[A-Z][a-z]{2} )?[A-Z][a-z]{2} +\d\d?,? (?:\d{4} )?|[IWEF]\d{4,8} )?",
-        r"\d\d?:\d\d:\d\d(?:[.,](?<fraction>\d+))?",
+        r"\d\d?:\d\d:\d\d(?:\.(?<fraction>\d+)|,(?<millis>\d{3,}))?",
         r"|\b(?<unix>1\d{9})(?:\.(?<decimals>\d+)|(?<digits>(?:\d{3}){0,3}))\b"
     );
     Regex::new(pattern).expect("the pattern is valid")
@@ -57,6 +59,9 @@ pub struct Opening {
     /// Of those bytes.
     pub digest: String,
     pub is_distinctive: bool,
+    /// It is distinctive by its fractions of a second, which not even programs in lockstep share.
+    #[serde(default)]
+    pub is_fine: bool,
     /// How many lines it takes to be long, and their digest.
     pub long: Option<(u64, String)>,
     /// How many lines it takes to have one with a date and a time.
@@ -90,7 +95,7 @@ fn time_of(line: &str) -> Option<Time<'_>> {
             })?
     };
     let any = |names: &[&str]| names.iter().find_map(|it| parts.name(it));
-    let (time, fraction) = (parts.get_match(), any(&["fraction", "decimals", "digits"]));
+    let (time, fraction) = (parts.get_match(), any(&["fraction", "millis", "decimals", "digits"]));
     Some(Time {
         has_date: any(&["date", "unix"]).is_some(),
         text: time.as_str(),
@@ -117,12 +122,14 @@ struct Variety {
 
 impl Variety {
     fn add(&mut self, time: &Time) -> bool {
+        // A time of day alone recurs each day, unless it is fine.
+        if !time.has_date && time.fraction.len() < FINE_DIGITS {
+            return false;
+        }
         if !time.fraction.is_empty() {
             self.fractions.insert(time.fraction.to_owned());
         }
-        // A time of day alone recurs each day, unless it is fine.
-        if (time.has_date || !time.fraction.is_empty())
-            && !self.times.contains(time.text)
+        if !self.times.contains(time.text)
             && self
                 .rests
                 .insert(blake3::hash(time.rest.concat().as_bytes()))
@@ -208,6 +215,7 @@ impl Opening {
                 {
                     this.dated_lines = this.dated_lines.or(time.has_date.then_some(this.lines));
                     this.is_distinctive = variety.add(&time);
+                    this.is_fine = variety.fractions.len() == FRACTIONS;
                 }
             }
             !this.is_distinctive || this.hashes.len() < HASHED_LINES_MIN
@@ -275,6 +283,7 @@ mod tests {
         );
         check(|n, at| format!("{at}.123 [main] paid {n}"), Some(64), None);
         check(|n, at| format!("{at} step {n}"), None, Some(256));
+        check(|n, at| format!("{at}.{}00 step {n}", n % 10), None, Some(256));
         check(|_, at| format!("2027-01-01 {at} idle"), None, Some(256));
         check(
             |n, at| format!("bill {n} is due 2027-01-01 {at}"),

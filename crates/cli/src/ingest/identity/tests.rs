@@ -1,5 +1,6 @@
 //! Histories of real files. A set of uids stands for the node.
 
+mod peers;
 mod sweep;
 
 use std::{collections::HashMap, io::Write, thread, time::Duration};

@@ -16,7 +16,7 @@ const BY_SERVICE: &str = "SELECT service, count(*) FROM logs GROUP BY 1 ORDER BY
 
 /// Eight of these could not recur by chance.
 fn fine_lines_of(numbers: std::ops::Range<u64>) -> String {
-    String::from_iter(numbers.map(|it| format!("08:00:00.{:03} {it}\n", it + 1)))
+    String::from_iter(numbers.map(|it| format!("08:00:00.{it:03}001 {it}\n")))
 }
 
 impl Shell {
