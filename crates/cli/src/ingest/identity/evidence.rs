@@ -286,8 +286,9 @@ fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
     {
         return false;
     }
-    // Only in a mirror does a file stay behind beside its successor.
-    let is_backup = new.is_named_as_copy_of(old) && new.opening.bytes == old.opening.bytes;
+    // Only in a mirror does a file stay behind beside its successor, unless that is its backup.
+    let is_backup = (new.is_named_as_copy_of(old) || file.source.is_packed())
+        && new.opening.bytes == old.opening.bytes;
     if !is_backup && !file.was_handled() && !old.has_left() {
         return false;
     }

@@ -297,6 +297,12 @@ async fn equal_short_files_are_each_stored_but_not_their_copies_with_times() {
     shell.write_on(2, "bank/job.log", "ok\n");
     shell.write_on(1, "archive/job.log.gz", gzipped("ok\n"));
     let files = ["shop/job.log", "bank/job.log", "archive/job.log.gz"];
+    // As gzip keeps it. Two machines' files may share a whole second.
+    for copy in [files[0], files[2]] {
+        let file = File::open(shell.folder.path().join(copy)).unwrap();
+        let written = file.metadata().unwrap().modified().unwrap() + Duration::from_micros(1234);
+        file.set_modified(written).unwrap();
+    }
     assert_eq!(shell.load(&files).await, 2);
     shell.remove(files[0]);
     shell.append(files[0], "ok\nok\n");
