@@ -16,3 +16,6 @@ The first test has the steps of the tester's script, which fails on c796b1d and 
 
 ## Still open
 Two machines' equal text of 256 different lines or more is stored once if they give no `--host` and share no notes. The command says how many lines the node already had. [Equal openings](N-equal-openings-of-a-file.md#still-open) lists all that cannot be told apart.
+
+## Review
+A second engineer tried some 45 histories beside c796b1d on real nodes. [Ten kinds lost lines](N-ingest-takes-peers-for-copies.md), five of them new. The changed tests of `cli::files` differ only as the rule does.

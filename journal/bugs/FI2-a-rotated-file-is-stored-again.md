@@ -13,3 +13,6 @@ Every uid covered the name before rotation, which was guessed from a list of lay
 ## Fix
 Notes are found by a file's first line. A file inherits the name of its note on the evidence of its inode, its text or its last write, and names can only rule that out. Without notes, distinctive text counts under the name's *program*, which also lacks every counter and long number.
 The tests have the names of three scripts, which fail on c796b1d and now pass.
+
+## Review
+A second engineer tried upgrades of rotated, linked and growing files, an old leader beside a new node, and killed nodes and commands in mid-load. No line was lost or doubled. But `program` [took a process's number for a date](N-ingest-takes-peers-for-copies.md).

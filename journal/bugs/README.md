@@ -321,3 +321,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-levels-that-were-read-are-missed.md) | Levels that c796b1d read are missed in many layouts | fixed | `ingest::reading::tests::a_file_may_show_its_levels_wherever_they_stand` |
 | [N](N-a-second-log-gets-borrowed-times.md) | A second log in one stream may get borrowed times | open | `ingest::reading::tests::known_issue_an_expired_log_after_another_in_one_stream_gets_a_borrowed_time` |
 | [N](N-a-pasted-line-stops-its-tail.md) | A pasted line that is no valid query stops its tail, and has no chart beside last week | fixed | `search_layers::a_tail_waits_for_a_line_that_is_no_valid_query_however_long_ago_it_was_seen` |
+| [N](N-ingest-takes-peers-for-copies.md) | `stratum ingest` takes workers' and other machines' equal files for copies | partly fixed | `ingest::identity::tests::peers::workers_in_lockstep_keep_their_lines_whatever_tells_their_names_apart` |

@@ -1,0 +1,31 @@
+# N: `stratum ingest` takes files with equal text for copies, on a likeness of names or times
+
+- **State:** partly fixed
+- **Found by:** a tester of the fix of FI1
+- **Test:** all of `ingest::identity::tests::peers`; open: its `known_issue_a_generation_that_repeats_a_date_and_is_rotated_unseen_is_taken_for_a_copy`
+
+## How it showed
+In each of these, one file's lines were stored, with exit 0 and no message. c796b1d got the first five right.
+
+| equal text in | cause | now |
+|---|---|---|
+| `worker-412345.log` and `worker-412346.log`, 64 lines in the same seconds | any six digits passed for rotation's | only a date or a Unix time does |
+| `worker.log`, `worker-1.log` and `worker-2.log`, or `probe.east.log` and `probe.west.log`, likewise | any name of one service could be a copy's | not in one folder while the noted file keeps its text, unless the times are fine |
+| a nightly job that prints a stopwatch, `00:00:00.100` | it had 8 fractions of a second | a time without a date needs three significant decimals |
+| `02:00:00,1,ok` | the column passed for a fraction | after a comma that takes three digits |
+| `shop/job.log`, since deleted, and `bank/job-20270105.log` | any sibling folder could be an `olddir` | not for a file that was never renamed or given a time |
+| `wget-log` and then `wget-log.1` | the first did not have to have changed | it does, unless the second is packed or a backup |
+| `web-1/job.log` and `web-2/job.log.gz` after `scp -p` | the name and one whole second joined them | across folders it takes the exact time |
+| `worker.log` and `worker.2.log` with dates, fetched in turn | peers were known only within a run | they are while the first keeps its text |
+| two generations whose banner has a date | a shared date always joined them | not a file that was born in the place of a rotated one |
+| two machines' files that c796b1d took for one, in the lines that they gained after the upgrade | its note gave both one mark | each folder has its own, unless the exact time shows a copy |
+
+## Fix
+Each rule asks for the evidence in the last column. The tests of these rows were seen to fail without it, and the tester's script on real nodes now passes.
+
+`cli::files::equal_short_files_are_each_stored_but_not_their_copies_with_times` gave its packed copy only a whole second, which is the seventh row. It now has the exact time, as gzip keeps it, and the same counts.
+
+## Still open
+- Lines that c796b1d left out in the last row stay missing. Nothing says which file's were stored.
+- A generation that repeats the dates of the one before, and is rotated before any load, looks like what logrotate's `copy` leaves.
+- A stopwatch that shows the same milliseconds at each run, or a column of three digits after a time, still makes text distinctive. It cannot be told from Logback's or Python's times.
