@@ -49,6 +49,6 @@ To keep the lines in the first three rows would double every file that grows, is
 | a short file is touched, or fetched again without its time | a job that wrote the same again |
 | text that is not distinctive is copied to another folder without its time, or with only the seconds | another machine's equal file |
 | [logrotate's `copy`](FI3-a-mirrored-or-copied-file-is-stored-again.md#still-open) rotates a file without dates | `copytruncate`, and the same lines again |
-| a mirror keeps a short `app.log.0` that has since become `app.log.1` | two workers' files |
+| a mirror keeps an `app.log.0` that is not distinctive, and has since become `app.log.1` | two workers' files |
 | a short file has grown or was copied, and there are no notes | another machine's file |
 | a long file without times grows beside an earlier generation with the same 256 first lines, and there are no notes | the same. This one could be told by where the two part, which was not built |

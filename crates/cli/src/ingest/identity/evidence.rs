@@ -76,9 +76,8 @@ impl Sighting {
     fn keeps_its_text(&self) -> bool {
         let opening = || Opening::of(&Source::open(&self.path())?);
         self.current().is_some_and(|it| it.is_file())
-            && opening().is_ok_and(|it| {
-                it.bytes >= self.opening.bytes && it.is_compatible(&self.opening)
-            })
+            && opening()
+                .is_ok_and(|it| it.bytes >= self.opening.bytes && it.is_compatible(&self.opening))
     }
 
     fn has_fine_time(&self) -> bool {

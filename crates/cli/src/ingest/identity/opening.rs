@@ -95,7 +95,10 @@ fn time_of(line: &str) -> Option<Time<'_>> {
             })?
     };
     let any = |names: &[&str]| names.iter().find_map(|it| parts.name(it));
-    let (time, fraction) = (parts.get_match(), any(&["fraction", "millis", "decimals", "digits"]));
+    let (time, fraction) = (
+        parts.get_match(),
+        any(&["fraction", "millis", "decimals", "digits"]),
+    );
     Some(Time {
         has_date: any(&["date", "unix"]).is_some(),
         text: time.as_str(),
@@ -283,7 +286,11 @@ mod tests {
         );
         check(|n, at| format!("{at}.123 [main] paid {n}"), Some(64), None);
         check(|n, at| format!("{at} step {n}"), None, Some(256));
-        check(|n, at| format!("{at}.{}00 step {n}", n % 10), None, Some(256));
+        check(
+            |n, at| format!("{at}.{}00 step {n}", n % 10),
+            None,
+            Some(256),
+        );
         check(|_, at| format!("2027-01-01 {at} idle"), None, Some(256));
         check(
             |n, at| format!("bill {n} is due 2027-01-01 {at}"),
