@@ -18,3 +18,6 @@ A store with such a link must be reached by paths that show the same `catalog/`,
 
 ## Limits
 The original must have been written to by this release first. A directory that is shared by a mount is not noticed.
+
+## Review
+A second engineer started, verified and recovered stores in which one directory or all were links, and all worked. By reading: an original that has been renamed must be written to again before it is protected.

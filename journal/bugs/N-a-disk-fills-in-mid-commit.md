@@ -15,3 +15,6 @@ That probe is twice as large as the copy of a commit that is pending. Queries th
 
 ## Cost
 While no node leads, each lists `commits/` every 2 s.
+
+## Review
+A second engineer filled a disk nine times under three loaded nodes, to within 100 kB. No query failed. The commits were small.

@@ -28,3 +28,6 @@ It needs both clocks to have been ahead for a whole grace, or since the store wa
 ## Review of the first fix
 Another engineer sent logs of five ages to an ingester under seven mixes of wrong clocks, on real nodes. With the leader 40 or 400 days ahead and the bucket set right, an ingester whose clock was right or behind gave a 503 for each log within the retention.
 With only the bucket behind, or an ingester too, those logs were stored, and were there once the clocks were right. The open case shows in proportion: with an ingester 5 days ahead as well, a log of 29 days was rejected.
+
+## Review of the last fix
+A second engineer found that the two changed tests no longer asked for any rejection. They now also demand it for a log that is too old by the bucket's clock as well, and the one on real nodes counts what was stored.

@@ -18,3 +18,6 @@ None.
 
 ## Limits
 The catalog's tables of over 10 MiB are still written in the old way.
+
+## Review
+A second engineer moved the folder of three loaded nodes away and back ten times, among kills and pauses. It was never made again, and counts were exact.

@@ -322,3 +322,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-second-log-gets-borrowed-times.md) | A second log in one stream may get borrowed times | open | `ingest::reading::tests::known_issue_an_expired_log_after_another_in_one_stream_gets_a_borrowed_time` |
 | [N](N-a-pasted-line-stops-its-tail.md) | A pasted line that is no valid query stops its tail, and has no chart beside last week | fixed | `search_layers::a_tail_waits_for_a_line_that_is_no_valid_query_however_long_ago_it_was_seen` |
 | [N](N-ingest-takes-peers-for-copies.md) | `stratum ingest` takes workers' and other machines' equal files for copies | partly fixed | `ingest::identity::tests::peers::workers_in_lockstep_keep_their_lines_whatever_tells_their_names_apart` |
+| [N](N-a-recovery-doubles-a-retry-across-the-upgrade.md) | A recovery doubles a retry that crossed the upgrade | fixed | `a_repeat_is_known_across_an_upgrade_though_its_keys_are_unsorted` |
+| [N](N-late-uploads-fill-a-shared-link.md) | Late uploads fill a shared link, and every write is refused | fixed | `an_upload_of_data_that_is_late_is_not_sent_twice_at_once` |
+| [N](N-room-is-sought-on-the-wrong-disk.md) | An upload to a linked `data/` is refused for want of room on another disk | fixed | `an_upload_needs_room_only_on_the_disk_that_it_goes_to` |

@@ -20,4 +20,8 @@ A log whose keys were not sorted now has other ids than c796b1d gave it. So the 
 The keys of each map are sorted. In an upgraded or recovered store, logs from before that time are hashed twice and have up to twice the ids. The catalog's head and the heartbeat gain a field.
 
 ## Limits
-What c796b1d stored is known only with its keys in the same order. Files keep no former ids, so a recovery does not match an upload of c796b1d that was never committed with its retry to a newer node.
+What c796b1d stored is known only with its keys in the same order.
+
+## Review
+A second engineer upgraded three nodes of c796b1d one by one under load, on S3 and on a folder, with retries that were whole, cut or respelled. All of over 3,000 requests were stored once.
+A recovery then [doubled one](N-a-recovery-doubles-a-retry-across-the-upgrade.md).

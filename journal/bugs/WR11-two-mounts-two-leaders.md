@@ -19,3 +19,6 @@ Across such mounts a node that starts takes the lead, and a later takeover lasts
 
 ## Limits
 A mount that caches attributes, or numbers files by name, shows the change late: by its cache's lifetime, or half a second.
+
+## Review
+A second engineer killed and paused the leader of three loaded nodes 20 times, with one node behind FUSE. No fresh answer was short, and every record was stored once.

@@ -18,3 +18,6 @@ Two more ids for each such pair.
 
 ## Limits
 Neighbours within a minute have no halves, which would treble the ids of all logs. If only one of them is refused, the other is within a minute of being refused too.
+
+## Review
+A second engineer sent cut retries of logs of two ages in turn, across changes of the retention. None was doubled or lost.

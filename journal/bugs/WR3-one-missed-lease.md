@@ -15,3 +15,6 @@ A read that finds the leader's own last write takes note of its tag. A gateway's
 
 ## Cost
 None.
+
+## Review
+A second engineer aimed spells of 404s and late replies at `cluster/`, with two nodes under load. Writes went on after each.

@@ -15,3 +15,6 @@ The clients of the bucket turn a 404 that does not say `NoSuchKey` into an outag
 
 ## Cost
 A HEAD of an absent object takes two requests. A store whose 404 does not say `NoSuchKey` cannot be used.
+
+## Review
+A second engineer ran two nodes under load through spells of a gateway's 404s, before and after requests took effect, and of late requests and replies. Every record was stored once, and no node ended.

@@ -16,3 +16,6 @@ The HTTP client does not show how much of a body has left, so an upload's silenc
 
 ## Cost
 The first large upload on a narrow link is still cut off three times. One whose last attempt is on a dead connection is given up late.
+
+## Review
+A second engineer tried a link that all uploads share. Those that were cut off [filled it](N-late-uploads-fill-a-shared-link.md).

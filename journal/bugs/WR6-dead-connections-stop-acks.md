@@ -11,8 +11,11 @@ A proxy stopped passing bytes on the leader's open connections, while new ones w
 The ledger's PUT waited on its one connection until the write timed out, and the term ended.
 
 ## Fix
-A request of the catalog, or an upload under 8 MiB, that has no reply after 750 ms or twice the last round trip is sent again over a new connection. The first reply counts. If the new connection wins, the pool is replaced.
+A request of the catalog that has no reply after 750 ms or twice the last round trip is sent again over a new connection. The first reply counts. If the new connection wins, the pool is replaced.
 A conditional PUT that is refused waits for its twin, which may be the cause.
 
 ## Cost
 A slow request is sent twice, and `stratum_store_hedges_total` counts it. The catalog's replies are read whole before they are passed on.
+
+## Review
+A second engineer held back conditional PUTs and their replies for 2.5 s, so that twins refused each other. No term ended, and counts were exact. Twins of data uploads [filled a shared link](N-late-uploads-fill-a-shared-link.md).

@@ -21,3 +21,7 @@ and `after_two_wrong_clocks_outlasted_the_grace_writes_are_refused_and_not_dropp
 
 ## Limits
 A time that c796b1d has already recorded stays.
+
+## Review
+A second engineer lowered and raised the retention past a grace of 3 s, with retries and restarts. Each record was then stored once or counted as rejected.
+The oracle and `no_row_is_dropped_by…` are as strict about rows as before. The changed test of two wrong clocks had left out logs that are newer than all that were dropped, which now have a test of their own.

@@ -18,3 +18,6 @@ Writes are refused that much sooner. Each upload to a folder makes one `statvfs`
 
 ## Limits
 A bucket does not tell how much of its quota is left, so there the runbook says to stop the clients.
+
+## Review
+A second engineer filled a disk nine times under three loaded nodes. No query failed, and counts were exact. With a linked `data/` the reserve was [sought on the wrong disk](N-room-is-sought-on-the-wrong-disk.md).

@@ -15,6 +15,8 @@
 //! A legacy file has other ids for the same records. So a newer file also keeps the legacy ids that
 //! its ingester asked about, and holds its rows under those too. They only ever make repeats of a
 //! legacy file's rows, since they are too weak to tell two newer records apart.
+//!
+//! A file keeps its records' former ids as well (`identity`). Those prove as much as their own.
 
 use std::{
     collections::HashMap,
@@ -69,8 +71,10 @@ struct RequestIds {
     /// Those of `twins` that lie in a pair which was stored already, in order. If the file has such a
     /// row, it is one more than the stored one, and must not pass for that.
     surplus: Vec<u32>,
+    /// As in [`Identity::former_parts`], but for sorted blocks, whose ranks are not kept.
+    former_ids: Parts,
 }
-message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus });
+message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus, 13 former_ids });
 
 /// A request's parts, after its own id as if that were a block's. Their groups are not kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -223,10 +227,12 @@ impl FileIds {
                 shape: Shape::Named,
                 ..part.clone()
             });
-            let parts = request.parts.iter().map(|part| Part {
+            let ungrouped = |part: &Part| Part {
                 group: 0,
                 ..part.clone()
-            });
+            };
+            let parts = request.parts.iter().map(ungrouped);
+            let former_parts = request.former_parts.iter().map(ungrouped);
             let mut receipt = Receipt::of(&request.rows);
             receipt.notes.equal_rows = *equal_rows;
             let has_both_times = !request.rows.iter().map(|row| row.is_stamped).all_equal();
@@ -247,6 +253,11 @@ impl FileIds {
                 scattered_pairs: request.scattered_pairs.clone(),
                 twins: request.twins.clone(),
                 surplus: twins_in_stored_pairs(request, &selection.ids),
+                former_ids: Parts(
+                    former_parts
+                        .filter(|it| it.shape != Shape::Sorted)
+                        .collect(),
+                ),
             }
         };
         let requests = izip!(requests, &selection.kept_rows, &selection.equal_rows);
@@ -298,8 +309,11 @@ impl FileIds {
     /// Forgets the ids that also stand for rows of earlier files, which may be lost.
     pub fn forget_shared(&mut self) {
         self.revised = Ids::default();
-        for RequestIds { ids, kept, .. } in &mut self.requests {
-            (ids.0).retain(|part| kept.is_empty() || !kept[part.range()].contains(&false));
+        for request in &mut self.requests {
+            let kept = &request.kept;
+            for ids in [&mut request.ids, &mut request.former_ids] {
+                (ids.0).retain(|part| kept.is_empty() || !kept[part.range()].contains(&false));
+            }
         }
     }
 
@@ -332,7 +346,7 @@ impl FileIds {
         let mut all = Vec::new();
         for request in &self.requests {
             let mut rows = vec![false; request.rows as usize];
-            for part in request.ids.0.iter().filter(|it| it.shape != Shape::Pair) {
+            for part in request.strong_ids().filter(|it| it.shape != Shape::Pair) {
                 let Some((_, receipt)) = stored[part.kind].get(part.id) else {
                     continue;
                 };
@@ -387,9 +401,9 @@ fn twins_in_stored_pairs(request: &Identity, new: &Ids) -> Vec<u32> {
         return Vec::new();
     }
     let twins = request.twins.iter().map(|it| it.1).sorted().collect_vec();
-    let pairs = request.parts.iter().filter(|it| it.shape == Shape::Pair);
+    let pairs = request.all_parts().filter(|it| it.shape == Shape::Pair);
     let stored = pairs.filter(|it| !new[it.kind].contains(it.id));
-    let rows = stored.flat_map(|it| it.rows.clone()).dedup();
+    let rows = stored.flat_map(|it| it.rows.clone()).sorted().dedup();
     rows.filter(|row| twins.binary_search(row).is_ok())
         .collect()
 }
@@ -400,8 +414,13 @@ fn needs_details(part: &Part) -> bool {
 }
 
 impl RequestIds {
+    /// Those by which its rows can be repeats.
+    fn strong_ids(&self) -> impl Iterator<Item = &Part> + Clone {
+        self.ids.0.iter().chain(&self.former_ids.0)
+    }
+
     fn all_ids(&self) -> impl Iterator<Item = &Part> {
-        self.ids.0.iter().chain(&self.legacy_ids.0)
+        self.strong_ids().chain(&self.legacy_ids.0)
     }
 
     /// No record of these times was refused.
@@ -468,7 +487,7 @@ impl HeldRows {
     /// `dropped_before` count as not held.
     pub fn of_ids_in(files: &[FileIds], dropped_before: Nanos) -> Self {
         let requests = files.iter().flat_map(|file| &file.requests);
-        let parts = requests.flat_map(|request| &request.ids.0);
+        let parts = requests.flat_map(RequestIds::strong_ids);
         Self {
             dropped_before,
             by_id: parts.map(|it| ((it.kind, it.id), Vec::new())).collect(),
@@ -515,13 +534,14 @@ impl HeldRows {
     }
 
     fn held_of(&self, request: &RequestIds) -> Vec<bool> {
-        let known = request.ids.0.iter().filter_map(|part| {
+        let known = request.strong_ids().filter_map(|part| {
             let of_id = self.by_id.get(&(part.kind, part.id))?;
             (!of_id.is_empty()).then_some((part, of_id))
         });
         let pairs = known.clone().filter(|(part, _)| part.shape == Shape::Pair);
         let mut is_in_piece = vec![false; request.rows as usize];
-        let pairs = pairs.map(|(part, _)| part.range()).collect_vec();
+        let mut pairs = pairs.map(|(part, _)| part.range()).collect_vec();
+        pairs.sort_by_key(|it| (it.start, it.end));
         let runs = runs_of(pairs.clone(), &request.scattered_pairs);
         for piece in runs.filter(|run| has_identity(&request.details.0[run.clone()])) {
             is_in_piece[piece].fill(true);

@@ -58,7 +58,7 @@ pub struct Identity {
     /// Rows that would be stored twice if their block came again in another request. None if there
     /// is a key.
     pub doubtful_rows: u32,
-    /// Looked up and stored as `parts` are, but not kept in files. The request's is among them.
+    /// Looked up and stored as `parts` are. The request's is among them.
     pub(crate) former_parts: Vec<Part>,
     pub(crate) legacy_request: Option<Id>,
     pub(crate) legacy_parts: Vec<Part>,

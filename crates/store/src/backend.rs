@@ -347,4 +347,12 @@ mod tests {
         let put = tokio::time::timeout(Duration::from_secs(25), put).await;
         put.expect("it waits for the dead connection").unwrap();
     }
+
+    #[tokio::test]
+    async fn an_upload_of_data_that_is_late_is_not_sent_twice_at_once() {
+        let first_is_slow = |number, _: &str| (number > 0).then_some((200, ""));
+        let (client, path) = (served_by(first_is_slow).await.data, Path::from("file"));
+        let put = tokio::time::timeout(Duration::from_secs(2), client.put(&path, "".into()));
+        assert!(put.await.is_err(), "a twin was answered");
+    }
 }

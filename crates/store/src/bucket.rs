@@ -60,23 +60,32 @@ impl Bucket {
 
     /// An attempt that is late may be on a dead connection or on a narrow link. So the first three
     /// are cut off and repeated, and the last goes on for as long as the bucket answers a HEAD.
+    ///
+    /// Attempts that are cut off can fill a shared link, so that none ends and shows its width. So
+    /// after one, uploads begin with the time of a third attempt, until one has ended.
     pub async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
         if let Some(folder) = &self.backend.folder {
-            let has_room = folder.check_room(bytes.len() as u64);
+            let has_room = folder.check_room(object.kind, bytes.len() as u64);
             has_room.map_err(|error| StoreError::Unavailable(error.to_string()))?;
         }
         let (path, bytes) = (&path(object), &bytes);
         // A PUT takes about twice as long as a GET.
         let first_timeout =
             self.backend.timeout * 3 / 2 + self.link.lock().upload_time(bytes.len());
+        let timeout_min = match self.link.lock().may_be_narrower(bytes.len()) {
+            true => first_timeout * (1 << (TIMEOUTS_MAX - 2)),
+            false => first_timeout,
+        };
         let attempt = |timeout: Duration| async move {
             let began = Instant::now();
             let mut put = pin!(self.backend.data.put(path, bytes.clone().into()));
             let is_last = timeout >= first_timeout * (1 << (TIMEOUTS_MAX - 1));
             let put = loop {
-                match within(timeout, &mut put).await {
+                match within(timeout.max(timeout_min), &mut put).await {
                     Err(_) if is_last && began.elapsed() < transfer_time_max(bytes.len()) => {}
-                    put => break put?,
+                    put => {
+                        break put.inspect_err(|_| self.link.lock().note_cut_off(bytes.len()))?;
+                    }
                 }
                 let head = within(first_timeout, self.backend.data.head(path));
                 tokio::select! {

@@ -33,6 +33,7 @@ use object_store::{
     local::LocalFileSystem, path::Path,
 };
 use parking_lot::Mutex;
+use stratum_model::Kind;
 
 use crate::{folder_links, folder_listing::FolderListing, folder_write};
 
@@ -127,13 +128,15 @@ impl Root {
 
     /// Fails if a data file or a derived object of so many `bytes` would take the disk's reserve. Only
     /// writes of the catalog, the ids and a checkpoint can make room, by expiring files.
-    pub fn check_room(&self, bytes: u64) -> io::Result<()> {
-        let Ok(disk) = statvfs(&self.path) else {
+    pub fn check_room(&self, kind: Kind, bytes: u64) -> io::Result<()> {
+        // Its directory may be a link to another disk, or may not be there yet.
+        let mut paths = [self.path.join(kind.folder()), self.path.clone()].into_iter();
+        let Some((disk, path)) = paths.find_map(|it| Some((statvfs(&it).ok()?, it))) else {
             return Ok(());
         };
         let in_bytes = |blocks| u128::from(blocks) * u128::from(disk.fragment_size());
         let [all, free] = [disk.blocks(), disk.blocks_available()].map(in_bytes);
-        Disk { bytes: all, free }.check_room(&self.path, bytes)
+        Disk { bytes: all, free }.check_room(&path, bytes)
     }
 
     fn is_emptied(&self) -> io::Result<bool> {
@@ -414,6 +417,17 @@ mod tests {
         for above in ["", "new", "new/store", "new/store/data"] {
             assert!(SYNCED.lock().contains(&top.join(above)), "{above}");
         }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn an_upload_needs_room_only_on_the_disk_that_it_goes_to() {
+        let dir = tempfile::tempdir().unwrap();
+        let root = Folder::open(dir.path().to_str().unwrap()).unwrap().root;
+        assert!(root.check_room(Kind::Data, u64::MAX).is_err());
+        // It states no size, and so has room for anything.
+        std::os::unix::fs::symlink("/proc", dir.path().join("data")).unwrap();
+        root.check_room(Kind::Data, u64::MAX).unwrap();
     }
 
     #[test]

@@ -7,6 +7,9 @@
 //!    has forgotten them all.
 //! 4. A reply's body is given up only when it falls silent.
 //!
+//! An upload of data is never sent twice at once, since on a shared link that would halve its speed.
+//! Its caller repeats it, so if it is late the pool is replaced for that.
+//!
 //! The client does not show how much of an upload has left, so that is given up only once it would
 //! have ended on the narrowest link.
 
@@ -45,6 +48,8 @@ const POOL_AGE_MIN: Duration = Duration::from_secs(5);
 pub(crate) struct Link {
     round_trip: Duration,
     bytes_per_second: f64,
+    /// Whether an upload has been cut off since `bytes_per_second` was measured.
+    is_in_doubt: bool,
 }
 
 impl Default for Link {
@@ -52,6 +57,7 @@ impl Default for Link {
         Self {
             round_trip: Duration::ZERO,
             bytes_per_second: BYTES_PER_SECOND_USUAL,
+            is_in_doubt: false,
         }
     }
 }
@@ -73,7 +79,17 @@ impl Link {
         } else {
             let half_rate = bytes as f64 / 2.0 / took.saturating_sub(PATIENCE_MIN).as_secs_f64();
             self.bytes_per_second = half_rate.clamp(BYTES_PER_SECOND_MIN, BYTES_PER_SECOND_USUAL);
+            self.is_in_doubt = false;
         }
+    }
+
+    pub fn note_cut_off(&mut self, bytes: usize) {
+        self.is_in_doubt |= bytes >= TELLING_BYTES;
+    }
+
+    /// Whether an upload of so many `bytes` may need much more than its [`Link::upload_time`].
+    pub fn may_be_narrower(&self, bytes: usize) -> bool {
+        self.is_in_doubt && bytes >= TELLING_BYTES
     }
 }
 
@@ -86,7 +102,7 @@ pub(crate) fn transfer_time_max(bytes: usize) -> Duration {
 #[derive(Debug)]
 pub(crate) struct Transfers {
     pub connector: Arc<dyn HttpConnector>,
-    /// Whether the caller times its reads and its large uploads itself, and repeats them.
+    /// Whether the caller times its requests itself, and repeats them.
     pub is_for_data: bool,
 }
 
@@ -159,6 +175,10 @@ impl Client {
         let patience = self.link.lock().patience(bytes);
         if let Ok(reply) = within(patience, &mut first).await {
             return reply;
+        }
+        if self.is_for_data {
+            self.replace_pool();
+            return first.await;
         }
         metrics::counter!("stratum_store_hedges_total").increment(1);
         let second = pin!(attempt(self.unpooled.clone(), request));

@@ -211,6 +211,10 @@ fn the_retention_holds_while_the_buckets_clock_is_behind() {
         let clock = catalog.confirmed_clock().await.unwrap();
         let hidden = catalog.fresh_snapshot().await.unwrap().expired_before();
         assert!(clock.is_in_doubt);
+        // A record is rejected for good if it is too old by the bucket's clock as well. Between two
+        // readings, that is always carried on by the monotonic clock.
+        let lag = universe.true_time() - 70 * DAY - clock.oldest_retryable;
+        assert!((-4 * SECOND..HOUR).contains(&lag), "{lag}");
         for horizon in [clock.oldest_accepted, hidden] {
             let lag = universe.true_time() - 30 * DAY - horizon;
             assert!((-(drift as Nanos) * SECOND..HOUR).contains(&lag), "{lag}");

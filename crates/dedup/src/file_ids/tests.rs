@@ -3,7 +3,7 @@ use stratum_model::{Signal, Tenant};
 use super::*;
 use crate::{
     IdentityBuilder,
-    identity::tests::{identity, identity_in},
+    identity::tests::{former_identity, identity, identity_in},
 };
 
 /// Each file is a request, and what was stored when it was flushed. Its repeats are marked `-`.
@@ -35,6 +35,40 @@ fn a_repeat_is_known_by_its_request_its_block_or_a_neighbour() {
     check(&[("x@1000 | a@1", ""), ("x@1000 | a@1", "")], &["++", "--"]);
     check(&[("x@1000 | a@1", ""), ("a@1 | x@1000", "")], &["++", "-+"]);
     check(&[("a@1 b@2 c@3", ""), ("b@2 c@3 d@4", "")], &["+++", "--+"]);
+}
+
+#[test]
+fn a_repeat_is_known_across_an_upgrade_though_its_keys_are_unsorted() {
+    let [former, newer]: [fn(&str) -> Identity; 2] = [former_identity, |request| {
+        let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+        identity_in(builder.with_former_ids(Some(2000)), request)
+    }];
+    let file = |request: Identity| {
+        let file = FileIds::of(
+            &[&request],
+            &Selection::of(&[&request], &Ids::default()),
+            None,
+        );
+        let file: FileIds = stratum_wire::decode(&stratum_wire::encode(&file)).unwrap();
+        assert!(file.fits(request.row_count() as u64));
+        file
+    };
+    let request = "x@1000 | map@1001 map@1002 a@1003 b@1004 map@1005";
+    for (retry, expected) in [
+        (request, "------"),
+        ("map@1002 a@1003 b@1004 map@1005 map@1006", "----+"),
+    ] {
+        for (first, second) in [(former, newer), (newer, former)] {
+            let files = [file(first(request)), file(second(retry))];
+            let mut held = HeldRows::of_ids_in(&files, Nanos::MIN);
+            held.add(&files[0]);
+            let repeats = held.add(&files[1]).into_iter();
+            assert_eq!(
+                repeats.map(|it| ["+", "-"][usize::from(it)]).join(""),
+                expected
+            );
+        }
+    }
 }
 
 #[test]

@@ -135,6 +135,22 @@ async fn after_two_wrong_clocks_outlasted_the_grace_writes_are_refused_and_not_d
 }
 
 #[tokio::test]
+async fn after_two_wrong_clocks_a_log_that_is_newer_than_all_that_were_dropped_is_not_lost() {
+    let shim = Shim::build().unwrap();
+    let spec = shim.preload(node_with_grace("all", "1s"), 0).unwrap();
+    let mut bed = Bed::start([spec]).await;
+    bed.store(&numbered(now() - DAY, 10..20)).await;
+    shim.shift_clock(0, 40 * 24).unwrap();
+    bed.bucket.shift_clock(40 * DAY_SECONDS).await.unwrap();
+    let files = async || data_files(&bed).await;
+    eventually("all has expired for good", files, Vec::is_empty).await;
+    shim.shift_clock(0, 0).unwrap();
+    restart_with_clock(&mut bed, 0).await;
+    bed.store(&numbered(now(), 0..10)).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(10));
+}
+
+#[tokio::test]
 async fn a_jump_under_a_running_leader_loses_nothing() {
     let check = async |days_ahead: i32| {
         let bed = Bed::start([node_with_grace("all", "1m")]).await;
@@ -182,4 +198,9 @@ async fn a_log_that_is_too_old_is_not_stored_while_the_clock_is_behind() {
         }
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
+    let old_by_both = logs_of("shop", [log(now() - 71 * DAY, "older")]);
+    let ack = bed.cluster.fleet("ingest").send(&old_by_both).await;
+    assert_eq!(ack.unwrap().rejected, 1);
+    store_batch(&bed, 1).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(20));
 }

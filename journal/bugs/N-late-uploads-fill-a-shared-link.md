@@ -1,0 +1,20 @@
+# N: Late uploads fill a shared link, and every write is refused
+
+- **State:** fixed
+- **Found by:** a tester of the fix of WR5 and WR6, on real processes
+- **Test:** `an_upload_of_data_that_is_late_is_not_sent_twice_at_once` and `once_an_upload_has_been_cut_off_the_next_has_more_time`. The case that showed the bug got only 503s without the fix, and only 200s with it.
+
+## How it showed
+An ingester's uploads shared a link of 1 MB a second. With a file of 1 MB every 2 s, c796b1d acknowledged all 15 writes, and the fixed server none. With one of 1.5 MB every 2.5 s, neither acknowledged any.
+
+## Cause
+An upload that was late got a twin, which halved its speed, so both were cut off. Attempts that were cut off filled the link, and only one that ends shows the link's width.
+
+## Fix
+An upload of data has no twin. If it is late the pool of connections is replaced, so that its next attempt meets no dead one. Once an upload has been cut off, later ones begin with four times as long, until one has ended.
+
+## Cost
+An upload on a dead connection is repeated after 1.1 s, not 0.75 s. After another has been cut off, one of over 256 KiB waits 4.5 s.
+
+## Limits
+Uploads that each need over 4.5 s of a shared link can still crowd each other out, for as long as new ones come before one has ended.
