@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of the fix of WR1, on real processes
-- **Test:** `a_repeat_is_known_across_an_upgrade_though_its_keys_are_unsorted`. The case that showed the bug gave 40 rows without the fix, and 20 with it.
+- **Test:** `a_repeat_is_known_across_an_upgrade_though_its_keys_are_unsorted`. Seen to fail with the fix switched off. The case that showed the bug gave 40 rows without the fix, and 20 with it.
 
 ## How it showed
 A node of c796b1d uploaded 20 logs whose keys were not sorted, and was killed before its commit. The retry went to an upgraded node. `catalog/` was then deleted, and `stratum recover` kept both files and exited with 0.

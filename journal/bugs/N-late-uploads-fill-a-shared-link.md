@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of the fix of WR5 and WR6, on real processes
-- **Test:** `an_upload_of_data_that_is_late_is_not_sent_twice_at_once` and `once_an_upload_has_been_cut_off_the_next_has_more_time`. The case that showed the bug got only 503s without the fix, and only 200s with it.
+- **Test:** `an_upload_of_data_that_is_late_is_not_sent_twice_at_once` and `once_an_upload_has_been_cut_off_the_next_has_more_time`. Seen to fail with the fix switched off. The case that showed the bug got only 503s without the fix, and only 200s with it.
 
 ## How it showed
 An ingester's uploads shared a link of 1 MB a second. With a file of 1 MB every 2 s, c796b1d acknowledged all 15 writes, and the fixed server none. With one of 1.5 MB every 2.5 s, neither acknowledged any.
