@@ -27,6 +27,9 @@ const REPOINTED: usize = 15;
 /// Replaces all that is stored. No oracle judges what is done to it from then on.
 fn copy_store(from: &Universe, to: &Universe) {
     to.garbling.get_or_init(|| 0.0);
+    for universe in [from, to] {
+        universe.oracle.lock().has_copies = true;
+    }
     to.oracle.lock().objects = from.oracle.lock().objects.clone();
     let (from, mut to) = (from.stored.lock(), to.stored.lock());
     (to.control, to.id_segments) = (from.control.clone(), from.id_segments.clone());

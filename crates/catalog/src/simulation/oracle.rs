@@ -18,6 +18,7 @@ use super::rebuilding::{Evidence, Expected};
 use crate::{
     Clock, Recovery,
     leader::rows,
+    provenance::{Epoch, has_file},
     settings::Settings,
     state::{Head, Record, Snapshot},
     world::Batch,
@@ -34,6 +35,7 @@ pub struct Row {
 }
 
 struct Truth {
+    epoch: u64,
     live: OrdMap<ObjectName, Arc<Entry>>,
     expired_before: Nanos,
     dropped_before: Nanos,
@@ -65,6 +67,8 @@ pub struct Oracle {
     /// What a node that slept through a recovery has uploaded since, under a name from before it. No
     /// catalog can tell that from a file that was put back, so it is kept too.
     pub late: HashSet<ObjectName>,
+    /// Whether a node may have heard of versions of a copy of the store.
+    pub has_copies: bool,
     pub objects: BTreeMap<ObjectName, Vec<Row>>,
     /// Each with whether it can still describe itself.
     pub damaged: BTreeMap<ObjectName, bool>,
@@ -99,6 +103,23 @@ impl Oracle {
         assert!(
             self.objects.insert(object, rows).is_none(),
             "a name was used twice"
+        );
+    }
+
+    /// A node has named a file. With another tag it would never be collected, were it not committed.
+    pub fn named(&self, object: &ObjectName) {
+        let versions = self.versions.range(object.began..).take(2);
+        let epochs = versions.map(|(&version, it)| Epoch {
+            id: it.epoch,
+            first: version,
+            last: version,
+            has_tags: true,
+        });
+        assert!(
+            self.has_copies
+                || !self.versions.contains_key(&object.began)
+                || has_file(&epochs.collect_vec(), object),
+            "{object} has the tag of another epoch"
         );
     }
 
@@ -256,6 +277,7 @@ impl Oracle {
         self.versions.insert(
             version,
             Truth {
+                epoch: head.epoch,
                 live,
                 expired_before,
                 dropped_before,
@@ -311,6 +333,7 @@ impl Oracle {
             self.may_be_doubled.extend(self.stored.keys());
         }
         let truth = Truth {
+            epoch: head.epoch,
             live: (recovery
                 .live
                 .iter()

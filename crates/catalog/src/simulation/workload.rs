@@ -308,7 +308,9 @@ impl Worker {
     }
 
     fn new_object(&self) -> Result<ObjectName> {
-        self.catalog.new_object(&Tenant::default(), Kind::Data)
+        let object = self.catalog.new_object(&Tenant::default(), Kind::Data)?;
+        self.universe.oracle.lock().named(&object);
+        Ok(object)
     }
 
     pub async fn upload(&self, rows: Vec<Row>, lineage: Lineage) -> Result<Entry> {
