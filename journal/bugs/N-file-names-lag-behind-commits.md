@@ -1,7 +1,7 @@
 # N: A backup of all but `data/` is served without the newer records
 
 - **State:** partly fixed
-- **Test:** `catalog::tests::a_file_is_named_by_the_version_of_its_nodes_last_commit`, `catalog::tests::a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone`; open: `accidents::salvage::known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served`
+- **Test:** `catalog::tests::names::a_file_is_named_by_the_version_of_its_nodes_last_commit`, `catalog::tests::names::a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone`; open: `accidents::salvage::known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served`
 
 ## How it showed
 In the check from outside, seeds 58032, 58126 and 58132. `catalog/`, `cluster/`, `watermark/` and `commits/` were put back from a copy that lacked the last 1 to 20 commits, and `data/` stayed as it was.
@@ -12,7 +12,7 @@ The node started, and answered without those records. Their files became unknown
 The names of the data files were then the only trace of a later version. A name held the version of its node's last heartbeat, so twenty files that were committed within a second all had the copy's version.
 
 ## Fix
-A node also remembers the newest version that applied one of its own operations, and names objects by that if it is higher (`Contact::version` in `catalog/src/node/link.rs`).
+A node also remembers the newest version that applied one of its own operations, and names objects by that if it is higher (`Contact::revision` in `catalog/src/node/link.rs`).
 It counts only while heartbeats come from the same leader and no call has failed since the last. So a node that outlives a restore goes back to the heartbeat's version, which the leader checks against its history.
 
 The simulation's ingesters recorded the heartbeat's version as that of their question about ids, where real ones record the version in the file's name (`ingest/src/flush.rs`).

@@ -325,3 +325,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-recovery-doubles-a-retry-across-the-upgrade.md) | A recovery doubles a retry that crossed the upgrade | fixed | `a_repeat_is_known_across_an_upgrade_though_its_keys_are_unsorted` |
 | [N](N-late-uploads-fill-a-shared-link.md) | Late uploads fill a shared link, and every write is refused | fixed | `an_upload_of_data_that_is_late_is_not_sent_twice_at_once` |
 | [N](N-room-is-sought-on-the-wrong-disk.md) | An upload to a linked `data/` is refused for want of room on another disk | fixed | `an_upload_needs_room_only_on_the_disk_that_it_goes_to` |
+| [N](N-a-name-gets-the-last-leaders-tag.md) | A file's name gets the tag of the leader before | fixed | `catalog::tests::names::a_name_has_the_tag_of_the_leader_that_applied_its_version` |

@@ -98,7 +98,8 @@ oneof!(Request {
 
 #[derive(Clone, Debug)]
 pub enum Reply {
-    Outcome(Outcome),
+    /// With the epoch that wrote an applied version. A leader of format 3 does not tell it.
+    Outcome(Outcome, Option<u64>),
     Heartbeat(Heartbeat, Option<Page>),
     Status {
         heartbeat: Heartbeat,
@@ -131,7 +132,7 @@ pub enum Reply {
     Date(Nanos),
 }
 oneof!(Reply {
-    1 Outcome(outcome),
+    1 Outcome(outcome, epoch),
     2 Heartbeat(heartbeat, page),
     3 Status { 1 heartbeat, 2 leader, 3 nodes, 4 backlog, 5 claimed },
     4 Done(is_done),

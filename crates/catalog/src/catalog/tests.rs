@@ -23,6 +23,7 @@ use crate::{
 
 mod folder;
 mod large_commits;
+mod names;
 
 async fn join(store: &Store, config: Config) -> Catalog {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -801,39 +802,4 @@ async fn a_commit_that_is_withdrawn_too_late_is_told_that_it_was_applied() {
     assert!(matches!(outcome.await, Ok(CommitOutcome::Committed(_))));
     assert!(was_asked.get());
     assert_eq!(live(&catalog).await.len(), 1);
-}
-
-/// No heartbeat comes between these commits.
-#[tokio::test(start_paused = true)]
-async fn a_file_is_named_by_the_version_of_its_nodes_last_commit() {
-    let catalog = Catalog::for_tests(Store::in_memory()).await;
-    for number in 0..5 {
-        let outcome = commit(&catalog, &entry(&catalog, 0), &[number]).await;
-        let CommitOutcome::Committed(committed) = outcome else {
-            panic!("{outcome:?}");
-        };
-        assert!(entry(&catalog, 0).object.began >= committed.version());
-    }
-}
-
-/// Such a name in a restored store would keep it from starting.
-#[tokio::test(start_paused = true)]
-async fn a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone() {
-    let catalog = Catalog::for_tests(Store::in_memory()).await;
-    let mut contact = catalog.link.contact.read(|it| *it);
-    let heard = contact.latest.unwrap();
-    let (version, term) = (heard.heartbeat.version, heard.heartbeat.term);
-    let applied = Version(version.0 + 5);
-    contact.note_applied(applied, term);
-    assert_eq!(contact.version(), Some(applied));
-
-    contact.failing_since = Some(heard.answered);
-    assert_eq!(contact.version(), Some(version));
-
-    contact.failing_since = None;
-    contact.latest.as_mut().unwrap().heartbeat.term ^= 1;
-    assert_eq!(contact.version(), Some(version));
-    // The old leader's reply comes late.
-    contact.note_applied(applied, term);
-    assert_eq!(contact.version(), Some(version));
 }

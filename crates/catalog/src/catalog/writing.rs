@@ -15,6 +15,7 @@ use crate::{
     node::{Contact, Link},
     protocol::{Change, Operation, OperationId, Outcome, Reply, Request},
     provenance::file_unique,
+    state::Revision,
 };
 
 /// Outlasts a takeover several times over.
@@ -230,19 +231,22 @@ impl Catalog {
                 change: change.clone(),
                 is_first_attempt,
             }));
-            let term = self.link.term();
+            let term = self.latest().map(|it| it.heartbeat.term);
             match self.link.call(&request, ATTEMPT_TIMEOUT).await {
-                Ok(Reply::Outcome(Outcome::Forgotten)) if is_first_attempt => {
+                Ok(Reply::Outcome(Outcome::Forgotten, _)) if is_first_attempt => {
                     return Ok(Outcome::BelowFloor);
                 }
-                Ok(Reply::Outcome(Outcome::Forgotten)) => {
+                Ok(Reply::Outcome(Outcome::Forgotten, _)) => {
                     return Err(CatalogError::unavailable(
                         "the outcome of an earlier attempt is no longer known",
                     ));
                 }
-                Ok(Reply::Outcome(outcome)) => {
-                    if let (Outcome::Applied(version), Some(term)) = (&outcome, term) {
-                        (self.link.contact).update(|it| it.note_applied(*version, term));
+                Ok(Reply::Outcome(outcome, epoch)) => {
+                    if let (&Outcome::Applied(version), Ok(term)) = (&outcome, term) {
+                        // Any tag will do for a version of format 3.
+                        let epoch = epoch.unwrap_or(term);
+                        let applied = Revision { version, epoch };
+                        (self.link.contact).update(|it| it.note_applied(applied, term));
                     }
                     return Ok(outcome);
                 }

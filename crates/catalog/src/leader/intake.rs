@@ -105,7 +105,7 @@ impl Intake {
         }
         let locked = self.locks.lock(operation.id).await;
         if let Some(earlier) = self.ledger.get(&rows::outcome_key(operation.id)).await? {
-            return Ok(Reply::Outcome(rows::decode(&earlier)?));
+            return Ok(Reply::Outcome(rows::decode(&earlier)?, None));
         }
         let lookup = match &operation.change {
             Change::Commit { ids, .. } => match self.ids.look_up(ids).await {
@@ -130,13 +130,13 @@ impl Intake {
         {
             let upload = entry.iter().map(|it| it.object.clone());
             self.garbage.add_refused(upload.collect());
-            return Ok(Reply::Outcome(Outcome::AlreadyStored));
+            return Ok(Reply::Outcome(Outcome::AlreadyStored, None));
         }
         if !is_repeat && let Some(reply) = objection.await {
             return Ok(reply);
         }
         // If the sequencer has stopped, the sender is dropped unused, which says so.
         self.queue.send(prepared).await.ok();
-        Ok(decided.await.map_or(Reply::NotLeader, Reply::Outcome))
+        Ok((decided.await).map_or(Reply::NotLeader, |it| Reply::Outcome(it, None)))
     }
 }

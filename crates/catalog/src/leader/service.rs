@@ -133,10 +133,13 @@ impl Leader {
                 }
                 match self.intake.apply(operation, objection).await {
                     // It was found in the ledger, but its version could not be copied.
-                    Ok(Reply::Outcome(Outcome::Applied(version)))
+                    Ok(Reply::Outcome(Outcome::Applied(version), _))
                         if version > self.state().version() =>
                     {
                         Reply::NotLeader
+                    }
+                    Ok(Reply::Outcome(applied @ Outcome::Applied(version), _)) => {
+                        Reply::Outcome(applied, self.epochs.writer(version))
                     }
                     Ok(reply) => reply,
                     Err(error) => {

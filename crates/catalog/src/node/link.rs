@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use stratum_model::Version;
 use stratum_net::Peers;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -69,9 +68,7 @@ pub struct Contact {
     pub leaderless: Option<Heard>,
     /// The newest version that applied an operation of this node's, with the term of the heartbeat
     /// that it had then.
-    applied: Option<(Version, u64)>,
-    /// How often the target had changed when `latest` came.
-    target_changes: u64,
+    applied: Option<(Revision, u64)>,
 }
 
 impl Contact {
@@ -84,32 +81,25 @@ impl Contact {
     /// The newest version that this node knows to be durable. A restored store may lack what was
     /// applied, and a restore makes calls fail until a heartbeat brings another term. So either of
     /// those leaves only the heartbeat's version, which each call has the leader check.
-    pub fn version(&self) -> Option<Version> {
-        let heartbeat = self.newest()?.heartbeat;
-        let applied = self.applied.filter(|_| self.failing_since.is_none());
-        let applied = applied.filter(|(_, term)| *term == heartbeat.term);
-        applied.map(|it| it.0).max(Some(heartbeat.version))
-    }
-
-    /// [`Self::version`], with the epoch that wrote it.
+    ///
+    /// The epoch comes from the same reply as the version. An operation may be applied by a later
+    /// leader than the last heartbeat's, even at the same address.
     pub fn revision(&self) -> Option<Revision> {
-        let (heartbeat, version) = (self.newest()?.heartbeat, self.version()?);
-        let is_applied = version > heartbeat.version;
-        let epoch = if is_applied {
-            heartbeat.term
-        } else {
-            heartbeat.epoch
-        };
-        Some(Revision { version, epoch })
+        let heartbeat = self.newest()?.heartbeat;
+        let applied = self.applied.filter(|(applied, term)| {
+            self.failing_since.is_none()
+                && *term == heartbeat.term
+                && applied.version > heartbeat.version
+        });
+        let Heartbeat { version, epoch, .. } = heartbeat;
+        Some(applied.map_or(Revision { version, epoch }, |it| it.0))
     }
 
-    /// `term` is that of the newest heartbeat before the operation was sent. It is 0 if no leader gave
-    /// that. It then says nothing of the one that has answered, and nor does it once a call has failed.
-    pub fn note_applied(&mut self, version: Version, term: u64) {
-        let is_known = term != 0 && self.failing_since.is_none();
-        if is_known && self.newest().is_some_and(|it| it.heartbeat.term == term) {
-            let version = self.version().map_or(version, |it| it.max(version));
-            self.applied = Some((version, term));
+    /// `term` is that of the newest heartbeat before the operation was sent.
+    pub fn note_applied(&mut self, applied: Revision, term: u64) {
+        if self.newest().is_some_and(|it| it.heartbeat.term == term) {
+            let later = self.revision().filter(|it| it.version > applied.version);
+            self.applied = Some((later.unwrap_or(applied), term));
         }
     }
 
@@ -441,16 +431,6 @@ impl Link {
         }
     }
 
-    /// The epoch of the leader that a call would go to, if a heartbeat has told it.
-    pub fn term(&self) -> Option<u64> {
-        let changes = self.target.read(|target| target.1);
-        let contact = self.contact.read(|contact| *contact);
-        let heard = contact
-            .newest()
-            .filter(|_| contact.target_changes == changes);
-        heard.map(|it| it.heartbeat.term)
-    }
-
     pub fn hear(&self, heartbeat: Heartbeat, asked: Instant) -> Heard {
         let heard = Heard {
             heartbeat,
@@ -458,14 +438,13 @@ impl Link {
             answered: self.around.host.now(),
         };
         let company = self.leader().map_or(heard.answered, |it| it.last_company());
-        let changes = self.target.read(|target| target.1);
         self.contact.update(|contact| {
             (contact.failing_since, contact.company) = (None, Some(company));
             if contact
                 .latest
                 .is_none_or(|latest| latest.heartbeat.version <= heartbeat.version)
             {
-                (contact.latest, contact.target_changes) = (Some(heard), changes);
+                contact.latest = Some(heard);
             }
         });
         self.obstacle.update(Option::take);

@@ -17,7 +17,9 @@ use super::{
     universe::{Stored, Universe},
 };
 use crate::{
+    Revision,
     leader::rows,
+    provenance::file_unique,
     state::{Head, Record},
 };
 
@@ -168,10 +170,13 @@ async fn plant_an_object(universe: &Universe) {
         }
         let (tenant, kind, oracle) = (Tenant::default(), Kind::Data, &mut *universe.oracle.lock());
         // As an upload of this history is named, whose writer died.
-        if let Some(mut object) = oracle.live().keys().next().cloned() {
-            object.unique ^= 1 << 63;
-            oracle.appeared(object);
-        }
+        let Revision { version, epoch } = oracle.first_revision();
+        oracle.appeared(ObjectName {
+            tenant: tenant.clone(),
+            kind,
+            began: version,
+            unique: file_unique(epoch, 0),
+        });
         oracle.appeared_from_elsewhere(ObjectName {
             tenant,
             kind,

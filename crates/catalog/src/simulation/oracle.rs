@@ -20,7 +20,7 @@ use crate::{
     leader::rows,
     provenance::{Epoch, has_file},
     settings::Settings,
-    state::{Head, Record, Snapshot},
+    state::{Head, Record, Revision, Snapshot},
     world::Batch,
 };
 
@@ -153,6 +153,12 @@ impl Oracle {
     pub fn appeared_from_elsewhere(&mut self, object: ObjectName) {
         self.foreign.insert(object.clone());
         self.appeared(object);
+    }
+
+    pub fn first_revision(&self) -> Revision {
+        let (&version, &Truth { epoch, .. }) =
+            self.versions.first_key_value().expect("a node has led");
+        Revision { version, epoch }
     }
 
     pub fn newest_object(&self) -> Option<ObjectName> {

@@ -33,6 +33,7 @@ use crate::{
     CatalogError, DataFiles, InDoubt, Lineages, Opened, Recovery, Result, Upload,
     catalog::recover_in,
     leader::{CopyName, rows},
+    provenance::Baseline,
     state::Head,
 };
 
@@ -290,7 +291,11 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
         universe.note("recovery that writes segments");
     }
     let head: Head = rows::decode(&stored.ledger[&rows::HEAD_KEY]).unwrap();
-    (universe.oracle.lock()).recovered(&head, &recovery, has_lost_ids);
+    let baseline: Baseline = rows::decode(&stored.ledger[&rows::BASELINE_KEY]).unwrap();
+    let mut oracle = universe.oracle.lock();
+    oracle.recovered(&head, &recovery, has_lost_ids);
+    // It has seen them all, and so accounts for any but those that it left out for equal rows.
+    (oracle.late).retain(|it| baseline.compared.contains(&it.unique));
 }
 
 /// Queries fail until that is done. A recovery must name each such file, and the store must have had
