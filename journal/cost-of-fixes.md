@@ -315,8 +315,29 @@ Each bug's file has the rest.
 
 ## After c796b1d
 
-What each later fix costs, and the formats and replies that it changes.
+c796b1d was timed against dc1e69d5, which has the first fixes of every group, by [the method above](#how-it-was-measured). **`stratum ingest` takes twice as long, and a live record about 6% more CPU.**
+Acks, PUTs and everyday queries are within or beside the old range. No checked answer was wrong, failed or stale.
+Not timed: later commits, sums of floats, `/difference`, `/suspects`, `/api/dependencies`, large SQL, small nodes, overload, and a store in its first two days after the upgrade, which hashes logs twice.
 
+    taskset -c 0-9 stratum-lab bench --preset ingest --records 2M --span 1h --rate 250k --cores 6 --duration 35s --settle-max 8s
+    taskset -c 10-18 stratum-lab bench --benchmark dense --records 3M --span 4m --rate 25k --cores 6 \
+        --duration 35s --timeout 15s --alone 0 --check-each 2 --settle-max 8s
+    taskset -c 19-27 stratum-lab bench --records 3M --rate 25k --cores 6 \
+        --duration 35s --timeout 15s --alone 0 --check-each 2 --settle-max 8s
+
+| | c796b1d | dc1e69d5 | change |
+|---|--:|--:|--:|
+| `stratum ingest` of a million JSON lines, s | 8.5 (8.1–8.8) | 18.5 (17.8–20.9) | **+117%** |
+| ingest: thousands of records a CPU-second | 61.1 (60.5–61.2) | 57.3 (56.7–60.8) | −6% |
+| ingest: ack p50, ms | 550 (544–566) | 547 (538–562) | |
+| ingest: ack p99, ms | 966 (957–996) | 945 (940–991) | −2% |
+| ingest: PUTs | 1,774 (1,743–1,783) | 1,805 (1,760–1,834) | +2% |
+| ingest: largest node, MB | 1,511 (1,428–1,564) | 1,609 (1,597–1,677) | **+6%** |
+| `dense`: worst everyday p99, ms | 576 (567–613) | 570 (547–623) | |
+| `dense`: ack p99, ms | 634 (578–670) | 674 (624–707) | +6% |
+| `thin`, in SQL: worst everyday p99, ms | 527 (516–582) | 532 (507–547) | |
+
+What each fix costs besides, and the formats and replies that it changes:
 
 - An export under overload or at a tenant's limit gets a 503, where it got a 429. In `stratum_request_seconds` it is a 503 too ([CL2](bugs/CL2-older-sdks-drop-a-batch-on-429.md)).
 - Both ports answer every route. A request to a gRPC path that is not gRPC gets a 415, and an ack over HTTP has the header `Stratum-Ack`. `stratum ingest` refuses to load through a Collector, and asks a node of an earlier release for `/ready` after each export ([CL1](bugs/CL1-the-wrong-port-says-yes.md)).

@@ -2,6 +2,7 @@
 
 One file for each bug that was found at commit e3ae1b8 or since: how it showed, its cause, the fix, what that cost, and what a second engineer tried against it.
 L loses data, E drops or doubles it on its way in, W gives a wrong answer, M harms a node or its other users, P breaks another promise, U began as a lead, and N was found while fixing the others.
+Of those found at c796b1d, RC is about copies and recovery, WR the write path, FI and LI `stratum ingest`, CL and AC clients and access, SQ SQL, SE searches, and UI the web UI. [leads.md](../leads.md) has what is not yet a bug with a test.
 
 The table names one test for each, and its file has the rest. A test named `known_issue_…` shows a bug that is still open. It is expected to fail, and fails the build if it passes.
 [cost-of-fixes.md](../cost-of-fixes.md) has the measured costs, and [outside-checks.md](../outside-checks.md) the runs against the promises.

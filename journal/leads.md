@@ -1,0 +1,27 @@
+# Leads
+
+What testers and reviewers saw or suspected after c796b1d, and what nobody has yet reproduced with a test or ruled out. Those that could lose data or answer wrongly come first.
+
+**Seen, with no test**
+- The Collector loses more lines under `copytruncate` if their writer does not append, as with `program > app.log`: 194 of 1,309, where the settings of c796b1d lost 37. The likely cause is the poll of a second. At 200 ms, 300 busy files make more requests than a busy cluster acknowledges.
+- `stratum ingest` takes a stopwatch with repeating milliseconds, or a column of three digits, for times that cannot recur, so equal files of that kind are stored once.
+- It stores EBCDIC, `ar` archives, and packed bytes that follow 500 lines of text, with exit 0.
+- It doubles a short file whose time of last write steps back, which c796b1d did not. Notes of c796b1d are imported once, so an old command that runs afterwards doubles a file's opening.
+- It reads no level from `level=error,msg=…`, which c796b1d read, nor from a file in an unusual layout that has only errors. `ERROR <date>` loses its time among more lines that have levels and no times.
+- After `parse json`, `stats by time` takes the row's time. A sum whose integers overflow while its fractions cancel them is a 400.
+- A pasted line gets a 400 if it has `| limit …` or `| sort …` in it, or is no valid query and has no mark of a log's line: 18 of 10,655 shapes of real lines.
+- In the web UI, a click on an attribute named `host.name` or `service.name` matches the resource's value too, and services that share 255 bytes count as one.
+- A bare trace id of 16 digits finds nothing in `search`.
+- `stratum verify` deposes a lone running leader of e3ae1b8. That was seen before RC10's fix.
+
+**From reading**
+- A recovery can double a retry that crossed the upgrade if its logs were also shuffled.
+- A renamed store whose `data/` is a link is not protected from a copy until it is written to again.
+- Uploads that each need over 4.5 s of a shared link can crowd each other out. An upload is bounded by a least rate, not by silence.
+- `stddev`, `corr` and sums over `DISTINCT` floats may differ in their last digits between runs.
+- Not tried: two compactors that overwrite each other's setbacks, `Receipt::with` across a day, a failing credentials endpoint, a full or read-only cache disk, `recover` over a narrow link, upgrades from 62a37f9 and 646a48f, and JDBC.
+
+**Tests that are still looser than they once were**
+- `a_slow_query_shows_how_far…` allows stale notices since c796b1d. Its reads take 1.5 s, which is also the lease's own timeout.
+- `a_bucket_that_is_very_slow…` gives a file more than 12 s since d43d20d.
+- The test of shuffles has kept its writes off the workers' nodes since 689ec02, and allows four rounds since 428b58e.
