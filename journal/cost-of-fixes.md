@@ -389,3 +389,4 @@ What each fix costs besides, and the formats and replies that it changes:
 - [Peers and copies](bugs/N-ingest-takes-peers-for-copies.md): `stratum ingest` stores again a copy with times in whole seconds that lies beside its file under a name that no rotation gives, and, without notes, a file that was rotated to a date with a two-digit year. If c796b1d loaded a file and its copy without the time in another folder, what both gain before they are distinctive is stored twice.
 - A flushed file keeps its logs' former ids ([an upgrade](bugs/N-a-recovery-doubles-a-retry-across-the-upgrade.md)). An upload of data is no longer sent twice at once, and is repeated later after another was cut off ([a shared link](bugs/N-late-uploads-fill-a-shared-link.md)).
 - The leader's reply to an applied operation has a new field, the epoch of its version ([a wrong tag](bugs/N-a-name-gets-the-last-leaders-tag.md)).
+- In SQL, a name that starts with `#` [needs quotes](bugs/N-a-hash-sign-starts-an-alias.md). Over Flight SQL, a sum or an average of differences of times is Arrow's interval and not its duration ([SQ7](bugs/SQ7-results-have-other-types.md)).

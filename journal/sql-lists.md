@@ -59,3 +59,11 @@ A `DISTINCT` or a window under a `LIMIT` now reads all its rows, which will show
 - **Comparisons** of two kinds go by DataFusion's coercion, though only by listed casts.
 - A line that says `any` or `list` is compared for some kinds of value, and not for all. The casts that PostgreSQL lacks, such as that of a time to nanoseconds, have no reference.
 - The engine's own fuzzer still takes our dialect, without our optimiser and scans, for the reference of the constructs that the dialect corrects. PostgreSQL is asked about each, and the tests fail if it is not installed.
+
+## Whether the changed tests are as strict as at c796b1d
+
+A second engineer judged them. Those with `needs_frugal_plan()`, `overflow.slt` and the test of attempts are ([SQ1](bugs/SQ1-a-subquery-beside-attributes-is-dropped.md#review), [SQ7](bugs/SQ7-results-have-other-types.md#review), [SQ12](bugs/SQ12-a-distinct-count-does-not-spill.md#review)).
+
+- `honest.rs` lost only the argument that is now refused. `refusals.slt` now checks that refusal.
+- **`fuzz_sql` is less strict.** With `round`, `factorial`, `from_unixtime`, `nvl`, `ifnull` or a cast of lists or bytes, a statement need only agree with our own dialect. That still tests the optimiser and the scans, but only the sweep tests those functions.
+  It also accepts any refusal by the lists, so it would not notice a line that is missing from them.

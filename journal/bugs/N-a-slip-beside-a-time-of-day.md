@@ -15,3 +15,6 @@ Only a row that has the text shows that it is a line. Without one the mistake is
 
 ## Cost
 Such a line takes one more scan. If it is not in the range, it gets a 400 and no hints. The test expected no rows for such a line under another `service:`, and now expects that 400.
+
+## Review
+A second engineer read the changed assertion. It is as strict: it still fails if the line is found under another service, and now demands one status and its words. The test is newer than c796b1d, and the line before it still expects rows under `service:`.

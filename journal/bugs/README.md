@@ -327,3 +327,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-late-uploads-fill-a-shared-link.md) | Late uploads fill a shared link, and every write is refused | fixed | `an_upload_of_data_that_is_late_is_not_sent_twice_at_once` |
 | [N](N-room-is-sought-on-the-wrong-disk.md) | An upload to a linked `data/` is refused for want of room on another disk | fixed | `an_upload_needs_room_only_on_the_disk_that_it_goes_to` |
 | [N](N-a-name-gets-the-last-leaders-tag.md) | A file's name gets the tag of the leader before | fixed | `catalog::tests::names::a_name_has_the_tag_of_the_leader_that_applied_its_version` |
+| [N](N-an-aggregates-sort-sinks-below-a-limit.md) | An ordered aggregate changes the rows of a `LIMIT` below it | fixed | `sql::scripts::orders` |
+| [N](N-a-window-sorts-for-its-first-call.md) | `row_number() OVER ()` after `count(*) OVER ()` ignores a subquery's order | fixed | `sql::scripts::orders` |
+| [N](N-a-hash-sign-starts-an-alias.md) | `5 #3` is 5 | fixed | `sql::scripts::grammar` |
+| [N](N-a-sum-of-gaps-is-no-number.md) | A sum of gaps cannot be cast to a number | fixed | `sql::scripts::time_types` |
+| [N](N-four-types-differ-from-postgresql.md) | Integer literals, shifts, powers and lists of lists have other types than in PostgreSQL | open | `sql::scripts::known_issue_an_integer_literal_is_a_bigint` |

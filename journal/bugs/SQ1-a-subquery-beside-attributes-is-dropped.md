@@ -18,3 +18,7 @@ Computed columns are not renamed throughout the plan. The listed rules resolve a
 ## Cost
 A repeated expression is worked out each time. A top ten of groups holds all the groups, and a `LIMIT` does not stop a window or a `DISTINCT` early.
 Tests used to force the plan for little memory by a fault of one dropped rule. They now call `needs_frugal_plan()`.
+
+## Review
+A second engineer ran 623 random statements on a new seed against DuckDB, and all agreed. Of 54 statements timed on 300,000 spans on a busy machine, those with JSON members or two distinct counts took two to four times as long as on c796b1d, and `DISTINCT … LIMIT 3` of ten billion generated rows ran out of time.
+The tests that call `needs_frugal_plan()` are as strict as before: `EXPLAIN ANALYZE` shows the merge join even where no row is read.

@@ -15,3 +15,6 @@ The keys are carried up as columns, and each `LIMIT`, and the answer, get a sort
 
 ## Cost
 Rows that are already in order may be sorted again. All the rows below a sorted `unnest` are numbered.
+
+## Review
+A second engineer found that [a window sorts for its first call alone](N-a-window-sorts-for-its-first-call.md), and that [`unnest` under a limit lost its order](N-an-aggregates-sort-sinks-below-a-limit.md).

@@ -15,3 +15,6 @@ A `CASE` of lists, maps or structs empties its NULLs. The list is now of the agg
 
 ## Cost
 More `WITH` queries are recorded, and no filter moves into those.
+
+## Review
+A second engineer used sorted and limited `WITH` queries twice. Only [those with `unnest`](N-an-aggregates-sort-sinks-below-a-limit.md) differed from PostgreSQL.

@@ -15,3 +15,6 @@ If the worker of the plan for little memory is killed, the statement is tried on
 
 ## Cost
 A statement that is too large for any pool may be run a third time before it is refused.
+
+## Review
+A second engineer read the change, and did not run it. The test of attempts is as strict as before: it still names each attempt, and has the one that was added.

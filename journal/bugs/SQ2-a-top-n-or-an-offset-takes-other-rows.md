@@ -15,3 +15,6 @@ The first rule is [not listed](SQ1-a-subquery-beside-attributes-is-dropped.md). 
 
 ## Cost
 An `OFFSET` without a `LIMIT` sorts twice.
+
+## Review
+A second engineer put 2,000 random nests of limits, offsets, windows and `unnest` to PostgreSQL, and found that [an ordered aggregate changes a limit's rows](N-an-aggregates-sort-sinks-below-a-limit.md).

@@ -15,3 +15,6 @@ Casts are a closed list (`sql::dialect::cast_list`), which `docs/interface.md` s
 
 ## Cost
 Now refused: a cast of a single value to a list, of an integer to bytes or a time of day, and of a text that is not `{…}` to a list.
+
+## Review
+A second engineer put some 35 quoted lists and casts of lists to PostgreSQL. Only [lists of lists](N-four-types-differ-from-postgresql.md) and the `2.0` of a float differed. `coalesce(list, '{}')` is refused, as on c796b1d.

@@ -15,3 +15,6 @@ We read both kinds of format ourselves (`sql::dialect::times::reading`), and ref
 
 ## Cost
 `'YYYY-MM-DDTHH24'` is refused, since PostgreSQL reads `DDTH` there and loses the hour. Quote the `T`.
+
+## Review
+A second engineer put some 20 templates to PostgreSQL, and all agreed.

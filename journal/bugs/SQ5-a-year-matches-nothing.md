@@ -15,3 +15,6 @@ The test stays, as does one of `floor`. Bounds that are derived from it only pru
 
 ## Cost
 A filter on the year is worked out for the rows of that year, so rollups alone no longer answer it.
+
+## Review
+A second engineer tried far years under `IN`, `BETWEEN` and `NOT`, and counts of rows. All agreed with PostgreSQL or were refused by name.

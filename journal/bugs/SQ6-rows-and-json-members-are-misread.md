@@ -15,3 +15,6 @@ Every spelling of a row is compared by its fields, under `BETWEEN` too, and `IS 
 
 ## Cost
 Each step of a path reads its object to the end.
+
+## Review
+A second engineer compared rows with NULLs in tests, lists and joins with PostgreSQL, and JSON members with c796b1d. It held.

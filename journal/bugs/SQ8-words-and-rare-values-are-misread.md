@@ -15,3 +15,6 @@ The grammar has PostgreSQL's `ISNULL`, `NOTNULL` and continued texts, and no lon
 
 ## Cost
 Bytes that are cast to text are `\x4142`, as in PostgreSQL, and no longer decoded. `arrow_cast(bytes, 'Utf8')` decodes them.
+
+## Review
+A second engineer tried some 20 odd spellings, and found that [`#` starts an alias](N-a-hash-sign-starts-an-alias.md).

@@ -18,3 +18,6 @@ None.
 
 ## Still open
 The sort is moved before an `unnest` only in a query of one table that has a name. Over a join or a subquery without an alias, a sort key that is not selected is still a 400 that misses the column. Select the key too.
+
+## Review
+A second engineer put 15 statements and the catalog's calls to ADBC's Flight SQL driver, and each answer had its announced schema. `FROM unnest(a_struct) AS e`, which c796b1d answered and PostgreSQL lacks, now needs a name for each column.

@@ -23,6 +23,7 @@ use datafusion::{
     },
     physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr},
 };
+use itertools::Itertools;
 
 use super::{
     array_agg::ArrayAgg, ordered_input::SEQUENTIAL, statistics::is_statistic, times::intervals,
@@ -40,6 +41,15 @@ pub(super) fn drop_needless_order(mut expr: Expr, _: &DFSchema) -> Result<Transf
     {
         call.params.order_by.clear();
         return Ok(Transformed::yes(expr));
+    }
+    // Partial results cannot be merged if a key is there twice.
+    if let Expr::AggregateFunction(call) = &mut expr {
+        let keys = &mut call.params.order_by;
+        let unique = Vec::from_iter(keys.iter().unique_by(|it| &it.expr).cloned());
+        if unique.len() < keys.len() {
+            *keys = unique;
+            return Ok(Transformed::yes(expr));
+        }
     }
     Ok(Transformed::no(expr))
 }

@@ -26,7 +26,7 @@ use itertools::Itertools;
 
 use super::times::{
     INTERVAL, converted,
-    intervals::JUSTIFY_HOURS,
+    intervals::{JUSTIFY_HOURS, LENGTH},
     is_interval,
     text::{self, CLOCK_TEXT, DAY_TEXT, TIME_TEXT, TO_INTERVAL, TO_TEXT},
 };
@@ -100,6 +100,8 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         (_, Interval(IntervalUnit::DayTime | IntervalUnit::YearMonth)) => {
             return Ok(Transformed::no(expr));
         }
+        // Arrow has this cast for a difference of times, but not for a sum of those.
+        (Interval(_), _) if to.is_numeric() => LENGTH.call([old()]),
         (Duration(_), Interval(_)) => JUSTIFY_HOURS.call([old()]),
         (_, Interval(_)) if from.is_string() && may_fail => {
             TO_INTERVAL.call([old(), lit(ScalarValue::Boolean(None))])

@@ -7,6 +7,7 @@
 //!
 //! It also believes that some expressions, such as `x OR NULL`, keep the order of their operands. So a sort is
 //! never told of its input's order, and nor is a `GROUP BY` or a merge join that has a sort below it.
+//! Nor may their own sort sink below a limit, where it would drop as many rows as the `OFFSET` skips.
 
 use std::{fmt, sync::Arc};
 
@@ -24,6 +25,7 @@ use datafusion::{
         StatisticsArgs,
         aggregates::{AggregateExec, AggregateInputMode},
         joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec},
+        limit::GlobalLimitExec,
         sorts::sort::SortExec,
         union::UnionExec,
         windows::{BoundedWindowAggExec, WindowAggExec},
@@ -72,7 +74,9 @@ impl PhysicalOptimizerRule for ForgetEquivalences {
 fn trusts_order(step: &Arc<dyn ExecutionPlan>) -> Result<bool> {
     let reads_rows = |it: &AggregateExec| it.mode().input_mode() == AggregateInputMode::Raw;
     let may_stream = step.is::<SortMergeJoinExec>() || step.downcast_ref().is_some_and(reads_rows);
-    Ok(step.is::<SortExec>() || may_stream && step.exists(|it| Ok(it.is::<SortExec>()))?)
+    let is_at_risk =
+        |it: &Arc<dyn ExecutionPlan>| Ok(it.is::<SortExec>() || it.is::<GlobalLimitExec>());
+    Ok(step.is::<SortExec>() || may_stream && step.exists(is_at_risk)?)
 }
 
 fn mixes_rows(step: &Arc<dyn ExecutionPlan>) -> bool {

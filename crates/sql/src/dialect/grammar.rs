@@ -254,8 +254,9 @@ impl Dialect for Grammar {
         GenericDialect.is_delimited_identifier_start(character)
     }
 
+    /// Or the `#3` of `5 #3` would be an alias.
     fn is_identifier_start(&self, character: char) -> bool {
-        GenericDialect.is_identifier_start(character)
+        character != '#' && GenericDialect.is_identifier_start(character)
     }
 
     fn is_identifier_part(&self, character: char) -> bool {

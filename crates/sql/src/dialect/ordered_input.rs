@@ -16,7 +16,7 @@ use datafusion::{
     functions_window::expr_fn::row_number,
     logical_expr::{
         Distinct, Expr, ExprFunctionExt, FetchType, LogicalPlan, LogicalPlanBuilder, SkipType,
-        SortExpr, Unnest, WindowFrame, WindowFrameBound, WindowFrameUnits, ident, lit,
+        SortExpr, Unnest, Window, WindowFrame, WindowFrameBound, WindowFrameUnits, ident, lit,
     },
     optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule},
 };
@@ -34,7 +34,6 @@ pub(super) fn inherit(
     plan: LogicalPlan,
     names: &AliasGenerator,
 ) -> Result<Transformed<LogicalPlan>> {
-    let wants_order = |call: &Expr| call.exists(|it| Ok(missing_order(&mut it.clone()).is_some()));
     let calls = match &plan {
         LogicalPlan::Aggregate(it) => &it.aggr_expr[..],
         LogicalPlan::Window(it) => &it.window_expr,
@@ -43,7 +42,7 @@ pub(super) fn inherit(
         }
         _ => return Ok(Transformed::no(plan)),
     };
-    if !calls.iter().any(|it| matches!(wants_order(it), Ok(true))) {
+    if !calls.iter().any(wants_order) {
         return match plan {
             LogicalPlan::Window(_) => Ok(Transformed::no(plan)),
             _ => plan.map_children(unsorted),
@@ -52,6 +51,16 @@ pub(super) fn inherit(
     let Some((input, keys)) = with_keys(plan.inputs()[0], names)? else {
         return Ok(Transformed::no(plan));
     };
+    // A window's operator sorts for its first call alone, so those that want no order get another.
+    if let LogicalPlan::Window(window) = &plan
+        && let (ordered, others) = (calls.iter().cloned()).partition::<Vec<_>, _>(wants_order)
+        && !others.is_empty()
+    {
+        let below = LogicalPlan::Window(Window::try_new(ordered, window.input.clone())?);
+        let above = Window::try_new(others, inherit(below, names)?.data.into())?;
+        let rows = LogicalPlanBuilder::from(LogicalPlan::Window(above));
+        return Ok(Transformed::yes(rows.project(columns_of(&plan))?.build()?));
+    }
     let give_order = |mut node: Expr| {
         let order = missing_order(&mut node).map(|order| order.clone_from(&keys));
         Ok(Transformed::new_transformed(node, order.is_some()))
@@ -173,7 +182,13 @@ fn unnest_in_order(
     outputs.push(number.expr);
     let rows = rows.project(outputs)?;
     let items = rows.unnest_columns_with_options(lists, options)?;
-    Ok((items.build()?, keys))
+    // Their own sort has gone into the numbering, and what lies above must still find one.
+    Ok((items.sort(keys.clone())?.build()?, keys))
+}
+
+fn wants_order(call: &Expr) -> bool {
+    let lacks_one = |it: &Expr| Ok(missing_order(&mut it.clone()).is_some());
+    matches!(call.exists(lacks_one), Ok(true))
 }
 
 /// The empty `ORDER BY` of a call that has use for one.
@@ -249,6 +264,10 @@ fn unsorted(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     match plan {
         LogicalPlan::Sort(sort) if sort.fetch.is_none() => {
             Ok(Transformed::yes(Arc::unwrap_or_clone(sort.input)))
+        }
+        // It has yet to inherit the order.
+        LogicalPlan::Window(ref it) if it.window_expr.iter().any(wants_order) => {
+            Ok(Transformed::no(plan))
         }
         LogicalPlan::Projection(_)
         | LogicalPlan::SubqueryAlias(_)

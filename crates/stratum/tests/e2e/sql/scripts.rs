@@ -210,6 +210,30 @@ async fn known_issue_unnest_over_a_join_cannot_be_sorted_by_an_unselected_column
 }
 
 #[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_an_integer_literal_is_a_bigint() {
+    run("integer_literals").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_a_shift_is_as_wide_as_its_wider_operand() {
+    run("shift_counts").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_a_power_of_a_decimal_loses_digits() {
+    run("decimal_powers").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_a_list_of_lists_is_no_array_of_two_dimensions() {
+    run("lists_of_lists").await;
+}
+
+#[tokio::test]
 async fn time_without_colons() {
     run("time_without_colons").await;
 }
