@@ -390,3 +390,5 @@ What each fix costs besides, and the formats and replies that it changes:
 - A flushed file keeps its logs' former ids ([an upgrade](bugs/N-a-recovery-doubles-a-retry-across-the-upgrade.md)). An upload of data is no longer sent twice at once, and is repeated later after another was cut off ([a shared link](bugs/N-late-uploads-fill-a-shared-link.md)).
 - The leader's reply to an applied operation has a new field, the epoch of its version ([a wrong tag](bugs/N-a-name-gets-the-last-leaders-tag.md)).
 - In SQL, a name that starts with `#` [needs quotes](bugs/N-a-hash-sign-starts-an-alias.md). Over Flight SQL, a sum or an average of differences of times is Arrow's interval and not its duration ([SQ7](bugs/SQ7-results-have-other-types.md)).
+- `stratum recover --keep-all` always downloads every live data file ([damage inside one](bugs/N-recover-passes-a-file-that-is-damaged-inside.md)).
+- If a lost data file's times have loaded lines, or logs with a uid and no time, a recovery forgets the older ids of all times, and reads every data file for those of spans and uids ([a later request](bugs/N-a-later-request-vouches-for-a-lost-record.md)).

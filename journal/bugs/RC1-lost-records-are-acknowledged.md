@@ -24,3 +24,7 @@ Without any checkpoint, an equal number of rows is taken as proof that the last 
 ## Runs
 32 random histories on real nodes, half on S3 and half on a folder, had syncs under load in any order, lost and returned files, recoveries, and nodes that ran past the grace. Of 34,940 records none was deleted, left out or falsely acknowledged.
 Five were doubled by a recovery that exited with 3. When every request was sent again, no log with a uid was doubled, and 2,370 without one were.
+
+## Review
+A second engineer ran 126 random recoveries on real nodes, on S3 and a folder, and sent again spans, logs of six kinds and loaded files. None lost a record or acknowledged one falsely.
+Aimed cases found [a later request's id](N-a-later-request-vouches-for-a-lost-record.md), and the runs [ids forgotten in silence](N-recover-forgets-ids-in-silence.md).

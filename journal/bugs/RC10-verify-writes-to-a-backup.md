@@ -12,3 +12,6 @@ A backup was checked between two syncs. A node on it logged `WAL replay saw out-
 
 ## Fix
 `verify` reads the ledger as a reader, with a starting leader's checks (`Catalog::inspect`), so it needs no leader either. Every error of SlateDB's that is neither an outage nor a takeover is damage if four openings in a row meet one. The node then exits, and names `stratum recover`.
+
+## Review
+A second engineer ran `verify` again and again beside nodes under load, and [it called a sound catalog damaged](N-verify-calls-a-running-store-damaged.md).

@@ -31,3 +31,6 @@ Both versions find the bug in e3ae1b8, and the copy holds on c796b1d and with th
 - A sleeping node's late upload was excused for the rest of the run, even once a later recovery had listed it. It now stays excused only if that recovery left it out for equal rows, which keeps it by design.
 
 What remains excused is the cost of the fix, and is weaker than before: such an upload need not be collected, and may make a recovery refuse. A refusal that names one is not searched for a second, wrong reason, and no run lasts until a stranger expires.
+
+## Review
+A second engineer killed and paused nodes under load, before and after a recovery. All 31 uploads that were left over went after the grace, and none was taken for that of another history. In random histories with older files copied in, no last copy was deleted.

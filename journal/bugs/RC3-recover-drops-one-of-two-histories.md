@@ -17,3 +17,6 @@ With `--keep-all` the strangers are planned for by their own lineage, and keep t
 ## Still open
 Both histories may have merged what they shared with their own records, so a merged stranger gives up each row that equals one of the other files. If each history stored a record of its own, and the two are equal in every field, one is left out.
 To keep both would double all that they shared. A log of merges would tell a file that has no shared row, which is the common case; for one that mixes both, only a column that names each row's flush could. Neither was built.
+
+## Review
+A second engineer's 126 random recoveries had restores, syncs of several histories and files that were put back. None left out a record of a sound file, and only those that exited with 3 doubled any.

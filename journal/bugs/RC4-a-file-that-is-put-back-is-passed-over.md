@@ -12,3 +12,6 @@ It was below the recovered catalog's floor.
 
 ## Fix
 A recovery that has doubts accounts only for the files that it saw. Any other is a [stranger](RC2-a-second-sync-is-lost.md), which is kept, and which the next recovery [takes in](RC3-recover-drops-one-of-two-histories.md).
+
+## Review
+A second engineer's 126 random recoveries had restores, syncs of several histories and files that were put back. None left out a record of a sound file, and only those that exited with 3 doubled any.

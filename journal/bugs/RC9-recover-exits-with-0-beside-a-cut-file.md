@@ -12,3 +12,6 @@ A file that was not opened counted as sound if its name was listed.
 
 ## Fix
 The listing's lengths are compared with the checkpoint's. A file that is shorter is damaged.
+
+## Review
+A second engineer cut files at random, which held, and overwrote bytes inside one, which [did not](N-recover-passes-a-file-that-is-damaged-inside.md).

@@ -332,3 +332,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-hash-sign-starts-an-alias.md) | `5 #3` is 5 | fixed | `sql::scripts::grammar` |
 | [N](N-a-sum-of-gaps-is-no-number.md) | A sum of gaps cannot be cast to a number | fixed | `sql::scripts::time_types` |
 | [N](N-four-types-differ-from-postgresql.md) | Integer literals, shifts, powers and lists of lists have other types than in PostgreSQL | open | `sql::scripts::known_issue_an_integer_literal_is_a_bigint` |
+| [N](N-a-later-request-vouches-for-a-lost-record.md) | After a recovery, a lost record without a time is acknowledged by the id of a later request | fixed | `accidents::histories::a_lost_record_without_a_time_is_not_known_by_a_later_request_that_had_it` |
+| [N](N-recover-passes-a-file-that-is-damaged-inside.md) | `recover` passes an older data file that is damaged inside, and keeps its ids | partly fixed | `accidents::histories::keep_all_finds_damage_inside_an_older_file` |
+| [N](N-recover-forgets-ids-in-silence.md) | `recover --keep-all` forgets the ids of a lost flush without saying so | fixed | `accidents::histories::a_recovery_says_that_it_has_forgotten_the_ids_of_a_lost_flush` |
+| [N](N-verify-calls-a-running-store-damaged.md) | `verify` calls a sound catalog damaged while nodes write to it | fixed | `system::slate_reader::tests::a_reader_sees_nothing_that_is_written_after_it_is_opened` |

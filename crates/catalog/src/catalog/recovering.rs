@@ -221,7 +221,8 @@ pub(crate) async fn recover_in(
         CopyName { version, epoch }.write(bucket, &copy).await?;
 
         let sources = Sources::of(&remains, &rebuilt.vouched, &rebuilt.recovery);
-        rebuilt.recovery.has_forgotten_ids = sources.forgets_any;
+        // In doubt, a flush loses its ids if it is not sound, or they also stand for other rows.
+        rebuilt.recovery.has_forgotten_ids = sources.forgets_any || rebuilt.flushed.may_lack_rows;
         if let files @ 1.. = sources.to_hash.len() {
             progress(Progress::Hashing { files });
         }
@@ -333,7 +334,7 @@ impl<'a> Rebuilt<'a> {
         plan.keep_uncommitted_if_in_doubt(survey, files, remains.dropped_before())
             .await?;
 
-        let vouched = vouch(remains, &plan);
+        let vouched = vouch(remains, &plan, &*around.bucket).await;
         let surveys = (survey, &remains.strangers);
         let strangers = rebuild_strangers(&plan, surveys, files, remains.dropped_before()).await?;
         let checkpoint = checkpoint.filter(|_| !plan.ignores_checkpoint);

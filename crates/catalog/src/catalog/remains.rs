@@ -140,7 +140,7 @@ impl Remains {
         in_doubt: InDoubt,
         progress: &(dyn Fn(Progress) + Sync),
     ) -> Result<()> {
-        let mut done = 0;
+        let (mut done, mut has_checked_all) = (0, in_doubt == InDoubt::Stop);
         loop {
             let checkpoint = self.checkpoint_of_files();
             let mut to_open = files_to_open(checkpoint, &self.survey);
@@ -149,6 +149,14 @@ impl Remains {
             }
             if to_open.is_empty() && in_doubt == InDoubt::KeepAll {
                 to_open = files_to_search(checkpoint, &self.survey, self.dropped_before());
+            }
+            // Nothing is wanted of the other listed files but whether they are sound.
+            let only_checks = to_open.is_empty() && !has_checked_all;
+            if only_checks {
+                let listed = checkpoint.into_iter().flat_map(|it| &it.live);
+                let listed: HashSet<_> = listed.map(|it| &it.object).collect();
+                to_open = self.survey.unopened(|it| listed.contains(it));
+                has_checked_all = true;
             }
             if to_open.is_empty() {
                 self.sort_files();
@@ -162,6 +170,7 @@ impl Remains {
                 if is_damaged || upload.is_none() {
                     self.survey.damaged.insert(file);
                 }
+                let upload = upload.filter(|_| is_damaged || !only_checks);
                 self.survey
                     .uploads
                     .extend(upload.map(Upload::without_ids).transpose()?);

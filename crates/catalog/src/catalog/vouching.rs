@@ -5,7 +5,8 @@
 //! stored by the version in its name, and a checkpoint or a commit's copy names the files that held
 //! them then. So a segment counts if such a *witness* of its history is as late as it, and that
 //! witness's files are kept. If some of a checkpoint's are lost, their times tell which ids to leave
-//! out. Every other segment is forgotten.
+//! out, unless a record of those times has an id that is the same at any time.
+//! Every other segment is forgotten.
 
 use stratum_model::{TimeRange, Version};
 
@@ -14,15 +15,14 @@ use crate::{
     leader::CommitCopy,
     provenance::{Epoch, Loss, Vouched, has_revision},
     rebuild::Plan,
+    world::Bucket,
 };
 
-pub(super) fn vouch(remains: &Remains, plan: &Plan) -> Vouched {
+pub(super) async fn vouch(remains: &Remains, plan: &Plan<'_>, bucket: &dyn Bucket) -> Vouched {
     let (checkpoint, survey) = (remains.checkpoint_of_files(), &remains.survey);
     let saved = checkpoint.map(|it| it.provenance().vouched(it.version));
     let mut vouched = saved.unwrap_or_default();
-    let lost = plan.lost.iter().map(|it| it.times.hull());
-    let noticed = remains.newest;
-    let lost = lost.reduce(TimeRange::hull);
+    let (noticed, lost) = (remains.newest, lost_times(remains, plan, bucket).await);
     (vouched.losses).extend(lost.map(|times| Loss { noticed, times }));
     let dropped_before = remains.dropped_before();
     (vouched.losses).retain(|it| it.times.max >= dropped_before);
@@ -60,6 +60,18 @@ pub(super) fn vouch(remains: &Remains, plan: &Plan) -> Vouched {
         .sort_by_key(|it| (it.first, it.id, std::cmp::Reverse(it.last)));
     vouched.epochs.dedup_by_key(|it| (it.first, it.id));
     vouched
+}
+
+/// Those that an id may have which stands for a lost row.
+async fn lost_times(remains: &Remains, plan: &Plan<'_>, bucket: &dyn Bucket) -> Option<TimeRange> {
+    let lost = plan.lost.iter().map(|it| it.times.hull());
+    let lost = lost.reduce(TimeRange::hull)?;
+    let may_be_any = remains.ids_lost_before().is_some()
+        || (remains.saved_ids().iter()).any(|it| it.has_timeless_record(lost))
+        || (remains.segments)
+            .has_timeless_record(bucket.id_segments(), lost)
+            .await;
+    Some(if may_be_any { TimeRange::ALL } else { lost })
 }
 
 /// A leader's copy names only the latest.

@@ -91,7 +91,7 @@ impl Survey {
             .filter(move |it| !described.contains(it))
     }
 
-    pub(super) fn unopened(&self, is_wanted: impl Fn(&ObjectName) -> bool) -> Vec<ObjectName> {
+    pub fn unopened(&self, is_wanted: impl Fn(&ObjectName) -> bool) -> Vec<ObjectName> {
         let described = self.uploads.iter().map(|it| &it.entry.object);
         let opened: HashSet<_> = described.chain(&self.damaged).collect();
         let files = self.present.iter();

@@ -125,6 +125,23 @@ impl Manifest {
         stream::iter(0..self.segments.len()).then(read).boxed()
     }
 
+    /// Of one that was rebuilt: as [`Ids::has_timeless_record`]. A segment that cannot be read may have one.
+    pub async fn has_timeless_record(&self, store: Arc<dyn SegmentStore>, lost: TimeRange) -> bool {
+        let reader = Reader::new(store, 0);
+        for segment in &self.segments {
+            let may_have = segment.kind == IdKind::Block
+                && segment.first.is_timeless()
+                && segment.newest_row.is_none_or(|it| it >= lost.min);
+            if may_have {
+                match reader.all_pages(segment).await {
+                    Ok(pages) if !pages.iter().any(|it| has_timeless(it, lost)) => {}
+                    _ => return true,
+                }
+            }
+        }
+        false
+    }
+
     /// Deletes its segments, in both copies.
     pub async fn delete(&self, store: &dyn SegmentStore) -> Result<()> {
         let names = Vec::from_iter(self.names());
@@ -155,6 +172,12 @@ impl Manifest {
 }
 
 impl Ids {
+    /// Whether a row of the `lost` times may have an id that leaves out its time. Such a record may have
+    /// come again with any other time, and the ids of that try then stand for this row too.
+    pub fn has_timeless_record(&self, lost: TimeRange) -> bool {
+        has_timeless(&self[IdKind::Block], lost)
+    }
+
     /// Those that cannot stand for a row of the `lost` times.
     #[must_use]
     pub fn outside(&self, lost: TimeRange) -> Self {
@@ -165,6 +188,10 @@ impl Ids {
                 .collect()
         })
     }
+}
+
+fn has_timeless(blocks: &IdSet, lost: TimeRange) -> bool {
+    (blocks.iter()).any(|it| it.0.is_timeless() && !is_outside(&it, lost))
 }
 
 fn is_outside(item: &Item, lost: TimeRange) -> bool {

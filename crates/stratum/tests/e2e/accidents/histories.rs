@@ -276,6 +276,68 @@ async fn two_restores_of_one_backup_share_no_snapshot_number() {
     assert!(restore().await > first + 100_000);
 }
 
+/// The second request adds no row, and its id has the time of its own arrival.
+#[tokio::test]
+async fn a_lost_record_without_a_time_is_not_known_by_a_later_request_that_had_it() {
+    let timeless = |count: u64| {
+        let with_uid = |number: u64| LogRecord {
+            attributes: attributes(&[("log.record.uid", &number.to_string())]),
+            ..log(0, "paid")
+        };
+        logs_of("shop", (0..count).map(with_uid))
+    };
+    let store = async |objects: &Objects, exports: &[Export]| {
+        let story = async |bed: &Bed| {
+            store_all(bed, exports).await;
+            settle(bed).await;
+        };
+        going_on(objects, "all", story).await
+    };
+    let earlier = store(&Objects::new(), &[timeless(10)]).await;
+    let spans = named(1, now())[1].clone();
+    let later = store(&earlier, &[timeless(7), spans]).await;
+    let file = only(&earlier, &["data/"]);
+    let path = file.keys().next().unwrap();
+    let mut bed = holding(&without(&later, &[path])).await;
+    recover_in_doubt(&bed, path).await;
+    bed.cluster.start_stopped().await.unwrap();
+    bed.store(&timeless(7)).await;
+    // It is still listed, so queries need it.
+    put_all(&bed, &file).await;
+    assert_eq!(bed.count("logs").await, 17);
+}
+
+#[tokio::test]
+async fn a_recovery_says_that_it_has_forgotten_the_ids_of_a_lost_flush() {
+    let store = with_batch(&Objects::new(), 0).await;
+    let bed = holding(&without(&store, &["data/"])).await;
+    let said = recover_in_doubt(&bed, "is not in the bucket").await;
+    assert!(said.contains("Some ids are forgotten"), "{said}");
+}
+
+/// The exit code of a recovery, once bytes inside a file of the checkpoint have been overwritten.
+async fn recovery_of_an_older_damaged_file(flags: &[&str]) -> i32 {
+    let mut store = with_merged_batch(&Objects::new(), 0).await;
+    for (_, bytes) in store.iter_mut().filter(|it| it.0.starts_with("data/")) {
+        bytes[10..100].fill(0);
+    }
+    let bed = holding(&store).await;
+    assert_eq!(run(&bed, "verify", &[]).await.0, 1);
+    run(&bed, "recover", flags).await.0
+}
+
+#[tokio::test]
+async fn keep_all_finds_damage_inside_an_older_file() {
+    assert_eq!(recovery_of_an_older_damaged_file(&["--keep-all"]).await, 3);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the damage goes unnoticed")]
+async fn known_issue_a_plain_recovery_does_not_look_inside_older_files() {
+    let code = recovery_of_an_older_damaged_file(&[]).await;
+    assert!(code == 1, "the damage goes unnoticed");
+}
+
 #[tokio::test]
 async fn verify_changes_nothing() {
     let store = without(&with_batch(&Objects::new(), 0).await, &["cluster/lease"]);
