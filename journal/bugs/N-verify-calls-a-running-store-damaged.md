@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of the fix of RC10
-- **Test:** `system::slate_reader::tests::a_reader_sees_nothing_that_is_written_after_it_is_opened`. On real nodes, one run of `verify` in ten to twenty failed without the fix.
+- **Test:** `system::slate_reader::tests::a_reader_sees_nothing_that_is_written_after_it_is_opened`. It was seen to fail without the fix. On real nodes, one run of `verify` in ten to twenty failed.
 
 ## How it showed
 Beside nodes that took writes, `stratum verify` said that `the entries in catalog/ do not add up`, and advised stopping every node for a recovery.
