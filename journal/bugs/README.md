@@ -336,3 +336,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-recover-passes-a-file-that-is-damaged-inside.md) | `recover` passes an older data file that is damaged inside, and keeps its ids | partly fixed | `accidents::histories::keep_all_finds_damage_inside_an_older_file` |
 | [N](N-recover-forgets-ids-in-silence.md) | `recover --keep-all` forgets the ids of a lost flush without saying so | fixed | `accidents::histories::a_recovery_says_that_it_has_forgotten_the_ids_of_a_lost_flush` |
 | [N](N-verify-calls-a-running-store-damaged.md) | `verify` calls a sound catalog damaged while nodes write to it | fixed | `system::slate_reader::tests::a_reader_sees_nothing_that_is_written_after_it_is_opened` |
+| [KT5](KT5-two-tests-of-recovery-were-loosened.md) | Two tests of recovery were loosened | fixed | `accidents::salvage::a_damaged_object_of_the_catalog_is_named_with_its_cure` |

@@ -94,7 +94,7 @@ async fn the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing
         bed.store(&logs_of("shop", [old])).await;
     }
     set(&bed, "20d").await;
-    stop(&mut bed).await;
+    bed.cluster.nodes[0].kill();
     let store = without(&copy_of(&bed, "").await, &["catalog/", "cluster/"]);
 
     let known = async {
@@ -422,29 +422,38 @@ async fn in_a_folder_strays_are_left_alone_and_half_written_files_are_deleted() 
 async fn a_damaged_object_of_the_catalog_is_named_with_its_cure() {
     let mut bed = Bed::start([node(UNMERGING)]).await;
     store_batch(&bed, 0).await;
-    let is_empty = async || copy_of(&bed, "catalog/compactions/").await.is_empty();
-    eventually("its compactor has started", is_empty, |it| !it).await;
+    for folder in ["catalog/compacted/", "catalog/compactions/"] {
+        let is_empty = async || copy_of(&bed, folder).await.is_empty();
+        eventually("the catalog writes there", is_empty, |it| !it).await;
+    }
     stop(&mut bed).await;
     let store = copy_of(&bed, "").await;
-    let with_damage = async |folder: &str, bytes_left| {
+    let with_damage = async |folder: &str, harm: fn(&mut Vec<u8>)| {
         let mut store = store.clone();
         let objects = store.iter_mut().filter(|it| it.0.starts_with(folder));
-        objects.for_each(|(_, bytes)| bytes.truncate(bytes_left));
+        objects.for_each(|(_, bytes)| harm(bytes));
         holding(&store).await
     };
     let words = "an object under catalog/ is damaged or missing";
-    let is_refused = async |bytes_left| {
-        let mut bed = with_damage("catalog/manifest/", bytes_left).await;
+    let is_refused = async |folder, harm| {
+        let mut bed = with_damage(folder, harm).await;
         check_refusal(&mut bed, &[words, "stratum recover"]).await;
         recover(&bed).await;
         assert_eq!(census(bed).await, census_of(10));
     };
-    let is_served_meanwhile = async {
-        let mut bed = with_damage("catalog/compactions/", 0).await;
+    let is_served_meanwhile = async |harm| {
+        let mut bed = with_damage("catalog/compactions/", harm).await;
         bed.cluster.nodes[0].start().unwrap();
         until_logged(&bed, words).await;
     };
-    tokio::join!(is_refused(0), is_refused(40), is_served_meanwhile);
+    tokio::join!(
+        is_refused("catalog/compacted/", |bytes| bytes.fill(7)),
+        is_refused("catalog/manifest/", |bytes| bytes.fill(7)),
+        is_refused("catalog/manifest/", |bytes| bytes.truncate(40)),
+        is_refused("catalog/manifest/", Vec::clear),
+        is_served_meanwhile(|bytes| bytes.fill(7)),
+        is_served_meanwhile(Vec::clear)
+    );
 }
 
 #[tokio::test]
