@@ -343,7 +343,7 @@ What each fix costs besides, and the formats and replies that it changes:
 - Both ports answer every route. A request to a gRPC path that is not gRPC gets a 415, and an ack over HTTP has the header `Stratum-Ack`. `stratum ingest` refuses to load through a Collector, and asks a node of an earlier release for `/ready` after each export ([CL1](bugs/CL1-the-wrong-port-says-yes.md)).
 - A request with a bad value beside readable records gets a 200 with `partial_success`, where it got a 400, and in JSON is read several times. A lone `"doubleValue": null` is stored as NaN, so a retry of such a log across the upgrade can be doubled ([CL8](bugs/CL8-one-bad-value-costs-the-batch.md)).
 - A node whose `/ready` is being polled takes 8 s longer to stop, and has 7 s for its last flushes in place of 15 ([AC1](bugs/AC1-a-rolling-restart-drops-batches.md)).
-- If no node can reach a leader that keeps its lease, all but that one fail `/ready` after some seconds. An `--advertise` without a port stops the start ([AC2](bugs/AC2-a-cut-off-node-stays-ready.md)).
+- If no node can reach a leader that keeps its lease, all but that one fail `/ready` within 5 s. On a folder, any node that has lost a running leader writes `cluster/challenge`. An `--advertise` without a port stops the start ([AC2](bugs/AC2-a-cut-off-node-stays-ready.md)).
 - A worker spells out dictionaries before it sends an answer. A view of lists comes as a list, and a dense union is a 400. So is a query's body of over 20,000 JSON values. Each piece of a reply costs an allocation and a deadline ([AC4](bugs/AC4-requests-and-replies-pass-the-memory.md)).
 - On a full port with keys, a tenant's busy connections beyond its share are closed, where newcomers used to wait. A slow upload can get a 503 for the sake of another tenant ([AC5](bugs/AC5-one-tenant-takes-every-connection.md)).
 - A file of keys that takes over 1.5 s to write in place can be taken up half written ([AC6](bugs/AC6-keys-are-taken-up-late.md)).
@@ -368,7 +368,7 @@ What each fix costs besides, and the formats and replies that it changes:
 - **SQL's optimiser runs only listed rules** ([SQ1](bugs/SQ1-a-subquery-beside-attributes-is-dropped.md)). A repeated expression is worked out each time, a top ten of groups holds all the groups, and a `LIMIT` does not stop a window or a `DISTINCT` early. An order is asked for again wherever it is needed, which can cost a second sort ([SQ2](bugs/SQ2-a-top-n-or-an-offset-takes-other-rows.md), [SQ10](bugs/SQ10-a-window-drops-a-subquerys-order.md)).
 - **Some SQL answers have another form.** A list as text is `{a,b}`, and bytes as text are `\x61`. A sum or an average of differences of times is an interval. `round` of an integer is a float or a decimal. The column of `generate_series(…) AS n` is `n`. [Casts that are not listed](bugs/SQ3-lists-get-arrows-casts.md) are refused, and so are [functions](sql-lists.md).
 - A statement whose worker is killed for its memory by both plans is [tried a third time](bugs/SQ12-a-distinct-count-does-not-spill.md) before it is refused.
-- A node that has connections open takes up to 250 ms longer to stop ([AC1](bugs/AC1-a-rolling-restart-drops-batches.md)). `--retention 0` and `--query-timeout-max 0` stop its start ([zero](bugs/N-settings-of-zero.md)).
+- A node that has connections open takes up to 250 ms longer to stop ([AC1](bugs/AC1-a-rolling-restart-drops-batches.md)). `--retention 0`, `--query-timeout-max 0` and `--idle-timeout 0` stop its start ([zero](bugs/N-settings-of-zero.md)).
 - [SE9](bugs/SE9-a-used-idle-node-says-try-again.md): a lone query that is stopped twice for want of memory empties the node's caches.
 - [A pasted line that is no valid query](bugs/N-a-slip-beside-a-time-of-day.md) takes one more scan, and gets a 400 if no row in the range has it.
 - [UI1](bugs/UI1-charts-draw-what-is-not-there.md) to [UI3](bugs/UI3-values-are-shown-wrongly.md): searches take `filters` and `qualify_parsed`, and give `stats.now`. `/table` gains `roles`, `step_ms` and `all_groups`, and both it and SQL `units`. An SQL chart over time has dots where it had lines. A click no longer edits the search's text. During an upgrade, the web UI refuses an old node's answer to a search with filters.

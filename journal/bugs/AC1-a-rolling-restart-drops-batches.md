@@ -21,3 +21,7 @@ nginx has no checks, and tries another node only if it cannot connect. So a port
 ## Evidence
 
 The end-to-end test fails against the server of c796b1d.
+
+## Review
+
+A second engineer upgraded three nodes from c796b1d and restarted them again behind HAProxy, on S3 and on a folder, under Python's SDK over HTTP and gRPC, and in the restart Node's too. Nothing was lost or doubled.

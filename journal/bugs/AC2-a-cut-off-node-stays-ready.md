@@ -14,10 +14,14 @@ It believed the lease only once some peer had failed to answer, and after leadin
 
 ## Fix
 
-A node that has lost its leader also asks the lease's holder. If that does not answer while the lease is being renewed, the node is cut off: at once if it knows no peer, and otherwise after 6 s, whatever its peers say. `--advertise` must be a host and a port.
+A node that has lost its leader also asks the lease's holder. If that does not answer while the lease is being renewed, the node is cut off, whatever its peers say. `--advertise` must be a host and a port.
 
-On a folder nothing renews a lease. There a lock that cannot be taken, or a new version in its file, shows that the holder is alive (`clients::a_node_of_a_folder_that_is_cut_off_is_not_ready`).
+On a folder nothing renews a lease. There an answered challenge, or a new version in its file, shows that the holder is alive (`clients::a_node_of_a_folder_that_is_cut_off_is_not_ready`).
 
 ## Evidence
 
 The same partition fails on the server of c796b1d. The simulated test was not run on the old code.
+
+## Review
+
+A second engineer found that the first fix [took 9 s or more](N-nodes-that-are-cut-off-together-stay-ready.md), and had widened the promise of 5 s to match. The promise is back.

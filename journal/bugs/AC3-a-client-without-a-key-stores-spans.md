@@ -19,3 +19,7 @@ It begins behind the guard, and only for GET, POST and PUT. What is recorded bef
 ## Evidence
 
 The end-to-end tests fail against the server of c796b1d.
+
+## Review
+
+A second engineer read the order of the layers, and found no way to a span before the guard.

@@ -22,3 +22,7 @@ The node knew the spelled-out size of only some types. A refusal quoted all of i
 ## Evidence
 
 The end-to-end tests fail against the server of c796b1d.
+
+## Review
+
+A second engineer read dictionaries, lists of them and empty answers through ADBC and as JSON, and found no route that needs 20,000 values. The floods were not run again.

@@ -19,3 +19,7 @@ A connection that stays busy for 2 s needs one of its tenant's seats, or else ca
 ## Evidence
 
 The end-to-end tests fail against the server of c796b1d.
+
+## Review
+
+A second engineer found that [a request that can never fit claimed room](N-a-413-keeps-out-another-tenants-exports.md), which is fixed.

@@ -19,3 +19,7 @@ A file that goes on changing is taken after 1.5 s, unless it is empty or being w
 ## Evidence
 
 The same three cases fail on the server of c796b1d. The unit tests were not run on the old code.
+
+## Review
+
+A second engineer read the change, and found no fault. A file that is written in place for longer than the promised two seconds cannot be told from one that keeps changing.

@@ -19,3 +19,7 @@ One layer outside the routes records each final outcome (`api/src/outcome.rs`), 
 ## Evidence
 
 The end-to-end tests fail against the server of c796b1d.
+
+## Review
+
+A second engineer sent exports to wrong paths and with wrong types, and found them counted, but not those of metrics. The alerts' fixture has lost no case.

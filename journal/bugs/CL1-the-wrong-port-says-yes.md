@@ -19,3 +19,7 @@ Both ports have one router. A failure travels in a 200 only to a POST of gRPC ov
 ## Evidence
 
 The end-to-end tests fail against the server of c796b1d.
+
+## Review
+
+A second engineer tried five methods on fourteen paths of the gRPC port, gRPC on both ports, and each release's commands against the other's nodes. Nothing that was not stored got an ack.

@@ -19,3 +19,7 @@ Every passing refusal of an export is a 503. `stratum_exports_refused_total` tel
 ## Evidence
 
 The end-to-end tests fail against the server of c796b1d.
+
+## Review
+
+A second engineer read every path on which an export is refused, and found none that gives a 429. The checker's writes and the changed tests are at least as strict as before.

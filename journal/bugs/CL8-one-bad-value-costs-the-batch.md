@@ -21,3 +21,8 @@ Three cases in tests demanded the 400 for a good record beside a bad one, or for
 ## Evidence
 
 Those three cases passed on c796b1d with the opposite expectation, and the case of 1e19 fails on its server.
+
+## Review
+
+A second engineer sent 4,700 requests in JSON twice each, with one value replaced by an odd one, and ran Node's SDK with 1e19, NaN and a number for a level. No good record was lost.
+No end-to-end case was left of JSON that is refused after a good record, so `a_malformed_or_huge_request_stores_nothing` has two again.

@@ -23,3 +23,7 @@ The same logs do not fit if they all have one resource, since a block is held a 
 ## Evidence
 
 The request of short logs gets a 413 from the server of c796b1d.
+
+## Review
+
+The reference had been narrowed to 500,000 records, though nothing shows that the promise cannot be kept. It states the promise again, and points here.

@@ -14,8 +14,12 @@ Nothing checked them.
 
 ## Fix
 
-Both flags refuse zero, and an empty filter counts as none.
+Both flags refuse zero, as does `--idle-timeout`, and an empty filter counts as none.
 
 ## Evidence
 
 The three cases fail on the server of c796b1d.
+
+## Review
+
+A second engineer gave zero to nine flags. `--idle-timeout 0` made a node that cuts off its replies, and is now refused too.

@@ -337,3 +337,5 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-recover-forgets-ids-in-silence.md) | `recover --keep-all` forgets the ids of a lost flush without saying so | fixed | `accidents::histories::a_recovery_says_that_it_has_forgotten_the_ids_of_a_lost_flush` |
 | [N](N-verify-calls-a-running-store-damaged.md) | `verify` calls a sound catalog damaged while nodes write to it | fixed | `system::slate_reader::tests::a_reader_sees_nothing_that_is_written_after_it_is_opened` |
 | [KT5](KT5-two-tests-of-recovery-were-loosened.md) | Two tests of recovery were loosened | fixed | `accidents::salvage::a_damaged_object_of_the_catalog_is_named_with_its_cure` |
+| [N](N-nodes-that-are-cut-off-together-stay-ready.md) | Nodes that are cut off together, or on a folder, stay ready for over 5 s | fixed | `nodes_that_are_cut_off_together_are_not_ready_within_5_s` |
+| [N](N-a-413-keeps-out-another-tenants-exports.md) | One tenant's 413 keeps out another's large exports for 45 s | fixed | `a_request_that_can_never_fit_claims_no_room` |

@@ -11,7 +11,7 @@
 //!
 //! A request that outgrows the reserve is refused all the same, which gives its tenant a *claim* for as
 //! long as its retries may take. Meanwhile a tenant that holds far more makes room: it gives up bodies
-//! that have stalled, and begins or reads no more while it has over half of the budget.
+//! that have stalled, and begins or reads no more while its other requests have over half of the budget.
 
 use std::{
     collections::HashMap,
@@ -102,7 +102,7 @@ impl Budget {
                 .entry(tenant.clone())
                 .or_default(),
         );
-        self.check_share(&own, false)?;
+        self.check_share(&own, 0, false)?;
         let opened = self.open(own.clone()).or_else(|full| match &self.reserve {
             Some(reserve) if own.load(SeqCst) < reserve.bytes_max / 2 => reserve.open(own.clone()),
             _ => Err(full),
@@ -110,12 +110,18 @@ impl Budget {
         opened.inspect_err(|_| self.claims.add(&own))
     }
 
-    fn check_share(&self, own: &AtomicUsize, is_stalled: bool) -> Result<(), WriteError> {
+    /// `asking` are the bytes of the request in question, which may be over half by itself.
+    fn check_share(
+        &self,
+        own: &AtomicUsize,
+        asking: usize,
+        is_stalled: bool,
+    ) -> Result<(), WriteError> {
         let own = own.load(SeqCst);
         let counted = if is_stalled {
             self.used.load(SeqCst)
         } else {
-            own
+            own.saturating_sub(asking)
         };
         match counted > self.bytes_max / 2 && self.claims.are_against(own) {
             true => Err(FULL),
@@ -169,7 +175,8 @@ impl Reservation {
 
     /// For a request whose body is still arriving. Fails if it must make room for another tenant.
     pub fn check_share(&self, is_stalled: bool) -> Result<(), WriteError> {
-        self.budget.check_share(&self.used_by_tenant, is_stalled)
+        self.budget
+            .check_share(&self.used_by_tenant, self.bytes, is_stalled)
     }
 
     /// Makes the share `bytes` in all.
@@ -177,17 +184,17 @@ impl Reservation {
         if self.try_resize(bytes) {
             return Ok(());
         }
-        self.budget.claims.add(&self.used_by_tenant);
-        let budget = self.budget.clone();
-        if bytes > self.bytes_max() && budget.reserve.is_none() {
-            // It may fit once the others have made room.
-            return Err(FULL);
-        }
-        if bytes > self.bytes_max() {
+        let (budget, is_too_large) = (self.budget.clone(), bytes > self.bytes_max());
+        if is_too_large && budget.reserve.is_some() {
             let share = budget.peak_bytes_max >> 20;
             return Err(WriteError::TooLarge(format!(
                 "it needs over the {share} MiB that --memory leaves for writes"
             )));
+        }
+        budget.claims.add(&self.used_by_tenant);
+        if is_too_large {
+            // For the reserve. It may fit once the others have made room.
+            return Err(FULL);
         }
         let _first = budget.first_in_line.try_acquire().map_err(|_| FULL)?;
         let room = async {
@@ -310,6 +317,26 @@ mod tests {
         assert_eq!(budget.admit(&quiet).unwrap().resize(30 * MIB).await, Ok(()));
         tokio::time::advance(CLAIM_LIFETIME).await;
         assert_eq!(stalled.check_share(true), Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_can_never_fit_claims_no_room() {
+        let (budget, other) = (Budget::new(160 * MIB, 0), "other".parse().unwrap());
+        let refusal = budget.admit(&other).unwrap().resize(200 * MIB).await;
+        assert!(matches!(refusal, Err(WriteError::TooLarge(_))));
+        assert_eq!(holding(&budget, 90 * MIB).await.check_share(true), Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_claim_does_not_keep_out_one_large_request_that_arrives_quickly() {
+        let (budget, other) = (Budget::new(160 * MIB, 0), "other".parse().unwrap());
+        let mut small = holding(&budget, MIB).await;
+        let large = holding(&budget, 100 * MIB).await;
+        let refusal = budget.admit(&other).unwrap().resize(70 * MIB).await;
+        assert_eq!(refusal, Err(FULL));
+        assert_eq!(large.check_share(false), Ok(()));
+        small.resize(2 * MIB).await.unwrap();
+        assert_eq!(small.check_share(false), Err(FULL));
     }
 
     #[tokio::test]

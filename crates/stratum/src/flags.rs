@@ -158,7 +158,7 @@ pub struct Flags {
     pub tls_key: Option<PathBuf>,
     /// How long a client may stay silent. Keep it above that of your load balancer, so that it
     /// closes first
-    #[arg(long, env = "STRATUM_IDLE_TIMEOUT", value_parser = parse_duration, default_value = "2m")]
+    #[arg(long, env = "STRATUM_IDLE_TIMEOUT", value_parser = some_time, default_value = "2m")]
     pub idle_timeout: Duration,
     /// On each of --http and --grpc. Idle ones make room for new ones [default: 4096 for each GiB
     /// of --memory]
@@ -267,7 +267,7 @@ mod tests {
 
     #[test]
     fn a_store_cannot_be_made_to_keep_or_answer_nothing() {
-        for flag in ["--retention", "--query-timeout-max"] {
+        for flag in ["--retention", "--query-timeout-max", "--idle-timeout"] {
             assert!(Flags::try_parse_from(["serve", flag, "0"]).is_err());
             assert!(Flags::try_parse_from(["serve", flag, "1s"]).is_ok());
         }

@@ -72,6 +72,8 @@ pub struct Lock {
     was_blocked: bool,
     /// The last that this node saw, and since when.
     challenge: Option<(Challenge, Instant)>,
+    /// Whether the leader has deleted a challenge since the last look.
+    has_answered: bool,
     /// Whether a lock that is free means that nobody leads.
     trusts_locks: bool,
     /// Whether this node has said that it may not write the file.
@@ -105,6 +107,7 @@ impl Lock {
             held: None,
             was_blocked: false,
             challenge: None,
+            has_answered: false,
             trusts_locks: true,
             has_complained: false,
         }
@@ -174,6 +177,11 @@ impl Lock {
         Ok(Version(version))
     }
 
+    fn is_locked(&self) -> bool {
+        let is_blocked = |it: File| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock));
+        File::open(&self.path).is_ok_and(is_blocked)
+    }
+
     fn find_challenge(&self) -> Option<Challenge> {
         let file = fs::metadata(self.folder.join(CHALLENGE_PATH)).ok()?;
         Some((file.ino(), file.ctime(), file.ctime_nsec()))
@@ -187,7 +195,8 @@ impl Lock {
         }
         File::create_new(self.folder.join(CHALLENGE_PATH)).ok();
         let (challenge, host) = (self.find_challenge()?, &self.around.host);
-        self.challenge.take_if(|(earlier, _)| *earlier != challenge);
+        let answered = self.challenge.take_if(|(earlier, _)| *earlier != challenge);
+        self.has_answered = answered.is_some();
         let (_, since) = *self.challenge.get_or_insert((challenge, host.now()));
         (host.since(since) >= CHALLENGE_WAIT).then_some(challenge)
     }
@@ -247,6 +256,8 @@ impl Elector for Lock {
     async fn look(&mut self, claim: Claim) -> Result<Found> {
         self.around.bucket.check_in_place()?;
         match (claim != Claim::Nothing).then(|| self.try_take()) {
+            // Only to learn whether the leader runs.
+            None if self.is_locked() => _ = self.ignored_challenge(),
             None | Some(Ok(None)) => {}
             Some(Ok(Some(leadership))) => return Ok(Found::Won(Box::new(leadership))),
             Some(Err(error)) if is_forbidden(&error) && self.read().is_some() => {
@@ -259,12 +270,12 @@ impl Elector for Lock {
         let content = self.read();
         let version = content.as_ref().map(|it| it.version);
         let before = std::mem::replace(&mut self.version_seen, version);
-        // The file outlives its writer. A lock that cannot be taken, or a commit, shows a live one.
+        // The file outlives its writer. An answer to a challenge, or a commit, shows a live one.
         let has_committed = before.zip(version).is_some_and(|(old, new)| old != new);
         Ok(content.map_or(Found::Nobody, |content| Found::Holder {
             address: content.address,
             holder: 0,
-            has_changed: claim != Claim::Nothing && self.was_blocked || has_committed,
+            has_changed: std::mem::take(&mut self.has_answered) || has_committed,
         }))
     }
 

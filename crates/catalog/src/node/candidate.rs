@@ -42,8 +42,6 @@ const READ_ONLY_PATIENCE: Duration = Duration::from_secs(10);
 const WITNESSES_MAX: usize = 3;
 const WITNESS_TIMEOUT: Duration = PING_TIMEOUT.saturating_add(Duration::from_millis(150));
 const PING_LIFETIME: Duration = Duration::from_secs(1);
-/// Longer than any lull within an overload.
-const OVERLOAD_LIFETIME: Duration = Duration::from_secs(5);
 const GAUGE_PERIOD: Duration = Duration::from_millis(500);
 /// Opening a catalog writes to it, which would get in the way of whoever is restoring it.
 const REST_AFTER_UNUSABLE_CATALOG: Duration = Duration::from_mins(1);
@@ -102,6 +100,9 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
             }
             _ => Claim::Free,
         };
+        if matches!(claim, Claim::HeldBy(_)) {
+            link.renewals_seen.update(|it| it.1 = 0);
+        }
         match elector.look(claim).await {
             Ok(Found::Won(leadership)) => return *leadership,
             Ok(Found::Holder {
@@ -109,7 +110,14 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
                 holder,
                 has_changed,
             }) => {
-                found = Some(holder);
+                let is_same = found.replace(holder) == Some(holder);
+                link.renewals_seen.update(|(of, count)| {
+                    *count = match is_same && *of == address {
+                        true => count.saturating_add(has_changed.into()),
+                        false => 0,
+                    };
+                    of.clone_from(&address);
+                });
                 link.point_at(Target::Peer(address));
                 if has_changed {
                     link.lease_changed.update(|it| *it = Some(host.now()));
@@ -138,10 +146,7 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
 /// When the bucket returns from an outage, so does the leader, and what was heard before is void.
 async fn may_depose(link: &Link, elector: &mut dyn Elector) -> bool {
     let asked = link.around.host.now();
-    if link
-        .overloaded
-        .read(|it| it.is_some_and(|at| asked < at + OVERLOAD_LIFETIME))
-    {
+    if link.is_overloaded() {
         return false;
     }
     let (is_lost, is_prepared) = join(is_leader_lost(link), elector.prepare()).await;

@@ -21,6 +21,8 @@ use crate::{
 
 /// A leader that says nothing for this long may be paused or cut off.
 const SILENCE_MAX: Duration = FOLLOW_HOLD.saturating_add(Duration::from_millis(300));
+/// Longer than any lull within an overload.
+const OVERLOAD_LIFETIME: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// How long a node that is about to lead keeps a peer's request waiting. That is quicker and
 /// cheaper than its retries.
@@ -121,6 +123,9 @@ pub struct Link {
     pub(super) peers: Watched<Vec<Node>>,
     /// When the lease was last seen to have been renewed by another node.
     pub(super) lease_changed: Watched<Option<Instant>>,
+    /// The holder's address, and how often it has renewed since the first look of this search. The count
+    /// starts afresh when a takeover begins.
+    pub(super) renewals_seen: Watched<(String, u32)>,
     pub health: Watched<Health>,
     /// When this node last refused a write for want of processor.
     pub overloaded: Watched<Option<Instant>>,
@@ -143,6 +148,7 @@ impl Link {
             obstacle: Watched::default(),
             peers: Watched::default(),
             lease_changed: Watched::default(),
+            renewals_seen: Watched::default(),
             health: Watched::default(),
             overloaded: Watched::default(),
             readiness_asked: Watched::default(),
@@ -185,6 +191,11 @@ impl Link {
             Target::Peer(address) => Some(address.clone()),
             _ => None,
         })
+    }
+
+    pub(super) fn is_overloaded(&self) -> bool {
+        let refused = self.overloaded.read(|it| *it);
+        refused.is_some_and(|at| self.around.host.since(at) < OVERLOAD_LIFETIME)
     }
 
     /// Up to `count` of those that `fit`, from a random one on.

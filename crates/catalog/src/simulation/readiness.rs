@@ -23,6 +23,20 @@ fn a_node_that_led_alone_and_is_still_cut_off_is_not_ready() {
 }
 
 #[test]
+fn nodes_that_are_cut_off_together_are_not_ready_within_5_s() {
+    check(20, |cluster| async move {
+        cluster.member(STANDBY).process.kill();
+        sleep(seconds(20)).await;
+        cluster.universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(LEADER));
+        sleep(seconds(5)).await;
+        for node in [QUERY, INGEST] {
+            let ailment = cluster.member(node).worker.catalog.ailment();
+            assert!(ailment.is_some(), "node {node}");
+        }
+    });
+}
+
+#[test]
 fn a_leader_that_is_about_to_stop_hands_over_and_goes_on_as_a_follower() {
     check(20, |cluster| async move {
         cluster.member(LEADER).worker.catalog.hand_over();

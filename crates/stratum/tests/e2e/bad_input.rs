@@ -20,6 +20,11 @@ async fn a_malformed_or_huge_request_stores_nothing() {
         let twice = export.body.repeat(2);
         Export::protobuf(export.signal, twice[..twice.len() - 3].to_vec())
     };
+    let json_after_good = |rest: &str| {
+        let good = json!({"timeUnixNano": now().to_string()});
+        let start = r#"{"resourceLogs": [{"scopeLogs": [{"logRecords": ["#;
+        Export::json(Signal::Logs, format!("{start}{good}, {rest}"))
+    };
     let gzipped = logs.clone().gzip();
     let huge = logs_of("shop", vec![log(now(), &"x".repeat(1 << 19)); 129]);
 
@@ -36,6 +41,8 @@ async fn a_malformed_or_huge_request_stores_nothing() {
             Export::json(Signal::Traces, r#"{"resourceSpans": [{"#),
             400,
         ),
+        ("JSON cut after a record", json_after_good("{"), 400),
+        ("a number for a record", json_after_good("7]}]}]}"), 400),
         (
             "not gzip",
             Export {

@@ -222,11 +222,7 @@ async fn a_node_of_a_folder_that_is_cut_off_is_not_ready() {
     cluster.add(node("ingest")).unwrap();
     cluster.start_stopped().await.unwrap();
 
-    let is_ready = async || {
-        let lines = numbered(now(), 0..1).with_key(now().to_string());
-        cluster.nodes[0].client().send(&lines).await.unwrap();
-        cluster.nodes[1].client().is_ready().await
-    };
+    let is_ready = async || cluster.nodes[1].client().is_ready().await;
     link.lose_replies();
     eventually("it steps aside", is_ready, |ready| !ready).await;
     link.heal();

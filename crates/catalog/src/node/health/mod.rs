@@ -41,10 +41,13 @@ const PEER_TIMEOUT: Duration = READ_TIMEOUT.saturating_add(Duration::from_millis
 const PEERS_ASKED_MAX: usize = 4;
 /// Three heartbeats.
 const SILENCE_MAX: Duration = Duration::from_millis(1500);
-/// A leader that no peer can reach has been replaced by then, if any node can replace it.
-const TAKEOVER_MAX: Duration = Duration::from_secs(6);
+/// A takeover has begun by then, if any node can make one. It is doubled in an overload, when a leader
+/// that is well answers late too.
+const HOLDER_SILENCE_MAX: Duration = Duration::from_secs(3);
 /// Two renewals.
 const LEASE_AGE_MAX: Duration = Duration::from_millis(2500);
+/// A round waits so long for the look that would show a renewal, which is quicker than starting afresh.
+const RENEWAL_GRACE: Duration = Duration::from_millis(450);
 const SLOW_LEASE: Duration = Duration::from_millis(400);
 /// A round that overruns by this much says more of this node's processor than of its network.
 const OVERRUN_MAX: Duration = Duration::from_millis(500);
@@ -60,8 +63,8 @@ pub async fn watch_health(link: &Link) {
 /// All nodes of a folder reach it alike, so one can only be cut off from the leader.
 async fn watch_leader(link: &Link) {
     loop {
-        sleep(ROUND_PERIOD).await;
-        let is_holder_out_of_reach = is_holder_out_of_reach(link).await;
+        let began = link.around.host.now();
+        let is_holder_out_of_reach = is_out_of_reach(link, silent_holder(link).await).await;
         let round = Round {
             read_time: Some(Duration::ZERO),
             reaches_bucket: true,
@@ -71,6 +74,7 @@ async fn watch_leader(link: &Link) {
             peers: Vec::new(),
         };
         conclude(link, &round);
+        sleep(ROUND_PERIOD.saturating_sub(link.around.host.since(began))).await;
     }
 }
 
@@ -181,9 +185,9 @@ async fn play_round(link: &Link, is_large: bool) -> Round {
         peers.extend(link.some_peers(count, |peer| !peers.contains(peer)));
         join_all(peers.into_iter().map(ask)).await
     };
-    let holder = is_holder_out_of_reach(link);
-    let (read_time, (), peers, is_holder_out_of_reach) =
-        futures::join!(own.clone(), small, peers, holder);
+    let (read_time, (), peers, holder) =
+        futures::join!(own.clone(), small, peers, silent_holder(link));
+    let is_holder_out_of_reach = is_out_of_reach(link, holder).await;
     Round {
         read_time,
         reaches_bucket: read_time.is_some() || timer.was_answered_since(began),
@@ -194,26 +198,32 @@ async fn play_round(link: &Link, is_large: bool) -> Round {
     }
 }
 
-/// A holder that is only slow to open the catalog answers this.
-async fn is_holder_out_of_reach(link: &Link) -> bool {
-    let knows_nobody = link.some_peers(usize::MAX, |_| true).is_empty();
-    let patience = match knows_nobody {
-        true => SILENCE_MAX,
-        false => TAKEOVER_MAX,
-    };
-    let Some(address) = link.leader_address().filter(|_| silence(link) > patience) else {
-        return false;
-    };
+/// The address of the lease's holder, if this node has lost its leader and that does not answer. One
+/// that is only slow to open the catalog does.
+async fn silent_holder(link: &Link) -> Option<String> {
+    let address = link.leader_address().filter(|_| has_lost_leader(link))?;
     let holder = Node {
         address,
         ..link.node()
     };
-    let reply = link.ask(
-        &holder,
-        Request::TimeBucket { is_large: false },
-        PEER_TIMEOUT,
-    );
-    reply.await.is_none()
+    let request = Request::TimeBucket { is_large: false };
+    let reply = link.ask(&holder, request, PEER_TIMEOUT).await;
+    reply.is_none().then_some(holder.address)
+}
+
+/// Whether a holder that did not answer goes on renewing the lease all the same.
+async fn is_out_of_reach(link: &Link, holder: Option<String>) -> bool {
+    let patience = match link.is_overloaded() {
+        true => 2 * HOLDER_SILENCE_MAX,
+        false => HOLDER_SILENCE_MAX,
+    };
+    let Some(holder) = holder.filter(|_| silence(link) > patience && is_lease_renewed(link)) else {
+        return false;
+    };
+    // One renewal may be a dead leader's last.
+    let is_alive = |(of, count): &(String, u32)| *of == holder && *count >= 2;
+    let renewed = link.renewals_seen.wait_until(is_alive);
+    timeout(RENEWAL_GRACE, renewed).await.is_ok()
 }
 
 fn conclude(link: &Link, round: &Round) {

@@ -29,7 +29,7 @@ pub struct Round {
     pub has_lost_leader: bool,
     /// Whether the lease shows that some other node is leading.
     pub is_lease_renewed: bool,
-    /// Whether the lease's holder has answered nothing, for longer than any takeover lasts.
+    /// Whether the lease's holder does not answer, though it goes on renewing and nobody is taking over.
     pub is_holder_out_of_reach: bool,
     /// Each that was asked, or `None` if it did not answer.
     pub peers: Vec<Option<Peer>>,
@@ -113,7 +113,9 @@ impl Health {
         } else {
             ROUNDS
         };
-        if self.bad_rounds >= needed {
+        // That takes longer to tell than any other round, and is as sure as two.
+        let is_certain = ailment == Ailment::CutOff && round.is_holder_out_of_reach;
+        if is_certain || self.bad_rounds >= needed {
             self.ailment = Some(ailment);
         }
         let better = round
