@@ -15,8 +15,8 @@ use crate::{
     series::{Period, Point},
 };
 
-/// A line without a level is judged by the words in so much of it. What follows is often a dump of some object.
-const JUDGED_BYTES_MAX: usize = 200;
+/// Messages that agree this far are the same. What follows is often a dump of some object.
+const MESSAGE_BYTES_MAX: usize = 200;
 /// Patterns are found among so many error messages, which takes some tens of milliseconds.
 const GROUPED_MESSAGES_MAX: usize = 5000;
 /// An operation is a client's if this share of its spans have just one child, in another service.
@@ -149,8 +149,11 @@ pub(crate) fn observe<'a>(
             index,
             Period::of(side == 1, ranks[side], counts[side]),
         );
+        let weight = [-1.0, 1.0][side] / counts[side] as f64;
+        observer.weigh_wordings(trace, weight);
         ranks[side] += 1;
     }
+    observer.choose_wordings();
     add_broader_errors(&mut observer.seen);
     observer.seen
 }
@@ -314,6 +317,8 @@ struct Observer<'a, 'r> {
     /// The operations of which some span has a child.
     parents: HashSet<Operation<'a>>,
     message_places: HashMap<&'a str, usize>,
+    /// By how much each whole pattern is more common in a selected trace than in another.
+    rises: HashMap<&'a str, (Event<'a>, f64)>,
 }
 
 impl<'a> Observer<'a, '_> {
@@ -424,14 +429,35 @@ impl<'a> Observer<'a, '_> {
         events
     }
 
+    fn weigh_wordings(&mut self, trace: &Trace<'a>, weight: f64) {
+        for (_, line) in &trace.lines {
+            let event = self.event_of(line);
+            self.rises.entry(line.pattern).or_insert((event, 0.0)).1 += weight;
+        }
+    }
+
+    /// Patterns that begin alike are counted as one message, and its evidence searches for one of
+    /// them. That must be the one that changed: the error that rose most, or the line that fell most.
+    fn choose_wordings(&mut self) {
+        let changes = self.rises.iter().filter_map(|(&pattern, it)| match *it {
+            (Event::Error(message), rise) => Some((rise, pattern, message)),
+            (Event::Logged(message), rise) => Some((-rise, pattern, message)),
+            _ => None,
+        });
+        let greatest_last = changes.sorted_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(b.1)));
+        for (_, pattern, message) in greatest_last {
+            self.seen.messages[message] = pattern;
+        }
+    }
+
     fn event_of(&mut self, line: &Line<'a>) -> Event<'a> {
-        let message = *self.message_places.entry(line.pattern).or_insert_with(|| {
+        let key = &line.pattern[..line.pattern.floor_char_boundary(MESSAGE_BYTES_MAX)];
+        let message = *self.message_places.entry(key).or_insert_with(|| {
             self.seen.messages.push(line.pattern);
             self.seen.messages.len() - 1
         });
         let is_error = line.is_error.unwrap_or_else(|| {
-            let start = &line.pattern[..line.pattern.floor_char_boundary(JUDGED_BYTES_MAX)];
-            let mut words = start.split(|it: char| !it.is_ascii_alphabetic());
+            let mut words = key.split(|it: char| !it.is_ascii_alphabetic());
             words.any(|word| ERROR_WORDS.contains(&word))
         });
         if is_error {
