@@ -2,6 +2,10 @@
 
 Every run of `stratum-lab check` since the fixes in [bugs/](bugs/README.md) began, but for [overload](overload.md). Earlier ones are in [checker.md](checker.md).
 
+## The test suite on a3c4220
+It ran at a load average of 100 to 145. Three of the `faults::` tests failed `QueryStatus` and `Recovers` before any fault was dealt: opening the catalog took 10 s.
+The same binary passed them when it was given priority over the machine's other work. `real_faults` failed too, for [a fix that was then replaced](bugs/README.md) (SE6).
+
 ## The last fixes
 
 **Every scenario was run on eb3ed82: 22 runs with 1,018 faults, of which five failed.** No record was lost or doubled, no answer was wrong, and no node passed `--memory`.
