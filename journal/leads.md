@@ -15,12 +15,15 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - In SQL, `DISTINCT ON` ignores its subquery's order, and `sum` of an interval reaches pandas as a `DateOffset`.
 - SQL refuses `arrow_cast(sum(gap), …)` and `FROM unnest(struct) AS e`, which c796b1d answered, and also `coalesce(list, '{}')` and `sum((a+1)*2), sum(a+1*2)`.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.
+- A node on a read-only folder can tell that it is cut off only while the leader commits, so `/ready` may pass for longer than 5 s.
 - `stratum verify` deposes a lone running leader of e3ae1b8. That was seen before RC10's fix.
 
 **From reading**
 - A recovery can double a retry that crossed the upgrade if its logs were also shuffled.
 - Every `Internal` or `Invalid` error of SlateDB counts as damage, so one that lasts for another reason might make a node exit.
 - A renamed store whose `data/` is a link is not protected from a copy until it is written to again.
+- A node without keys that exposes only `--grpc` now exposes the administrative routes too.
+- An upload that takes over 2 s can be refused for another tenant's stale claim on memory.
 - Uploads that each need over 4.5 s of a shared link can crowd each other out. An upload is bounded by a least rate, not by silence.
 - `stddev`, `corr` and sums over `DISTINCT` floats may differ in their last digits between runs.
 - Not tried: two compactors that overwrite each other's setbacks, `Receipt::with` across a day, a failing credentials endpoint, a full or read-only cache disk, `recover` over a narrow link, upgrades from 62a37f9 and 646a48f, and JDBC.

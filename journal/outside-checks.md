@@ -304,6 +304,12 @@ On this build a cursor that only the leader can check waits out a takeover, and 
 | the five small cases of 38 | 66100: **38**, in three. A copy of a file as it was last loaded is now stored once. A copy at a length at which the file was never loaded still doubled 644 lines, and the two cases with notes of an equal, longer file 644 and 900. None lost a line |
 | the other sets | Not run, so 39 and the other findings on 77ead25 stand |
 
+## Runs on e6fce0c
+| set | outcome |
+| --- | --- |
+| the 143 cases of the bugs found in c796b1d | 140 held. Three **broke**, all in the Collector and all known issues: a full disk and a stop during its start lose its queue (CL4), and new settings double a file with a banner (CL6). The first run also broke 20 cases of the web UI, on a binary from a checkout whose UI had not been rebuilt. All 21 of the UI held on the binary of `make test` |
+| the 99 cases of the earlier bugs, on a3c4220 | 98 held. `half-written-files-stay-in-a-folder` showed nothing: its control plants a file under an invented name, which is now kept. A corrected copy, checked by a second engineer, holds; RC2's file has the verdict |
+
 ## Findings since 62a37f9
 17 to 22 were known before a run met them. Each file says what is still open.
 
@@ -383,7 +389,7 @@ The documents were also wrong in these ways, and have been corrected. [The proje
 and did not explain the alert for records that equal stored ones. The guarantees said that a catalog always gets its last commit back. `verify`, `recover` and `retention` leave an empty folder behind if `--store` is mistyped, which was not changed.
 
 ## What the runs do not show
-- **Any commit after a9116f6,** such as f26ac6a, which changes how cursors are checked. On that, its author ran only `cursors` (67036, as before) and `restored` (67040, held), and all 99 of the bugs' own scripts, which held. Most sets last ran on 77ead25.
+- **Most sets on any commit after a9116f6,** such as f26ac6a, which changes how cursors are checked. On that, its author ran only `cursors` (67036, as before) and `restored` (67040, held), and all 99 of the bugs' own scripts, which held. Most sets last ran on 77ead25.
 - The intended scale, tail latency over 20,000 reads, the leader's memory over time, and answers from samples.
 - Scale or age: they last minutes, with lifetimes cut to seconds and at most 27 million records, and the bucket is a stand-in. Nothing checked that a run reached lists of ids.
 - A rare race. Most sets ran once on each build, and one run can miss a bug: seed 52500 missed finding 10, and the set `recover` missed finding 16.
