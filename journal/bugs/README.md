@@ -339,3 +339,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [KT5](KT5-two-tests-of-recovery-were-loosened.md) | Two tests of recovery were loosened | fixed | `accidents::salvage::a_damaged_object_of_the_catalog_is_named_with_its_cure` |
 | [N](N-nodes-that-are-cut-off-together-stay-ready.md) | Nodes that are cut off together, or on a folder, stay ready for over 5 s | fixed | `nodes_that_are_cut_off_together_are_not_ready_within_5_s` |
 | [N](N-a-413-keeps-out-another-tenants-exports.md) | One tenant's 413 keeps out another's large exports for 45 s | fixed | `a_request_that_can_never_fit_claims_no_room` |
+| [N](N-the-tests-freeze-their-own-bucket.md) | The tests freeze their own bucket, and blame the server for the outage | fixed | `process::tests::starting_a_child_leaves_our_memory_alone` |

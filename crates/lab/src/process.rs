@@ -1,9 +1,9 @@
 //! A child process that cannot be left behind.
 
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, ExitStatus};
-use std::sync::mpsc;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
 
 use nix::sched::{CpuSet, sched_setaffinity};
 use nix::sys::signal::{Signal, kill};
@@ -93,32 +93,21 @@ pub struct Process {
 
 impl Process {
     /// Runs `command` on `cpus`, or anywhere if there are none.
+    ///
+    /// No code of ours runs in the child, since that would take a fork. A fork stops every thread
+    /// of this process while its page tables are copied, those of a stand-in bucket included.
     pub fn spawn(mut command: Command, cpus: &[usize]) -> io::Result<Self> {
-        let mut cpu_set = CpuSet::new();
-        cpus.iter().try_for_each(|cpu| cpu_set.set(*cpu))?;
-        let pinned = !cpus.is_empty();
-        let prepare = move || {
-            nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
-            if pinned {
-                sched_setaffinity(Pid::from_raw(0), &cpu_set)?;
-            }
-            Ok(())
-        };
-        #[expect(
-            unsafe_code,
-            reason = "only the child itself can ask to die with its parent"
-        )]
-        // SAFETY: `prepare` makes two system calls, and neither allocates nor locks.
-        unsafe {
-            command.pre_exec(prepare);
-        }
         // A group of its own keeps the terminal's Ctrl-C for the parent, which decides how its
         // children end.
         command.process_group(0);
-        Ok(Self {
-            child: spawn_from_lasting_thread(command)?,
-            exit: None,
-        })
+        let child = if cpus.is_empty() {
+            command.spawn()?
+        } else {
+            spawn_pinned(command, cpus)?
+        };
+        let process = Self { child, exit: None };
+        tell_undertaker("add", process.child.id())?;
+        Ok(process)
     }
 
     pub fn pid(&self) -> Option<u32> {
@@ -132,47 +121,173 @@ impl Process {
     }
 
     pub fn exit_status(&mut self) -> Option<ExitStatus> {
-        self.exit = self.child.try_wait().ok().flatten();
+        if self.exit.is_none() {
+            self.exit = self.child.try_wait().ok().flatten();
+            if self.exit.is_some() {
+                tell_undertaker("forget", self.child.id()).ok();
+            }
+        }
         self.exit
     }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        self.child.kill().ok();
-        self.child.wait().ok();
+        if let Some(pid) = self.pid() {
+            self.child.kill().ok();
+            tell_undertaker("forget", pid).ok();
+            self.child.wait().ok();
+        }
     }
 }
 
-/// The "parent" whose death kills a child is the thread that forked it, and the caller's thread may
-/// end at any time. Forking a large process can take a second, so no caller waits for another's:
-/// that would keep a killed node down for longer than its test means to.
-fn spawn_from_lasting_thread(command: Command) -> io::Result<Child> {
-    type Job = (Command, mpsc::Sender<io::Result<Child>>);
-    static IDLE: Mutex<Vec<mpsc::Sender<Job>>> = Mutex::new(Vec::new());
-    let idle = IDLE.lock().pop();
-    let spawner = idle.unwrap_or_else(|| {
-        let (sender, jobs) = mpsc::channel::<Job>();
-        std::thread::spawn(|| {
-            jobs.into_iter()
-                .for_each(|(mut command, reply)| drop(reply.send(command.spawn())))
-        });
-        sender
+/// Where `program` is. A command that has a bare name and an environment of its own is forked.
+pub fn on_path(program: &str) -> PathBuf {
+    let folders = std::env::var_os("PATH").unwrap_or_default();
+    let mut places = std::env::split_paths(&folders).map(|folder| folder.join(program));
+    places.find(|it| it.is_file()).unwrap_or(program.into())
+}
+
+/// A child has the processors of the thread that started it.
+fn spawn_pinned(mut command: Command, cpus: &[usize]) -> io::Result<Child> {
+    let mut cpu_set = CpuSet::new();
+    cpus.iter().try_for_each(|cpu| cpu_set.set(*cpu))?;
+    let spawner = std::thread::spawn(move || {
+        sched_setaffinity(Pid::from_raw(0), &cpu_set)?;
+        command.spawn()
     });
-    let (reply, child) = mpsc::channel();
-    spawner.send((command, reply)).ok();
-    let child = child.recv().map_err(io::Error::other)?;
-    IDLE.lock().push(spawner);
-    child
+    spawner.join().expect("it does not panic")
+}
+
+/// Keeps a list of processes, and kills them when its input ends, as it does however we die.
+const UNDERTAKER: &str = r#"
+    pids=' '
+    while read -r order pid; do
+        case "$order$pids" in
+            add*) pids="$pids$pid " ;;
+            forget*" $pid "*) pids="${pids%% $pid *} ${pids#* $pid }" ;;
+        esac
+    done
+    kill -KILL $pids
+"#;
+
+fn tell_undertaker(order: &str, pid: u32) -> io::Result<()> {
+    static SHELL: Mutex<Option<Child>> = Mutex::new(None);
+    let mut shell = SHELL.lock();
+    let shell = match &mut *shell {
+        Some(shell) => shell,
+        none => none.insert(
+            Command::new("sh")
+                .args(["-c", UNDERTAKER])
+                .stdin(Stdio::piped())
+                .stdout(Stdio::null())
+                .stderr(Stdio::null())
+                .process_group(0)
+                .spawn()?,
+        ),
+    };
+    let input = shell.stdin.as_mut().expect("it is piped");
+    input.write_all(format!("{order} {pid}\n").as_bytes())
+}
+
+/// The command that runs the calling test again, in a process that it shares with no other test.
+/// In that process it is `None`. Call it on the test's own thread, which bears the test's name.
+pub fn this_test_alone() -> Option<Command> {
+    const ALONE: &str = "STRATUM_TEST_ALONE";
+    if std::env::var_os(ALONE).is_some() {
+        return None;
+    }
+    let mut command = Command::new(std::env::current_exe().expect("a test has a file"));
+    let thread = std::thread::current();
+    let name = thread.name().expect("a test's thread has a name");
+    command.args(["--exact", "--nocapture", name]).env(ALONE, "");
+    Some(command)
+}
+
+/// Whether the calling test has just passed [alone](this_test_alone), and so has nothing left to
+/// do. Panics if it failed.
+pub fn passed_alone() -> bool {
+    let Some(mut command) = this_test_alone() else {
+        return false;
+    };
+    let (output, writer) = io::pipe().unwrap();
+    command.stdout(writer.try_clone().unwrap()).stderr(writer);
+    let _running = Process::spawn(command, &[]).unwrap();
+    let output = io::read_to_string(output).unwrap();
+    // A name that matches no test would exit with 0 too.
+    assert!(output.contains("test result: ok. 1 passed"), "{output}");
+    true
 }
 
 #[cfg(test)]
 mod tests {
-    use std::io::{Read, Write};
+    use std::io::{BufRead, BufReader, Read};
     use std::os::unix::net::UnixStream;
+    use std::sync::mpsc;
     use std::time::Duration;
 
+    use nix::sched::sched_getaffinity;
+    use nix::sys::resource::{UsageWho, getrusage};
+
     use super::*;
+
+    fn sleeper() -> Command {
+        let mut command = Command::new("sleep");
+        command.arg("600");
+        command
+    }
+
+    /// After a fork the parent's next write to each of its pages is a fault.
+    #[test]
+    fn starting_a_child_leaves_our_memory_alone() {
+        if passed_alone() {
+            return;
+        }
+        let mut memory = vec![1_u8; 256 << 20];
+        let faults = || {
+            getrusage(UsageWho::RUSAGE_THREAD)
+                .unwrap()
+                .minor_page_faults()
+        };
+        drop(Process::spawn(sleeper(), &[]).unwrap());
+        let before = faults();
+        std::hint::black_box(&mut memory).fill(2);
+        std::hint::black_box(&mut memory);
+        // Fewer than it has huge pages.
+        assert!(faults() - before < 100);
+    }
+
+    #[test]
+    fn children_end_with_a_parent_that_is_killed() {
+        let Some(mut command) = this_test_alone() else {
+            let mut children = Vec::from_iter((0..3).map(|_| Process::spawn(sleeper(), &[])));
+            children.remove(1).unwrap();
+            println!("started");
+            return std::thread::sleep(Duration::from_secs(600));
+        };
+        let (output, writer) = io::pipe().unwrap();
+        command.stdout(writer);
+        let parent = Process::spawn(command, &[]).unwrap();
+        let mut lines = BufReader::new(output).lines().map(Result::unwrap);
+        assert!(lines.any(|line| line.ends_with("started")));
+        drop(parent);
+        // The children hold the pipe open.
+        let (sender, ended) = mpsc::channel();
+        std::thread::spawn(move || sender.send(lines.count()));
+        ended.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
+
+    #[test]
+    fn only_the_child_is_pinned() {
+        let processors = |pid| sched_getaffinity(Pid::from_raw(pid)).unwrap();
+        let ours = processors(0);
+        let cpu = (0..).find(|cpu| ours.is_set(*cpu).unwrap()).unwrap();
+        let child = Process::spawn(sleeper(), &[cpu]).unwrap();
+        let mut only = CpuSet::new();
+        only.set(cpu).unwrap();
+        assert_eq!(processors(child.pid().unwrap() as i32), only);
+        assert_eq!(processors(0), ours);
+    }
 
     #[test]
     fn a_child_that_is_slow_to_start_holds_up_no_other() {
@@ -200,9 +315,7 @@ mod tests {
 
     #[test]
     fn a_child_outlives_its_thread_but_not_its_handle() {
-        let mut command = Command::new("sleep");
-        command.arg("600");
-        let mut process = std::thread::spawn(|| Process::spawn(command, &[]))
+        let mut process = std::thread::spawn(|| Process::spawn(sleeper(), &[]))
             .join()
             .unwrap()
             .unwrap();

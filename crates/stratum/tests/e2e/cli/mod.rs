@@ -45,7 +45,7 @@ impl Shell {
     }
 
     fn command(&self, program: &str, arguments: &[&str]) -> Command {
-        let mut command = Command::new(program);
+        let mut command = Command::new(stratum_lab::process::on_path(program));
         command
             .args(arguments)
             .current_dir(&self.folder)

@@ -28,7 +28,7 @@ impl Program {
     fn node(processor: &str, replicas: usize, url: &str) -> Self {
         let is_installed = folder().join("node_modules").exists();
         assert!(is_installed, "the SDK is not installed: run `make tools`");
-        let mut command = Command::new("node");
+        let mut command = Command::new(stratum_lab::process::on_path("node"));
         command.args(["emit.mjs", processor, &replicas.to_string()]);
         Self::start(command, url, "240000")
     }
