@@ -309,6 +309,8 @@ On this build a cursor that only the leader can check waits out a takeover, and 
 | --- | --- |
 | the 143 cases of the bugs found in c796b1d | 140 held. Three **broke**, all in the Collector and all known issues: a full disk and a stop during its start lose its queue (CL4), and new settings double a file with a banner (CL6). The first run also broke 20 cases of the web UI, on a binary from a checkout whose UI had not been rebuilt. All 21 of the UI held on the binary of `make test` |
 | the 99 cases of the earlier bugs, on a3c4220 | 98 held. `half-written-files-stay-in-a-folder` showed nothing: its control plants a file under an invented name, which is now kept. A corrected copy, checked by a second engineer, holds; RC2's file has the verdict |
+| the recorder, seed 70104 | 14,736,253 records acknowledged, through 52 faults and 20 changes of leader. Only the two known doublings broke. Vacuous for "floods told 429" |
+| CI, on 79a50df | **Broke** `HonestCause` with seed 1. [The rig had frozen its own bucket](bugs/N-the-tests-freeze-their-own-bucket.md) |
 
 ## Findings since 62a37f9
 17 to 22 were known before a run met them. Each file says what is still open.

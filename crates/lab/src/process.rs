@@ -200,7 +200,9 @@ pub fn this_test_alone() -> Option<Command> {
     let mut command = Command::new(std::env::current_exe().expect("a test has a file"));
     let thread = std::thread::current();
     let name = thread.name().expect("a test's thread has a name");
-    command.args(["--exact", "--nocapture", name]).env(ALONE, "");
+    command
+        .args(["--exact", "--nocapture", name])
+        .env(ALONE, "");
     Some(command)
 }
 
