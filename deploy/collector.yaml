@@ -1,5 +1,7 @@
 # The OpenTelemetry Collector (contrib, 0.165) in front of Stratum. docs/collector.md gives the reasons.
 #
+# Start it with collector.sh, which guards its queues. Without that:
+#
 #   HOSTNAME=$(hostname) otelcol-contrib --config collector.yaml --feature-gates stanza.synchronousLogEmitter
 #
 # The tests run this very file, with only its addresses and folders replaced.
@@ -7,8 +9,8 @@
 
 extensions:
   file_storage: &storage
-    # On a volume of its own, of three times what the queues may hold.
-    # If another program fills this disk, the Collector throws away what it had queued.
+    # If it cannot write here, the Collector throws away what it had queued. So collector.sh reserves three times
+    # what the queues may hold. Without that, give it a volume of its own.
     directory: /var/lib/otelcol
     create_directory: true
   # For what the Collector acknowledges, which must outlast a power cut.
@@ -33,13 +35,13 @@ receivers:
     # With the rotated files, which have what was written since the last poll: those with a counter or a date after
     # `.log`, and no suffix of a compressor. Rotate with `delaycompress`.
     include: ["/var/log/apps/*.log", "/var/log/apps/*.log.[0-9]", "/var/log/apps/*.log[._-]*[0-9][0-9]"]
-    # Name here any link to such a file, as cronolog keeps. Otherwise the file's first 16 KiB are stored twice.
+    # Name here any link to such a file, unless the file's name has a date and its lines begin with times.
     exclude: []
     start_at: beginning
-    # Each poll makes a request of each file that grew, and saves every file's fingerprint.
-    poll_interval: 1s
+    # `copytruncate` can cut off what was written since the last poll. Each saves every file's fingerprint.
+    poll_interval: 200ms
     # A file that is away for a minute keeps its position.
-    polls_to_archive: 60
+    polls_to_archive: 300
     # A line ends at its newline. A last one that has none waits so long for it.
     force_flush_period: 1h
     # Longer lines are split. Stratum takes records of 1 MiB, and an invalid byte is replaced with three.
@@ -55,6 +57,7 @@ receivers:
       service.name: files
     # For transform/files, which takes them off again.
     include_file_path: true
+    include_file_path_resolved: true
     include_file_record_offset: true
     retry_on_failure:
       enabled: true
@@ -122,14 +125,23 @@ processors:
           - set(log.cache["line"], ExtractPatterns(log.body, "^(?:\\{(?:[^{]*,)? ?\"(?:@?timestamp|time|ts|@t)\":)?(?:[\\t -_]|[A-Z][a-z]{2}|\\[[^]]*]|time=|ts=)*?\\d[T :](?P<time>\\d\\d:\\d\\d:\\d\\d[.,](?P<fraction>\\d{2,5}[1-9]))"))
           - set(log.cache["digits"], log.cache["digits"] + Len(log.cache["line"]["fraction"])) where log.cache["line"]["time"] != nil and log.cache["stated"][log.cache["line"]["time"]] == nil
           - set(log.cache["stated"][log.cache["line"]["time"]], true) where log.cache["line"]["time"] != nil
+      # A young file that has a link beside it, as cronolog keeps, is read under both names, and again from its start.
+      # A name with a date is not reused by rotation, so there a line is known by its place and the last line that stated a time.
+      # logrotate's `.log-20270104` is left out: its lines may have been read under the former name.
+      - shared_cache: true
+        conditions: ['log.attributes["log.file.record_offset"] < 1000000 and "${env:HOSTNAME:-}" != "" and IsMatch(log.attributes["log.file.path_resolved"], "2\\d{3}-?\\d\\d-?\\d\\d[^/]*$$") and not IsMatch(log.attributes["log.file.path_resolved"], "\\.log-[^/]*$$")']
+        statements:
+          - set(log.cache["dated"], XXH128(Concat([log.attributes["log.file.record_offset"], log.body], " "))) where IsMatch(log.body, "^(?:\\{(?:[^{]*,)? ?\"(?:@?timestamp|time|ts|@t)\":)?(?:[\\t -_]|[A-Z][a-z]{2}|\\[[^]]*]|time=|ts=)*?\\d[T :]\\d\\d:\\d\\d:\\d\\d")
+          - set(log.attributes["log.record.uid"], Concat([XXH3(Concat(["${env:HOSTNAME:-}", log.attributes["log.file.path_resolved"]], " ")), log.cache["dated"], log.attributes["log.file.record_offset"]], "-")) where log.cache["dated"] != nil
       - shared_cache: true
         statements:
           # A file is the same after its rotation.
           - replace_pattern(log.attributes["log.file.name"], "\\.log[._-][\\dT._:-]*$$", ".log")
           - replace_pattern(log.attributes["log.file.path"], "\\.log[._-][\\dT._:-]*$$", ".log")
           # Neighbours' uids begin alike, and so are looked up together.
-          - set(log.attributes["log.record.uid"], Concat([XXH3(Concat(["${env:HOSTNAME:-}", log.attributes["log.file.path"], log.attributes["log.file.record_offset"] / 1000000], " ")), log.cache["hash"], log.attributes["log.file.record_offset"]], "-")) where log.cache["digits"] >= 18
+          - set(log.attributes["log.record.uid"], Concat([XXH3(Concat(["${env:HOSTNAME:-}", log.attributes["log.file.path"], log.attributes["log.file.record_offset"] / 1000000], " ")), log.cache["hash"], log.attributes["log.file.record_offset"]], "-")) where log.cache["digits"] >= 18 and log.attributes["log.record.uid"] == nil
           - delete_key(log.attributes, "log.file.path")
+          - delete_key(log.attributes, "log.file.path_resolved")
           - delete_key(log.attributes, "log.file.record_offset")
       - *name_at_random
 
@@ -142,8 +154,10 @@ exporters:
     headers:
       authorization: Bearer ${env:STRATUM_KEY:-none}
     compression: zstd
-    # As long as a node waits for a request. All that is in flight must cross the link in this time.
-    timeout: 60s
+    # All that is in flight must cross the link in this time. A node waits as long, while the link is busy.
+    timeout: 1h
+    # So it is silence that ends a try: a minute of it.
+    keepalive: {time: 30s, timeout: 30s}
     retry_on_failure:
       initial_interval: 1s
       max_interval: 10s
@@ -153,7 +167,7 @@ exporters:
       storage: file_storage/synced
       sizer: bytes
       # 4 GiB each for programs' logs, for spans, and for files.
-      queue_size: 4294967296
+      queue_size: ${env:STRATUM_QUEUE_BYTES:-4294967296}
       block_on_overflow: true
       # Requests in flight. Each waits up to a second for its ack. A start deletes them from the disk and writes them back.
       num_consumers: 64
@@ -166,6 +180,8 @@ exporters:
       storage: file_storage
       # A request has at most 100 lines.
       num_consumers: 256
+      # Joins only the few lines that each poll finds in a quiet file, or hundreds of those would outrun the acks.
+      batch: {sizer: bytes, min_size: 2048, max_size: 4194304, flush_timeout: 50ms}
 
 service:
   extensions: [file_storage, file_storage/synced]

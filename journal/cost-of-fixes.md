@@ -348,7 +348,7 @@ What each fix costs besides, and the formats and replies that it changes:
 - On a full port with keys, a tenant's busy connections beyond its share are closed, where newcomers used to wait. A slow upload can get a 503 for the sake of another tenant ([AC5](bugs/AC5-one-tenant-takes-every-connection.md)).
 - A file of keys that takes over 1.5 s to write in place can be taken up half written ([AC6](bugs/AC6-keys-are-taken-up-late.md)).
 - `stratum_request_seconds` has the status 499 and the route `unknown`, and times a streamed reply to its end. `StratumDataDropped` fires for a single export or record ([AC7](bugs/AC7-the-alerts-miss-their-cases.md)).
-- [CL3](bugs/CL3-the-collector-drops-large-batches.md) to [CL7](bugs/CL7-the-collector-on-a-narrow-link.md): `deploy/collector.yaml` sends only over gRPC, and polls once a second. Programs' requests drain at 162 a second where it was 837, at acks of 0.15 s. It misses a file that equals its rotated predecessor. An upgrade needs four steps.
+- [CL3](bugs/CL3-the-collector-drops-large-batches.md) to [CL7](bugs/CL7-the-collector-on-a-narrow-link.md): `deploy/collector.yaml` sends only over gRPC. Programs' requests drain at 162 a second where it was 837, at acks of 0.15 s. It misses a file that equals its rotated predecessor. An upgrade needs four steps.
 - [SE1](bugs/SE1-find-the-cause-drops-logs.md), [SE2](bugs/SE2-dependencies-miss-bursts.md), [SE6](bugs/SE6-samples-and-suspects-mislead.md): `/suspects`, `/api/dependencies` and `/difference` make more scans. `/difference` gives exact shares. `/suspects` refuses a selection within the last 15 s.
 - [SE3](bugs/SE3-where-after-stats.md), [SE4](bugs/SE4-joined-text-reads-differently.md), [SE7](bugs/SE7-a-partial-answer-negates.md): a term that is a mistake before `stats` is one after it. A pattern's `query` may have its term first. A search that negates a relation ignores `allow_partial`.
 - [SE10](bugs/SE10-commands-leave-things-unsaid.md): `/api/v1/status` gains `stale`.
@@ -392,3 +392,5 @@ What each fix costs besides, and the formats and replies that it changes:
 - In SQL, a name that starts with `#` [needs quotes](bugs/N-a-hash-sign-starts-an-alias.md). Over Flight SQL, a sum or an average of differences of times is Arrow's interval and not its duration ([SQ7](bugs/SQ7-results-have-other-types.md)).
 - `stratum recover --keep-all` always downloads every live data file ([damage inside one](bugs/N-recover-passes-a-file-that-is-damaged-inside.md)).
 - If a lost data file's times have loaded lines, or logs with a uid and no time, a recovery forgets the older ids of all times, and reads every data file for those of spans and uids ([a later request](bugs/N-a-later-request-vouches-for-a-lost-record.md)).
+- [CL4](bugs/CL4-the-collector-loses-its-queue.md), [CL7](bugs/CL7-the-collector-on-a-narrow-link.md): `deploy/collector.sh` reserves up to 37 GiB of the disk. The Collector waits an hour for an ack while its connection is alive, and a node as long for a body that keeps arriving over a busy connection, where both waited 60 s.
+- Without keys, `/metrics` and a change of the retention get a 403 on the port of `--grpc` ([N](bugs/N-the-port-for-grpc-administers.md)). An overloaded node whose leader is silent for 3 s fails `/ready` then, and not after 6 s.

@@ -3,7 +3,6 @@
 What testers and reviewers saw or suspected after c796b1d, and what nobody has yet reproduced with a test or ruled out. Those that could lose data or answer wrongly come first.
 
 **Seen, with no test**
-- The Collector loses more lines under `copytruncate` if their writer does not append, as with `program > app.log`: 194 of 1,309, where the settings of c796b1d lost 37. The likely cause is the poll of a second. At 200 ms, 300 busy files make more requests than a busy cluster acknowledges.
 - `stratum ingest` takes a stopwatch with repeating milliseconds, or a column of three digits, for times that cannot recur, so equal files of that kind are stored once.
 - It stores EBCDIC, `ar` archives, and packed bytes that follow 500 lines of text, with exit 0.
 - It doubles a short file whose time of last write steps back, which c796b1d did not. Notes of c796b1d are imported once, so an old command that runs afterwards doubles a file's opening.
@@ -22,8 +21,6 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - A recovery can double a retry that crossed the upgrade if its logs were also shuffled.
 - Every `Internal` or `Invalid` error of SlateDB counts as damage, so one that lasts for another reason might make a node exit.
 - A renamed store whose `data/` is a link is not protected from a copy until it is written to again.
-- A node without keys that exposes only `--grpc` now exposes the administrative routes too.
-- An upload that takes over 2 s can be refused for another tenant's stale claim on memory.
 - Uploads that each need over 4.5 s of a shared link can crowd each other out. An upload is bounded by a least rate, not by silence.
 - `stddev`, `corr` and sums over `DISTINCT` floats may differ in their last digits between runs.
 - Not tried: two compactors that overwrite each other's setbacks, `Receipt::with` across a day, a failing credentials endpoint, a full or read-only cache disk, `recover` over a narrow link, upgrades from 62a37f9 and 646a48f, and JDBC.

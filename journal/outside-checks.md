@@ -312,6 +312,11 @@ On this build a cursor that only the leader can check waits out a takeover, and 
 | the recorder, seed 70104 | 14,736,253 records acknowledged, through 52 faults and 20 changes of leader. Only the two known doublings broke. Vacuous for "floods told 429" |
 | CI, on 79a50df | **Broke** `HonestCause` with seed 1. [The rig had frozen its own bucket](bugs/N-the-tests-freeze-their-own-bucket.md) |
 
+## Runs on 79a50df
+The recorder calls its runs vacuous for "floods told 429". That is only because it counts the status 429, which [an export no longer gets](bugs/CL2-older-sdks-drop-a-batch-on-429.md).
+In a run with just the fault `overload`, seed 1, the flood made 8,823 tries. Of those, 1,355 were acknowledged, 4,832 got a 503 with `Retry-After`, and 2,636 got `UNAVAILABLE`. Every refusal said `overloaded`, and none went unanswered.
+So the overload was reached, and its refusals were judged under R1 and B7, which held. Only the known gaps G1 and G3 broke.
+
 ## Findings since 62a37f9
 17 to 22 were known before a run met them. Each file says what is still open.
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `go::collector::outages::queues_are_sized_in_bytes_and_a_full_one_of_files_holds_no_program_up`; open: `known_issue_a_full_disk_empties_the_queue`, `known_issue_a_collector_that_is_stopped_as_it_starts_loses_requests`
+- **Test:** `go::collector::outages::queues_are_sized_in_bytes_and_a_full_one_of_files_holds_no_program_up`, `the_script_reserves_the_room_that_the_queues_grow_into`, `the_script_lets_a_start_finish_before_it_stops_the_collector`; open: `known_issue_a_collector_that_is_killed_as_it_starts_loses_requests`, `known_issue_without_the_script_a_full_disk_empties_the_queue`
 
 ## How it showed
 Four ways. With 300 files, an outage of 70 s filled the queue, and programs' exports went unanswered. A switch to `otlp_http`, as advised, stranded the queue. A stop during a start lost 86,000 of 133,000 acknowledged spans. A full disk lost a third of the queued lines.
@@ -13,11 +13,17 @@ The queue counted requests, and was shared. Each exporter has a queue of its own
 ## Fix
 Queues are sized in bytes, and files have their own. Those of programs are synced. The file has one protocol, so there is nothing to switch to. The first two cases were run again, and hold.
 
+No setting cures the other two, so `deploy/collector.sh` starts the Collector. It allocates the queues' files beyond their ends, where no other program can take the room. And it has the Collector inherit SIGINT as ignored, which lasts until the start is over, and stops it by repeating that signal.
+Both cases were run again through the script: 100,000 of 100,000 lines on a full disk, with a restart and without, and 133,120 of 133,120 spans. Started directly, the Collector still loses in both.
+
 ## Cost
-Programs' requests drain four to five times slower: 162 a second at acks of 0.15 s. The file no longer offers HTTP.
+Programs' requests drain four to five times slower: 162 a second at acks of 0.15 s. The file no longer offers HTTP. The script takes up to 37 GiB of the disk at once.
 
 ## Still open
-The last two lie in the Collector's code, and were run again: both still lose. Fewer requests in flight only narrow the gap. Without a queue for files, a file is sent at 155 to 536 lines a second; without one for programs, their SDKs drop data in any outage of over 10 s. Go does not let a wrapper block SIGTERM during the start. Stop the Collector only once it listens, and give it a volume of its own.
+A `kill -9`, or a power cut, in the first second of a start loses requests that were in flight. Without the script, so does a SIGTERM, and a full disk loses queued ones.
+
+What was tried or weighed: fewer requests in flight only narrow the gap, since even one is deleted and written back in two transactions. Without a queue for files, a file is sent at 155 to 536 lines a second; without one for programs, their SDKs drop data in any outage of over 10 s.
+`max_size` of the storage brings the failed write sooner. To put a copy of the queues back after a killed start would lose what was acknowledged before the script saw that the start had ended, and would copy gigabytes at each start.
 
 ## Review
 A second engineer upgraded from c796b1d's settings with a backlog, from gRPC and from HTTP, and went on through outages, rotations and eight kills or stops. All 198,000 records were there once.

@@ -14,11 +14,12 @@ A program that writes through stdio had one line of each buffer stored as two. L
 A line waits an hour for its newline. `include` has the rotated files, by counter or by date, and the Collector goes on in them from its position. That needs `on_truncate: read_new`: with `read_whole_file`, one slow `copytruncate` doubled 2,546 lines. Both cases were run again, and hold.
 
 ## Cost
-Polls are a second apart, and each saves the fingerprints of the rotated files too. An upgrade needs [four steps](../../docs/collector.md#upgrading-from-the-settings-of-c796b1d-or-earlier).
+Each poll saves the fingerprints of the rotated files too. An upgrade needs [four steps](../../docs/collector.md#upgrading-from-the-settings-of-c796b1d-or-earlier).
 
 ## Still open
 The fix brings three rarer losses, and doubles [a short copy](N-the-collector-reads-a-short-copy-again.md) and [a linked file](N-the-collector-reads-a-file-and-its-link.md). A file that equals its rotated predecessor is not read. Of a file that shares 16 KiB with a longer predecessor, what the first poll finds is skipped. A last line without a newline is lost if its file goes within the hour.
-The Collector knows a file only by its first bytes. `exclude_older_than` would forget idle live files too, and double them; a second receiver for rotated files cannot share the first one's positions. `compression: auto` compares the position with the compressed length, and so doubles lines. The old settings lost lines at ordinary rotations, which is worse.
+The Collector knows a file only by its first bytes. `exclude_older_than` would forget idle live files too, and double them; a second receiver for rotated files cannot share the first one's positions. `compression: auto` compares the position with the compressed length, and so doubles lines. `skip_unmodified_files` does not keep a rotated file from its successor, which takes its position from among the closed files instead. The old settings lost lines at ordinary rotations, which is worse.
+The fix had also made polls a second apart, which [lost more lines](N-the-collector-and-a-writer-that-does-not-append.md), and was undone.
 
 ## Review
 A second engineer ran logrotate on 40 busy files. With `create` each line was there once; `copytruncate` [doubles a file now and then](N-the-collector-reads-a-short-copy-again.md), and [a link to the day's file](N-the-collector-reads-a-file-and-its-link.md) always does. The changed tests are as strict as before, but for `a_shorter_file_that_follows_one_with_the_same_8_kib_is_read`, whose banner now fits the fingerprint. Its case is `known_issue_a_shorter_file_that_follows_one_with_the_same_16_kib_is_skipped`.

@@ -2,22 +2,23 @@
 
 - **State:** partly fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `go::collector::outages::a_backlog_is_neither_joined_nor_sent_all_at_once`; open: `known_issue_a_link_that_cannot_carry_what_is_in_flight_never_drains`
+- **Test:** `go::collector::outages::a_backlog_is_neither_joined_nor_sent_all_at_once`, and in `stratum-api` `otlp::progress::tests::a_body_has_time_for_as_long_as_it_shares_a_busy_link`; open: `known_issue_a_link_that_cannot_carry_what_is_in_flight_never_drains`
 
 ## How it showed
 After an outage 256 requests shared a link of 1 Mbit/s. None arrived within its 30 s, and each began again, for ever.
 
 ## Cause
-The Collector sends a fixed number of requests at once, and gives each a total time.
+The Collector sends a fixed number of requests at once, and gives each a total time. So did a node.
 
 ## Fix
-Programs have 64 in flight, for 60 s, which needs an eighth of the link. The case was run again, and holds.
+Programs have 64 in flight. The Collector gives up on silence, by gRPC's `keepalive`, and otherwise waits an hour. A node waits as long for a body that grows while its connection carries 1 MiB a minute.
+The case was run again, and holds. With requests five times as large, a limit of 60 s had stored 23,040 of 256,000 spans after 330 s, and was stuck. Now all were stored after 200 s, which is the link's own time.
 
 ## Cost
-See [CL4](CL4-the-collector-loses-its-queue.md).
+See [CL4](CL4-the-collector-loses-its-queue.md). An export that keeps arriving can hold its memory for an hour, unless another tenant needs it. A stop of the Collector waits for what is in flight.
 
 ## Still open
-A link that cannot carry what is in flight in 60 s still never drains. The Collector has no setting that gives up on silence, or that sends fewer requests when they time out. Lower `num_consumers` there.
+A link of under 140 kbit/s, or one that cannot carry what is in flight in an hour, may still never drain. The Collector has no setting that sends fewer requests when they time out. Lower `num_consumers` there.
 
 ## Review
 A second engineer only read the settings.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `overload::known_issue_a_node_of_512_mib_takes_64_mib_of_short_logs_in_one_block`, `overload::a_node_of_512_mib_takes_64_mib_of_short_logs`
+- **Test:** `overload::a_node_of_512_mib_takes_64_mib_of_short_logs`, `a_node_of_512_mib_takes_64_mib_of_short_logs_in_one_block`; open: `known_issue_a_node_of_512_mib_takes_them_in_a_large_block_and_a_small_one`
 
 ## How it showed
 
@@ -14,15 +14,16 @@ A request's bytes, rows and ids are held at once, and the last two take about 40
 
 ## Fix
 
-Those lists keep little spare room, so that request fits.
+Those lists keep little spare room, so that request fits. A block is held a second time until it ends, so the last block gets its ids only once the request's bytes are freed. The same logs then fit as one block too, with a peak of 362 MiB.
 
 ## Still open
 
-The same logs do not fit if they all have one resource, since a block is held a second time until it ends. That needs narrower rows, or a decoder that frees the request as it goes. Neither was tried. The 413 says to send smaller batches, but OTLP clients drop the batch.
+They do not fit if nearly all are in one block that is not the last. Nor do 730,000 logs of 92 bytes, in any blocks. A request is committed whole, so its rows and ids must be held at once: 945,000 logs of 71 bytes would need more than all budgets together even without the request's bytes.
+To lend a request more was not tried, since the node could then pass `--memory`. The 413 says to send smaller batches, but OTLP clients drop the batch.
 
 ## Evidence
 
-The request of short logs gets a 413 from the server of c796b1d.
+The request of short logs gets a 413 from the server of c796b1d. As one block it was a known issue of 79a50df.
 
 ## Review
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of the fix of AC2
-- **Test:** `nodes_that_are_cut_off_together_are_not_ready_within_5_s`, `clients::a_node_of_a_folder_that_is_cut_off_is_not_ready`
+- **Test:** `nodes_that_are_cut_off_together_are_not_ready_within_5_s`, `overloaded_nodes_that_are_cut_off_together_are_not_ready_within_5_s`, `clients::a_node_of_a_folder_that_is_cut_off_is_not_ready`
 
 ## How it showed
 
@@ -15,7 +15,7 @@ A node waited out the longest takeover, since a lease that has changed since its
 ## Fix
 
 After 3 s without a leader, a node believes a holder that does not answer and has renewed the lease twice meanwhile, unless a takeover has begun. On a folder the sign is that the leader deletes a challenge, which any node now makes while the lock is held.
-Only a node that is overloaded still waits 6 s, since its leader's answers may merely be late.
+At first a node that was overloaded waited 6 s, and the promise had been widened to match. But it can commit nothing meanwhile, whether its leader is cut off or only late, so it now waits no longer than others.
 
 A node that may not write to its folder can make no challenge, and tells only while the leader commits.
 

@@ -198,7 +198,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-sql-misreads-quoted-values.md) | SQL misreads some quoted values, and refuses everyday ones | fixed | `sql::scripts::quoted_values` |
 | [N](N-tests-queue-to-start-their-nodes.md) | Tests wait for each other to start a node, so a fault lasts longer than it should | fixed | `process::tests::a_child_that_is_slow_to_start_holds_up_no_other` |
 | [N](N-the-catalogs-compactor-panics-after-a-restore.md) | The catalog's compactor panics if an old `catalog/` is restored under running nodes | fixed | `system::slate::tests::an_old_copy_that_is_put_back_under_an_open_ledger_causes_no_panic` |
-| [N](N-the-collector-takes-two-files-for-one.md) | The recommended Collector takes files that begin alike for one | partly fixed | `go::collector::known_issue_a_file_that_begins_with_the_8_kib_of_another_is_not_read` |
+| [N](N-the-collector-takes-two-files-for-one.md) | The recommended Collector takes files that begin alike for one | partly fixed | `go::collector::known_issue_a_file_that_begins_with_the_16_kib_of_another_is_not_read` |
 | [N](N-the-description-needs-no-key.md) | `/api/v1/openapi.json` needs no key | fixed | `access::keys::every_route_needs_a_key_with_its_scope` |
 | [N](N-the-leader-grows-in-a-soak.md) | The leader's memory does not level off within an hour's soak | partly fixed | `allocator::tests::known_issue_the_room_of_small_blocks_is_not_used_for_larger_ones` |
 | [N](N-the-list-of-id-segments-grows.md) | The list of id segments grows with every record that is kept | partly fixed | `known_issue_ids_are_missed_while_a_lost_list_takes_over_20_s_to_make_again` |
@@ -268,7 +268,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [SQ12](SQ12-a-distinct-count-does-not-spill.md) | A plain distinct count does not spill | fixed | `large::tests::a_frugal_plan_whose_worker_was_killed_gets_a_smaller_pool` |
 | [N](N-the-manifests-fail-on-ipv6.md) | The manifests advertise no address on IPv6 | fixed | `an_advertised_address_has_a_host_and_a_port` |
 | [N](N-settings-of-zero.md) | `--retention 0`, `--query-timeout-max 0` and an empty `STRATUM_LOG` are taken without a word | fixed | `a_store_cannot_be_made_to_keep_or_answer_nothing` |
-| [CL9](CL9-512-mib-do-not-take-64-mib-of-short-logs.md) | 512 MiB do not take 64 MiB of short logs | partly fixed | `overload::known_issue_a_node_of_512_mib_takes_64_mib_of_short_logs_in_one_block` |
+| [CL9](CL9-512-mib-do-not-take-64-mib-of-short-logs.md) | 512 MiB do not take 64 MiB of short logs | partly fixed | `overload::known_issue_a_node_of_512_mib_takes_them_in_a_large_block_and_a_small_one` |
 | [SE9](SE9-a-used-idle-node-says-try-again.md) | A used, idle node says "try again" for ever | fixed | `tests::reruns::caches_give_way_to_a_query_that_is_alone` |
 | [N](N-a-paused-compactor-reports-sound-files-as-lost.md) | A compactor that wakes from a long pause reports replaced files as lost | fixed | `tests::stepping::an_input_is_lost_only_if_the_catalog_still_lists_it` |
 | [LI1](LI1-a-name-is-taken-for-the-level.md) | A thread's name is taken for the level, and a level in colour is not read | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
@@ -298,7 +298,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [FI8](FI8-a-load-gives-up-under-a-write-limit.md) | Under a tenant's write limit a load gives up after two minutes | fixed | `ingest::tests::a_request_waits_for_as_long_as_others_are_being_stored` |
 | [N](N-partial-sql-negates-what-it-could-not-read.md) | A partial answer of SQL negates what it could not read | fixed | `sql::a_partial_answer_concludes_nothing_from_rows_that_it_could_not_read` |
 | [N](N-a-sort-of-long-rows-does-not-spill.md) | A sort of long rows does not spill | fixed | `sql::spills::a_sort_of_long_rows_spills` |
-| [N](N-the-collector-reads-a-file-and-its-link.md) | The Collector stores a file's first 16 KiB twice if `app.log` is a link to it | open | `go::collector::rotation::known_issue_a_short_file_and_a_link_to_it_are_both_read` |
+| [N](N-the-collector-reads-a-file-and-its-link.md) | The Collector stores a file's first 16 KiB twice if `app.log` is a link to it | partly fixed | `go::collector::rotation::known_issue_a_short_file_without_times_and_a_link_to_it_are_both_stored` |
 | [RC1](RC1-lost-records-are-acknowledged.md) | After a recovery, missing records that are sent again get a plain 200 and are not stored | partly fixed | `accidents::histories::ids_that_were_copied_later_than_the_files_acknowledge_nothing` |
 | [RC2](RC2-a-second-sync-is-lost.md) | A recovered copy that is synced again is served without the new records, which are then deleted | fixed | `accidents::histories::a_second_sync_into_a_recovered_copy_is_refused_and_then_recovered` |
 | [RC3](RC3-recover-drops-one-of-two-histories.md) | `recover` exits with 0 and drops one of two histories | partly fixed | `accidents::histories::two_histories_that_merged_the_same_records_are_recovered_with_each_once` |
@@ -340,3 +340,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-nodes-that-are-cut-off-together-stay-ready.md) | Nodes that are cut off together, or on a folder, stay ready for over 5 s | fixed | `nodes_that_are_cut_off_together_are_not_ready_within_5_s` |
 | [N](N-a-413-keeps-out-another-tenants-exports.md) | One tenant's 413 keeps out another's large exports for 45 s | fixed | `a_request_that_can_never_fit_claims_no_room` |
 | [N](N-the-tests-freeze-their-own-bucket.md) | The tests freeze their own bucket, and blame the server for the outage | fixed | `process::tests::starting_a_child_leaves_our_memory_alone` |
+| [N](N-the-collector-and-a-writer-that-does-not-append.md) | Under `copytruncate` the Collector loses lines of a writer that does not append | partly fixed | `go::collector::rotation::known_issue_a_copy_that_begins_with_a_hole_is_not_read` |
+| [N](N-the-port-for-grpc-administers.md) | Without keys, the port for gRPC lets anyone change the retention | fixed | `clients::the_port_for_grpc_lets_nobody_administer_without_a_key` |
+| [N](N-an-upload-is-refused-for-a-stale-claim.md) | A slow export is refused for another tenant's stale claim on memory | fixed | `memory::tests::a_slow_upload_is_not_refused_for_an_earlier_shortage` |

@@ -14,7 +14,7 @@ const REQUEST_BYTES_MAX: usize = 2 << 20;
 /// The parser may build a tree of them, at up to 300 bytes each. No route takes a tenth as many.
 const VALUES_MAX: usize = 20_000;
 pub const REQUEST_TIME_MAX: Duration = Duration::from_secs(30);
-/// No OTLP client waits longer for a whole attempt. A stalled one must not hold memory for ever.
+/// A stalled export must not hold memory for ever. Only one that waits for a narrow link gets longer.
 pub const EXPORT_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// Asks for no `Content-Type`, so that a bare `curl -d` works.

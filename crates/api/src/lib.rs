@@ -30,7 +30,7 @@ pub use forwarding::peer_routes;
 pub use node::{Node, Parts, Queries};
 pub use otlp::protobuf::{Decoded, decode as decode_otlp};
 pub use outcome::start_counters;
-pub use routes::routes;
+pub use routes::{routes, without_keyless_admin};
 
 #[cfg(test)]
 mod fuzz;

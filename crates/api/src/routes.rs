@@ -1,6 +1,7 @@
 //! Every path that a node answers. `access::policy` says what each needs.
 //!
-//! Both ports have all of them, so a client that is given the wrong one loses nothing.
+//! Both ports have all of them, so a client that is given the wrong one loses nothing. But on the port
+//! for gRPC only a key opens those of operators.
 //!
 //! Invariant: a failure travels in a 200 only to a gRPC call over HTTP/2, whose client looks further.
 //! Tested by `nothing_looks_like_success_unless_it_is`.
@@ -39,6 +40,11 @@ pub fn routes(node: Node, pages: Router) -> Router {
         .merge(pages)
         .fallback(no_such_path)
         .layer(middleware::from_fn(outcome::record))
+}
+
+/// For a port that may be open to clients who are not to administer the node.
+pub fn without_keyless_admin(routes: Router) -> Router {
+    routes.layer(Extension(guard::AdminNeedsKey))
 }
 
 pub(crate) fn http_routes(node: Node) -> Router {

@@ -404,11 +404,15 @@ impl IdentityBuilder {
         Ok(())
     }
 
-    /// With room for the ids that the block will get, unless it shows no sign of an identity.
+    /// For the ids that the open block will get, unless it shows no sign of an identity.
+    pub fn bytes_to_end_block(&self) -> usize {
+        let rows = &self.block.rows;
+        let may_get_ids = (rows.last()).is_some_and(|row| row.clock != 0 || row.names_itself);
+        usize::from(may_get_ids) * rows.len().min(PARTS_MAX) * size_of::<Part>()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let Block { rows, records, .. } = &self.block;
-        let may_get_ids = (rows.last()).is_some_and(|row| row.clock != 0 || row.names_itself);
-        let ids = usize::from(may_get_ids) * rows.len().min(PARTS_MAX);
         self.identity.memory_bytes()
             + self.hasher.memory_bytes()
             + self.legacy.memory_bytes()
@@ -417,7 +421,6 @@ impl IdentityBuilder {
             + capacity_bytes(rows)
             + capacity_bytes(records)
             + self.block.aliases.memory_bytes()
-            + ids * size_of::<Part>()
     }
 
     pub fn finish(mut self) -> Result<Identity, TooManyIds> {

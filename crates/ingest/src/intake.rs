@@ -24,6 +24,8 @@ pub struct Intake {
     signal: Signal,
     clock: Clock,
     identity: IdentityBuilder,
+    /// Whether `identity` has yet to be told that its block has ended.
+    has_block_ended: bool,
     rejections: Rejections,
     newest_too_old: Option<Nanos>,
     unstamped_logs: Nanos,
@@ -66,6 +68,7 @@ impl Intake {
             signal,
             clock,
             identity,
+            has_block_ended: false,
             rejections: Rejections::default(),
             newest_too_old: None,
             unstamped_logs: 0,
@@ -90,10 +93,19 @@ impl Intake {
 
     /// Ends a block: records of one resource that a forwarder keeps together, even if it puts them
     /// into another request. Without this, the request is one block.
-    pub fn end_block(&mut self) -> Result<(), WriteError> {
+    pub fn end_block(&mut self) {
         (self.builder_has_resource, self.builder_has_scope) = (false, false);
-        self.identity.end_block().map_err(too_many_ids)?;
-        self.charge()
+        self.has_block_ended = true;
+    }
+
+    /// A block gets its ids as late as can be, so that the last one, which may be the whole request,
+    /// does not need them and the decoder's buffers at once.
+    fn give_ids_to_ended_block(&mut self) -> Result<(), WriteError> {
+        if std::mem::take(&mut self.has_block_ended) {
+            self.charge_with(self.identity.bytes_to_end_block())?;
+            self.identity.end_block().map_err(too_many_ids)?;
+        }
+        Ok(())
     }
 
     /// Must come before a record whose origin is not that of the last one, since an origin is read
@@ -111,6 +123,7 @@ impl Intake {
         log: &mut Log,
         digest: LegacyDigest,
     ) -> Result<(), WriteError> {
+        self.give_ids_to_ended_block()?;
         let stated = stated(log.time).or(log.observed_time.and_then(stated));
         let time = stated.unwrap_or(self.clock.now + self.unstamped_logs);
         self.unstamped_logs += Nanos::from(stated.is_none());
@@ -127,6 +140,7 @@ impl Intake {
         span: &Span,
         digest: LegacyDigest,
     ) -> Result<(), WriteError> {
+        self.give_ids_to_ended_block()?;
         let time = stated(span.start).unwrap_or(0);
         let verdict = self.judge(time)?;
         self.identity.add_span(origin, span, digest, time, verdict);
@@ -144,6 +158,8 @@ impl Intake {
         if !self.builder.is_empty() {
             self.end_part();
         }
+        self.buffer_bytes = 0;
+        self.charge_with(self.identity.bytes_to_end_block())?;
         let Self {
             signal,
             identity,
@@ -220,8 +236,12 @@ impl Intake {
     }
 
     fn charge(&mut self) -> Result<(), WriteError> {
-        let row_bytes =
-            self.part_bytes + self.builder.memory_bytes() + self.identity.memory_bytes();
+        self.charge_with(0)
+    }
+
+    fn charge_with(&mut self, coming_bytes: usize) -> Result<(), WriteError> {
+        let held = self.part_bytes + self.builder.memory_bytes() + self.identity.memory_bytes();
+        let row_bytes = held + coming_bytes;
         if row_bytes > self.row_bytes_charged {
             self.row_bytes_charged = row_bytes + CHARGE_STEP_BYTES;
             self.hold_buffers(self.buffer_bytes)?;

@@ -10,8 +10,9 @@
 //! *reserve*, which is a small budget of its own.
 //!
 //! A request that outgrows the reserve is refused all the same, which gives its tenant a *claim* for as
-//! long as its retries may take. Meanwhile a tenant that holds far more makes room: it gives up bodies
-//! that have stalled, and begins or reads no more while its other requests have over half of the budget.
+//! long as its retries may take. A tenant that holds far more makes room: at once it gives up the bodies
+//! that have stalled. Then it keeps that room free, by beginning or reading no more while its other
+//! requests have over half of the budget. So a lone upload is never refused for an earlier shortage.
 
 use std::{
     collections::HashMap,
@@ -37,6 +38,8 @@ const WAIT_MAX: Duration = Duration::from_secs(4);
 const REQUEST_BYTES_MIN: usize = 16 << 10;
 /// The Collector waits about so long between retries, at most.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(45);
+/// Long enough for each body that was in a claimant's way to count as stalled, and to look.
+const CLAIM_PRESSING_TIME: Duration = Duration::from_secs(3);
 const FULL: WriteError = WriteError::Overloaded("the memory for writes is full");
 
 pub(crate) struct Budget {
@@ -67,10 +70,10 @@ impl Claims {
         claims.push((used_by_tenant.clone(), Instant::now()));
     }
 
-    /// Whether some claim is of a tenant with under half of these bytes.
-    fn are_against(&self, bytes: usize) -> bool {
+    /// Whether some claim that is younger than `age_max` is of a tenant with under half of these bytes.
+    fn are_against(&self, bytes: usize, age_max: Duration) -> bool {
         let claims = self.0.lock();
-        (claims.iter()).any(|(of, at)| of.load(SeqCst) < bytes / 2 && at.elapsed() < CLAIM_LIFETIME)
+        (claims.iter()).any(|(of, at)| of.load(SeqCst) < bytes / 2 && at.elapsed() < age_max)
     }
 }
 
@@ -118,12 +121,12 @@ impl Budget {
         is_stalled: bool,
     ) -> Result<(), WriteError> {
         let own = own.load(SeqCst);
-        let counted = if is_stalled {
-            self.used.load(SeqCst)
-        } else {
-            own.saturating_sub(asking)
+        let is_in_the_way = |bytes: usize, claim_age_max| {
+            bytes > self.bytes_max / 2 && self.claims.are_against(own, claim_age_max)
         };
-        match counted > self.bytes_max / 2 && self.claims.are_against(own) {
+        match is_stalled && is_in_the_way(self.used.load(SeqCst), CLAIM_PRESSING_TIME)
+            || is_in_the_way(own.saturating_sub(asking), CLAIM_LIFETIME)
+        {
             true => Err(FULL),
             false => Ok(()),
         }
@@ -337,6 +340,17 @@ mod tests {
         assert_eq!(large.check_share(false), Ok(()));
         small.resize(2 * MIB).await.unwrap();
         assert_eq!(small.check_share(false), Err(FULL));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_upload_is_not_refused_for_an_earlier_shortage() {
+        let (budget, other) = (Budget::new(160 * MIB, 0), "other".parse().unwrap());
+        let earlier = holding(&budget, 130 * MIB).await;
+        let refusal = budget.admit(&other).unwrap().resize(30 * MIB).await;
+        assert_eq!(refusal, Err(FULL));
+        drop(earlier);
+        tokio::time::advance(Duration::from_secs(5)).await;
+        assert_eq!(holding(&budget, 90 * MIB).await.check_share(true), Ok(()));
     }
 
     #[tokio::test]

@@ -201,7 +201,7 @@ async fn write_blocks(ingester: &Ingester, bodies: &'static [&str], time: Nanos)
     let decode = move |intake: &mut Intake| {
         bodies
             .iter()
-            .try_for_each(|body| push(intake, body, time).and_then(|()| intake.end_block()))
+            .try_for_each(|body| push(intake, body, time).map(|()| intake.end_block()))
     };
     ingester
         .write(

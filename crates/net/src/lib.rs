@@ -18,5 +18,5 @@ pub use discard::discard;
 pub use listen::Listening;
 pub use peers::Peers;
 pub use request_budget::{RETRY_AFTER_SECONDS, RequestBudget};
-pub use standing::authenticate;
+pub use standing::{authenticate, bytes_received};
 pub use tunnel::{Duplex, Tunnel, accept_tunnel};

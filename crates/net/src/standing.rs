@@ -14,7 +14,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
 };
@@ -51,6 +51,12 @@ pub fn authenticate(extensions: &Extensions, tenant: Option<&str>) {
     }
 }
 
+/// How many bytes have come so far over the connection of the request with these extensions.
+pub fn bytes_received(extensions: &Extensions) -> u64 {
+    let standing = extensions.get::<Arc<Standing>>();
+    standing.map_or(0, |it| it.received_bytes.load(Relaxed))
+}
+
 #[derive(Default)]
 pub struct Standing {
     authenticated: CancellationToken,
@@ -64,6 +70,7 @@ pub struct Standing {
     reader: AtomicWaker,
     is_http1: AtomicBool,
     quota_bytes: AtomicUsize,
+    received_bytes: AtomicU64,
 }
 
 impl Standing {
@@ -171,8 +178,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Paced<S> {
         } else {
             ready!(Pin::new(stream).poll_read(context, buffer))?;
         }
-        let left = quota.saturating_sub(buffer.filled().len() - filled);
-        standing.quota_bytes.store(left, Relaxed);
+        let read = buffer.filled().len() - filled;
+        (standing.quota_bytes).store(quota.saturating_sub(read), Relaxed);
+        standing.received_bytes.fetch_add(read as u64, Relaxed);
         Poll::Ready(Ok(()))
     }
 }

@@ -118,8 +118,9 @@ impl Server {
         let node = Node::new(gate, render_metrics);
         let (closing, listeners) = (CancellationToken::new(), TaskTracker::new());
         let routes = stratum_api::routes(node.clone(), stratum_ui::routes());
-        for port in [http, grpc] {
-            let serving = (listening.clone()).serve(port, routes.clone(), closing.clone());
+        let for_senders = stratum_api::without_keyless_admin(routes.clone());
+        for (port, routes) in [(http, routes), (grpc, for_senders)] {
+            let serving = (listening.clone()).serve(port, routes, closing.clone());
             listeners.spawn(serving);
         }
         listeners.close();

@@ -33,6 +33,10 @@ pub struct Guard {
     pub refuse: fn(Failure, &str, &HeaderMap) -> Response,
 }
 
+/// Marks a request that may only read and write, unless it has a key.
+#[derive(Clone)]
+pub struct AdminNeedsKey;
+
 pub async fn check(
     State(guard): State<Guard>,
     route: MatchedPath,
@@ -70,10 +74,17 @@ fn admit(gate: &Gate, route: &str, request: &mut Request) -> Result<Option<Runni
     if need == Need::Nothing {
         return Ok(None);
     }
-    let grant = match request.extensions().get() {
+    let mut grant = match request.extensions().get() {
         Some(Forwarded(grant)) if need == Need::Query => grant.clone(),
         _ => gate.admit(request.headers(), need.scopes())?,
     };
+    if !grant.has_key && request.extensions().get::<AdminNeedsKey>().is_some() {
+        grant.is_admin = false;
+        if !(need.scopes().iter()).any(|it| matches!(it, Scope::Read | Scope::Write)) {
+            let message = "a node without keys answers this only on the port of --http";
+            return Err(Failure::new(StatusCode::FORBIDDEN, message));
+        }
+    }
     let tenant = grant.has_key.then(|| grant.tenant.to_string());
     authenticate(request.extensions(), tenant.as_deref());
     let query = (need == Need::Query)

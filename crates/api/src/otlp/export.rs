@@ -2,13 +2,16 @@
 //! left out.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
-use axum::body::{Body, BodyDataStream, HttpBody};
+use axum::body::{Body, HttpBody};
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{Stream, StreamExt, TryStreamExt};
 use http::{Extensions, HeaderMap, StatusCode};
 use opentelemetry_proto::tonic::collector::logs::v1::{
     ExportLogsPartialSuccess, ExportLogsServiceResponse,
@@ -16,15 +19,13 @@ use opentelemetry_proto::tonic::collector::logs::v1::{
 use prost::Message;
 use stratum_ingest::{Ack, Envelope, Intake, Reservation, WriteError};
 use stratum_model::{Signal, Tenant};
-use stratum_net::discard;
-use tokio::{
-    select,
-    time::{sleep, timeout_at},
-};
+use stratum_net::{bytes_received, discard};
+use tokio::{select, time::sleep};
 
 use super::{
     compression::{Compression, REQUEST_BYTES_MAX, over_the_limit},
     json, json_salvage,
+    progress::{Progress, until_too_slow},
     protobuf::{self, Decoded},
     skipped,
 };
@@ -128,19 +129,21 @@ pub async fn export(
         }
         allowance.admit_write(Instant::now())?;
         let mut memory = ingester.admit(&envelope.tenant)?;
-        let reading = timeout_at(
-            deadline,
-            read(
-                &mut body,
-                claimed_bytes,
-                packing.growth(),
-                &allowance,
-                &mut memory,
-            ),
-        );
-        let bytes = reading
-            .await
-            .map_err(|_| WriteError::unavailable("the body did not arrive in time"))??;
+        let (growth, own_bytes) = (packing.growth(), AtomicU64::new(0));
+        let chunks = (&mut body).inspect_ok(|chunk| {
+            own_bytes.fetch_add(chunk.len() as u64, Relaxed);
+        });
+        let progress = || Progress {
+            body_bytes: own_bytes.load(Relaxed),
+            connection_bytes: bytes_received(extensions),
+        };
+        let bytes = select! {
+            biased;
+            bytes = read(chunks, claimed_bytes, growth, &allowance, &mut memory) => bytes?,
+            () = until_too_slow(progress) => {
+                return Err(WriteError::unavailable("the body did not arrive in time").into());
+            }
+        };
         Ok::<_, Failure>((packing, ingester, memory, bytes))
     };
     let (packing, ingester, memory, bytes) = match received.await {
@@ -168,7 +171,7 @@ pub async fn export(
 }
 
 async fn read(
-    body: &mut BodyDataStream,
+    mut body: impl Stream<Item = Result<Bytes, axum::Error>> + Unpin,
     claimed_bytes: u64,
     mut growth: usize,
     allowance: &Allowance,
@@ -257,7 +260,7 @@ fn decode(
             Decoded::NewOrigin => intake.change_origin(),
             Decoded::Log(origin, log, digest) => intake.push_log(origin, log, digest)?,
             Decoded::Span(origin, span, digest) => intake.push_span(origin, span, digest)?,
-            Decoded::EndOfBlock => intake.end_block()?,
+            Decoded::EndOfBlock => intake.end_block(),
             Decoded::Rejected(rejection) => intake.reject(rejection),
         }
         Ok(())

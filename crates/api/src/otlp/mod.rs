@@ -7,6 +7,7 @@ pub mod grpc;
 pub mod http;
 mod json;
 mod json_salvage;
+mod progress;
 pub mod protobuf;
 mod schema;
 mod skipped;

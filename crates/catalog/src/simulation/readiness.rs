@@ -22,18 +22,32 @@ fn a_node_that_led_alone_and_is_still_cut_off_is_not_ready() {
     });
 }
 
-#[test]
-fn nodes_that_are_cut_off_together_are_not_ready_within_5_s() {
-    check(20, |cluster| async move {
+fn check_nodes_that_are_cut_off_together(are_overloaded: bool) {
+    check(20, move |cluster| async move {
         cluster.member(STANDBY).process.kill();
         sleep(seconds(20)).await;
         cluster.universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(LEADER));
-        sleep(seconds(5)).await;
+        for _ in 0..5 {
+            for node in [QUERY, INGEST].into_iter().filter(|_| are_overloaded) {
+                cluster.member(node).worker.catalog.note_overload();
+            }
+            sleep(seconds(1)).await;
+        }
         for node in [QUERY, INGEST] {
             let ailment = cluster.member(node).worker.catalog.ailment();
             assert!(ailment.is_some(), "node {node}");
         }
     });
+}
+
+#[test]
+fn nodes_that_are_cut_off_together_are_not_ready_within_5_s() {
+    check_nodes_that_are_cut_off_together(false);
+}
+
+#[test]
+fn overloaded_nodes_that_are_cut_off_together_are_not_ready_within_5_s() {
+    check_nodes_that_are_cut_off_together(true);
 }
 
 #[test]

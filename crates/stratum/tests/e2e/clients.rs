@@ -69,6 +69,23 @@ async fn nothing_looks_like_success_unless_it_is() {
 }
 
 #[tokio::test]
+async fn the_port_for_grpc_lets_nobody_administer_without_a_key() {
+    let bed = Bed::single().await;
+    let (node, [client, _]) = (&bed.cluster.nodes[0], http_clients());
+    for (port, status) in [(node.grpc(), 403), (node.http(), 200)] {
+        let url = |path| format!("http://{port}{path}");
+        let change = client.put(url("/api/v1/retention"));
+        let change = change.body(json!({ "retention": "40d" }).to_string());
+        for request in [change, client.get(url("/metrics"))] {
+            assert_eq!(request.send().await.unwrap().status(), status);
+        }
+        let reply = client.get(url("/api/v1/status")).send().await.unwrap();
+        let text = reply.error_for_status().unwrap().text().await.unwrap();
+        assert_eq!(text.contains(r#""all_tenants":{"#), status == 200, "{text}");
+    }
+}
+
+#[tokio::test]
 async fn commands_do_not_take_a_strangers_200_for_success() {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("app.log"), "paid\n").unwrap();

@@ -115,7 +115,10 @@ async fn send_short_logs_to_512_mib(logs_per_block: u64) {
         )
     };
     let firsts = (0..560_000).step_by(logs_per_block as usize);
-    let blocks = firsts.map(|first| logs_of("shop", (first..first + logs_per_block).map(line)));
+    let blocks = firsts.map(|first| {
+        let numbers = first..(first + logs_per_block).min(560_000);
+        logs_of("shop", numbers.map(line))
+    });
     let body = Vec::from_iter(blocks.map(|block| block.body)).concat();
     assert!((62 << 20..64 << 20).contains(&body.len()), "{}", body.len());
     let bed = Bed::start([node("all").flag("memory", "512MiB")]).await;
@@ -130,7 +133,12 @@ async fn a_node_of_512_mib_takes_64_mib_of_short_logs() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "--memory leaves for writes")]
-async fn known_issue_a_node_of_512_mib_takes_64_mib_of_short_logs_in_one_block() {
+async fn a_node_of_512_mib_takes_64_mib_of_short_logs_in_one_block() {
     send_short_logs_to_512_mib(560_000).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "--memory leaves for writes")]
+async fn known_issue_a_node_of_512_mib_takes_them_in_a_large_block_and_a_small_one() {
+    send_short_logs_to_512_mib(559_990).await;
 }

@@ -41,8 +41,7 @@ const PEER_TIMEOUT: Duration = READ_TIMEOUT.saturating_add(Duration::from_millis
 const PEERS_ASKED_MAX: usize = 4;
 /// Three heartbeats.
 const SILENCE_MAX: Duration = Duration::from_millis(1500);
-/// A takeover has begun by then, if any node can make one. It is doubled in an overload, when a leader
-/// that is well answers late too.
+/// A takeover has begun by then, if any node that is not overloaded can make one.
 const HOLDER_SILENCE_MAX: Duration = Duration::from_secs(3);
 /// Two renewals.
 const LEASE_AGE_MAX: Duration = Duration::from_millis(2500);
@@ -213,11 +212,8 @@ async fn silent_holder(link: &Link) -> Option<String> {
 
 /// Whether a holder that did not answer goes on renewing the lease all the same.
 async fn is_out_of_reach(link: &Link, holder: Option<String>) -> bool {
-    let patience = match link.is_overloaded() {
-        true => 2 * HOLDER_SILENCE_MAX,
-        false => HOLDER_SILENCE_MAX,
-    };
-    let Some(holder) = holder.filter(|_| silence(link) > patience && is_lease_renewed(link)) else {
+    let is_due = silence(link) > HOLDER_SILENCE_MAX && is_lease_renewed(link);
+    let Some(holder) = holder.filter(|_| is_due) else {
         return false;
     };
     // One renewal may be a dead leader's last.

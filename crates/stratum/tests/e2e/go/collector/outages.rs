@@ -1,12 +1,14 @@
 //! The queues of the recommended Collector, with large requests, outages and faults of its own.
 
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
 use opentelemetry_proto::tonic::collector::trace::v1::trace_service_client::TraceServiceClient;
 use opentelemetry_proto::tonic::trace::v1::Span;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -106,6 +108,25 @@ async fn a_backlog_is_neither_joined_nor_sent_all_at_once() {
     assert_eq!(stored().await, 2 * IN_FLIGHT);
 }
 
+/// Otherwise each would take one of the 256 places in flight.
+#[tokio::test]
+async fn the_lines_of_many_quiet_files_are_sent_together() {
+    let bed = Bed::single().await;
+    let balancer = Balancer::start(vec![bed.cluster.nodes[0].grpc()]).await;
+    let url = format!("http://{}", balancer.address);
+    let mut collector = Collector::new("otlp_grpc");
+    collector.start(&url, &[]);
+    collector.append("first", "connect\n");
+    let sent = async || collector.sent().await;
+    eventually("it is connected", sent, |it| *it == Some(1)).await;
+    balancer.lose_replies();
+    for number in 0..400 {
+        collector.append(&number.to_string(), &format!("{number}\n"));
+    }
+    let stored = async || bed.count("logs").await;
+    eventually("all are in flight", stored, |it| *it == 401).await;
+}
+
 /// With a shorter timeout and a faster link, so that it takes seconds.
 #[tokio::test]
 #[should_panic(expected = "the queue drains")]
@@ -141,7 +162,7 @@ async fn known_issue_a_link_that_cannot_carry_what_is_in_flight_never_drains() {
 /// A limit on the size of files makes every write fail, as a full disk does.
 #[tokio::test]
 #[should_panic(expected = "every span is stored")]
-async fn known_issue_a_full_disk_empties_the_queue() {
+async fn known_issue_without_the_script_a_full_disk_empties_the_queue() {
     let mut bed = Bed::single().await;
     bed.cluster.nodes[0].kill();
     let collector = listening(Collector::new("otlp_grpc"), &url_of(&bed)).await;
@@ -159,31 +180,58 @@ async fn known_issue_a_full_disk_empties_the_queue() {
     assert_eq!(stored, 2 * IN_FLIGHT, "every span is stored");
 }
 
-/// A start deletes the requests that were in flight, and then writes them back one by one.
+/// So no other program can take it. A limit on the size of files would not show that.
 #[tokio::test]
-#[should_panic(expected = "every span is stored")]
-async fn known_issue_a_collector_that_is_stopped_as_it_starts_loses_requests() {
-    let mut collector = listening(Collector::new("otlp_grpc"), NOWHERE).await;
+async fn the_script_reserves_the_room_that_the_queues_grow_into() {
+    let bytes = 8 << 20;
+    let collector = listening(Collector::through_script(bytes), NOWHERE).await;
+    queue_spans(&collector, 8, 500_000).await;
+    let files = std::fs::read_dir(collector.folder().join("state")).unwrap();
+    let files = Vec::from_iter(files.map(|it| it.unwrap().metadata().unwrap()));
+    let is_reserved = |file: &&Metadata| file.len() > 0 && file.blocks() * 512 >= 3 * bytes;
+    let queues = files.iter().filter(is_reserved).count();
+    assert_eq!((queues, files.len()), (3, 4), "{files:?}");
+}
+
+#[tokio::test]
+async fn the_script_starts_nothing_without_that_room() {
+    let mut collector = Collector::through_script(1 << 55);
+    collector.start(NOWHERE, &[]);
+    collector.end().await;
+    let output = collector.output();
+    assert!(output.ends_with("lower STRATUM_QUEUE_BYTES\n"), "{output}");
+}
+
+/// What a start logs before it deletes the requests that were in flight, and once it has written them
+/// back one by one.
+const DELETING: &str = "Fetching items left";
+const WRITTEN_BACK: &str = "Moved items";
+
+/// Stopped, with a queue of spans that are all in flight.
+async fn with_requests_in_flight(mut collector: Collector) -> Collector {
+    let logs = json!({ "sampling": { "enabled": false } });
+    collector.set(json!({ "service": { "telemetry": { "logs": logs } } }));
+    let mut collector = listening(collector, NOWHERE).await;
     queue_spans(&collector, IN_FLIGHT, 500_000).await;
-    let count_of = |collector: &Collector, line| collector.output().matches(line).count();
-    // The gap lasts from some tens of milliseconds to seconds, by the disk.
-    for delay_ms in [10, 20, 40, 60, 80, 120, 160, 240, 320, 640, 1280] {
-        collector.kill();
-        let before = count_of(&collector, "Fetching items left");
-        let moved = count_of(&collector, "Moved items");
-        collector.start(NOWHERE, &[]);
-        let started = Instant::now();
-        while count_of(&collector, "Fetching items left") == before
-            && started.elapsed().as_secs() < 10
-        {
-            tokio::time::sleep(Duration::from_millis(1)).await;
+    collector.terminate().await;
+    collector
+}
+
+/// Returns as soon as it has logged `line`, with all that this run has logged.
+async fn start_until(collector: &mut Collector, line: &str) -> String {
+    let (before, began) = (collector.output().len(), Instant::now());
+    collector.start(NOWHERE, &[]);
+    loop {
+        let output = collector.output().split_off(before);
+        if output.contains(line) {
+            return output;
         }
-        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-        if count_of(&collector, "Moved items") > moved {
-            break;
-        }
+        assert!(began.elapsed().as_secs() < 60, "no {line:?} in {output}");
+        tokio::time::sleep(Duration::from_millis(1)).await;
     }
-    collector.kill();
+}
+
+async fn assert_every_span_is_stored(collector: Collector) {
     let bed = Bed::single().await;
     let collector = listening(collector, &url_of(&bed)).await;
     // The queue corrects its size only when a request leaves it.
@@ -192,4 +240,55 @@ async fn known_issue_a_collector_that_is_stopped_as_it_starts_loses_requests() {
     drain(&collector).await;
     let stored = bed.count("spans WHERE name = 'pay'").await;
     assert_eq!(stored, IN_FLIGHT, "every span is stored");
+}
+
+#[tokio::test]
+async fn the_script_lets_a_start_finish_before_it_stops_the_collector() {
+    let mut collector = with_requests_in_flight(Collector::through_script(40 << 20)).await;
+    start_until(&mut collector, DELETING).await;
+    collector.terminate().await;
+    let output = collector.output();
+    let (_, rest) = output.rsplit_once(DELETING).unwrap();
+    assert!(rest.contains(WRITTEN_BACK) && rest.contains("Shutdown complete"));
+    assert_every_span_is_stored(collector).await;
+}
+
+/// How many requests a start has found, by its `log`: those waiting and those in flight, less the missing.
+fn requests_found(log: &str) -> u64 {
+    let is_of_spans = |it: &&str| it.contains("Loaded queue") && it.contains("\"traces\"");
+    let line = log.lines().find(is_of_spans).unwrap();
+    let fields: Value = serde_json::from_str(&line[line.find('{').unwrap()..]).unwrap();
+    let [written, read, in_flight] =
+        ["writeIndex", "readIndex", "dispatchedItems"].map(|it| fields[it].as_u64().unwrap());
+    written - read + in_flight - log.matches("Failed retrieving item").count() as u64
+}
+
+/// The gap lasts from some tens of milliseconds to seconds, by the disk. So it is sought until it is hit.
+#[tokio::test]
+#[should_panic(expected = "every span is stored")]
+async fn known_issue_a_collector_that_is_killed_as_it_starts_loses_requests() {
+    let mut collector = with_requests_in_flight(Collector::new("otlp_grpc")).await;
+    let mut delay = Duration::from_millis(40);
+    for _ in 0..30 {
+        start_until(&mut collector, DELETING).await;
+        tokio::time::sleep(delay).await;
+        collector.kill();
+        let output = collector.output();
+        let is_late = output.rfind(WRITTEN_BACK) > output.rfind(DELETING);
+        delay = delay.mul_f64(if is_late { 0.5 } else { 1.7 });
+        let log = start_until(&mut collector, "Everything is ready").await;
+        if requests_found(&log) < IN_FLIGHT {
+            break;
+        }
+        // So that they are in flight again.
+        let tried = async || collector.output().rsplit(DELETING).next().map(failures);
+        eventually("all were tried", tried, |it| *it >= Some(IN_FLIGHT)).await;
+        collector.terminate().await;
+    }
+    collector.kill();
+    assert_every_span_is_stored(collector).await;
+}
+
+fn failures(log: &str) -> u64 {
+    log.matches("Exporting failed").count() as u64
 }

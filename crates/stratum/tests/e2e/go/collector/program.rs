@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::process::Command;
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
@@ -19,6 +20,8 @@ pub struct Collector {
     daemon: Option<Daemon>,
     /// Of two configurations, the later one wins.
     arguments: Vec<String>,
+    /// What each queue may hold, if deploy/collector.sh starts it.
+    script_queue_bytes: Option<u64>,
     folder: TempDir,
     /// For OTLP/gRPC, OTLP/HTTP and its own metrics.
     ports: [Port; 3],
@@ -29,6 +32,10 @@ impl Collector {
     /// the same settings.
     pub fn new(exporter: &str) -> Self {
         let file = fs::read_to_string(repository().join("deploy/collector.yaml")).unwrap();
+        let file = match exporter {
+            "otlp_grpc" => file,
+            _ => file.replace("keepalive:", "# Only for gRPC:"),
+        };
         let mut collector = Self::on(&json!({}), |folder| {
             file.replace("otlp_grpc", exporter)
                 .replace("/var/lib/otelcol", &format!("{folder}/state"))
@@ -37,6 +44,16 @@ impl Collector {
         collector
             .arguments
             .push("--feature-gates=stanza.synchronousLogEmitter".into());
+        collector
+    }
+
+    /// Through deploy/collector.sh.
+    pub fn through_script(queue_bytes: u64) -> Self {
+        let mut collector = Self::new("otlp_grpc");
+        collector.script_queue_bytes = Some(queue_bytes);
+        collector.arguments[0] = collector.arguments[0].replace("--config=", "");
+        // The script must set the feature gate.
+        collector.arguments.pop();
         collector
     }
 
@@ -89,6 +106,7 @@ impl Collector {
         Self {
             daemon: None,
             arguments,
+            script_queue_bytes: None,
             folder,
             ports,
         }
@@ -104,6 +122,14 @@ impl Collector {
     /// With the queue and the positions in files that the last run left.
     pub fn start(&mut self, url: &str, env: &[(&str, &str)]) {
         let mut command = tool("collector");
+        if let Some(bytes) = self.script_queue_bytes {
+            let program = command.get_program().to_owned();
+            command = Command::new(repository().join("deploy/collector.sh"));
+            command
+                .env_clear()
+                .env("OTELCOL", program)
+                .env("STRATUM_QUEUE_BYTES", bytes.to_string());
+        }
         command.args(&self.arguments);
         command
             .envs([("STRATUM_GRPC_URL", url), ("STRATUM_HTTP_URL", url)])
@@ -123,8 +149,14 @@ impl Collector {
 
     /// SIGTERM, and a wait for its end.
     pub async fn terminate(&mut self) {
-        let mut daemon = self.daemon.take().unwrap();
+        let daemon = self.daemon.as_mut().unwrap();
         daemon.process.signal(Signal::SIGTERM);
+        self.end().await;
+    }
+
+    /// Waits for it.
+    pub async fn end(&mut self) {
+        let mut daemon = self.daemon.take().unwrap();
         eventually(
             "the Collector has ended",
             async || daemon.process.exit_status(),

@@ -135,16 +135,44 @@ async fn known_issue_a_shorter_file_that_follows_one_with_the_same_16_kib_is_ski
     assert_eq!(tail.stored().await.len(), 4, "the later file is read");
 }
 
-/// As with cronolog, `app.log` is a link to the file of the day.
-async fn assert_a_linked_file_is_read_once(collector: Collector) {
-    let folder = collector.folder();
-    fs::write(folder.join("app.log.20270104"), "1\n").unwrap();
-    std::os::unix::fs::symlink("app.log.20270104", folder.join("app.log")).unwrap();
+/// As with cronolog, `app.log` is a link to the file of the day. Each line comes in a poll of its own.
+async fn assert_a_linked_file_is_stored_once(collector: Collector, name: &str, lines: &[&str]) {
+    std::os::unix::fs::symlink(name, collector.folder().join("app.log")).unwrap();
     let mut tail = Tail::start(collector).await;
-    tail.settle().await;
-    tail.collector.append("app", "2\n");
-    let lines = ["app.log: 1", "app.log: 2"];
-    assert_eq!(tail.stored().await, lines, "each line is stored once");
+    for line in lines {
+        tail.collector.append("app", &format!("{line}\n"));
+        tail.settle().await;
+    }
+    let (stored, written) = (tail.stored().await, lines.join("\n").lines().count());
+    assert_eq!(
+        stored.len(),
+        written,
+        "each line is stored once: {stored:?}"
+    );
+}
+
+#[tokio::test]
+async fn lines_with_times_are_stored_once_though_their_file_has_a_link() {
+    let lines = [
+        "2027-01-04 07:00:00 up",
+        "2027-01-04 07:00:00 up",
+        "10.0.0.1 - - [04/Jan/2027:07:00:01 +0000] \"GET /\" 200",
+        "Jan  4 07:00:02 failed\n\tat main\n\tat main",
+    ];
+    let check =
+        |name| assert_a_linked_file_is_stored_once(Collector::new("otlp_grpc"), name, &lines);
+    tokio::join!(check("app.log.20270104"), check("app-2027-01-04.log"));
+}
+
+#[tokio::test]
+async fn a_dated_file_that_is_overwritten_keeps_the_lines_that_it_repeats() {
+    let mut tail = Tail::recommended().await;
+    for start in ["07:00:00", "07:00:01"] {
+        let text = format!("Jan  4 {start} job\nok\n");
+        fs::write(tail.collector.folder().join("job-2027-01-04.log"), text).unwrap();
+        tail.settle().await;
+    }
+    assert_eq!(tail.stored().await.len(), 4);
 }
 
 #[tokio::test]
@@ -152,13 +180,49 @@ async fn a_file_whose_link_is_excluded_is_read_once() {
     let mut collector = Collector::new("otlp_grpc");
     let link = collector.folder().join("app.log");
     collector.set(json!({ "receivers": { "file_log": { "exclude": [link] } } }));
-    assert_a_linked_file_is_read_once(collector).await;
+    assert_a_linked_file_is_stored_once(collector, "app.log.20270104", &["1", "2"]).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "each line is stored once")]
-async fn known_issue_a_short_file_and_a_link_to_it_are_both_read() {
-    assert_a_linked_file_is_read_once(Collector::new("otlp_grpc")).await;
+async fn known_issue_a_short_file_without_times_and_a_link_to_it_are_both_stored() {
+    let collector = Collector::new("otlp_grpc");
+    assert_a_linked_file_is_stored_once(collector, "app.log.20270104", &["1", "2"]).await;
+}
+
+/// What was written since the last poll is all that `copytruncate` can cut off.
+#[tokio::test]
+async fn files_are_polled_five_times_a_second() {
+    let mut collector = Collector::new("otlp_grpc");
+    let logs = json!({ "level": "debug", "sampling": { "enabled": false } });
+    collector.set(json!({ "service": { "telemetry": { "logs": logs } } }));
+    collector.start("http://127.0.0.1:1", &[]);
+    let most_in_a_second = async || {
+        let output = collector.output();
+        let polls = output.lines().filter(|it| it.contains("matched files"));
+        let seconds = Vec::from_iter(polls.map(|it| it.split('.').next()));
+        seconds.chunk_by(|a, b| a == b).map(<[_]>::len).max()
+    };
+    eventually("it polls so often", most_in_a_second, |it| *it >= Some(5)).await;
+}
+
+/// A writer that does not append goes on at its offset, so the file and its copy both begin with a hole.
+#[tokio::test]
+#[should_panic(expected = "the copy's last line is stored")]
+async fn known_issue_a_copy_that_begins_with_a_hole_is_not_read() {
+    let mut tail = Tail::recommended().await;
+    let hole = |bytes| "\0".repeat(bytes);
+    tail.collector
+        .append("app", &format!("{}1\n", hole(20_000)));
+    tail.settle().await;
+    tail.collector.terminate().await;
+    tail.collector.append("app", "2\n");
+    tail.rename("app.log", "app.log.1");
+    tail.collector
+        .append("app", &format!("{}3\n", hole(20_004)));
+    tail.start_collector();
+    let is_stored = tail.stored().await.contains(&"app.log: 2".into());
+    assert!(is_stored, "the copy's last line is stored");
 }
 
 /// What is stored of a file of one line, which is away for at least `polls`.

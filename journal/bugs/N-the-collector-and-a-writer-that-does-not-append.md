@@ -1,0 +1,20 @@
+# N: Under `copytruncate` the Collector loses lines of a writer that does not append
+
+- **State:** partly fixed
+- **Found by:** a tester of the fix of CL5
+- **Test:** `go::collector::rotation::files_are_polled_five_times_a_second`, `outages::the_lines_of_many_quiet_files_are_sent_together`; open: `rotation::known_issue_a_copy_that_begins_with_a_hole_is_not_read`
+
+## How it showed
+`program > app.log` was rotated 12 times. Of 1,257 lines, 175 were lost, where the settings of c796b1d lost 56.
+
+## Cause
+Such a writer goes on at its offset, so the file and its copy both begin with a hole. The Collector takes them for one, and what was written since the last poll is only in the copy. [CL5](CL5-the-collector-cuts-and-misses-lines.md) had made polls a second apart.
+
+## Fix
+Polls are 200 ms apart again, and the same run lost 19. Requests of files are joined up to 2 KiB, so that five times as many polls make no more requests than acks allow.
+
+## Cost
+Fingerprints are read and saved five times as often. Up to about 2,000 small requests of files can be in flight, which a start writes back one by one.
+
+## Still open
+The lines of the last 200 ms before each rotation. No setting tells two files that begin with the same 16 KiB apart. Write with `>>`, or rotate by renaming.
