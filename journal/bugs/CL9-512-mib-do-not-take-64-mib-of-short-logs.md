@@ -18,8 +18,8 @@ Those lists keep little spare room, so that request fits. A block is held a seco
 
 ## Still open
 
-They do not fit if nearly all are in one block that is not the last. Nor do 730,000 logs of 92 bytes, in any blocks. A request is committed whole, so its rows and ids must be held at once: 945,000 logs of 71 bytes would need more than all budgets together even without the request's bytes.
-To lend a request more was not tried, since the node could then pass `--memory`. The 413 says to send smaller batches, but OTLP clients drop the batch.
+They do not fit if nearly all are in one block that is not the last. Nor do 730,000 logs of 92 bytes, in any blocks. A request is committed whole, so its rows and ids must be held at once.
+Not tried: to free the request as it is decoded, which would gain a fifth at most, and to lend it more, which could take the node past `--memory`. The 413 says to send smaller batches, but OTLP clients drop the batch.
 
 ## Evidence
 

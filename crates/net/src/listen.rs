@@ -63,6 +63,12 @@ const HTTP2_WINDOW_BYTES: u32 = 2 << 20;
 /// flush.
 const HTTP2_STREAMS_MAX: u32 = 2048;
 
+/// Of a first request, while it is still in the kernel.
+const PEEK_BYTES_MAX: usize = 4 << 10;
+
+/// Whether a value of the header `Authorization` is a valid credential.
+pub type CredentialCheck = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
+
 /// How a port treats its connections.
 #[derive(Clone)]
 pub struct Listening {
@@ -75,6 +81,8 @@ pub struct Listening {
     /// Of the anonymous connections that have sent anything, and so hold buffers. A newcomer beyond
     /// it waits briefly, and then closes the oldest.
     pub anonymous_max: usize,
+    /// Spares that wait to a newcomer whose credential can be seen in its first bytes.
+    pub is_credential: CredentialCheck,
     pub requests: Arc<RequestBudget>,
 }
 
@@ -86,6 +94,7 @@ impl Default for Listening {
             idle_timeout: Duration::from_secs(120),
             connections_max: 16_384,
             anonymous_max: 1024,
+            is_credential: Arc::new(|_| false),
             requests: RequestBudget::new(usize::MAX / 2),
         }
     }
@@ -201,13 +210,18 @@ impl Port {
                 () = sleep(self.opening_time_max()) => return count_closed(IDLE),
                 () = self.stop.cancelled() => return,
             }
-            let Some(place) = self.stop.run_until_cancelled(self.buffering.enter()).await else {
+            if self.buffering.is_full() && self.shows_credential(&stream).await {
+                standing.authenticate();
+            }
+            let entering = standing.while_anonymous(self.buffering.enter());
+            let Some(place) = self.stop.run_until_cancelled(entering).await else {
                 return;
             };
+            let eviction = async { standing.while_anonymous(place?.eviction()).await };
             select! {
                 biased;
                 () = self.shake_hands(stream, &standing) => {}
-                Some(()) = standing.while_anonymous(place.eviction()) => count_closed(CROWDED),
+                Some(()) = eviction => count_closed(CROWDED),
             }
         };
         select! {
@@ -215,6 +229,20 @@ impl Port {
             () = talk => {}
             Some(()) = standing.while_anonymous(self.anonymous.eviction()) => count_closed(CROWDED),
         }
+    }
+
+    /// Only plain HTTP/1 can. Its bytes have begun to arrive, so this does not wait.
+    async fn shows_credential(&self, stream: &TcpStream) -> bool {
+        let mut head = vec![0; PEEK_BYTES_MAX];
+        let length = stream.peek(&mut head).await.unwrap_or(0);
+        let value = head[..length]
+            .split(|byte| *byte == b'\n')
+            .find_map(|line| {
+                let (name, value) = line.split_at_checked("authorization:".len())?;
+                name.eq_ignore_ascii_case(b"authorization:")
+                    .then_some(value)
+            });
+        value.is_some_and(|it| (self.listening.is_credential)(it.trim_ascii()))
     }
 
     async fn shake_hands(&self, stream: TcpStream, standing: &Arc<Standing>) {

@@ -39,6 +39,10 @@ impl Lobby {
         }
     }
 
+    pub fn is_full(&self) -> bool {
+        self.places.available_permits() == 0
+    }
+
     pub async fn enter(&self) -> Place<'_> {
         let (arrived, mut in_line) = (Instant::now(), pin!(self.places.acquire()));
         let mut permit = self.places.try_acquire().ok();

@@ -62,7 +62,8 @@ impl Bucket {
     /// are cut off and repeated, and the last goes on for as long as the bucket answers a HEAD.
     ///
     /// Attempts that are cut off can fill a shared link, so that none ends and shows its width. So
-    /// after one, uploads begin with the time of a third attempt, until one has ended.
+    /// after one, uploads begin with the time of a third attempt, and once even that was too short they
+    /// go on as a last one does, until one has ended.
     pub async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
         if let Some(folder) = &self.backend.folder {
             let has_room = folder.check_room(object.kind, bytes.len() as u64);
@@ -70,21 +71,23 @@ impl Bucket {
         }
         let (path, bytes) = (&path(object), &bytes);
         // A PUT takes about twice as long as a GET.
-        let first_timeout =
-            self.backend.timeout * 3 / 2 + self.link.lock().upload_time(bytes.len());
-        let timeout_min = match self.link.lock().may_be_narrower(bytes.len()) {
-            true => first_timeout * (1 << (TIMEOUTS_MAX - 2)),
-            false => first_timeout,
-        };
+        let least_timeout = self.backend.timeout * 3 / 2;
+        let first_timeout = least_timeout + self.link.lock().upload_time(bytes.len());
+        let [least_third_timeout, third_timeout] =
+            [least_timeout, first_timeout].map(|it| it * (1 << (TIMEOUTS_MAX - 2)));
+        let too_short = self.link.lock().time_too_short(bytes.len());
         let attempt = |timeout: Duration| async move {
             let began = Instant::now();
             let mut put = pin!(self.backend.data.put(path, bytes.clone().into()));
-            let is_last = timeout >= first_timeout * (1 << (TIMEOUTS_MAX - 1));
+            let is_last =
+                timeout > third_timeout || too_short.is_some_and(|it| it >= least_third_timeout);
+            let timeout = too_short.map_or(timeout, |_| timeout.max(third_timeout));
             let put = loop {
-                match within(timeout.max(timeout_min), &mut put).await {
+                match within(timeout, &mut put).await {
                     Err(_) if is_last && began.elapsed() < transfer_time_max(bytes.len()) => {}
                     put => {
-                        break put.inspect_err(|_| self.link.lock().note_cut_off(bytes.len()))?;
+                        let cut_off = |_: &_| self.link.lock().note_cut_off(bytes.len(), timeout);
+                        break put.inspect_err(cut_off)?;
                     }
                 }
                 let head = within(first_timeout, self.backend.data.head(path));

@@ -410,6 +410,18 @@ async fn once_an_upload_has_been_cut_off_the_next_has_more_time() {
     assert_eq!(faults.faults_left(), 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn once_a_third_attempt_has_been_cut_off_no_upload_is() {
+    let (faults, store, object) = faulty().await;
+    faults.inject([Fault::Hang; 4]);
+    let (cut_off, next) = (name(2), name(3));
+    let waited = tokio::time::timeout(Duration::from_secs(10), store.put(&cut_off, object.clone()));
+    assert!(waited.await.is_err());
+    faults.inject([Fault::Delay(Duration::from_secs(20)); 2]);
+    store.put(&next, object).await.unwrap();
+    assert_eq!(faults.faults_left(), 1);
+}
+
 #[tokio::test]
 async fn a_folders_listing_enters_only_what_stratum_could_have_made() {
     let dir = tempfile::tempdir().unwrap();

@@ -48,8 +48,8 @@ const POOL_AGE_MIN: Duration = Duration::from_secs(5);
 pub(crate) struct Link {
     round_trip: Duration,
     bytes_per_second: f64,
-    /// Whether an upload has been cut off since `bytes_per_second` was measured.
-    is_in_doubt: bool,
+    /// The longest that an upload has run before it was cut off, since `bytes_per_second` was measured.
+    cut_off_after: Option<Duration>,
 }
 
 impl Default for Link {
@@ -57,7 +57,7 @@ impl Default for Link {
         Self {
             round_trip: Duration::ZERO,
             bytes_per_second: BYTES_PER_SECOND_USUAL,
-            is_in_doubt: false,
+            cut_off_after: None,
         }
     }
 }
@@ -79,17 +79,20 @@ impl Link {
         } else {
             let half_rate = bytes as f64 / 2.0 / took.saturating_sub(PATIENCE_MIN).as_secs_f64();
             self.bytes_per_second = half_rate.clamp(BYTES_PER_SECOND_MIN, BYTES_PER_SECOND_USUAL);
-            self.is_in_doubt = false;
+            self.cut_off_after = None;
         }
     }
 
-    pub fn note_cut_off(&mut self, bytes: usize) {
-        self.is_in_doubt |= bytes >= TELLING_BYTES;
+    pub fn note_cut_off(&mut self, bytes: usize, after: Duration) {
+        if bytes >= TELLING_BYTES {
+            self.cut_off_after = self.cut_off_after.max(Some(after));
+        }
     }
 
-    /// Whether an upload of so many `bytes` may need much more than its [`Link::upload_time`].
-    pub fn may_be_narrower(&self, bytes: usize) -> bool {
-        self.is_in_doubt && bytes >= TELLING_BYTES
+    /// The longest time that has proved too short for an upload, if one of so many `bytes` may need
+    /// much more than its [`Link::upload_time`].
+    pub fn time_too_short(&self, bytes: usize) -> Option<Duration> {
+        self.cut_off_after.filter(|_| bytes >= TELLING_BYTES)
     }
 }
 

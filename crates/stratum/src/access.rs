@@ -52,7 +52,7 @@ pub fn gate(flags: &Flags) -> anyhow::Result<Gate> {
     Ok(gate)
 }
 
-pub fn listening(flags: &Flags, memory_bytes: u64) -> anyhow::Result<Listening> {
+pub fn listening(flags: &Flags, gate: Gate, memory_bytes: u64) -> anyhow::Result<Listening> {
     let mut tls = None;
     if let (Some(chain), Some(key)) = (&flags.tls_cert, &flags.tls_key) {
         let certificate = Arc::new(Certificate::default());
@@ -70,6 +70,7 @@ pub fn listening(flags: &Flags, memory_bytes: u64) -> anyhow::Result<Listening> 
         tls,
         handshake_authenticates: false,
         anonymous_max: anonymous_connections_max(memory_bytes),
+        is_credential: Arc::new(move |authorization| gate.knows_key(authorization)),
         requests: RequestBudget::new(memory_bytes as usize / 8),
         idle_timeout: flags.idle_timeout,
         connections_max,

@@ -106,10 +106,8 @@ impl Server {
         let flags = &self.flags;
         let leaving = on_signal()?;
         let render_metrics = vitals::install()?;
-        let (gate, listening) = (
-            access::gate(flags)?,
-            access::listening(flags, self.memory_bytes)?,
-        );
+        let gate = access::gate(flags)?;
+        let listening = access::listening(flags, gate.clone(), self.memory_bytes)?;
         let (http, grpc) = (listen("--http", flags.http)?, listen("--grpc", flags.grpc)?);
         let peer = listen("--peer", flags.peer)?;
         let memory = ByteSize(self.memory_bytes);

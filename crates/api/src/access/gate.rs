@@ -63,6 +63,14 @@ impl Gate {
         })
     }
 
+    /// Whether this value of the header `Authorization` has a key, with whatever scopes.
+    pub fn knows_key(&self, authorization: &[u8]) -> bool {
+        match (&self.0, secret_of(authorization)) {
+            (Mode::Keys(keyed), Some(secret)) => keyed.lock().keys.find(secret).is_some(),
+            _ => false,
+        }
+    }
+
     /// One of `scopes` is enough.
     pub(super) fn admit(&self, headers: &HeaderMap, scopes: &[Scope]) -> Result<Grant, Failure> {
         match &self.0 {
@@ -113,17 +121,17 @@ impl Keyed {
 }
 
 fn bearer(headers: &HeaderMap) -> Result<&[u8], Failure> {
-    match headers
-        .get(AUTHORIZATION)
-        .and_then(|value| value.as_bytes().split_at_checked("bearer ".len()))
-    {
-        Some((scheme, secret)) if scheme.eq_ignore_ascii_case(b"bearer ") => {
-            Ok(secret.trim_ascii())
-        }
-        _ => Err(unauthorized(
-            "this node needs a key, in the header Authorization: Bearer KEY",
-        )),
-    }
+    let secret = (headers.get(AUTHORIZATION)).and_then(|value| secret_of(value.as_bytes()));
+    secret.ok_or_else(|| {
+        unauthorized("this node needs a key, in the header Authorization: Bearer KEY")
+    })
+}
+
+fn secret_of(authorization: &[u8]) -> Option<&[u8]> {
+    let (scheme, secret) = authorization.split_at_checked("bearer ".len())?;
+    scheme
+        .eq_ignore_ascii_case(b"bearer ")
+        .then(|| secret.trim_ascii())
 }
 
 fn unauthorized(message: &str) -> Failure {

@@ -22,13 +22,13 @@ fn a_node_that_led_alone_and_is_still_cut_off_is_not_ready() {
     });
 }
 
-fn check_nodes_that_are_cut_off_together(are_overloaded: bool) {
-    check(20, move |cluster| async move {
+fn check_nodes_that_are_cut_off_together<const ARE_OVERLOADED: bool>() {
+    check(20, |cluster| async move {
         cluster.member(STANDBY).process.kill();
         sleep(seconds(20)).await;
         cluster.universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(LEADER));
         for _ in 0..5 {
-            for node in [QUERY, INGEST].into_iter().filter(|_| are_overloaded) {
+            for node in [QUERY, INGEST].into_iter().filter(|_| ARE_OVERLOADED) {
                 cluster.member(node).worker.catalog.note_overload();
             }
             sleep(seconds(1)).await;
@@ -42,12 +42,12 @@ fn check_nodes_that_are_cut_off_together(are_overloaded: bool) {
 
 #[test]
 fn nodes_that_are_cut_off_together_are_not_ready_within_5_s() {
-    check_nodes_that_are_cut_off_together(false);
+    check_nodes_that_are_cut_off_together::<false>();
 }
 
 #[test]
 fn overloaded_nodes_that_are_cut_off_together_are_not_ready_within_5_s() {
-    check_nodes_that_are_cut_off_together(true);
+    check_nodes_that_are_cut_off_together::<true>();
 }
 
 #[test]

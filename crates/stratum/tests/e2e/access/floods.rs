@@ -110,6 +110,40 @@ async fn requests_that_were_sent_before_the_goaway_are_answered() {
     assert_eq!((count(1), count(7) > 0), (100, true), "replies, and GOAWAY");
 }
 
+/// One that waited for a place would have had another closed.
+#[tokio::test]
+async fn a_key_in_the_first_bytes_needs_no_place_among_the_anonymous() {
+    let keys = KeyFile::new();
+    let key = keys.add("acme", "read");
+    let bed = Bed::start([keys.node("all").flag("memory", "128MiB")]).await;
+    let address = bed.cluster.nodes[0].grpc();
+    let is_answered = async |stream: &mut TcpStream, header: &str| {
+        let request = format!("HEAD /api/v1/status HTTP/1.1\r\nhost: a\r\n{header}\r\n");
+        stream.write_all(request.as_bytes()).await.ok();
+        let mut reply = Vec::new();
+        while let Ok(byte) = stream.read_u8().await {
+            reply.push(byte);
+            if reply.ends_with(b"\r\n\r\n") {
+                return true;
+            }
+        }
+        false
+    };
+    let mut anonymous = Vec::new();
+    for _ in 0..64 {
+        let mut stream = open(address, b"").await;
+        assert!(is_answered(&mut stream, "").await);
+        anonymous.push(stream);
+    }
+    let header = format!("Authorization: Bearer {key}\r\n");
+    assert!(is_answered(&mut open(address, b"").await, &header).await);
+    assert!(is_answered(&mut anonymous[0], "").await, "it was closed");
+    // Any other newcomer does need one.
+    let header = "Authorization: Bearer guess\r\n";
+    assert!(is_answered(&mut open(address, b"").await, header).await);
+    until_closed(&mut anonymous[0]).await;
+}
+
 /// curl reports the reset of a stream in place of its reply.
 #[tokio::test]
 async fn a_lone_upload_without_a_key_is_refused_without_a_reset() {
