@@ -75,15 +75,21 @@ impl Bucket {
         let first_timeout = least_timeout + self.link.lock().upload_time(bytes.len());
         let [least_third_timeout, third_timeout] =
             [least_timeout, first_timeout].map(|it| it * (1 << (TIMEOUTS_MAX - 2)));
-        let too_short = self.link.lock().time_too_short(bytes.len());
+        let too_short = || self.link.lock().time_too_short(bytes.len());
+        let timeout_min = too_short().map_or(first_timeout, |_| third_timeout);
+        // By now, other uploads may have shown how narrow the link is.
+        let is_narrow = |elapsed| {
+            too_short().is_some_and(|it| it >= least_third_timeout)
+                || elapsed < self.link.lock().upload_time(bytes.len())
+        };
         let attempt = |timeout: Duration| async move {
             let began = Instant::now();
             let mut put = pin!(self.backend.data.put(path, bytes.clone().into()));
-            let is_last =
-                timeout > third_timeout || too_short.is_some_and(|it| it >= least_third_timeout);
-            let timeout = too_short.map_or(timeout, |_| timeout.max(third_timeout));
+            let (mut is_last, timeout) = (timeout > third_timeout, timeout.max(timeout_min));
             let put = loop {
-                match within(timeout, &mut put).await {
+                let outcome = within(timeout, &mut put).await;
+                is_last |= is_narrow(began.elapsed());
+                match outcome {
                     Err(_) if is_last && began.elapsed() < transfer_time_max(bytes.len()) => {}
                     put => {
                         let cut_off = |_: &_| self.link.lock().note_cut_off(bytes.len(), timeout);

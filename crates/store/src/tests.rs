@@ -417,9 +417,10 @@ async fn once_a_third_attempt_has_been_cut_off_no_upload_is() {
     let (cut_off, next) = (name(2), name(3));
     let waited = tokio::time::timeout(Duration::from_secs(10), store.put(&cut_off, object.clone()));
     assert!(waited.await.is_err());
-    faults.inject([Fault::Delay(Duration::from_secs(20)); 2]);
+    let (began, slow) = (tokio::time::Instant::now(), Duration::from_secs(20));
+    faults.inject([Fault::Delay(slow)]);
     store.put(&next, object).await.unwrap();
-    assert_eq!(faults.faults_left(), 1);
+    assert!(began.elapsed() >= slow, "it was cut off and repeated");
 }
 
 #[tokio::test]
