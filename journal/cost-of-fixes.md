@@ -394,3 +394,4 @@ What each fix costs besides, and the formats and replies that it changes:
 - If a lost data file's times have loaded lines, or logs with a uid and no time, a recovery forgets the older ids of all times, and reads every data file for those of spans and uids ([a later request](bugs/N-a-later-request-vouches-for-a-lost-record.md)).
 - [CL4](bugs/CL4-the-collector-loses-its-queue.md), [CL7](bugs/CL7-the-collector-on-a-narrow-link.md): `deploy/collector.sh` reserves up to 37 GiB of the disk. The Collector waits an hour for an ack while its connection is alive, and a node as long for a body that keeps arriving over a busy connection, where both waited 60 s.
 - Without keys, `/metrics` and a change of the retention get a 403 on the port of `--grpc` ([N](bugs/N-the-port-for-grpc-administers.md)). An overloaded node whose leader is silent for 3 s fails `/ready` then, and not after 6 s.
+- After an upload of data has been cut off at 4.5 s, none is cut off while the bucket answers, until one has ended. One that meets a dead connection then waits 50 s for each MB ([N](bugs/N-late-uploads-fill-a-shared-link.md)).

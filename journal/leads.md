@@ -21,7 +21,6 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - A recovery can double a retry that crossed the upgrade if its logs were also shuffled.
 - Every `Internal` or `Invalid` error of SlateDB counts as damage, so one that lasts for another reason might make a node exit.
 - A renamed store whose `data/` is a link is not protected from a copy until it is written to again.
-- Uploads that each need over 4.5 s of a shared link can crowd each other out. An upload is bounded by a least rate, not by silence.
 - `stddev`, `corr` and sums over `DISTINCT` floats may differ in their last digits between runs.
 - Not tried: two compactors that overwrite each other's setbacks, `Receipt::with` across a day, a failing credentials endpoint, a full or read-only cache disk, `recover` over a narrow link, upgrades from 62a37f9 and 646a48f, and JDBC.
 

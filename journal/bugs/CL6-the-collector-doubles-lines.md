@@ -17,7 +17,8 @@ Any date will do before a fine time, after anything but prose. Positions are kep
 A deleted file counts as a predecessor of an equal one for a minute.
 
 ## Still open
-A file that is away for over a minute is read again; a longer memory would skip new files that equal deleted ones. No setting renews an idle file's fingerprint, so the upgrade has a step for it.
+A file that is away for over a minute is read again; a longer memory would skip new files that equal deleted ones. No setting renews an idle file's fingerprint, so the upgrade has a step for it: `Reader.Read` lengthens one only after it has read a byte, and a change of `fingerprint_size` only shortens it.
+To sort the files by `mtime` would let the idle one claim its position first, but it would also put the copy that `copytruncate` makes before the live file.
 
 ## Review
 A second engineer read the wider pattern of dates, and renamed files while the Collector was down. Nothing was doubled.

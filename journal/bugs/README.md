@@ -121,7 +121,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-pasted-line-misses-itself.md) | A pasted line misses itself, and a comparison with spaces finds nothing | fixed | `search_corners::a_pasted_line_finds_itself` |
 | [N](N-a-pasted-lines-ends-are-filters.md) | A pasted line misses itself if it begins or ends with what reads as a filter | fixed | `search_corners::a_pasted_line_finds_itself_though_its_ends_read_as_filters` |
 | [N](N-a-paused-worker-holds-its-statement.md) | A statement waits out its deadline if its own worker is paused | fixed | `sql::workers::a_statement_whose_worker_is_paused_starts_again` |
-| [N](N-a-query-waits-for-a-flood.md) | A query that connects as a flood begins is answered up to 3 s after its timeout | open | `lobby::tests::known_issue_a_client_that_connects_as_a_flood_begins_waits_past_a_short_timeout` |
+| [N](N-a-query-waits-for-a-flood.md) | A query that connects as a flood begins is answered up to 3 s after its timeout | partly fixed | `lobby::tests::known_issue_a_client_that_connects_as_a_flood_begins_waits_past_a_short_timeout` |
 | [N](N-a-query-waits-for-a-paused-peer.md) | A query that was passed to a peer waits out its deadline if that peer is paused | fixed | `sickness::a_query_that_was_passed_to_a_paused_peer_is_taken_back` |
 | [N](N-a-refused-write-is-committed-later.md) | A write that got its 503 is committed by a leader that comes later | fixed | `ingest::tests::rows_without_an_identity_are_not_committed_by_a_leader_that_comes_after_their_refusal` |
 | [N](N-a-reordered-retry-is-doubled.md) | Logs without a uid are doubled if a retry reorders or thins them | partly fixed | `known_issue_a_retry_whose_logs_are_thinned_is_doubled` |
