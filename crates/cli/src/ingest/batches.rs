@@ -2,10 +2,12 @@
 
 use std::{
     io,
+    sync::mpsc::RecvTimeoutError,
     time::{Duration, Instant},
 };
 
-use super::{request::Encoder, source::Lines};
+use super::{noise::Sieve, request::Encoder, source::Lines};
+use crate::output::counted;
 
 const RECORDS_MAX: u64 = 20_000;
 /// Of the records as they are sent, which can be much more than their lines.
@@ -14,30 +16,52 @@ const BYTES_MAX: usize = 4 << 20;
 const LINGER: Duration = Duration::from_secs(1);
 
 /// Calls `send` with each request and the number of its records. If reading fails, the lines before
-/// that are sent.
+/// that are sent. If some bytes are no text, all others are, and then it fails.
 pub fn cut(
     lines: Lines,
     encoder: &mut Encoder,
     is_pipe: bool,
     mut send: impl FnMut(Vec<u8>, u64) -> io::Result<()>,
 ) -> io::Result<()> {
-    for first in &lines.pieces {
-        encoder.push(&first);
-        let due = Instant::now() + LINGER;
-        let next = || match is_pipe {
-            true => (lines.pieces)
-                .recv_timeout(due.saturating_duration_since(Instant::now()))
-                .ok(),
-            false => lines.pieces.recv().ok(),
+    let (mut sieve, mut noise_bytes) = (Sieve::default(), 0);
+    // While anything waits to be sent.
+    let mut due: Option<Instant> = None;
+    loop {
+        let next = match due.filter(|_| is_pipe) {
+            Some(due) => (lines.pieces).recv_timeout(due.saturating_duration_since(Instant::now())),
+            None => lines.pieces.recv().map_err(RecvTimeoutError::from),
         };
-        while encoder.records() < RECORDS_MAX
-            && encoder.bytes() < BYTES_MAX
-            && let Some(line) = next()
-        {
-            encoder.push(&line);
+        let mut sink = |piece: &[u8], is_text| match is_text {
+            true => encoder.push(piece),
+            false => {
+                encoder.skip(piece);
+                noise_bytes += piece.len() as u64;
+            }
+        };
+        let pause = next.map(|piece| sieve.push(piece, &mut sink)).err();
+        if pause.is_some() {
+            sieve.flush(&mut sink);
         }
-        let records = encoder.records();
-        send(encoder.take_request(), records)?;
+        let is_full = encoder.records() >= RECORDS_MAX || encoder.bytes() >= BYTES_MAX;
+        if let records @ 1.. = encoder.records()
+            && (is_full || pause.is_some())
+        {
+            send(encoder.take_request(), records)?;
+            due = None;
+        }
+        match pause {
+            None => due = due.or_else(|| Some(Instant::now() + LINGER)),
+            Some(RecvTimeoutError::Timeout) => due = None,
+            Some(RecvTimeoutError::Disconnected) => break,
+        }
     }
-    lines.finish()
+    lines.finish()?;
+    match noise_bytes {
+        0 => Ok(()),
+        bytes => Err(io::Error::other(format!(
+            "its text is stored, but not {} that are no text. If those are archives, name each file \
+             rather than joining them",
+            counted(bytes, "byte")
+        ))),
+    }
 }

@@ -13,6 +13,7 @@
 mod batches;
 mod identity;
 mod members;
+mod noise;
 mod reading;
 mod request;
 mod source;

@@ -113,6 +113,11 @@ impl Encoder {
         self.layouts.unread_times
     }
 
+    /// Takes a piece that makes no record, since the uids of later lines cover it.
+    pub fn skip(&mut self, piece: &[u8]) {
+        self.uids.as_mut().map(|uids| uids.next(piece));
+    }
+
     /// Adds a line, or a piece of a long one, to the open request. A blank line makes no record.
     pub fn push(&mut self, piece: &[u8]) {
         let uid = self.uids.as_mut().map(|uids| uids.next(piece));

@@ -15,7 +15,7 @@ const HEADER_BYTES: usize = 512;
 const WINDOW_LOG_MAX: u32 = 31;
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
 /// Where what is not text has which signature, and what makes text of it.
-const CONVERTERS: [(usize, &[u8], &str); 9] = [
+const CONVERTERS: [(usize, &[u8], &str); 11] = [
     (0, b"\xfd7zXZ\0", "xzcat"),
     (0, b"]\0\0", "lzcat"),
     (0, b"BZh", "bzcat"),
@@ -28,6 +28,8 @@ const CONVERTERS: [(usize, &[u8], &str); 9] = [
     ),
     (0, b"\xff\xfe", "iconv -f UTF-16 -t UTF-8"),
     (0, b"\xfe\xff", "iconv -f UTF-16 -t UTF-8"),
+    (0, b"!<arch>\n", "ar p"),
+    (0, b"07070", "cpio -i --to-stdout -F"),
     (257, b"ustar", "tar -xOf"),
 ];
 
@@ -105,26 +107,47 @@ fn sample_of(stream: &mut Stream, is_pipe: bool) -> (Vec<u8>, Option<io::Error>)
     (sample, None)
 }
 
+pub fn is_control(byte: &u8) -> bool {
+    matches!(byte, 0..=6 | 14..=26 | 28..=31)
+}
+
+/// A run counts once, since a crash leaves one.
+fn zeros(bytes: &[u8]) -> usize {
+    bytes.iter().dedup().filter(|it| **it == 0).count()
+}
+
 /// Text in any encoding that extends ASCII has few control characters, or few kinds of them, such as
-/// a separator of fields. A run of one counts once, since a crash leaves one of zeros.
+/// a separator of fields.
+pub fn is_binary(bytes: &[u8]) -> bool {
+    let controls = bytes.iter().copied().dedup().filter(is_control).collect_vec();
+    // Of random bytes 9% are control characters.
+    let is_random = controls.len() * 20 >= bytes.len() && controls.iter().unique().count() >= 4;
+    let is_wide = zeros(bytes) >= 2 && zeros(bytes) * 5 >= bytes.len();
+    is_random || is_wide
+}
+
 fn check_text(sample: &[u8]) -> io::Result<()> {
-    let is_control = |byte: &&u8| matches!(byte, 0..=6 | 14..=26 | 28..=31);
-    let controls = sample.iter().dedup().filter(is_control).collect_vec();
-    let zeros = |bytes: &[u8]| bytes.iter().dedup().filter(|it| **it == 0).count();
+    let is_unicode = str::from_utf8(sample).is_ok();
     let first_line = sample.split(|it| *it == b'\n').next().unwrap_or_default();
+    // Text may begin with a short signature by chance.
+    let is_odd = !is_unicode || sample.iter().any(is_control);
     let converter = (CONVERTERS.iter())
         .find(|(at, magic, _)| sample.get(*at..).is_some_and(|it| it.starts_with(magic)))
-        .filter(|_| !controls.is_empty() || str::from_utf8(sample).is_err());
-
-    // Of random bytes 9% are control characters.
-    let is_random = controls.len() * 20 >= sample.len() && controls.iter().unique().count() >= 4;
-    let is_wide = zeros(sample) >= 2 && zeros(sample) * 5 >= sample.len();
+        .filter(|it| is_odd || it.1.len() >= 8);
+    // Its space is ASCII's `@`, and ASCII's space and digits are control characters in it.
+    let is_ebcdic = !is_unicode
+        && sample.contains(&b'@')
+        && !sample.iter().any(|it| matches!(it, b' ' | b'0'..=b'9'));
     let has_binary_header = zeros(&first_line[..first_line.len().min(HEADER_BYTES)]) >= 6;
     let has_signature = converter.is_some_and(|it| it.0 == 0);
-    if !(is_random || is_wide || has_binary_header || has_signature) {
+    if !(is_binary(sample) || is_ebcdic || has_binary_header || has_signature) {
         return Ok(());
     }
-    let command = converter.map_or("CONVERTER", |it| it.2);
+    let command = match converter {
+        Some(converter) => converter.2,
+        None if is_ebcdic => "iconv -f IBM1047 -t UTF-8",
+        None => "CONVERTER",
+    };
     Err(io::Error::other(format!(
         "this is not text, so none of it is stored; try: {command} FILE | stratum ingest --service NAME"
     )))
@@ -224,6 +247,8 @@ mod tests {
         blake3::Hasher::new().finalize_xof().fill(&mut random);
         check(&random, false);
         check(&[&hole[..], &random].concat(), false);
+        check(b"\xa4\x97@\x81\x87\x81\x89\x95%", false);
+        check(b"!<arch>\napp.log/ 0 0 0 644 3 `\nup\n", false);
         check(b"\r\0\n\0u\0p\0", false);
         check(b"\xff\xfe\xe5\x65\x2c\x67", false);
         let header = b"app.log\0\0 644\0 0\0 0\0 17\0 1\0 1\0";

@@ -2,11 +2,11 @@
 //!
 //! Every function here is asked only about a note whose hashed lines the file does not contradict.
 
-use std::{cmp::Ordering, os::unix::fs::MetadataExt, path::Path};
+use std::{cmp::Ordering, fs::Metadata, os::unix::fs::MetadataExt, path::Path};
 
 use super::{
     File, Owner, names,
-    notes::{Note, Sighting},
+    notes::{self, Note, Sighting},
     opening::Opening,
 };
 use crate::ingest::source::Source;
@@ -80,6 +80,23 @@ impl Sighting {
                 .is_ok_and(|it| it.bytes >= self.opening.bytes && it.is_compatible(&self.opening))
     }
 
+    /// Whether its path still has its inode, as after a rotation that copies.
+    fn is_in_place(&self) -> bool {
+        let identity = |it: Metadata| (it.ino(), it.created().ok().map(notes::nanos));
+        self.current().map(identity) == Some((self.inode, self.born))
+    }
+
+    /// Whether it was renamed or deleted. In a mirror each fetch may do that, so it shows nothing.
+    fn is_gone(&self) -> bool {
+        (!self.is_copy_with_time() || names::is_packed(&self.name)) && !self.is_in_place()
+    }
+
+    /// Whether a program made it after the last write to `other`.
+    fn is_begun_after(&self, other: &Self) -> bool {
+        let written = other.written + if other.has_fine_time() { 0 } else { SECOND };
+        self.born.is_some_and(|it| it > written) && !self.is_copy_with_time()
+    }
+
     fn has_fine_time(&self) -> bool {
         !self.written.is_multiple_of(SECOND)
     }
@@ -140,10 +157,27 @@ impl File {
         self.begins_with(other) || self.is_start_of(other)
     }
 
-    /// Otherwise it was never renamed nor given a time, and so is an original.
-    fn was_handled(&self) -> bool {
-        let it = &self.source.metadata;
-        (it.ctime(), it.ctime_nsec()) > (it.mtime(), it.mtime_nsec())
+    /// Whether it may be another replica's file than the noted one, though both have one program's
+    /// name and their text is distinctive. Replicas that start together do share whole seconds.
+    pub fn is_replica_of(&self, note: &Note) -> bool {
+        let (new, old) = (&self.seen, &note.file);
+        if new.opening.is_fine
+            || (new.has_fine_time() && new.written == old.written)
+            || names::program(&new.seed) != names::program(&old.seed)
+        {
+            return false;
+        }
+        if new.folder != old.folder {
+            return new.opening.is_steady && is_on_another_machine(new, note);
+        }
+        // `worker.2.log`. Rotation moves its text on, or else leaves it in `worker.log` too.
+        let [this, other] = [new, old].map(|it| names::inner_counter(&it.name));
+        let are_both_numbered = this.is_some() && other.is_some();
+        let may_be_numbered = match new.opening.is_steady {
+            true => are_both_numbered || (note.is_new && [new, old].iter().any(|it| it.name == it.seed)),
+            false => are_both_numbered && !new.lies_beside(&new.seed),
+        };
+        this != other && may_be_numbered && old.keeps_its_text()
     }
 
     /// Whether a program may write to it, since it does not lie beside the file that its name is of.
@@ -173,6 +207,10 @@ impl File {
         let digits = |name: &str| name.bytes().filter(u8::is_ascii_digit).count();
         let has_suffix = (new.name.strip_prefix(&old.name)).is_some_and(|it| it.starts_with('.'));
         let has_date = new.seed != old.seed && digits(&new.name) >= digits(&old.name) + 6;
+        let has_counter = names::without_counter(&new.name).is_some_and(|it| it == old.name);
+        if has_counter {
+            return true;
+        }
         let is_longer = (has_suffix || has_date) && names::adds_to(&new.name, &old.name);
         (is_longer || (is_renumbered && old.current().is_some())) && old.has_left()
     }
@@ -180,6 +218,12 @@ impl File {
 
 fn one_adds_to_other(this: &Sighting, other: &Sighting) -> bool {
     names::adds_to(&this.name, &other.name) || names::adds_to(&other.name, &this.name)
+}
+
+/// As `web-1/job.log` and `web-2/job.log` are, or any that are first seen side by side.
+fn is_on_another_machine(file: &Sighting, note: &Note) -> bool {
+    names::are_folders_of_replicas(&file.folder, &note.file.folder)
+        || (note.is_new && file.name == note.file.name)
 }
 
 fn by_inode(file: &File, note: &Note) -> bool {
@@ -192,7 +236,7 @@ fn by_inode(file: &File, note: &Note) -> bool {
 fn by_text(file: &File, note: &Note, owner: &Owner) -> bool {
     let (new, old) = (&file.seen, &note.file);
     let is_distinctive = new.opening.is_distinctive && new.opening.bytes <= old.opening.bytes;
-    if !is_distinctive || !file.agrees_with(old) {
+    if !is_distinctive || !file.agrees_with(old) || file.is_replica_of(note) {
         return false;
     }
     let [program, seen, labelled] =
@@ -215,10 +259,18 @@ fn by_date(file: &File, note: &Note, files: &[File]) -> bool {
         return false;
     }
     // The date may be in a banner, or of a clock that starts anew with its machine.
-    let is_next_generation = new.born.is_some_and(|it| it > old.written)
-        && !file.was_handled()
-        && (names::adds_to(&old.name, &new.name) || (new.name == old.name && note.is_taken));
-    if is_next_generation {
+    let is_before = |rotated: &Sighting, live: &Sighting| {
+        names::adds_to(&rotated.name, &live.name) && live.is_begun_after(rotated) && !live.is_handled
+    };
+    let is_unchanged = new.is_unchanged_from(old);
+    let is_other_generation = is_before(old, new)
+        || (is_before(new, old) && old.name == old.seed)
+        || (note.is_taken && !is_unchanged && old.is_gone());
+    // Fetched with its time, one file would have the same.
+    let is_other_fetch = [new, old].iter().all(|it| it.is_copy_with_time() && it.name == it.seed)
+        && new.opening.digest == old.opening.digest
+        && !is_unchanged;
+    if is_other_generation || is_other_fetch {
         return false;
     }
     if new.name == old.name || one_adds_to_other(new, old) {
@@ -246,7 +298,7 @@ fn by_date(file: &File, note: &Note, files: &[File]) -> bool {
 
 fn by_last_write(file: &File, note: &Note) -> bool {
     let (new, old) = (&file.seen, &note.file);
-    if !file.was_handled()
+    if !new.is_handled
         || !new.is_unchanged_from(old)
         || (note.is_taken && !new.has_path_of(old))
     {
@@ -273,13 +325,34 @@ fn by_last_write(file: &File, note: &Note) -> bool {
         || (is_related() && may_have_moved() && old.has_left())
 }
 
+/// Whether a rotated file was a later one at the noted path, and not a copy that rotation made.
+fn is_written_anew(file: &File, old: &Sighting, files: &[File]) -> bool {
+    let new = &file.seen;
+    // A rotation that copies does not rename its newest copy.
+    let is_fresh_copy = |it: &File| {
+        (&it.seen.folder, &it.seen.seed) == (&new.folder, &new.seed)
+            && !(it.seen.name == it.seen.seed || it.source.is_packed() || it.seen.is_handled)
+    };
+    let is_later = match file.source.is_packed() {
+        // It has not grown, and the time that packing kept is of another write.
+        true => {
+            new.is_copy_with_time()
+                && new.opening.long.is_none()
+                && new.opening.bytes == old.opening.bytes
+                && new.compare_writes(old).is_gt()
+        }
+        false => new.is_begun_after(old) && !files.iter().any(is_fresh_copy),
+    };
+    is_later && old.is_gone()
+}
+
 /// The oldest file is asked first. So a rotated copy has the note before the live file, which was
 /// truncated and has begun anew, can seem to have grown.
 fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
     let (new, old) = (&file.seen, &note.file);
     if note.is_taken
         || note.may_be_a_peer_of(new)
-        || new.compare_writes(old).is_lt()
+        || (new.compare_writes(old).is_lt() && !new.has_inode_of(old))
         || note.until.is_some_and(|until| new.written >= until)
         || !file.begins_with(old)
     {
@@ -288,7 +361,7 @@ fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
     // Only in a mirror does a file stay behind beside its successor, unless that is its backup.
     let is_backup = (new.is_named_as_copy_of(old) || file.source.is_packed())
         && new.opening.bytes == old.opening.bytes;
-    if !is_backup && !file.was_handled() && !old.has_left() {
+    if !is_backup && !new.is_handled && !old.has_left() {
         return false;
     }
     let is_in_place = if new.is_named_as_copy_of(old) {
@@ -298,13 +371,17 @@ fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
         note.is_free()
             && new.opening.bytes > old.opening.bytes
             && (new.has_inode_of(old) || is_mirror())
-    } else if new.has_inode_of(old) || new.name == old.name || !file.may_be_rotated_from(old) {
+    } else if new.has_inode_of(old)
+        || new.name == old.name
+        || !file.may_be_rotated_from(old)
+        || is_written_anew(file, old, files)
+    {
         false
     } else {
         // As logrotate's `olddir` is, which has no live file of its own.
         let (folder, home) = (Path::new(&new.folder), Path::new(&old.folder));
         // Rotation renames a file, or gives its copy a time, or leaves the original in its place.
-        let may_have_moved = || old.has_left() && (file.was_handled() || old.current().is_some());
+        let may_have_moved = || old.has_left() && (new.is_handled || old.current().is_some());
         let is_near =
             || folder.starts_with(home.parent().filter(|_| may_have_moved()).unwrap_or(home));
         folder == home || (is_near() && !new.lies_beside(&old.name))
@@ -335,13 +412,18 @@ fn by_length(file: &File, note: &Note) -> bool {
     }
     let has_all = file.begins_with(old);
     if new.folder != old.folder {
-        return has_all && !note.is_taken && new.name == old.name && old.current().is_none();
+        let has_moved = has_all && !note.is_taken && new.name == old.name && old.current().is_none();
+        return has_moved
+            || (new.opening.has_clock && new.seed == old.seed && !is_on_another_machine(new, note));
     }
     // The shorter was copied from a file that was there before it, and has gone on growing.
     let is_snapshot = |shorter: &Sighting, longer: &Sighting| {
+        // A mirror does not show since when.
+        let is_presumed = new.opening.has_clock && longer.is_copy_with_time();
+        let since = if is_presumed { 0 } else { longer.existed };
         shorter.opening.bytes < longer.opening.bytes
             && names::adds_to(&shorter.name, &longer.name)
-            && (longer.existed..=longer.written).contains(&shorter.written)
+            && (since..=longer.written).contains(&shorter.written)
     };
     // An earlier generation would be older than the live file.
     let is_later_copy = new.opening.digest == old.opening.digest

@@ -1,7 +1,7 @@
 //! The notes of the loaders up to commit c796b1d, in `openings/`. They say under which uids those
 //! stored the first lines of each file.
 
-use std::{fs, ops::Range, path::Path};
+use std::{collections::{BTreeMap, BTreeSet}, fs, ops::Range, path::{Path, PathBuf}};
 
 use serde::{Deserialize, Serialize};
 use stratum_model::{Nanos, SECOND};
@@ -69,23 +69,42 @@ impl Former {
     }
 }
 
-/// One for each place at which a file of this `owner` was seen, oldest first.
-pub fn notes(state_dir: &Path, owner: &Owner) -> Vec<Note> {
-    let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
-    let mut notes = Vec::new();
-    for folder in entries(&state_dir.join("openings")) {
-        for shard in entries(&folder.path()).filter(|it| it.path().extension().is_none()) {
-            let bytes = fs::read(shard.path()).unwrap_or_default();
-            let old: Vec<OldNote> = serde_json::from_slice(&bytes).unwrap_or_default();
-            // Only the folder's name says for which service and host they were.
-            let is_owners = |it: &Note| {
-                folder.file_name() == former_hasher(&it.label.name, owner).finalize().to_hex()[..32]
-            };
-            notes.extend(old.iter().flat_map(OldNote::converted).filter(is_owners));
+/// What has been taken over. An earlier loader may run again, and note more.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Imported {
+    /// The time of the last write to each file of their notes.
+    shards: BTreeMap<String, u64>,
+    /// The path, the inode and the time of last write of each sighting.
+    sightings: BTreeSet<(PathBuf, u64, u64)>,
+}
+
+impl Imported {
+    /// One for each further place at which a file of this `owner` was seen, oldest first.
+    pub fn further_notes(&mut self, state_dir: &Path, owner: &Owner) -> Vec<Note> {
+        let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+        let mut notes = Vec::new();
+        for folder in entries(&state_dir.join("openings")) {
+            for shard in entries(&folder.path()).filter(|it| it.path().extension().is_none()) {
+                let written = (shard.metadata().and_then(|it| it.modified())).map_or(0, notes::nanos);
+                let name = format!("{}/{}", folder.file_name().display(), shard.file_name().display());
+                if self.shards.insert(name, written) == Some(written) {
+                    continue;
+                }
+                let bytes = fs::read(shard.path()).unwrap_or_default();
+                let old: Vec<OldNote> = serde_json::from_slice(&bytes).unwrap_or_default();
+                // Only the folder's name says for which service and host they were.
+                let is_owners = |it: &Note| {
+                    folder.file_name() == former_hasher(&it.label.name, owner).finalize().to_hex()[..32]
+                };
+                notes.extend(old.iter().flat_map(OldNote::converted).filter(is_owners));
+            }
         }
+        let key = |it: &Note| (it.file.path(), it.file.inode, it.file.written);
+        notes.retain(|it| !self.sightings.contains(&key(it)));
+        self.sightings.extend(notes.iter().map(key));
+        notes.sort_by_key(|it| it.file.written);
+        notes
     }
-    notes.sort_by_key(|it| it.file.written);
-    notes
 }
 
 impl OldNote {
@@ -124,6 +143,7 @@ impl OldNote {
                 born: seen.born,
                 written: seen.written,
                 existed: seen.written.min(seen.born.unwrap_or(u64::MAX)),
+                is_handled: true,
                 opening: Opening {
                     hashes: self
                         .hashes

@@ -53,7 +53,7 @@ pub enum Doubt {
     TakenForNew(u64),
     /// It shares so many lines with a file that was seen before.
     TakenForCopy(u64),
-    /// The notes have only so many lines of its long text. If the node has more, it is taken for a copy.
+    /// The notes have only so many lines of its text, which might recur. If the node has more, it is taken for a copy.
     Unnoted(u64),
 }
 
@@ -152,6 +152,7 @@ impl Labelling<'_> {
                 new.has_path_of(old),
                 new.folder == old.folder,
                 new.is_named_as_copy_of(old),
+                new.opening.is_distinctive && new.name.starts_with(&old.name),
             );
             (
                 place,
@@ -176,7 +177,9 @@ impl Labelling<'_> {
         let is_still_there = || old.current().is_some_and(|it| it.ino() == old.inode);
         note.is_taken |= !(new.has_path_of(old) || (is_spare && is_still_there()));
         let shared = new.opening.lines.min(old.opening.lines);
-        let doubt = (evidence == Evidence::Length).then_some(Doubt::TakenForCopy(shared));
+        let is_presumed = evidence == Evidence::Length
+            || (evidence == Evidence::Text && new.opening.is_steady && new.folder != old.folder);
+        let doubt = is_presumed.then_some(Doubt::TakenForCopy(shared));
         let label = note.label.clone();
         self.give(at, label, heritage, doubt);
     }
@@ -203,9 +206,14 @@ impl Labelling<'_> {
             .map(|it| it.opening.lines.min(opening.lines))
             .max()
             .map(Doubt::TakenForNew);
-        if opening.is_distinctive {
+        let mut notes = candidates.iter().map(|it| &self.notes.all[*it]);
+        if opening.is_distinctive && notes.any(|it| file.agrees_with(&it.file) && file.is_replica_of(it)) {
+            label.mark = format!("{} {}", opening.digest, file.seen.path().display());
+            label.lines = u64::MAX;
+        } else if opening.is_distinctive {
             let program = names::program(seed);
-            (label.mark, doubt) = (format!("{} {program}", opening.digest), None);
+            label.mark = format!("{} {program}", opening.digest);
+            doubt = opening.is_steady.then_some(Doubt::Unnoted(0));
             // Against the odds, another file has this opening, and parts from this one soon after.
             let start = opening.hashes.get(..opening.lines as usize);
             let is_twin = |it: &Note| {
@@ -242,9 +250,9 @@ impl Labelling<'_> {
             .into_iter()
             .map(|it| &self.notes.all[it]);
         let mut others = others.filter(|it| it.label.former.is_some() && it.label != *label);
-        others.any(|it| {
-            it.label.name == label.name && it.file.opening.hashes.len() >= HASHED_LINES_MIN
-        })
+        let long = self.files[at].seen.opening.long.as_ref().map_or(0, |it| it.0);
+        let lines = HASHED_LINES_MIN.min(long as usize);
+        others.any(|it| it.label.name == label.name && it.file.opening.hashes.len() >= lines)
     }
 
     fn give(&mut self, at: usize, label: Label, heritage: Heritage, mut doubt: Option<Doubt>) {

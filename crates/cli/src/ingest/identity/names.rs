@@ -2,7 +2,7 @@
 //!
 //! [`original_name`] and [`program`] are part of the uids, and must not change.
 
-use std::{path::Path, sync::LazyLock};
+use std::{net::IpAddr, path::Path, sync::LazyLock};
 
 use regex::{Captures, Regex};
 
@@ -18,8 +18,9 @@ static STAMP: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new("^(?:1[5-9][0-9]{8}|20[23][0-9]|[0-9]{4}20[23][0-9]|(?:0[1-9]|1[0-2])20[23][0-9]$)")
         .expect("the pattern is valid")
 });
-static COUNTER: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(r"\.([0-9]{1,3})(\.|$)").expect("the pattern is valid"));
+static ADDRESS: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?:^|[^.0-9])[0-9]+(?:\.[0-9]+){3}(?:\.[A-Za-z]+)*$").expect("the pattern is valid")
+});
 
 /// What rotation adds, outermost first. Each pattern keeps its two groups.
 static SUFFIXES: LazyLock<[Regex; 5]> = LazyLock::new(|| {
@@ -56,7 +57,14 @@ pub fn original_name(name: &str) -> String {
 /// What is left of a name without all that any rotation might have added. It is too little to tell
 /// `job.1.log.1` from `job.2.log.1`, so it serves only for text that cannot recur.
 pub fn program(name: &str) -> String {
-    let shorter = original_name(name);
+    let mut shorter = original_name(name);
+    if let Some((start, _, end)) = split_at_counter(name)
+        && shorter == name
+        && end.matches('.').count() <= 1
+        && !ADDRESS.is_match(name)
+    {
+        shorter = [start, end].concat();
+    }
     let unless_stamp = |number: &Captures| match STAMP.is_match(&number[1]) {
         true => String::new(),
         false => number[0].to_owned(),
@@ -125,19 +133,44 @@ pub fn without_copy_suffixes(name: &str) -> &str {
     shorter.map_or(name, without_copy_suffixes)
 }
 
+/// What comes before the last counter and its dot, that counter, and what follows it.
+fn split_at_counter(name: &str) -> Option<(&str, u32, &str)> {
+    name.rmatch_indices('.').find_map(|(at, _)| {
+        let digits = name[at + 1..].split('.').next().filter(|it| it.len() <= 3 && is_number(it))?;
+        Some((&name[..at], digits.parse().ok()?, &name[at + 1 + digits.len()..]))
+    })
+}
+
+/// Without the counter, if it has one, and without what packing adds.
+pub fn without_counter(name: &str) -> Option<String> {
+    let plain = SUFFIXES[0].replace(name, "$1");
+    split_at_counter(&plain).map(|(start, _, end)| [start, end].concat())
+}
+
 /// Whether both have a counter, and differ only in that and in being packed.
 pub fn is_renumbered(name: &str, other: &str) -> bool {
-    let rest = |name| {
-        COUNTER
-            .replace_all(&SUFFIXES[0].replace(name, "$1"), ".#$2")
-            .into_owned()
-    };
-    COUNTER.is_match(name) && rest(name) == rest(other)
+    without_counter(name).is_some_and(|it| Some(it) == without_counter(other))
 }
 
 /// The last one.
 pub fn counter(name: &str) -> Option<u32> {
-    COUNTER.captures_iter(name).last()?[1].parse().ok()
+    Some(split_at_counter(name)?.1)
+}
+
+/// The one of `worker.2.log`, which is before the extension of a file that is not packed.
+pub fn inner_counter(name: &str) -> Option<u32> {
+    let (_, counter, end) = split_at_counter(name)?;
+    (!end.is_empty() && without_copy_suffixes(name) == name).then_some(counter)
+}
+
+/// As `web-1` and `web-2` are, or two addresses. Those of backups have dates, or counters after dots.
+pub fn are_folders_of_replicas(this: &str, other: &str) -> bool {
+    let is_name = |it: &str| it.contains(char::is_alphabetic) || it.parse::<IpAddr>().is_ok();
+    let are_replicas = |(this, other): (&str, &str)| {
+        is_name(this) && differ_in_numbers(&program(this), &program(other))
+    };
+    let mut different = (this.split('/').zip(other.split('/'))).filter(|it| it.0 != it.1);
+    differ_in_numbers(this, other) && different.all(are_replicas)
 }
 
 /// As in `app.log.0`, which java.util.logging writes to.
@@ -210,6 +243,9 @@ mod tests {
             ("worker-1.log.2", "worker-1"),
             ("worker-412345.log.2", "worker-412345"),
             ("10.0.0.1.log", "10.0.0.1"),
+            ("10.0.0.1.2.log.gz", "10.0.0.1"),
+            ("ceph-osd.0.1.log", "ceph-osd"),
+            ("app.1.2", "app"),
         ] {
             assert_eq!(program(name), expected);
         }

@@ -19,7 +19,7 @@ use std::{
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{Owner, import, labels::Label, opening::Opening, uid::hasher_of};
+use super::{Owner, import::Imported, labels::Label, opening::Opening, uid::hasher_of};
 
 const SHARDS: u32 = 256;
 /// A note is forgotten so many days after it was made, if its path no longer has its file.
@@ -39,6 +39,9 @@ pub struct Sighting {
     pub written: u64,
     /// The earliest time at which this inode is known to have been there.
     pub existed: u64,
+    /// Otherwise it was never renamed nor given a time, and so is an original.
+    #[serde(default)]
+    pub is_handled: bool,
     pub opening: Opening,
 }
 
@@ -138,18 +141,24 @@ impl Notes {
         })
     }
 
-    /// Takes over the notes of earlier loaders, the first time that it is called for this owner.
+    /// Takes over what earlier loaders have noted since this was last called for this owner.
     pub fn import(&mut self, state_dir: &Path, owner: &Owner) -> io::Result<()> {
-        let marker = self.folder.as_ref().map(|it| it.0.join("imported"));
-        let Some(marker) = marker.filter(|it| !it.exists()) else {
+        let Some(path) = self.folder.as_ref().map(|it| it.0.join("imported")) else {
             return Ok(());
         };
-        for note in import::notes(state_dir, owner) {
+        let before: Imported =
+            serde_json::from_slice(&fs::read(&path).unwrap_or_default()).unwrap_or_default();
+        let mut imported = before.clone();
+        for note in imported.further_notes(state_dir, owner) {
             self.load_for(&note.file)?;
             self.add(note);
         }
+        if imported == before {
+            return Ok(());
+        }
         self.save()?;
-        fs::write(marker, "")
+        fs::write(path.with_extension("new"), serde_json::to_vec(&imported)?)?;
+        fs::rename(path.with_extension("new"), path)
     }
 
     /// Reads the notes that could be of this file, and the newest one of its path.

@@ -1,12 +1,13 @@
 //! The opening of a file: its lines as far as the one that makes its text *distinctive*, or all.
 //!
-//! Text is distinctive once it could not recur by chance: its lines' own times have had
+//! Text is distinctive once it could not recur by chance: its lines' own dates and times have had
 //! [`FRACTIONS`] different fractions of a second, or [`EVENTS`] lines have each differed from those
 //! counted before both in their time and in the rest. Replicas that cron starts do write the same
-//! few lines, or one line again and again, in the same seconds. And a time without a date may be
-//! that since a job's start, so it counts only if it has [`FINE_DIGITS`] significant decimals.
+//! few lines, or one line again and again, in the same seconds.
 //!
-//! Text that is not distinctive is *long* from its [`LONG_LINES`]th different line.
+//! Text that is not distinctive is *long* from its [`LONG_LINES`]th different line. A time without a
+//! date may be a stopwatch's or a schedule's, so it makes no text distinctive. But [`CLOCK_TIMES`] fine
+//! ones make it long, unless they began near zero, as a stopwatch's do.
 //!
 //! Invariant: where these points lie depends on the text alone, and never changes, since the uids
 //! depend on them. So this has its own notion of a time, and does not use the parser's.
@@ -26,7 +27,12 @@ use crate::ingest::source::{Source, without_break};
 
 const FRACTIONS: usize = 8;
 const EVENTS: usize = 64;
+/// Times whose events have no more kinds of steps between them may be those of a timer.
+const STEADY_STEPS_MAX: usize = 4;
+const CLOCK_TIMES: usize = 16;
+/// A fine time of day has so many significant decimals.
 const FINE_DIGITS: usize = 3;
+const DAY_SECONDS: u64 = 86_400;
 const LONG_LINES: usize = 256;
 /// So many first lines are hashed one by one, however short the opening is.
 pub const HASHED_LINES_MIN: usize = 256;
@@ -34,13 +40,15 @@ const HASHED_LINES_MAX: usize = 1024;
 /// In plain text, a time that begins further in is part of the message.
 const HEADER_BYTES_MAX: usize = 128;
 
-/// A time of day with any date before it, or a Unix time. Few digits after a comma are the next column.
+/// A time of day with any date before it, or a Unix time.
 static TIME: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = concat!(
         r"(?-u)(?<date>\d{1,4}[-/.]\d\d?[-/.]\d{1,4}(?:T|,? +)|\d\d?[-/ ][A-Z][a-z]{2}[-/ ]\d{4}[: ]",
         r"|(?:[A-Z][a-z]{2} )?[A-Z][a-z]{2} +\d\d?,? (?:\d{4} )?|[IWEF]\d{4,8} )?",
-        r"\d\d?:\d\d:\d\d(?:\.(?<fraction>\d+)|,(?<millis>\d{3,}))?",
-        r"|\b(?<unix>1\d{9})(?:\.(?<decimals>\d+)|(?<digits>(?:\d{3}){0,3}))\b"
+        r"(?<h>\d\d?):(?<min>\d\d):(?<s>\d\d)",
+        // After a comma, digits may be the next column.
+        r#"(?:\.(?<fraction>\d+)|,(?<millis>\d{3}|\d{6,9})[-+ \t|:;)\]"Z])?"#,
+        r"|\b(?<unix>1[5-9]\d{8})(?:\.(?<decimals>\d+)|(?<digits>(?:\d{3}){0,3}))\b"
     );
     Regex::new(pattern).expect("the pattern is valid")
 });
@@ -62,6 +70,12 @@ pub struct Opening {
     /// It is distinctive by its fractions of a second, which not even programs in lockstep share.
     #[serde(default)]
     pub is_fine: bool,
+    /// It is distinctive by whole seconds at even steps, which programs in lockstep could share.
+    #[serde(default)]
+    pub is_steady: bool,
+    /// It has fine times of day without dates, which are probably a clock's.
+    #[serde(default)]
+    pub has_clock: bool,
     /// How many lines it takes to be long, and their digest.
     pub long: Option<(u64, String)>,
     /// How many lines it takes to have one with a date and a time.
@@ -71,6 +85,10 @@ pub struct Opening {
 /// A line's own time.
 struct Time<'l> {
     has_date: bool,
+    /// It has no key, and could be a size or a checksum.
+    is_bare_number: bool,
+    /// Since midnight, or since 1970.
+    seconds: u64,
     text: &'l str,
     /// Without trailing zeros.
     fraction: &'l str,
@@ -99,8 +117,12 @@ fn time_of(line: &str) -> Option<Time<'_>> {
         parts.get_match(),
         any(&["fraction", "millis", "decimals", "digits"]),
     );
+    let number = |name| parts.name(name)?.as_str().parse::<u64>().ok();
+    let clock = || Some(number("h")? * 3600 + number("min")? * 60 + number("s")?);
     Some(Time {
         has_date: any(&["date", "unix"]).is_some(),
+        is_bare_number: number("unix").is_some() && time.start() == 0,
+        seconds: number("unix").or_else(clock)?,
         text: time.as_str(),
         fraction: fraction.map_or("", |it| it.as_str().trim_end_matches('0')),
         rest: [&line[..time.start()], &line[time.end()..]],
@@ -115,31 +137,54 @@ fn digest(hasher: &Hasher) -> String {
     hasher.finalize().to_hex()[..32].to_owned()
 }
 
-/// What makes text distinctive.
+/// What the times of a text have shown so far.
 #[derive(Default)]
 struct Variety {
     fractions: HashSet<String>,
     times: HashSet<String>,
     rests: HashSet<blake3::Hash>,
+    /// From each counted event to the next, in seconds and in lines with times.
+    steps: HashSet<(u64, u64)>,
+    last_event: Option<u64>,
+    lines_since: u64,
+    last_number: Option<u64>,
+    clock_times: HashSet<String>,
+    is_stopwatch: Option<bool>,
 }
 
 impl Variety {
+    /// Returns whether it is a date and a time.
     fn add(&mut self, time: &Time) -> bool {
-        // A time of day alone recurs each day, unless it is fine.
-        if !time.has_date && time.fraction.len() < FINE_DIGITS {
+        if !time.has_date {
+            let is_stopwatch = *self.is_stopwatch.get_or_insert(time.seconds < 3600);
+            if !is_stopwatch && time.fraction.len() >= FINE_DIGITS && !self.has_clock() {
+                self.clock_times.insert(time.text.to_owned());
+            }
             return false;
+        }
+        if time.is_bare_number {
+            let last = self.last_number.replace(time.seconds);
+            if last.is_none_or(|it| it.abs_diff(time.seconds) > DAY_SECONDS) {
+                return false;
+            }
         }
         if !time.fraction.is_empty() {
             self.fractions.insert(time.fraction.to_owned());
         }
-        if !self.times.contains(time.text)
-            && self
-                .rests
-                .insert(blake3::hash(time.rest.concat().as_bytes()))
-        {
+        self.lines_since += 1;
+        let rest = || blake3::hash(time.rest.concat().as_bytes());
+        if !self.times.contains(time.text) && self.rests.insert(rest()) {
             self.times.insert(time.text.to_owned());
+            let lines = std::mem::take(&mut self.lines_since);
+            let last = self.last_event.replace(time.seconds);
+            self.steps
+                .extend(last.map(|it| (it.abs_diff(time.seconds), lines)));
         }
-        self.fractions.len() == FRACTIONS || self.times.len() == EVENTS
+        true
+    }
+
+    fn has_clock(&self) -> bool {
+        self.clock_times.len() == CLOCK_TIMES
     }
 }
 
@@ -208,17 +253,21 @@ impl Opening {
                 this.lines += 1;
             }
             if !this.is_distinctive && is_whole {
-                if this.long.is_none()
-                    && different.insert(hash_of(line))
-                    && different.len() == LONG_LINES
-                {
-                    this.long = Some((this.lines, digest(&hasher)));
-                }
-                if let Some(time) = time_of(String::from_utf8_lossy(line).trim_start_matches('\0'))
-                {
-                    this.dated_lines = this.dated_lines.or(time.has_date.then_some(this.lines));
-                    this.is_distinctive = variety.add(&time);
+                let text = String::from_utf8_lossy(line);
+                if time_of(text.trim_start_matches('\0')).is_some_and(|it| variety.add(&it)) {
+                    this.dated_lines.get_or_insert(this.lines);
                     this.is_fine = variety.fractions.len() == FRACTIONS;
+                    this.is_distinctive = this.is_fine || variety.times.len() == EVENTS;
+                    this.is_steady = this.is_distinctive
+                        && !this.is_fine
+                        && variety.steps.len() <= STEADY_STEPS_MAX;
+                }
+                if this.long.is_none() {
+                    different.insert(hash_of(line));
+                    this.has_clock = variety.has_clock();
+                    if this.has_clock || different.len() == LONG_LINES {
+                        this.long = Some((this.lines, digest(&hasher)));
+                    }
                 }
             }
             !this.is_distinctive || this.hashes.len() < HASHED_LINES_MIN
@@ -284,7 +333,13 @@ mod tests {
             Some(64),
             None,
         );
-        check(|n, at| format!("{at}.123 [main] paid {n}"), Some(64), None);
+        check(|n, at| format!("{at}.123 [main] paid {n}"), None, Some(16));
+        check(|n, _| format!("00:00:01.{n:03} lap"), None, Some(256));
+        check(|n, at| format!("2027-01-01 {at},{n:03} up"), Some(9), None);
+        check(|n, _| format!("2027-01-01 04:00:00,{n:03},ok"), None, Some(256));
+        check(|n, _| format!("1798776000.{n:03} up"), Some(9), None);
+        check(|n, _| format!("1000000000{n:03} paid"), None, Some(256));
+        check(|n, _| format!("15{n:03}00000 a{n}.txt"), None, Some(256));
         check(|n, at| format!("{at} step {n}"), None, Some(256));
         check(
             |n, at| format!("{at}.{}00 step {n}", n % 10),

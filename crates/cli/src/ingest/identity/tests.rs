@@ -5,7 +5,7 @@ mod sweep;
 
 use std::{collections::HashMap, io::Write, thread, time::Duration};
 
-use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use opentelemetry_proto::tonic::{common::v1::any_value::Value, logs::v1::LogRecord};
 use prost::Message;
 use tempfile::TempDir;
 
@@ -15,6 +15,8 @@ struct Disk {
     root: TempDir,
     /// The lines by their uids.
     stored: HashMap<Vec<u8>, String>,
+    /// How many ids of earlier loaders the node was asked to look up.
+    former_ids: usize,
     /// Otherwise each run is as in a new container.
     keeps_notes: bool,
     service: Option<String>,
@@ -42,6 +44,7 @@ impl Disk {
         Self {
             root: TempDir::new().unwrap(),
             stored: HashMap::new(),
+            former_ids: 0,
             keeps_notes: true,
             service: None,
         }
@@ -106,6 +109,10 @@ impl Disk {
                 let mut log = LogRecord::default();
                 file.uids.next(&piece).attach(&mut log, &file.service);
                 let line = String::from_utf8(piece).unwrap();
+                let ids = log.attributes[1].value.clone().and_then(|it| it.value);
+                if let Some(Value::ArrayValue(ids)) = ids {
+                    self.former_ids += ids.values.len() - 1;
+                }
                 self.stored.insert(log.attributes[0].encode_to_vec(), line);
             }
         }
@@ -255,6 +262,25 @@ fn in_one_service_a_copy_may_have_any_name_but_that_of_another_worker() {
 }
 
 #[test]
+fn a_name_that_ends_in_a_number_may_get_a_counter_too() {
+    for pattern in ["ceph-osd.0#.log", "app.1#", "10.0.0.1#.log", "app.8080.out#"] {
+        for line in [timed, untimed] {
+            let (mut disk, name) = (Disk::new(), |counter| pattern.replace('#', counter));
+            disk.append(&name(""), text(0..5, line));
+            disk.load(&[name("")]);
+            tick();
+            disk.append(&name(""), text(5..100, line));
+            for (old, new) in [(name(""), name(".1")), (name(".1"), name(".2") + ".gz")] {
+                tick();
+                disk.pack(&old, &new, true);
+                disk.append(&old, &old);
+                assert_eq!(disk.load(&[&new]), 100, "{new}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_renumbered_archive_is_the_same_file() {
     let (mut disk, name) = (Disk::new(), |n| format!("2027-01/app-01-04-2027-{n}.log"));
     (1..=2).for_each(|n| disk.append(&name(n), untimed(n) + "\n"));
@@ -288,6 +314,18 @@ fn a_copy_with_its_time_is_the_same_file() {
     tick();
     disk.copy("logs/job.log", "backup/job.log", true);
     assert_eq!(disk.load(&["logs/job.log", "backup/job.log"]), 1);
+}
+
+#[test]
+fn a_file_may_grow_after_its_clock_was_set_back() {
+    let mut disk = Disk::new();
+    disk.append("job.log", "started\n");
+    disk.load(&["job.log"]);
+    disk.append("job.log", "done\n");
+    let earlier = std::time::SystemTime::now() - Duration::from_secs(3600);
+    let file = fs::File::open(disk.path("job.log")).unwrap();
+    file.set_modified(earlier).unwrap();
+    assert_eq!(disk.load(&["job.log"]), 2);
 }
 
 #[test]

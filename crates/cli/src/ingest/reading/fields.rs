@@ -6,7 +6,7 @@
 
 use std::borrow::Cow;
 
-use super::stamp::{Calendar, Stamp};
+use super::stamp::{Calendar, Stamp, UNIX};
 
 /// No field that begins further in is part of a header.
 const HEADER_BYTES_MAX: usize = 1024;
@@ -79,6 +79,15 @@ impl<'t> Fields<'t> {
         Some(Field::Time(stamp))
     }
 
+    /// As in `@2027-01-01 04:00:00`. A sign before a Unix time makes it an amount.
+    fn adorned_time(&mut self, text: &'t str) -> Option<Field<'t>> {
+        let bare = text.trim_start_matches(|it: char| it.is_ascii_punctuation() && it != '"');
+        self.calendar.stamp(bare).filter(|it| it.form != UNIX)?;
+        let time = self.time(bare)?;
+        self.rest = self.rest.trim_start_matches('\'');
+        Some(time)
+    }
+
     /// Brackets that hold the time are no field, since they may hold others too, as in
     /// `[2027-01-01T04:00:00Z ERROR shop]` and `[E 270101 04:00:00 web:7]`.
     fn group(&mut self, text: &'t str) -> Option<Field<'t>> {
@@ -88,6 +97,11 @@ impl<'t> Fields<'t> {
         let inside = text[1..].trim_start();
         if let Some(time) = self.time(inside) {
             return Some(time);
+        }
+        if open == '{'
+            && let Some(pair) = self.pair(inside)
+        {
+            return Some(pair);
         }
         if let Some((first, others)) = inside.split_once(' ')
             && first.bytes().all(|it| it.is_ascii_uppercase())
@@ -106,31 +120,38 @@ impl<'t> Fields<'t> {
     }
 
     fn pair(&mut self, text: &'t str) -> Option<Field<'t>> {
-        let rest =
-            text.trim_start_matches(|it: char| it.is_ascii_alphanumeric() || "_.-@".contains(it));
+        let rest = after_key(text);
         let key = &text[..text.len() - rest.len()];
         if TIME_KEYS.iter().any(|it| it.eq_ignore_ascii_case(key))
-            && let Some(value) = rest.strip_prefix('=').or(rest.strip_prefix(": "))
-            && let Some(time) = self.time(value.trim_start_matches('"'))
+            && let Some(value) = rest.strip_prefix(": ").or(rest.strip_prefix(['=', ':']))
+            && let Some(time) = self.time(value.trim_start_matches(['"', '\'', '[']))
         {
-            self.rest = self.rest.trim_start_matches('"');
+            self.rest = self.rest.trim_start_matches(['"', '\'']);
             return Some(time);
         }
         let text = rest.strip_prefix('=').filter(|_| !key.is_empty())?;
-        let (value, rest) = match text.strip_prefix('"') {
+        let (value, rest) = match text.strip_prefix(['"', '\'']) {
             Some(quoted) => {
                 let mut is_escaped = false;
                 let end = quoted.find(|it| {
-                    let is_end = it == '"' && !is_escaped;
+                    let is_end = text.starts_with(it) && !is_escaped;
                     is_escaped = it == '\\' && !is_escaped;
                     is_end
                 })?;
                 (&quoted[..end], &quoted[end + 1..])
             }
-            None => text.split_at(text.find([' ', '\t', '|']).unwrap_or(text.len())),
+            None => {
+                let word = &text[..text.find([' ', '\t', '|']).unwrap_or(text.len())];
+                // A comma may part pairs, but not those within a URL.
+                let query = word.find('?').unwrap_or(word.len());
+                let mut commas = (word.match_indices([',', ';']).map(|it| it.0))
+                    .take_while(|at| *at < query);
+                let end = commas.find(|at| after_key(&word[at + 1..]).starts_with('='));
+                text.split_at(end.unwrap_or(word.len()))
+            }
         };
         self.rest = rest;
-        Some(Field::Pair(key, value.trim_end_matches([',', ';'])))
+        Some(Field::Pair(key, value.trim_end_matches([',', ';', '}'])))
     }
 
     fn token(&mut self, text: &'t str) -> Option<Field<'t>> {
@@ -177,8 +198,13 @@ impl<'t> Iterator for Fields<'t> {
         (self.time(text))
             .or_else(|| self.group(text))
             .or_else(|| self.pair(text))
+            .or_else(|| self.adorned_time(text))
             .or_else(|| self.token(text))
     }
+}
+
+fn after_key(text: &str) -> &str {
+    text.trim_start_matches(|it: char| it.is_ascii_alphanumeric() || "_.-@".contains(it))
 }
 
 /// Without a terminal's control sequences, such as those that set a colour.

@@ -102,6 +102,12 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
     }
 }
 
+/// Of what follows a time: a comma, or a number such as a file's size.
+fn begins_as_a_row(text: &str) -> bool {
+    let word = text.split_whitespace().next().unwrap_or_default();
+    (text.starts_with(',') && !text.starts_with(", ")) || word.parse::<f64>().is_ok_and(f64::is_finite)
+}
+
 #[derive(Default)]
 struct Header {
     /// The first, since any other is of the message or of a line that this one wraps.
@@ -109,6 +115,7 @@ struct Header {
     /// Bits of [`before`].
     before: u8,
     is_level_after_time: bool,
+    is_tabular: bool,
     /// Only the level came before the time, as in `level=info ts=2027-01-01T04:00:00Z`.
     is_logfmt: bool,
     /// A host and a program follow the time.
@@ -180,6 +187,7 @@ impl Header {
                     self.note(before::CELL)
                 }
                 Field::Time(stamp) => {
+                    self.is_tabular |= self.stamp.is_none() && begins_as_a_row(fields.rest());
                     self.is_logfmt |= self.stamp.is_none()
                         && self.before == before::LEVEL
                         && matches!(previous, Some(Field::Pair(..)));
@@ -330,11 +338,13 @@ impl Header {
             layout: Layout {
                 form: stamp.form,
                 has_fraction: stamp.has_fraction,
-                before,
+                // Among other fields, a dash stands for one that is empty.
+                before: if before == before::DASH { before } else { before & !before::DASH },
             },
             is_guess: is_loose && !is_proved,
             is_proved,
             has_level,
+            is_tabular: self.is_tabular,
         })
     }
 }

@@ -12,6 +12,7 @@ use serde_json::Value;
 use stratum_model::{Level, Nanos, SpanId, TraceId};
 
 use super::{
+    fields::without_colours,
     flat::Flat,
     header,
     layout::{Layout, LevelOffer, Needs, Offer, TimeOffer},
@@ -68,9 +69,9 @@ const LOGGERS: [Logger; 21] = [
 // The usual names, with those first that a program is least likely to use for something else.
 const TIMES: &str = "@timestamp @t asctime timeMillis instant.epochSecond __REALTIME_TIMESTAMP \
     t.$date time timestamp ts Timestamp datetime date";
-const LEVELS: &str =
-    "level severity log.level levelname level_name lvl severity_text @l Level LogLevel";
-const MESSAGES: &str = "message msg body log event @m RenderedMessage Message";
+const LEVELS: &str = "level severity log.level levelname level_name lvl severity_text @l @level \
+    Level LogLevel log_level loglevel";
+const MESSAGES: &str = "message msg body log event @m @message RenderedMessage Message";
 const HOSTS: &str = "host.name hostname host";
 const SERVICES: &str = "service.name service service_name";
 const TRACES: &str = "trace_id traceId traceID trace.id";
@@ -121,19 +122,18 @@ impl Objects {
             Some((name, stamp(value, calendar)?))
         });
         // A number may measure anything, so words beat it, unless the line is plainly pino's or bunyan's.
-        let in_words = || find(&flat, names(LEVEL, LEVELS), level_in_words);
-        let in_digits = || {
-            find(&flat, names(LEVEL, "level"), |name, value| {
-                level_in_digits(name, value, &flat)
-            })
+        let in_words = || {
+            let (place, level) = find(&flat, names(LEVEL, LEVELS), level_in_words)?;
+            Some((place, (level, Needs::Nothing)))
         };
-        let level = match ["pid", "hostname", "time", "msg"]
-            .map(|it| flat.get(it))
-            .contains(&None)
-        {
-            true => in_words().or_else(in_digits),
-            false => in_digits().or_else(in_words),
-        };
+        let in_digits = find(&flat, names(LEVEL, "level"), |name, value| {
+            level_in_digits(name, value, &flat)
+        });
+        let is_of_node = !["pid", "hostname", "time", "msg"].map(|it| flat.get(it)).contains(&None);
+        let offered = (in_digits.filter(|it| is_of_node && it.1.1 == Needs::Nothing))
+            .or_else(in_words)
+            .or(in_digits);
+        let level = offered.map(|(place, (level, _))| (place, level));
         let text = |_, value: &Value| value.as_str().map(str::to_owned);
         let name = |name, value: &Value| text(name, value).filter(|it| !it.is_empty());
         let message = find(&flat, names(Message, MESSAGES), text);
@@ -151,10 +151,10 @@ impl Objects {
             seems_timed: TIMES.split(' ').any(|name| flat.get(name).is_some()),
             ..Offer::default()
         };
-        offer.levels[0] = level.map(|(_, level)| LevelOffer {
+        offer.levels[0] = offered.map(|(_, (level, needs))| LevelOffer {
             level,
-            place: 0,
-            needs: Needs::Nothing,
+            place: u8::from(needs != Needs::Nothing),
+            needs,
         });
         // A container's runtime wraps a line of text, which has a header of its own.
         if let (None, Some((place, text))) = (level, &message)
@@ -284,6 +284,7 @@ fn time_offer(name: &'static str, stamp: Stamp, has_level: bool) -> Option<TimeO
         is_guess: is_weak && !has_level,
         is_proved: has_level && !is_weak,
         has_level,
+        is_tabular: false,
     })
 }
 
@@ -293,23 +294,28 @@ fn level_in_words(name: &str, value: &Value) -> Option<Level> {
         "s" => level::of_letter(text),
         "PRIORITY" => level::of_syslog(text.parse().ok()?),
         // slog's `ERROR+2`.
-        _ => level::of_word(text.split('+').next()?),
+        _ => level::of_word(without_colours(text).split('+').next()?),
     }
 }
 
-/// Only where other members show whose scale it is.
-fn level_in_digits(name: &str, value: &Value, flat: &Flat) -> Option<Level> {
+/// Only where other members show whose scale it is, or else the file's other lines do.
+fn level_in_digits(name: &str, value: &Value, flat: &Flat) -> Option<(Level, Needs)> {
     let has = |name| flat.get(name).is_some();
     // Whatever else its settings rename or leave out, pino begins with these two.
     let names = flat.0.iter().take(2).map(|it| it.0.as_str());
     let is_pinos = matches!(Vec::from_iter(names)[..], ["level", "time"]);
     let is_of_node = has("pid") && (has("time") || has("hostname"));
-    match value.as_u64()? {
-        number if name == "PRIORITY" || has("short_message") => level::of_syslog(number),
-        // pino's and bunyan's, between which a program may define its own.
-        number @ 10..70 if is_of_node || (number % 10 == 0 && (has("msg") || is_pinos)) => {
-            Some(Level::ALL[number as usize / 10 - 1])
-        }
-        _ => None,
+    let number = value.as_u64()?;
+    if name == "PRIORITY" || has("short_message") {
+        return Some((level::of_syslog(number)?, Needs::Nothing));
     }
+    // pino's and bunyan's are the tens, between which a program may define its own.
+    let needs = match number % 10 {
+        0 if is_of_node || is_pinos || (has("msg") && flat.0[0].0 == "level") => Needs::Nothing,
+        _ if is_of_node && (is_pinos || has("v")) => Needs::Nothing,
+        0 if has("msg") => Needs::Info,
+        _ => return None,
+    };
+    let level = Level::ALL.get((number as usize / 10).checked_sub(1)?)?;
+    Some((*level, needs))
 }

@@ -20,7 +20,7 @@ use std::{
 };
 
 use chrono::{DateTime, Utc};
-use stratum_model::{DAY, Level, Nanos};
+use stratum_model::{DAY, Level, Nanos, SECOND};
 
 /// Counts are halved after so many lines, so that they follow a file that changes.
 const MEMORY_LINES: u32 = 2048;
@@ -28,6 +28,8 @@ const MEMORY_LINES: u32 = 2048;
 const SHOWN_LINES: u32 = 512;
 /// So many lines in a new layout, after the last in the old, are another log and may begin earlier.
 const APPENDED_LINES: u32 = 3;
+/// Threads leave a log's lines out of order by no more.
+const DISORDER_MAX: Nanos = 60 * SECOND;
 
 /// What one line says, as far as it alone can tell.
 #[derive(Debug, Default)]
@@ -36,8 +38,7 @@ pub struct Offer {
     /// It offers no time, but has something like one.
     pub seems_timed: bool,
     pub levels: [Option<LevelOffer>; 2],
-    /// A word that is the level only if most lines have one, and those differ as levels do.
-    pub loose_level: Option<Level>,
+    pub loose_level: Option<LooseLevel>,
     /// If the file does not say which of two it is.
     pub prefers_second_level: bool,
     pub is_indented: bool,
@@ -53,6 +54,8 @@ pub struct TimeOffer {
     /// The rest of the header shows that this is a log, as a level after the time does.
     pub is_proved: bool,
     pub has_level: bool,
+    /// A number or a comma follows it, as in a listing of files or the rows of a table.
+    pub is_tabular: bool,
 }
 
 /// How a time is spelt, and which kinds of fields come before it.
@@ -69,6 +72,19 @@ pub struct LevelOffer {
     /// The number of its field.
     pub place: u8,
     pub needs: Needs,
+}
+
+/// A word that is the level only if most lines have one, and those differ as levels do, or else stand
+/// where no repeated message would have them.
+#[derive(Clone, Copy, Debug)]
+pub struct LooseLevel {
+    pub level: Level,
+    /// It is no part of a name, and no quotation has begun before it.
+    pub is_whole: bool,
+    /// As in `retrying after ERROR`.
+    pub is_in_sentence: bool,
+    /// A hash of it.
+    pub next_word: u64,
 }
 
 /// What the lines of one layout must show for a field to be their level.
@@ -94,10 +110,19 @@ struct Tally {
     proved_by_level: u32,
     with_doubtful_offset: u32,
     with_level: u32,
-    /// By place: how many have a level there, and whether any was `info`.
-    places: BTreeMap<u8, (u32, bool)>,
+    /// By place: how many have a level there, and a bit for each of those levels.
+    places: BTreeMap<u8, (u32, u8)>,
     with_loose_level: u32,
     loose_levels: BTreeSet<Level>,
+    /// Of the first whole loose level.
+    first_next_word: Option<u64>,
+    /// A whole loose level was outside a sentence, or before another word than the first was.
+    has_loose_field: bool,
+    /// The time of the last line, and how many lines had one over a minute before their last's.
+    last_time: Option<Nanos>,
+    steps_back: u32,
+    tabular: u32,
+    began_tabular: Option<bool>,
     /// Whether the first line had a level after its time.
     began_with_level: Option<bool>,
     is_shown: bool,
@@ -182,12 +207,22 @@ impl Layouts {
         );
         tally.with_level += u32::from(offer.levels[0].is_some());
         tally.with_loose_level += u32::from(offer.loose_level.is_some());
-        tally.loose_levels.extend(offer.loose_level);
+        (tally.loose_levels).extend(offer.loose_level.map(|it| it.level));
+        if let Some(loose) = offer.loose_level.filter(|it| it.is_whole) {
+            let first = *tally.first_next_word.get_or_insert(loose.next_word);
+            tally.has_loose_field |= !loose.is_in_sentence || first != loose.next_word;
+        }
+        if let Some(offer) = offer.time {
+            let last = tally.last_time.replace(offer.time);
+            tally.steps_back += u32::from(last.is_some_and(|it| offer.time < it - DISORDER_MAX));
+            tally.tabular += u32::from(offer.is_tabular);
+            tally.began_tabular.get_or_insert(offer.is_tabular);
+        }
         (tally.began_with_level).get_or_insert(offer.time.is_some_and(|it| it.has_level));
         for offered in offer.levels.iter().flatten() {
-            let (lines, has_info) = tally.places.entry(offered.place).or_default();
+            let (lines, levels) = tally.places.entry(offered.place).or_default();
             *lines += 1;
-            *has_info |= offered.level == Level::Info;
+            *levels |= bit_of(offered.level);
         }
     }
 
@@ -202,10 +237,11 @@ impl Layouts {
         }
     }
 
-    /// Among lines with levels, one without may be of a listing that the program printed.
+    /// A listing that the program printed lacks the levels of its lines, or is a table as they are not.
     fn is_shown(&self, offer: &TimeOffer) -> bool {
         let tally = &self.tallies[&Some(offer.layout)];
-        tally.is_shown && !offer.is_guess && (offer.is_proved || tally.proved_by_level == 0)
+        let is_usual = tally.proved_by_level == 0 && !tally.may_be_listed(offer);
+        tally.is_shown && !offer.is_guess && (offer.is_proved || is_usual)
     }
 
     /// Where most lines are like `INFO started`, the date of `INFO 2019-05-05 10:00:00 is past` is one.
@@ -236,10 +272,22 @@ impl Layouts {
         let fits = is_between || next_time.is_some_and(|next| (time - next).abs() <= slack);
         // The next line with a level takes up where the last left off.
         let is_resumed = (self.last_time.zip(next_time)).is_some_and(|(last, next)| next >= last);
+        // Another log has begun, as in `cat a.log b.log`.
+        let is_appended = self.last_time.is_some() && !is_resumed && tally.is_like_a_log();
         let is_own = match is_guess {
             // Its own lines may be out of order, as threads leave them.
             true if tally.is_shown => true,
-            true => tally.lines * 2 >= self.lines && (fits || !self.has_shown_any),
+            // `ERROR 2027-01-01 04:00:00`, among the lines of a logger that states no times.
+            true if !offer.is_guess => {
+                let is_recent = time > accepted.end - 2 * DAY;
+                let is_one_of_many = tally.lines > 1 && tally.is_like_a_log();
+                fits && (is_recent || is_one_of_many || offer.layout.has_fraction)
+            }
+            true => {
+                (tally.lines * 2 >= self.lines && (fits || !self.has_shown_any))
+                    || (is_appended && tally.lines >= APPENDED_LINES)
+            }
+            false if tally.may_be_listed(&offer) => fits,
             false if tally.is_shown && tally.proved_by_level * 2 < tally.lines && !is_resumed => {
                 // The lines with levels are the exceptions, as in a script's log.
                 if tally.began_with_level == Some(false) {
@@ -247,9 +295,13 @@ impl Layouts {
                 }
                 true
             }
+            false if is_appended && !tally.is_shown && tally.lines >= APPENDED_LINES => {
+                return Some(time);
+            }
             false => {
-                fits || (next_time.is_none()
-                    && tally.lines - tally.proved_by_level >= APPENDED_LINES)
+                fits || (is_appended && !tally.is_shown)
+                    || (next_time.is_none()
+                        && tally.lines - tally.proved_by_level >= APPENDED_LINES)
             }
         };
         // The file is old, so its lines are refused whichever time they get.
@@ -271,23 +323,39 @@ impl Layouts {
             offered.filter(|it| match it.needs {
                 Needs::Nothing => true,
                 Needs::Majority => tally.with_level * 2 > tally.lines,
-                Needs::Info => place(it).0 * 2 > tally.lines && place(it).1,
+                Needs::Info => place(it).0 * 2 > tally.lines && place(it).1 & bit_of(Level::Info) != 0,
             })
         });
-        let is_second = first.zip(second).is_some_and(|(first, second)| {
-            (place(&second).0, offer.prefers_second_level) > (place(&first).0, false)
+        // A thread's name is in fewer lines than the level, or else is the same in all.
+        let rank = |it| (place(it).0, place(it).1.count_ones() > 1);
+        let is_second = (first.as_ref().zip(second.as_ref())).is_some_and(|(first, second)| {
+            (rank(second), offer.prefers_second_level) > (rank(first), false)
         });
         let offered = if is_second { second } else { first.or(second) };
-        let loose = offer.loose_level.filter(|_| tally.shows_loose_levels());
-        offered.map(|it| it.level).or(loose)
+        let loose = offer.loose_level.filter(|it| tally.shows(it));
+        offered.map(|it| it.level).or(loose.map(|it| it.level))
     }
 }
 
+fn bit_of(level: Level) -> u8 {
+    1 << level as u8
+}
+
 impl Tally {
-    fn shows_loose_levels(&self) -> bool {
+    fn may_be_listed(&self, offer: &TimeOffer) -> bool {
+        offer.is_tabular && self.began_tabular == Some(false)
+    }
+
+    /// Whether its lines are in the order of their times, as a log's are, and are no table.
+    fn is_like_a_log(&self) -> bool {
+        self.steps_back * 8 < self.lines && self.tabular * 2 < self.lines
+    }
+
+    fn shows(&self, loose: &LooseLevel) -> bool {
         let has = |level| self.loose_levels.contains(&level);
+        let do_differ = has(Level::Info) || (has(Level::Warn) && has(Level::Error));
         self.with_loose_level * 2 > self.lines
-            && (has(Level::Info) || (has(Level::Warn) && has(Level::Error)))
+            && (do_differ || (self.has_loose_field && loose.is_whole))
     }
 
     fn halve(&mut self) {
@@ -298,6 +366,8 @@ impl Tally {
             &mut self.with_doubtful_offset,
             &mut self.with_level,
             &mut self.with_loose_level,
+            &mut self.steps_back,
+            &mut self.tabular,
         ];
         counts
             .into_iter()

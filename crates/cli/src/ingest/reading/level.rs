@@ -1,10 +1,13 @@
 //! The words, letters and numbers by which loggers state a level.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use itertools::Itertools;
 use stratum_model::Level;
 
 use super::{
     fields::{End, Field},
-    layout::Needs,
+    layout::{LooseLevel, Needs},
     stamp::{CTIME, Calendar, LOGCAT, UNIX},
 };
 
@@ -80,19 +83,68 @@ fn of_capitals(word: &str) -> Option<Level> {
     (is_capitals(word) && word != "NOTE").then(|| of_word(word))?
 }
 
-/// The first word in capitals that spells a level and is no part of a URL, wherever it stands. Only
-/// other lines can show that it is of the header.
-pub fn loose(text: &str) -> Option<Level> {
-    let mut bytes = 0;
-    let early = text.split(' ').take_while(|it| {
-        bytes += it.len() + 1;
-        bytes - it.len() <= LOOSE_BYTES
-    });
-    early
-        .filter(|it| !it.starts_with('/') && !it.contains('?') && !it.contains("://"))
-        .flat_map(|it| it.split(|it: char| !it.is_alphanumeric() && it != '_'))
-        .filter(|it| it.starts_with(|it: char| it.is_ascii_uppercase()))
-        .find_map(of_capitals)
+/// The first word that spells a level, in capitals or after one of the [`KEYS`], and is no part of a
+/// URL, wherever it stands. Only other lines can show that it is of the header.
+pub fn loose(text: &str) -> Option<LooseLevel> {
+    let head = &text[..text.floor_char_boundary(LOOSE_BYTES)];
+    let mut starts = (head.match_indices(|it: char| it.is_ascii_alphabetic())).map(|it| it.0);
+    starts.find_map(|start| {
+        let (before, rest) = text.split_at(start);
+        (!before.ends_with(is_in_word)).then(|| loose_at(before, rest))?
+    })
+}
+
+fn is_in_word(character: char) -> bool {
+    character.is_alphanumeric() || character == '_'
+}
+
+fn loose_at(before: &str, rest: &str) -> Option<LooseLevel> {
+    let (word, after) = rest.split_at(rest.find(|it| !is_in_word(it)).unwrap_or(rest.len()));
+    let before_key = before_key(before);
+    let level = of_capitals(word).or_else(|| of_plain_word(before_key.map(|_| word)?))?;
+    let token = [before.rsplit(' ').next()?, rest.split(' ').next()?].concat();
+    if token.starts_with('/') || token.contains('?') || token.contains("://") {
+        return None;
+    }
+    let is_quoted = [" \"", "=\""].iter().any(|it| before_key.unwrap_or(before).contains(it));
+    if let Some(before) = before_key {
+        // As in `battery level=critical`, and not in `app=shop level=error`.
+        let last = before.strip_suffix(' ').and_then(|it| it.rsplit(' ').next());
+        return Some(LooseLevel {
+            level,
+            is_whole: !is_quoted,
+            is_in_sentence: last.is_some_and(|it| !it.contains(['=', ','])),
+            next_word: 0,
+        });
+    }
+    let joints = ['-', '.', '='];
+    let is_a_part = (before.strip_suffix(joints)).is_some_and(|it| it.ends_with(is_in_word))
+        || (after.strip_prefix(joints)).is_some_and(|it| it.starts_with(is_in_word));
+    let is_a_word = |it: &str| {
+        let mut others = it.trim_end_matches(':').chars().skip(1);
+        it.starts_with(char::is_alphabetic) && others.all(char::is_lowercase)
+    };
+    let mut pairs = before.split(' ').tuple_windows();
+    let next = (after.split(|it: char| !it.is_alphabetic())).find(|it| !it.is_empty());
+    Some(LooseLevel {
+        level,
+        is_whole: !(is_a_part || is_quoted || is_a_name(word)),
+        is_in_sentence: pairs.any(|(first, second)| is_a_word(first) && is_a_word(second)),
+        next_word: BuildHasherDefault::<DefaultHasher>::new().hash_one(next),
+    })
+}
+
+/// What comes before the key, if `text` ends as `level=`, `level:` or `"level": "` does.
+fn before_key(text: &str) -> Option<&str> {
+    let quotes = ['"', '\''];
+    let unquoted = text.strip_suffix(quotes).map_or(text, str::trim_end);
+    let text = unquoted.strip_suffix(['=', ':'])?.trim_end_matches(quotes);
+    let before = text.trim_end_matches(|it| is_in_word(it) || it == '.');
+    is_key(&text[before.len()..]).then_some(before)
+}
+
+fn is_key(key: &str) -> bool {
+    KEYS.iter().any(|it| it.eq_ignore_ascii_case(key))
 }
 
 pub fn is_capitals(word: &str) -> bool {
@@ -123,7 +175,7 @@ impl Place<'_> {
         let rest = self.rest;
         match self.field {
             // With slog's `ERROR+2`.
-            Field::Pair(key, value) if KEYS.iter().any(|it| it.eq_ignore_ascii_case(key)) => {
+            Field::Pair(key, value) if is_key(key) => {
                 sure(of_word(value.split('+').next()?))
             }
             // Away from a time it may be the sign of a copyright.
@@ -136,7 +188,7 @@ impl Place<'_> {
                 None
             }
             // The name of a host.
-            Field::Token(word, _) if self.is_after_time() && !is_capitals(word) && is_tag(rest) => {
+            Field::Token(..) if self.is_after_time() && self.may_be_a_name() && is_tag(rest) => {
                 None
             }
             // PostgreSQL's, loguru's, .NET's and PHP's.
@@ -240,13 +292,16 @@ impl Place<'_> {
     /// Whether this is likelier to be the level than `first`, which came before it. It is in
     /// `[error] INFO shop.Cart`, but not in `[info] ERROR count is 0`.
     pub fn outranks(&self, first: &str) -> bool {
-        let next = self.rest.split_whitespace().next().unwrap_or_default();
+        let mut words = self.rest.split_whitespace();
+        let next = words.next().unwrap_or_default();
         let is_before_logger = next.trim_end_matches('.').contains(['.', '[']);
+        // Logback's and Log4j's `[thread] LEVEL logger - message`.
+        let is_before_dash = matches!(words.next(), Some("-" | "--"));
         let is_set_off = matches!(self.field, Field::Group(_) | Field::Token(_, End::Column));
         let is_plain = matches!(self.field, Field::Group(_)) || is_capitals(self.text());
         let is_unusual = is_a_name(first) && first != "TRACE";
         let is_weak = !is_capitals(first) || is_a_name(first);
-        is_plain && (is_unusual || (is_weak && (is_set_off || is_before_logger)))
+        is_plain && (is_unusual || is_before_dash || (is_weak && (is_set_off || is_before_logger)))
     }
 
     pub fn text(&self) -> &str {

@@ -24,10 +24,11 @@ pub const CLOCK: &str = "t";
 /// digits and `e` one of 1 or 2, `t` and `c` a clock with and without colons, and `z` a zone. A
 /// space is any number of them, or a tab. `03/04/2027` is missing, since it could be March or April.
 #[rustfmt::skip]
-const FORMS: [&str; 26] = [
+const FORMS: [&str; 27] = [
     "Y-m-dTt", "Y-m-d t", "Y-m-d_t", "Y/m/dTt", "Y/m/d t", "Y/m/d - t", "Y/m/d-t", "Y.m.d t",
-    "Y-b-d t", "YmdTc", "Ymd t", "ymd t", "d.m.Y t", ACCESS_LOG, "e/b/Y t", "e-b-Y t", "e b Y t",
-    "e b tz Y", "e b t", "b e, Y t", "b e Y t", CTIME, "b e tz Y", SYSLOG, LOGCAT, CLOCK,
+    "Y-m-d][t", "Y-b-d t", "YmdTc", "Ymd t", "ymd t", "d.m.Y t", ACCESS_LOG, "e/b/Y t",
+    "e-b-Y t", "e b Y t", "e b tz Y", "e b t", "b e, Y t", "b e Y t", CTIME, "b e tz Y",
+    SYSLOG, LOGCAT, CLOCK,
 ];
 /// These follow the letter of a level.
 const GLOG_FORMS: [&str; 2] = ["Ymd t", "md t"];

@@ -195,13 +195,27 @@ fn a_listing_or_a_result_that_a_program_prints_is_no_header() {
     check(&[("INFO", r#"{"level":"info"}"#), ("INFO", birthday)], 1);
 }
 
+#[test]
+fn a_listing_in_the_layout_of_a_file_without_levels_is_known_by_its_column_of_sizes() {
+    check(
+        &[
+            ("03:00:00", "2027-01-01 04:00:00 listing"),
+            ("03:00:00", "2026-12-20 10:00:00 4096 a.txt"),
+            ("03:00:00", "2019-05-05 10:00:00 1.5 KiB b.txt"),
+            ("03:00:01", "2027-01-01 04:00:01 2 files are listed"),
+            ("03:00:02", "2027-01-01 04:00:02 done"),
+        ],
+        2,
+    );
+}
+
 /// The same text is a log whose clock was wrong for a moment.
 #[test]
 #[should_panic(expected = "it has the time of the line before")]
 fn known_issue_a_listing_in_the_layout_of_a_file_without_levels_is_taken_for_logs() {
     let (logs, _) = load(&[
         "2027-01-01 04:00:00 listing",
-        "2026-12-20 10:00:00 4096 a.txt",
+        "2026-12-20 10:00:00 a.txt",
         "2027-01-01 04:00:01 done",
     ]);
     assert!(
@@ -210,20 +224,88 @@ fn known_issue_a_listing_in_the_layout_of_a_file_without_levels_is_taken_for_log
     );
 }
 
-/// The same text is a listing that the first log's program printed.
+#[test]
+fn a_second_log_in_one_stream_keeps_its_times() {
+    let first = [("03:00:00 INFO", "2027-01-01 04:00:00 INFO up"); 9];
+    for second in [
+        &[
+            ("2026-10-01 03:00:00", "2026/10/01 04:00:00 listening"),
+            ("2026-10-01 03:00:01", "2026/10/01 04:00:01 serving"),
+            ("2026-10-01 03:00:02", "2026/10/01 04:00:02 stopping"),
+        ][..],
+        &[("2026-12-20 03:00:00", "2026/12/20 04:00:00 listening")],
+        &[
+            ("01:00:00", "1798765200 listening"),
+            ("01:00:01", "1798765201 serving"),
+            ("01:00:02", "1798765202 stopping"),
+        ],
+    ] {
+        check(&[&first, second].concat(), 0);
+    }
+}
+
+/// The same text ends with a date that the first log's program printed.
 #[test]
 #[should_panic(expected = "it has the time that it states")]
-fn known_issue_an_expired_log_after_another_in_one_stream_gets_a_borrowed_time() {
-    let (logs, _) = load(&[
-        "2027-01-01 04:00:00 INFO up",
-        "2026/10/01 04:00:00 listening",
-        "2026/10/01 04:00:01 serving",
-        "2026/10/01 04:00:02 stopping",
-    ]);
+fn known_issue_an_expired_line_after_another_log_in_one_stream_gets_a_borrowed_time() {
+    let (logs, _) = load(&["2027-01-01 04:00:00 INFO up", "2026/10/01 04:00:00 listening"]);
     assert!(
         time(&logs[1].0).starts_with("2026-10-01"),
         "it has the time that it states"
     );
+}
+
+#[test]
+fn a_time_after_a_level_counts_among_more_lines_that_have_none() {
+    let untimed = [("INFO", "INFO: GET /"); 3];
+    for timed in [
+        &[("23:00:00 ERROR", "ERROR 2027-01-01T23:00:00Z failed")][..],
+        &[("2026-12-20 03:00:00 ERROR", "ERROR 2026-12-20 04:00:00,123 failed")],
+        &[
+            ("2026-12-20 03:00:00 ERROR", "ERROR 2026-12-20 04:00:00 failed"),
+            ("2026-12-21 03:00:00 WARN", "WARN 2026-12-21 04:00:00 slow"),
+        ],
+    ] {
+        check(&[&untimed, timed].concat(), 0);
+    }
+}
+
+#[test]
+fn a_field_that_is_the_same_in_all_lines_is_no_level_beside_one_that_differs() {
+    check(
+        &[
+            ("03:00:00 INFO", "2027-01-01 04:00:00 [ERROR] INFO sent"),
+            ("03:00:01 WARN", "2027-01-01 04:00:01 [ERROR] WARN slow"),
+        ],
+        0,
+    );
+}
+
+#[test]
+fn an_empty_field_before_the_time_makes_no_other_layout() {
+    check(
+        &[
+            ("03:00:00", "::1 | ann | 2027-01-01 04:00:00 | GET"),
+            ("03:00:01", "::1 | - | 2027-01-01 04:00:01 | GET"),
+            ("03:00:02", "::1 | bob | 2027-01-01 04:00:02 | GET"),
+        ],
+        0,
+    );
+}
+
+#[test]
+fn a_file_may_have_only_errors() {
+    for (layout, expected) in [
+        ("2027-01-01 04:00:00 MainProcess MainThread root ERROR no {}", "ERROR"),
+        ("2027-01-01 04:00:00 shop pay cart ERROR {} is down", "ERROR"),
+        ("2027-01-01 04:00:00 *ERROR* [main] no {}", "ERROR"),
+        (r#""2027-01-01 04:00:00","shop","ERROR","no {}""#, "ERROR"),
+        ("2027-01-01 04:00:00 retrying after ERROR from the {}", ""),
+        ("2027-01-01 04:00:00 [ERROR-reporter] {} is up", ""),
+    ] {
+        let (logs, _) = load(&["bank", "disk"].map(|it| layout.replace("{}", it)));
+        assert_eq!(level(&logs[0].0), expected, "{layout}");
+    }
 }
 
 #[test]
@@ -256,6 +338,7 @@ fn a_file_may_show_its_levels_wherever_they_stand() {
         "2027-01-01 04:00:00 MainProcess MainThread root {} paid",
         "2027-01-01 04:00:00 *{}* [main] paid",
         "2027-01-01 04:00:00 [{} shop] paid",
+        "2027-01-01 04:00:00 the order is paid level={}",
         r#""2027-01-01 04:00:00","shop","{}","paid""#,
     ] {
         for other in ["INFO", "WARN"] {

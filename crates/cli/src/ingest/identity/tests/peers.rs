@@ -12,6 +12,21 @@ impl Disk {
         }
         self.stored.len()
     }
+
+    /// As commit c796b1d noted files that it took for one.
+    fn write_and_note_formerly<const N: usize>(&self, names: [&str; N]) {
+        let sightings = names.map(|name| {
+            tick();
+            self.append(name, text(0..2, timed));
+            let seen = File::of(Source::open(&self.path(name)).unwrap(), Path::new(name));
+            seen.unwrap().seen
+        });
+        let mut note = serde_json::to_value(&sightings[0].opening).unwrap();
+        note["sightings"] = serde_json::to_value(&sightings[..]).unwrap();
+        let folder = uid::hasher_of(["job.log", "job", ""]).finalize().to_hex();
+        let shard = format!("state/openings/{}/0", &folder[..32]);
+        self.append(&shard, format!("[{note}]"));
+    }
 }
 
 #[test]
@@ -44,12 +59,115 @@ fn workers_that_are_fetched_in_turn_are_no_copies() {
 
 #[test]
 fn a_stopwatch_or_a_column_is_no_fraction_that_could_not_recur() {
-    let stopwatch = text(0..9, |n| format!("00:00:00.{n}00 ok"));
-    let columns = text(1..10, |n| format!("2027-01-01 02:00:00,{n},ok"));
-    for text in [stopwatch, columns] {
-        let names = ["web-1/job.log", "web-2/job.log"];
-        assert_eq!(Disk::new().load_each(&names, &text), 18, "{text}");
+    let stopwatch = text(0..100, |n| format!("00:00:{:02}.{n:02}5 ok", n / 2));
+    let columns = text(100..200, |n| format!("2027-01-01 02:00:00,{n},ok"));
+    let ids = text(0..100, |n| format!("1000000000{n:03} paid"));
+    for text in [stopwatch, columns, ids] {
+        let names = ["shop/job.log", "bank/job.log"];
+        assert_eq!(Disk::new().load_each(&names, &text), 200, "{text}");
     }
+}
+
+#[test]
+fn times_of_day_pass_for_a_copys_unless_the_files_show_otherwise() {
+    let schedule = text(0..100, |n| format!("08:00:{:02}.{n:02}5 ok", n / 2));
+    for (names, stored) in [
+        (["job.log.1", "job.log"], 200),
+        (["web-1/job.log", "web-2/job.log"], 200),
+        (["logs/job.log", "backup/job.log"], 100),
+    ] {
+        assert_eq!(Disk::new().load_each(&names, &schedule), stored, "{names:?}");
+    }
+}
+
+#[test]
+fn replicas_in_lockstep_keep_their_lines_through_growth_and_rotation() {
+    for names in [
+        ["worker.1.log", "worker.2.log", "worker.3.log"],
+        ["worker.log", "worker.2.log", "worker.3.log"],
+        ["web-1/job.log", "web-2/job.log", "web-3/job.log"],
+        ["ash/job.log", "elm/job.log", "oak/job.log"],
+    ] {
+        let mut disk = Disk::new();
+        for (old, new) in [(0, 100), (100, 300)] {
+            for name in names {
+                tick();
+                disk.append(name, text(old..new, timed));
+            }
+            assert_eq!(disk.load(&names), 3 * new as usize, "{names:?}");
+        }
+        let rotated = names.map(|name| format!("{name}.1.gz"));
+        for (name, rotated) in names.iter().zip(&rotated) {
+            tick();
+            disk.append(name, text(300..310, timed));
+            disk.pack(name, rotated, false);
+        }
+        assert_eq!(disk.load(&rotated), 930, "{names:?}");
+    }
+}
+
+#[test]
+fn a_backup_is_no_replica() {
+    let uneven = text(0..100, |n| timed(n * n % 3001));
+    for (names, text) in [
+        (["2027-01-01/job.log", "2027-01-02/job.log"], text(0..100, timed)),
+        (["daily.0/job.log", "daily.1/job.log"], text(0..100, timed)),
+        (["bundle-1/job.log", "bundle-2/job.log"], uneven),
+    ] {
+        assert_eq!(Disk::new().load_each(&names, &text), 100, "{names:?}");
+    }
+}
+
+fn knows_births() -> bool {
+    let probe = TempDir::new().unwrap();
+    probe.path().metadata().unwrap().created().is_ok()
+}
+
+/// Returns how many lines are stored if the `next` file at a path is rotated before any load.
+fn after_a_deleted_file(next: &str, rotated: &str) -> usize {
+    let mut disk = Disk::new();
+    disk.load_each(&["job.log"], "failed\n");
+    fs::remove_file(disk.path("job.log")).unwrap();
+    tick();
+    disk.append("job.log", next);
+    tick();
+    match names::is_packed(rotated) {
+        true => disk.pack("job.log", rotated, true),
+        false => disk.rename("job.log", rotated),
+    }
+    disk.load(&[rotated])
+}
+
+#[test]
+fn a_file_that_is_written_anew_and_rotated_unseen_keeps_its_lines() {
+    if knows_births() {
+        assert_eq!(after_a_deleted_file("failed\n", "job.log.1"), 2);
+        assert_eq!(after_a_deleted_file("failed\nagain\n", "job.log.1"), 3);
+        assert_eq!(after_a_deleted_file("failed\n", "job.log.1.gz"), 2);
+    }
+}
+
+/// A run sees the same if the first file gained a line, and was packed.
+#[test]
+#[should_panic(expected = "both files are stored")]
+fn known_issue_a_longer_file_that_is_written_anew_and_packed_unseen_seems_to_have_grown() {
+    let stored = after_a_deleted_file("failed\nagain\n", "job.log.1.gz");
+    assert_eq!(stored, 3, "both files are stored");
+}
+
+#[test]
+fn equal_dated_files_that_are_fetched_to_one_path_with_their_times_are_kept() {
+    let mut disk = Disk::new();
+    for source in ["web-1/job.log", "web-2/job.log"] {
+        tick();
+        disk.append(source, text(0..2, timed));
+    }
+    tick();
+    for source in ["web-1/job.log", "web-2/job.log", "web-1/job.log"] {
+        disk.copy(source, "job.log", true);
+        disk.load(&["job.log"]);
+    }
+    assert!(disk.stored.len() == 4 || !knows_births());
 }
 
 #[test]
@@ -80,50 +198,45 @@ fn another_machines_packed_file_of_the_same_second_is_kept() {
     assert_eq!(disk.load(&names), 2);
 }
 
-/// Returns how many lines two generations store, whose only line has the same date.
-fn generations_with_one_date(is_loaded_before_rotation: bool) -> usize {
-    let (mut disk, banner) = (Disk::new(), text(0..1, timed));
-    disk.load_each(&["app.log"], &banner);
-    disk.rename("app.log", "app.log.2");
-    tick();
-    disk.append("app.log", &banner);
-    if is_loaded_before_rotation {
-        disk.load(&["app.log"]);
-    }
-    tick();
-    disk.rename("app.log", "app.log.1");
-    disk.load(&["app.log.1", "app.log.2"])
-}
-
 #[test]
-fn a_new_file_in_the_place_of_a_rotated_one_may_state_the_same_date() {
-    let probe = TempDir::new().unwrap();
-    if probe.path().metadata().unwrap().created().is_ok() {
-        assert_eq!(generations_with_one_date(true), 2);
+fn generations_may_state_the_same_date_whenever_they_are_loaded() {
+    // Whether they are loaded while each is live, and whether they are packed.
+    for case in (0..16).filter(|_| knows_births()) {
+        let (mut disk, mut names) = (Disk::new(), Vec::<String>::new());
+        let ending = if case & 8 == 0 { "" } else { ".gz" };
+        for generation in 0..3 {
+            tick();
+            disk.append("app.log", text(0..1, timed));
+            if case >> generation & 1 == 1 {
+                let all = [&names[..], &["app.log".into()]].concat();
+                assert_eq!(disk.load(&all), generation + 1, "{case}");
+            }
+            tick();
+            names.push(format!("app.log.{}{ending}", generation + 1));
+            for pair in names.windows(2).rev() {
+                disk.rename(&pair[0], &pair[1]);
+            }
+            match ending {
+                "" => disk.rename("app.log", &names[0]),
+                _ => disk.pack("app.log", &names[0], true),
+            }
+        }
+        assert_eq!(disk.load(&names), 3, "{case}");
     }
-}
-
-/// A run sees the same after logrotate's `copy`, once the live file is gone.
-#[test]
-#[should_panic(expected = "both generations are stored")]
-fn known_issue_a_generation_that_repeats_a_date_and_is_rotated_unseen_is_taken_for_a_copy() {
-    let stored = generations_with_one_date(false);
-    assert_eq!(stored, 2, "both generations are stored");
 }
 
 #[test]
 fn files_that_an_earlier_loader_took_for_one_keep_their_further_lines() {
     let (mut disk, names) = (Disk::new(), ["web-1/job.log", "web-2/job.log"]);
-    let sightings = names.map(|name| {
-        tick();
-        disk.append(name, text(0..2, timed));
-        let seen = File::of(Source::open(&disk.path(name)).unwrap(), Path::new(name));
-        seen.unwrap().seen
-    });
-    let mut note = serde_json::to_value(&sightings[0].opening).unwrap();
-    note["sightings"] = serde_json::to_value(&sightings).unwrap();
-    let folder = uid::hasher_of(["job.log", "job", ""]).finalize().to_hex();
-    let shard = format!("state/openings/{}/0", &folder[..32]);
-    disk.append(&shard, format!("[{note}]"));
+    disk.write_and_note_formerly(names);
     assert_eq!(disk.load_each(&names, &text(2..4, timed)), 8);
+}
+
+#[test]
+fn what_an_earlier_loader_notes_after_the_upgrade_is_taken_over_too() {
+    let mut disk = Disk::new();
+    disk.load_each(&["other.log"], "up\n");
+    disk.write_and_note_formerly(["job.log"]);
+    disk.load(&["job.log"]);
+    assert_eq!(disk.former_ids, 2);
 }
