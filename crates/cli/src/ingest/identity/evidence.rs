@@ -44,7 +44,7 @@ impl Evidence {
             Self::Text => by_text(file, note, owner) || by_date(file, note, files),
             Self::LastWrite => by_last_write(file, note),
             Self::Succession => by_succession(file, note, files),
-            Self::Length => by_length(file, note),
+            Self::Length => by_length(file, note, files),
         }
     }
 }
@@ -204,9 +204,8 @@ impl File {
             || names::has_counter_0(&old.name)
             || (self.source.is_packed() && !names::is_packed(&old.name));
         let is_renumbered = may_differ && names::is_renumbered(&new.name, &old.name);
-        let digits = |name: &str| name.bytes().filter(u8::is_ascii_digit).count();
         let has_suffix = (new.name.strip_prefix(&old.name)).is_some_and(|it| it.starts_with('.'));
-        let has_date = new.seed != old.seed && digits(&new.name) >= digits(&old.name) + 6;
+        let has_date = new.seed != old.seed && names::adds_date(&new.name, &old.name);
         let has_counter = names::without_counter(&new.name).is_some_and(|it| it == old.name);
         if has_counter {
             return true;
@@ -367,7 +366,9 @@ fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
     let is_in_place = if new.is_named_as_copy_of(old) {
         return new.folder == old.folder;
     } else if new.has_path_of(old) {
-        let is_mirror = || new.is_copy_with_time() && file.may_be_live();
+        // No other generation gets a name with a date.
+        let is_dated = names::adds_date(&new.name, &new.seed);
+        let is_mirror = || new.is_copy_with_time() && (is_dated || file.may_be_live());
         note.is_free()
             && new.opening.bytes > old.opening.bytes
             && (new.has_inode_of(old) || is_mirror())
@@ -403,7 +404,21 @@ fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
     is_in_place && (new.has_inode_of(old) || !files.iter().any(is_between))
 }
 
-fn by_length(file: &File, note: &Note) -> bool {
+/// Whether the file that is now `longer` has begun anew since `shorter` was written, as a generation
+/// between them shows, or the last note of `file`.
+fn was_emptied(shorter: &Sighting, longer: &Sighting, file: &File, files: &[File]) -> bool {
+    let before = file.before.iter().filter(|it| it.has_path_of(longer));
+    let mut others = files.iter().map(|it| &it.seen).chain(before);
+    others.any(|it| {
+        let is_a_stage = (shorter.opening.bytes..=longer.opening.bytes).contains(&it.opening.bytes)
+            && it.opening.is_compatible(&longer.opening);
+        (&it.folder, &it.seed) == (&longer.folder, &longer.seed)
+            && (shorter.written + 1..=longer.written).contains(&it.written)
+            && !is_a_stage
+    })
+}
+
+fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
     let (new, old) = (&file.seen, &note.file);
     // The note of an earlier loader does not say whether it is long.
     let is_long = (new.opening.long.as_ref()).is_some_and(|it| it.0 <= old.opening.lines);
@@ -418,12 +433,17 @@ fn by_length(file: &File, note: &Note) -> bool {
     }
     // The shorter was copied from a file that was there before it, and has gone on growing.
     let is_snapshot = |shorter: &Sighting, longer: &Sighting| {
-        // A mirror does not show since when.
-        let is_presumed = new.opening.has_clock && longer.is_copy_with_time();
-        let since = if is_presumed { 0 } else { longer.existed };
+        // A mirror does not show since when, though its files may be written into.
+        let is_written_into = longer.is_handled && !longer.is_copy_with_time() && longer.name == longer.seed;
+        let since = match longer.is_copy_with_time() || is_written_into {
+            true if new.opening.has_clock => 0,
+            _ if is_written_into => longer.written,
+            _ => longer.existed,
+        };
         shorter.opening.bytes < longer.opening.bytes
             && names::adds_to(&shorter.name, &longer.name)
             && (since..=longer.written).contains(&shorter.written)
+            && !was_emptied(shorter, longer, file, files)
     };
     // An earlier generation would be older than the live file.
     let is_later_copy = new.opening.digest == old.opening.digest
@@ -436,5 +456,6 @@ fn by_length(file: &File, note: &Note) -> bool {
         || (new.is_named_as_copy_of(old) && note.is_free())
         || (names::without_backup_suffix(&new.name) == old.name && new.name != old.name)
         || is_snapshot(new, old)
+        || (new.opening.has_clock && has_all && !note.is_taken && old.name != old.seed && old.has_left())
         || (is_copy_of_present && !old.has_left())
 }

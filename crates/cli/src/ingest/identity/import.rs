@@ -143,7 +143,7 @@ impl OldNote {
                 born: seen.born,
                 written: seen.written,
                 existed: seen.written.min(seen.born.unwrap_or(u64::MAX)),
-                is_handled: true,
+                is_handled: false,
                 opening: Opening {
                     hashes: self
                         .hashes

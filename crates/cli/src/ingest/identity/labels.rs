@@ -88,6 +88,9 @@ pub fn assign(files: &mut [File], notes: &mut Notes, owner: &Owner) {
             .filter(|it| it.has_inode_of(seen))
             .map(|it| it.existed);
         seen.existed = existed.fold(seen.existed, u64::min);
+        let at_path = this.notes.positions_at(&seen.path());
+        let newest = (at_path.iter().map(|it| &this.notes.all[*it])).find(|it| it.until.is_none());
+        this.files[at].before = newest.map(|it| it.file.clone());
     }
     order.sort_by_key(|at| {
         (

@@ -62,6 +62,8 @@ pub struct Identified {
 struct File {
     source: Source,
     seen: Sighting,
+    /// What the last run to see its path found there.
+    before: Option<Sighting>,
     /// Of its first bytes, by the lengths of the openings that it may begin with.
     digests: HashMap<u64, String>,
     /// The digests of the openings of those files of the run that begin with this one's.
@@ -247,6 +249,7 @@ impl File {
         Ok(Self {
             source,
             seen,
+            before: None,
             digests: HashMap::new(),
             longer: HashSet::new(),
             verdict: None,

@@ -100,6 +100,12 @@ pub fn adds_to(name: &str, shorter: &str) -> bool {
     name.len() > shorter.len() && adds_words(&words(name), &words(shorter))
 }
 
+/// Whether it has enough further digits for one.
+pub fn adds_date(name: &str, shorter: &str) -> bool {
+    let digits = |name: &str| name.bytes().filter(u8::is_ascii_digit).count();
+    digits(name) >= digits(shorter) + 6
+}
+
 pub fn adds_words(words: &[&str], fewer: &[&str]) -> bool {
     let mut missing = fewer.iter().peekable();
     let is_explained = |word: &&str| {

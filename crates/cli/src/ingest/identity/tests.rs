@@ -397,6 +397,21 @@ fn known_issue_a_long_file_that_is_overwritten_with_equal_text_is_taken_for_a_co
     assert_eq!(disk.stored.len(), 512, "both nights are stored");
 }
 
+/// A run sees the same after logrotate's `copy`, if the file has gone on growing.
+#[test]
+#[should_panic(expected = "both generations are stored")]
+fn known_issue_a_truncated_file_that_gets_its_long_text_again_and_more_seems_to_have_grown() {
+    let mut disk = Disk::new();
+    disk.append("job.log", text(0..256, untimed));
+    disk.load(&["job.log"]);
+    tick();
+    disk.copy("job.log", "job.log.1", false);
+    tick();
+    fs::write(disk.path("job.log"), text(0..257, untimed)).unwrap();
+    let stored = disk.load(&["job.log", "job.log.1"]);
+    assert_eq!(stored, 513, "both generations are stored");
+}
+
 /// A run sees the same if a second container loads the first one's file.
 #[test]
 #[should_panic(expected = "both files are stored")]
@@ -412,7 +427,7 @@ fn known_issue_without_notes_two_machines_equal_long_files_are_stored_once() {
     assert_eq!(disk.stored.len(), 512, "both files are stored");
 }
 
-/// A run sees the same if one machine's file is fetched twice.
+/// A run sees the same if one machine's file is fetched twice without its time.
 #[test]
 #[should_panic(expected = "both files are stored")]
 fn known_issue_equal_dated_files_that_are_fetched_to_one_path_are_stored_once() {

@@ -118,6 +118,34 @@ fn a_backup_is_no_replica() {
     }
 }
 
+#[test]
+fn an_earlier_generation_is_no_snapshot_of_a_file_that_has_been_emptied_since() {
+    for between in [1, 500] {
+        let mut disk = Disk::new();
+        disk.append("job.log", text(0..300, untimed));
+        for (rotated, lines) in [("job.log.2", between), ("job.log.1", 400)] {
+            tick();
+            disk.copy("job.log", rotated, false);
+            tick();
+            fs::write(disk.path("job.log"), text(0..lines, untimed)).unwrap();
+        }
+        let stored = disk.load(&["job.log", "job.log.1", "job.log.2"]);
+        assert_eq!(stored, 700 + between as usize);
+    }
+}
+
+#[test]
+fn the_age_of_a_file_in_a_mirror_shows_no_snapshot() {
+    let mut disk = Disk::new();
+    for (name, lines) in [("job.log", 1), ("job.log.1", 300), ("job.log", 400)] {
+        fs::write(disk.path("source"), text(0..lines, untimed)).unwrap();
+        tick();
+        disk.copy("source", name, true);
+        tick();
+    }
+    assert_eq!(disk.load(&["job.log", "job.log.1"]), 700);
+}
+
 fn knows_births() -> bool {
     let probe = TempDir::new().unwrap();
     probe.path().metadata().unwrap().created().is_ok()
@@ -145,6 +173,14 @@ fn a_file_that_is_written_anew_and_rotated_unseen_keeps_its_lines() {
         assert_eq!(after_a_deleted_file("failed\nagain\n", "job.log.1"), 3);
         assert_eq!(after_a_deleted_file("failed\n", "job.log.1.gz"), 2);
     }
+}
+
+/// A run sees the same if the first was copied.
+#[test]
+#[should_panic(expected = "both files are stored")]
+fn known_issue_replicas_in_lockstep_that_are_loaded_in_turn_from_folders_without_numbers() {
+    let stored = Disk::new().load_each(&["ash/job.log", "elm/job.log"], &text(0..64, timed));
+    assert_eq!(stored, 128, "both files are stored");
 }
 
 /// A run sees the same if the first file gained a line, and was packed.
