@@ -386,6 +386,7 @@ What each fix costs besides, and the formats and replies that it changes:
 - A folder `stratum-scratch-…` that an earlier release left behind, or that a node made again after it was deleted, is not removed ([RC6](bugs/RC6-a-store-named-like-a-scratch-folder.md)).
 - A cursor of commit e3ae1b8 gets a 410, not a 400 ([RC14](bugs/RC14-old-indexes-and-cursors-after-an-upgrade.md)).
 - A compactor also reads back the lineage of each file that it writes ([a flipped bit](bugs/N-recover-drops-a-file-that-verify-passes.md)).
+- [Replicas and later generations](bugs/N-ingest-takes-peers-for-copies.md#a-second-pass): `stratum ingest` stores again a copy without its exact time, if its text could be a timer's and its name or folder a replica's. Times of day without a date no longer rule out a second file, so such logs are doubled in more of the cases that logs without times are. A stretch of bytes that are no text is left out, with exit 5, where it was stored ([FI4](bugs/FI4-what-is-not-text-is-stored.md)).
 - [Peers and copies](bugs/N-ingest-takes-peers-for-copies.md): `stratum ingest` stores again a copy with times in whole seconds that lies beside its file under a name that no rotation gives, and, without notes, a file that was rotated to a date with a two-digit year. If c796b1d loaded a file and its copy without the time in another folder, what both gain before they are distinctive is stored twice.
 - A flushed file keeps its logs' former ids ([an upgrade](bugs/N-a-recovery-doubles-a-retry-across-the-upgrade.md)). An upload of data is no longer sent twice at once, and is repeated later after another was cut off ([a shared link](bugs/N-late-uploads-fill-a-shared-link.md)).
 - The leader's reply to an applied operation has a new field, the epoch of its version ([a wrong tag](bugs/N-a-name-gets-the-last-leaders-tag.md)).

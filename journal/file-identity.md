@@ -23,7 +23,7 @@ c796b1d loaded 619 real sample logs of many layouts, 182,147 lines. This loader 
 A first rule went by text alone: a text that starts another is that file. It left out a nightly `backup failed` in 108 of 150 histories. The rule of c796b1d marked only the lines that a file shared with another known one, and took one shared time for proof.
 
 Now a file's *opening*, as far as the line that makes its text distinctive, has a mark in its uids. A distinctive opening is its own mark, which every machine finds. Any other file takes the mark of a note, on evidence, or else gets one from its inode and times.
-That alone would store a growing file without times again at every run in a container. So the first file with some long text *claims* it, and has no mark from there on. The numbers 8, 64 and 256 are judgement.
+That alone would store a growing file without times again at every run in a container. So the first file with some long text *claims* it, and has no mark from there on. Replicas that a timer drives do share 64 seconds, so text at even steps gives way to names that tell replicas apart. The numbers 8, 16, 64 and 256 are judgement.
 
 [Equal openings](bugs/N-equal-openings-of-a-file.md#still-open) lists what no loader can tell apart.
 

@@ -3,10 +3,6 @@
 What testers and reviewers saw or suspected after c796b1d, and what nobody has yet reproduced with a test or ruled out. Those that could lose data or answer wrongly come first.
 
 **Seen, with no test**
-- `stratum ingest` takes a stopwatch with repeating milliseconds, or a column of three digits, for times that cannot recur, so equal files of that kind are stored once.
-- It stores EBCDIC, `ar` archives, and packed bytes that follow 500 lines of text, with exit 0.
-- It doubles a short file whose time of last write steps back, which c796b1d did not. Notes of c796b1d are imported once, so an old command that runs afterwards doubles a file's opening.
-- It reads no level from `level=error,msg=…`, which c796b1d read, nor from a file in an unusual layout that has only errors. `ERROR <date>` loses its time among more lines that have levels and no times.
 - After `parse json`, `stats by time` takes the row's time. A sum whose integers overflow while its fractions cancel them is a 400.
 - A pasted line gets a 400 if it has `| limit …` or `| sort …` in it, or is no valid query and has no mark of a log's line: 18 of 10,655 shapes of real lines.
 - In the web UI, a click on an attribute named `host.name` or `service.name` matches the resource's value too, and services that share 255 bytes count as one.

@@ -14,8 +14,11 @@ One shared line with a time, however coarse, passed for the same events, and a f
 Text decides only once it could not recur by chance. Until then every file has a mark of its own, unless the file system shows that it is a file of the notes: see [file-identity.md](../file-identity.md).
 The first test has the steps of the tester's script, which fails on c796b1d and now passes.
 
+The finding's three cases hold at any length if the files are named together, or their names or folders differ in a number (`peers::replicas_in_lockstep_keep_their_lines_through_growth_and_rotation`).
+
 ## Still open
-Two machines' equal text of 256 different lines or more is stored once if they give no `--host` and share no notes. The command says how many lines the node already had. [Equal openings](N-equal-openings-of-a-file.md#still-open) lists all that cannot be told apart.
+Two machines that give no `--host` and share no notes store their equal text once, if it has 256 different lines or is distinctive. Each sends the very requests that one file gives when it is loaded from two containers, or on another machine after a copy, which docs/cli.md promises to store once.
+So no loader can keep both. Unless chance is ruled out, the command says how many lines the node already had, and names `--host`. [Equal openings](N-equal-openings-of-a-file.md#still-open) lists all that cannot be told apart, each with the promise that keeping it would break.
 
 ## Review
 A second engineer tried some 45 histories beside c796b1d on real nodes. [Ten kinds lost lines](N-ingest-takes-peers-for-copies.md), five of them new. The changed tests of `cli::files` differ only as the rule does.

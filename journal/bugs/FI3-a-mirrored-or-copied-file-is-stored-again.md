@@ -11,7 +11,7 @@ A mirror with a link to the file of the day had 2,000 rows of 800 lines after fo
 Births decided which file was a copy, though a mirror's files are born anew at each fetch. A note kept one sighting for each folder, so a copy's replaced the original's.
 
 ## Fix
-Times of day with fractions make text distinctive, and then no birth or time counts. Each path has its own note. Two names of one inode are one file. A last write counts as evidence if the file was renamed or given that time, whenever it was born.
+Fine times of day make text long after 16 lines, and in a mirror a shorter file with them is then presumed to be a copy. Each path has its own note. Two names of one inode are one file. A last write counts as evidence if the file was renamed or given that time, whenever it was born.
 The three scripts that showed it fail on c796b1d and now pass.
 
 ## Still open

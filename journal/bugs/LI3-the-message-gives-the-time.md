@@ -17,7 +17,7 @@ A time and its offset are whole fields (`reading::stamp`, `reading::zone`), and 
 Lines that begin with whole Unix seconds from before the retention are stored at their arrival and counted as unread, where they were refused: they cannot be told from ids. A load waits for a busy node before it reads.
 
 ## Still open
-A listing whose lines begin with a date, as those of `aws s3 ls` do, is taken for logs if the file's own times are spelt alike and its lines have no levels. Its lines are stored at those dates, or refused and counted.
+A listing whose lines begin with a date is taken for logs if the file's own times are spelt alike and its lines have no levels, unless a size or a comma follows each date, as in `aws s3 ls` (`a_listing_in_the_layout_of_a_file_without_levels_is_known_by_its_column_of_sizes`). Its lines are stored at those dates, or refused and counted.
 The same bytes are a log whose clock was wrong for a while, whose stated times must be obeyed. With levels it is told apart, unless it is most of the file and no line with a level follows within some hundred lines.
 
 ## Upgrade

@@ -1,8 +1,8 @@
 # A second log in one stream may get borrowed times
 
-- **State:** open
+- **State:** partly fixed
 - **Found by:** a tester of the fix of LI3
-- **Test:** `ingest::reading::tests::known_issue_an_expired_log_after_another_in_one_stream_gets_a_borrowed_time`
+- **Test:** `ingest::reading::tests::a_second_log_in_one_stream_keeps_its_times`, whose cases fail on 79a50df; open: `known_issue_an_expired_line_after_another_log_in_one_stream_gets_a_borrowed_time`
 
 ## How it showed
 In `cat a.log b.log | stratum ingest`, `b.log` had another layout, with no level after its times. Its lines got the time of the line before, and were counted as unread, if they were from before the retention, were only one or two, or began with whole Unix seconds or another number. c796b1d obeyed their times.
@@ -10,5 +10,11 @@ In `cat a.log b.log | stratum ingest`, `b.log` had another layout, with no level
 ## Cause
 `reading::layout` doubts a time in a layout that the file has not shown, and never lets such a time get a line refused.
 
+## Fix
+Lines are another log if they are in the order of their times, are no table, and the first log does not resume after them. Three of them are obeyed even if the node refuses them. Fewer are obeyed if it accepts them, and so are three bare Unix times.
+
+## Cost
+Three or more expired dates in order, with words after them, that a program prints at the very end of its log are refused and counted, as on c796b1d. A later load of the file stores them, once the log has gone on.
+
 ## Still open
-The same text is a listing that the first program printed, whose lines c796b1d lost ([LI3](LI3-the-message-gives-the-time.md)). A line with a borrowed time and a notice is the lesser harm. Files that are named one by one are each read by their own layout.
+One or two expired lines, or expired bare Unix times, get the time of the line before, and are counted. The same text is a date or an id that the first program printed, which [LI3](LI3-the-message-gives-the-time.md) must not lose. Files that are named one by one are each read by their own layout.

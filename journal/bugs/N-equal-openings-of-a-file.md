@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** an engineer who was fixing other bugs. A reading of this file on c796b1d found the fix that was left
-- **Test:** all of `cli::files` and `ingest::identity::tests`; open: `cli::files::known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again`, `known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to_have_grown`, `ingest::identity::tests::known_issue_a_long_file_that_is_overwritten_with_equal_text_is_taken_for_a_copy`, `known_issue_without_notes_two_machines_equal_long_files_are_stored_once`, `known_issue_without_notes_a_short_file_is_stored_again_as_it_grows`, `known_issue_equal_dated_files_that_are_fetched_to_one_path_are_stored_once`
+- **Test:** all of `cli::files` and `ingest::identity::tests`; open: `cli::files::known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again`, `known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to_have_grown`, `ingest::identity::tests::known_issue_a_long_file_that_is_overwritten_with_equal_text_is_taken_for_a_copy`, `known_issue_without_notes_two_machines_equal_long_files_are_stored_once`, `known_issue_without_notes_a_short_file_is_stored_again_as_it_grows`, `known_issue_equal_dated_files_that_are_fetched_to_one_path_are_stored_once`, `known_issue_a_truncated_file_that_gets_its_long_text_again_and_more_seems_to_have_grown`, `peers::known_issue_a_longer_file_that_is_written_anew_and_packed_unseen_seems_to_have_grown`
 
 ## How it showed
 `backup-20270101.log` and `backup-20270102.log` each hold `backup failed`, without a time. One line was stored. So it was for `shop/error.log` and `bank/error.log`.
@@ -26,21 +26,32 @@ These tests expected text that could recur to pass for a copy without evidence, 
 | `an_equal_file_with_the_same_time_in_another_folder…` | it is kept, not left out with a message |
 | `a_generation_that_begins_as_a_deleted…` | without notes its three lines are stored again |
 
+## A second pass
+Three losses had evidence against them that was not used. Their tests are in `ingest::identity::tests::peers`.
+- A file that was made anew and renamed before any load was born after the noted one's last write, and that one's inode is gone. If it is short and packed, its time shows another write.
+- Two fetches to one path that kept different times of last write are two files.
+- An earlier generation passed for a snapshot of the live file, though a generation between them, or a note, showed that file to have begun anew. In a mirror that is written into, a file's age now counts for nothing.
+
+Conversely, a file that has grown is the same file though its time of last write stepped back (`a_file_may_grow_after_its_clock_was_set_back`).
+
+`fine_lines_of` in `cli::files` now states a date, since times of day alone are no longer distinctive. No count changed.
+
 ## Still open
 In each row, a run sees the same files, notes and replies in both histories. So no loader is right in both.
 
 **Lines are left out**
 
-| if | since it looks like | |
-|---|---|---|
-| a file is overwritten in place with its own lines and more, without dates | one that was appended to | silent, or every file that grows would get a warning |
-| a file is deleted, and the next begins with all its lines and is rotated before any load | the first one, rotated | silent |
-| a file is overwritten with equal long text, or an equal long one takes the place of a deleted one | one that was touched, moved or fetched again | the command says so |
-| two machines with no `--host` load equal long text, and share no notes | a second container loading one file | it says how many lines the node had |
-| two machines' equal files with dates are fetched in turn to one path, or lie there as `app.log` and `app.log.1` | one file fetched twice, or logrotate's `copy` | silent |
-| two machines with no `--host` write equal distinctive text | a copy | silent |
+| if | since it looks like | to keep them would double | |
+|---|---|---|---|
+| a file is overwritten in place with its own lines and more, without dates | one that was appended to | every such file that grows | silent |
+| a file is deleted, and the next has its lines and more, without dates, and is packed before any load | the first one, grown and packed | every such file that is rotated and compressed | silent |
+| a file is overwritten with equal long text, or an equal long one takes the place of a deleted one | one that was touched, moved or fetched again | every long file at each `scp` | the command says so |
+| a file gets all its long text and more between `copytruncate` and the next load | logrotate's `copy` | every long file at each such rotation | the command says so |
+| two machines with no `--host` load equal long text, and share no notes | a second container loading one file | every long file at each run in a container | it says how many lines the node had |
+| two machines' equal files with dates are fetched in turn to one path without their exact times, or lie there as `app.log` and `app.log.1` | one file fetched twice, or logrotate's `copy` | every short file at each `scp` | silent |
+| two machines with no `--host` write equal distinctive text, and [nothing shows replicas](N-ingest-takes-peers-for-copies.md#still-open) | a copy | every file that is copied | it says so if the text could be a timer's |
 
-To keep the lines in the first three rows would double every file that grows, is rotated or is fetched without its time. Have the job rotate its file or state a time, and give each machine a `--host`.
+docs/cli.md promises, as it did at c796b1d, that none of the third column is doubled. Have the job rename its file or state a time, and give each machine a `--host`.
 
 **Lines are doubled,** and the command says so unless it has no notes
 
@@ -49,6 +60,7 @@ To keep the lines in the first three rows would double every file that grows, is
 | a short file is touched, or fetched again without its time | a job that wrote the same again |
 | text that is not distinctive is copied to another folder without its time, or with only the seconds | another machine's equal file |
 | [logrotate's `copy`](FI3-a-mirrored-or-copied-file-is-stored-again.md#still-open) rotates a file without dates | `copytruncate`, and the same lines again |
+| a short file that has not grown is rotated by `renamecopy` and packed at once | a job that wrote the same again |
 | a mirror keeps an `app.log.0` that is not distinctive, and has since become `app.log.1` | two workers' files |
 | a short file has grown or was copied, and there are no notes | another machine's file |
 | a long file without times grows beside an earlier generation with the same 256 first lines, and there are no notes | the same. This one could be told by where the two part, which was not built |

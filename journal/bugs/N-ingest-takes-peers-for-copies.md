@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester of the fix of FI1
-- **Test:** all of `ingest::identity::tests::peers`; open: its `known_issue_a_generation_that_repeats_a_date_and_is_rotated_unseen_is_taken_for_a_copy`
+- **Test:** all of `ingest::identity::tests::peers`; open: its `known_issue_replicas_in_lockstep_that_are_loaded_in_turn_from_folders_without_numbers`
 
 ## How it showed
 In each of these, one file's lines were stored, with exit 0 and no message. c796b1d got the first five right.
@@ -25,7 +25,18 @@ Each rule asks for the evidence in the last column. The tests of these rows were
 
 `cli::files::equal_short_files_are_each_stored_but_not_their_copies_with_times` gave its packed copy only a whole second, which is the seventh row. It now has the exact time, as gzip keeps it, and the same counts.
 
+## A second pass
+Found by a reading of the list of leads, by variants of an outside tester's finding 5, and by random histories in which each generation repeats the text of the last. 79a50df stores one file's lines in each row.
+
+| equal text in | now |
+|---|---|
+| a stopwatch with the same milliseconds at each run, or a schedule | a time without a date makes no text distinctive. 16 fine ones make it long, unless they begin in hour 0 |
+| `02:00:00,101,ok` | digits between two commas are a column |
+| lines that begin with ids or checksums of 10 to 19 digits | a bare number is a time only from 2017 on, and within a day of the one before |
+| `worker.1.log` and `worker.2.log`, or `web-1/job.log` and `web-2/job.log`, with 64 lines or more in the same seconds | text whose events come at even steps could be a timer's. Such names, or being first named side by side, show replicas |
+| generations that repeat a date, and are rotated before any load | a file that was renamed or deleted has one successor, and one that is older than the live file is no copy of it |
+
 ## Still open
-- Lines that c796b1d left out in the last row stay missing. Nothing says which file's were stored.
-- A generation that repeats the dates of the one before, and is rotated before any load, looks like what logrotate's `copy` leaves.
-- A stopwatch that shows the same milliseconds at each run, or a column of three digits after a time, still makes text distinctive. It cannot be told from Logback's or Python's times.
+- Lines that c796b1d left out of two machines' files stay missing. Nothing says which file's were stored.
+- Replicas' distinctive text is stored once if they are loaded on their own machines, or in turn from folders such as `ash` and `elm`. A run sees the same after `cp ash/job.log elm/`, which docs/cli.md promises to double nothing. If the text comes at even steps, the command says so and names `--host`.
+- A schedule of fine times of day that begins after hour 0 is the same bytes as Logback's default layout. It fares as [long text](N-equal-openings-of-a-file.md#still-open) does, and its equal in another folder is taken for a copy unless the folders are replicas'. The command says so.

@@ -13,5 +13,12 @@ A level had to be a field of a known kind, in a header of at most three words, a
 ## Fix
 A word in capitals counts wherever it stands, if most lines have one and those differ as levels do (`level::loose`). A header may have any number of columns, or be all in brackets. A letter in brackets needs a time beside it, or most lines to have a level. Of two loggers, the one with the earlier level wins.
 
+## A second pass
+The 460 sample logs and 237 layouts, each with mixed levels, with errors only and as one line, were loaded by c796b1d and by this command.
+- A file of errors only shows its level if the word stands outside a sentence, or before different words (`a_file_may_have_only_errors`).
+- Commas and semicolons part pairs, values may be in single quotes, and a value of `level` counts anywhere that a word in capitals does. These are in the table of layouts.
+- Of two fields that spell levels, the one that differs between lines counts (`a_field_that_is_the_same_in_all_lines_is_no_level_beside_one_that_differs`). That and `[DEBUG] ERROR Cart - …` are variants of an outside tester's finding 3.
+- A numbered level beside a word is pino's only if it is a multiple of ten, or the line begins as pino's do. Beside `msg` alone it must be the first member, or most lines must have one. Those are variants of finding 10.
+
 ## Cost
-In such a layout, a file that has nothing but `ERROR` lines gets no levels: the word could be part of one repeated message.
+c796b1d read these, and this does not, since the same text has another meaning. `{"level":50,"message":…}` may be a battery's. One message that is repeated with `ERROR` or `level=error` after two words may be a sentence. `/ERROR/` may be a path.

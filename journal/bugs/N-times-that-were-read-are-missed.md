@@ -13,5 +13,8 @@ The header's list of fields lacked those beginnings. Any offset that stood apart
 ## Fix
 Those beginnings and forms are read, and are in the table of layouts. No number begins with 0, so such an offset always counts.
 
+A later comparison found three more. A time may follow any punctuation, as in `'2027-01-01 04:00:00'`. A dash for an empty field makes no other layout (`an_empty_field_before_the_time_makes_no_other_layout`).
+And `ERROR <date>` counts among more lines without times, if it is recent, fine, or one of several in order (`a_time_after_a_level_counts_among_more_lines_that_have_none`).
+
 ## Cost
 Lines that begin with whole Unix seconds, or with a number before their time, still need to be most of their file. Otherwise they are counted as unread.

@@ -320,7 +320,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-syslog-host-is-taken-for-the-year.md) | A syslog host such as `2001:db8::7` is taken for the year | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
 | [N](N-times-that-were-read-are-missed.md) | Times that c796b1d read are missed, and some zones are ignored | fixed | `ingest::reading::tests::a_stated_time_needs_no_majority` |
 | [N](N-levels-that-were-read-are-missed.md) | Levels that c796b1d read are missed in many layouts | fixed | `ingest::reading::tests::a_file_may_show_its_levels_wherever_they_stand` |
-| [N](N-a-second-log-gets-borrowed-times.md) | A second log in one stream may get borrowed times | open | `ingest::reading::tests::known_issue_an_expired_log_after_another_in_one_stream_gets_a_borrowed_time` |
+| [N](N-a-second-log-gets-borrowed-times.md) | A second log in one stream may get borrowed times | partly fixed | `ingest::reading::tests::known_issue_an_expired_line_after_another_log_in_one_stream_gets_a_borrowed_time` |
 | [N](N-a-pasted-line-stops-its-tail.md) | A pasted line that is no valid query stops its tail, and has no chart beside last week | fixed | `search_layers::a_tail_waits_for_a_line_that_is_no_valid_query_however_long_ago_it_was_seen` |
 | [N](N-ingest-takes-peers-for-copies.md) | `stratum ingest` takes workers' and other machines' equal files for copies | partly fixed | `ingest::identity::tests::peers::workers_in_lockstep_keep_their_lines_whatever_tells_their_names_apart` |
 | [N](N-a-recovery-doubles-a-retry-across-the-upgrade.md) | A recovery doubles a retry that crossed the upgrade | fixed | `a_repeat_is_known_across_an_upgrade_though_its_keys_are_unsorted` |
@@ -343,3 +343,5 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-the-collector-and-a-writer-that-does-not-append.md) | Under `copytruncate` the Collector loses lines of a writer that does not append | partly fixed | `go::collector::rotation::known_issue_a_copy_that_begins_with_a_hole_is_not_read` |
 | [N](N-the-port-for-grpc-administers.md) | Without keys, the port for gRPC lets anyone change the retention | fixed | `clients::the_port_for_grpc_lets_nobody_administer_without_a_key` |
 | [N](N-an-upload-is-refused-for-a-stale-claim.md) | A slow export is refused for another tenant's stale claim on memory | fixed | `memory::tests::a_slow_upload_is_not_refused_for_an_earlier_shortage` |
+| [N](N-a-counter-after-a-number-makes-another-file.md) | `stratum ingest` stores a rotated file again if its counter follows a number | fixed | `ingest::identity::tests::a_name_that_ends_in_a_number_may_get_a_counter_too` |
+| [N](N-notes-of-an-older-loader-are-read-once.md) | What an older `stratum ingest` loads after the upgrade is stored again | fixed | `ingest::identity::tests::peers::what_an_earlier_loader_notes_after_the_upgrade_is_taken_over_too` |

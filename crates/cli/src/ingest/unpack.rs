@@ -119,7 +119,12 @@ fn zeros(bytes: &[u8]) -> usize {
 /// Text in any encoding that extends ASCII has few control characters, or few kinds of them, such as
 /// a separator of fields.
 pub fn is_binary(bytes: &[u8]) -> bool {
-    let controls = bytes.iter().copied().dedup().filter(is_control).collect_vec();
+    let controls = bytes
+        .iter()
+        .copied()
+        .dedup()
+        .filter(is_control)
+        .collect_vec();
     // Of random bytes 9% are control characters.
     let is_random = controls.len() * 20 >= bytes.len() && controls.iter().unique().count() >= 4;
     let is_wide = zeros(bytes) >= 2 && zeros(bytes) * 5 >= bytes.len();

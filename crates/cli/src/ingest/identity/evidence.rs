@@ -174,7 +174,9 @@ impl File {
         let [this, other] = [new, old].map(|it| names::inner_counter(&it.name));
         let are_both_numbered = this.is_some() && other.is_some();
         let may_be_numbered = match new.opening.is_steady {
-            true => are_both_numbered || (note.is_new && [new, old].iter().any(|it| it.name == it.seed)),
+            true => {
+                are_both_numbered || (note.is_new && [new, old].iter().any(|it| it.name == it.seed))
+            }
             false => are_both_numbered && !new.lies_beside(&new.seed),
         };
         this != other && may_be_numbered && old.keeps_its_text()
@@ -259,14 +261,18 @@ fn by_date(file: &File, note: &Note, files: &[File]) -> bool {
     }
     // The date may be in a banner, or of a clock that starts anew with its machine.
     let is_before = |rotated: &Sighting, live: &Sighting| {
-        names::adds_to(&rotated.name, &live.name) && live.is_begun_after(rotated) && !live.is_handled
+        names::adds_to(&rotated.name, &live.name)
+            && live.is_begun_after(rotated)
+            && !live.is_handled
     };
     let is_unchanged = new.is_unchanged_from(old);
     let is_other_generation = is_before(old, new)
         || (is_before(new, old) && old.name == old.seed)
         || (note.is_taken && !is_unchanged && old.is_gone());
     // Fetched with its time, one file would have the same.
-    let is_other_fetch = [new, old].iter().all(|it| it.is_copy_with_time() && it.name == it.seed)
+    let is_other_fetch = [new, old]
+        .iter()
+        .all(|it| it.is_copy_with_time() && it.name == it.seed)
         && new.opening.digest == old.opening.digest
         && !is_unchanged;
     if is_other_generation || is_other_fetch {
@@ -297,10 +303,7 @@ fn by_date(file: &File, note: &Note, files: &[File]) -> bool {
 
 fn by_last_write(file: &File, note: &Note) -> bool {
     let (new, old) = (&file.seen, &note.file);
-    if !new.is_handled
-        || !new.is_unchanged_from(old)
-        || (note.is_taken && !new.has_path_of(old))
-    {
+    if !new.is_handled || !new.is_unchanged_from(old) || (note.is_taken && !new.has_path_of(old)) {
         return false;
     }
     // Two machines' jobs write the same in the same second, but hardly in the same nanosecond.
@@ -427,14 +430,18 @@ fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
     }
     let has_all = file.begins_with(old);
     if new.folder != old.folder {
-        let has_moved = has_all && !note.is_taken && new.name == old.name && old.current().is_none();
+        let has_moved =
+            has_all && !note.is_taken && new.name == old.name && old.current().is_none();
         return has_moved
-            || (new.opening.has_clock && new.seed == old.seed && !is_on_another_machine(new, note));
+            || (new.opening.has_clock
+                && new.seed == old.seed
+                && !is_on_another_machine(new, note));
     }
     // The shorter was copied from a file that was there before it, and has gone on growing.
     let is_snapshot = |shorter: &Sighting, longer: &Sighting| {
         // A mirror does not show since when, though its files may be written into.
-        let is_written_into = longer.is_handled && !longer.is_copy_with_time() && longer.name == longer.seed;
+        let is_written_into =
+            longer.is_handled && !longer.is_copy_with_time() && longer.name == longer.seed;
         let since = match longer.is_copy_with_time() || is_written_into {
             true if new.opening.has_clock => 0,
             _ if is_written_into => longer.written,
@@ -456,6 +463,10 @@ fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
         || (new.is_named_as_copy_of(old) && note.is_free())
         || (names::without_backup_suffix(&new.name) == old.name && new.name != old.name)
         || is_snapshot(new, old)
-        || (new.opening.has_clock && has_all && !note.is_taken && old.name != old.seed && old.has_left())
+        || (new.opening.has_clock
+            && has_all
+            && !note.is_taken
+            && old.name != old.seed
+            && old.has_left())
         || (is_copy_of_present && !old.has_left())
 }

@@ -1,7 +1,12 @@
 //! The notes of the loaders up to commit c796b1d, in `openings/`. They say under which uids those
 //! stored the first lines of each file.
 
-use std::{collections::{BTreeMap, BTreeSet}, fs, ops::Range, path::{Path, PathBuf}};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    ops::Range,
+    path::{Path, PathBuf},
+};
 
 use serde::{Deserialize, Serialize};
 use stratum_model::{Nanos, SECOND};
@@ -85,8 +90,13 @@ impl Imported {
         let mut notes = Vec::new();
         for folder in entries(&state_dir.join("openings")) {
             for shard in entries(&folder.path()).filter(|it| it.path().extension().is_none()) {
-                let written = (shard.metadata().and_then(|it| it.modified())).map_or(0, notes::nanos);
-                let name = format!("{}/{}", folder.file_name().display(), shard.file_name().display());
+                let written =
+                    (shard.metadata().and_then(|it| it.modified())).map_or(0, notes::nanos);
+                let name = format!(
+                    "{}/{}",
+                    folder.file_name().display(),
+                    shard.file_name().display()
+                );
                 if self.shards.insert(name, written) == Some(written) {
                     continue;
                 }
@@ -94,7 +104,8 @@ impl Imported {
                 let old: Vec<OldNote> = serde_json::from_slice(&bytes).unwrap_or_default();
                 // Only the folder's name says for which service and host they were.
                 let is_owners = |it: &Note| {
-                    folder.file_name() == former_hasher(&it.label.name, owner).finalize().to_hex()[..32]
+                    folder.file_name()
+                        == former_hasher(&it.label.name, owner).finalize().to_hex()[..32]
                 };
                 notes.extend(old.iter().flat_map(OldNote::converted).filter(is_owners));
             }

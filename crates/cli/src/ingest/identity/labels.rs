@@ -210,7 +210,9 @@ impl Labelling<'_> {
             .max()
             .map(Doubt::TakenForNew);
         let mut notes = candidates.iter().map(|it| &self.notes.all[*it]);
-        if opening.is_distinctive && notes.any(|it| file.agrees_with(&it.file) && file.is_replica_of(it)) {
+        if opening.is_distinctive
+            && notes.any(|it| file.agrees_with(&it.file) && file.is_replica_of(it))
+        {
             label.mark = format!("{} {}", opening.digest, file.seen.path().display());
             label.lines = u64::MAX;
         } else if opening.is_distinctive {
@@ -253,7 +255,12 @@ impl Labelling<'_> {
             .into_iter()
             .map(|it| &self.notes.all[it]);
         let mut others = others.filter(|it| it.label.former.is_some() && it.label != *label);
-        let long = self.files[at].seen.opening.long.as_ref().map_or(0, |it| it.0);
+        let long = self.files[at]
+            .seen
+            .opening
+            .long
+            .as_ref()
+            .map_or(0, |it| it.0);
         let lines = HASHED_LINES_MIN.min(long as usize);
         others.any(|it| it.label.name == label.name && it.file.opening.hashes.len() >= lines)
     }

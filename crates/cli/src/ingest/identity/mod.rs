@@ -243,7 +243,8 @@ impl File {
             born,
             written,
             existed: born.map_or(written, |it| it.min(written)),
-            is_handled: (metadata.ctime(), metadata.ctime_nsec()) > (metadata.mtime(), metadata.mtime_nsec()),
+            is_handled: (metadata.ctime(), metadata.ctime_nsec())
+                > (metadata.mtime(), metadata.mtime_nsec()),
             opening: Opening::of(&source)?,
         };
         Ok(Self {

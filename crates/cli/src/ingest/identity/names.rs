@@ -19,7 +19,8 @@ static STAMP: LazyLock<Regex> = LazyLock::new(|| {
         .expect("the pattern is valid")
 });
 static ADDRESS: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?:^|[^.0-9])[0-9]+(?:\.[0-9]+){3}(?:\.[A-Za-z]+)*$").expect("the pattern is valid")
+    Regex::new(r"(?:^|[^.0-9])[0-9]+(?:\.[0-9]+){3}(?:\.[A-Za-z]+)*$")
+        .expect("the pattern is valid")
 });
 
 /// What rotation adds, outermost first. Each pattern keeps its two groups.
@@ -142,8 +143,15 @@ pub fn without_copy_suffixes(name: &str) -> &str {
 /// What comes before the last counter and its dot, that counter, and what follows it.
 fn split_at_counter(name: &str) -> Option<(&str, u32, &str)> {
     name.rmatch_indices('.').find_map(|(at, _)| {
-        let digits = name[at + 1..].split('.').next().filter(|it| it.len() <= 3 && is_number(it))?;
-        Some((&name[..at], digits.parse().ok()?, &name[at + 1 + digits.len()..]))
+        let digits = name[at + 1..]
+            .split('.')
+            .next()
+            .filter(|it| it.len() <= 3 && is_number(it))?;
+        Some((
+            &name[..at],
+            digits.parse().ok()?,
+            &name[at + 1 + digits.len()..],
+        ))
     })
 }
 

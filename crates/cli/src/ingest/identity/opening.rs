@@ -336,7 +336,11 @@ mod tests {
         check(|n, at| format!("{at}.123 [main] paid {n}"), None, Some(16));
         check(|n, _| format!("00:00:01.{n:03} lap"), None, Some(256));
         check(|n, at| format!("2027-01-01 {at},{n:03} up"), Some(9), None);
-        check(|n, _| format!("2027-01-01 04:00:00,{n:03},ok"), None, Some(256));
+        check(
+            |n, _| format!("2027-01-01 04:00:00,{n:03},ok"),
+            None,
+            Some(256),
+        );
         check(|n, _| format!("1798776000.{n:03} up"), Some(9), None);
         check(|n, _| format!("1000000000{n:03} paid"), None, Some(256));
         check(|n, _| format!("15{n:03}00000 a{n}.txt"), None, Some(256));

@@ -263,7 +263,12 @@ fn in_one_service_a_copy_may_have_any_name_but_that_of_another_worker() {
 
 #[test]
 fn a_name_that_ends_in_a_number_may_get_a_counter_too() {
-    for pattern in ["ceph-osd.0#.log", "app.1#", "10.0.0.1#.log", "app.8080.out#"] {
+    for pattern in [
+        "ceph-osd.0#.log",
+        "app.1#",
+        "10.0.0.1#.log",
+        "app.8080.out#",
+    ] {
         for line in [timed, untimed] {
             let (mut disk, name) = (Disk::new(), |counter| pattern.replace('#', counter));
             disk.append(&name(""), text(0..5, line));

@@ -105,7 +105,8 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
 /// Of what follows a time: a comma, or a number such as a file's size.
 fn begins_as_a_row(text: &str) -> bool {
     let word = text.split_whitespace().next().unwrap_or_default();
-    (text.starts_with(',') && !text.starts_with(", ")) || word.parse::<f64>().is_ok_and(f64::is_finite)
+    (text.starts_with(',') && !text.starts_with(", "))
+        || word.parse::<f64>().is_ok_and(f64::is_finite)
 }
 
 #[derive(Default)]
@@ -339,7 +340,11 @@ impl Header {
                 form: stamp.form,
                 has_fraction: stamp.has_fraction,
                 // Among other fields, a dash stands for one that is empty.
-                before: if before == before::DASH { before } else { before & !before::DASH },
+                before: if before == before::DASH {
+                    before
+                } else {
+                    before & !before::DASH
+                },
             },
             is_guess: is_loose && !is_proved,
             is_proved,

@@ -129,7 +129,9 @@ impl Objects {
         let in_digits = find(&flat, names(LEVEL, "level"), |name, value| {
             level_in_digits(name, value, &flat)
         });
-        let is_of_node = !["pid", "hostname", "time", "msg"].map(|it| flat.get(it)).contains(&None);
+        let is_of_node = !["pid", "hostname", "time", "msg"]
+            .map(|it| flat.get(it))
+            .contains(&None);
         let offered = (in_digits.filter(|it| is_of_node && it.1.1 == Needs::Nothing))
             .or_else(in_words)
             .or(in_digits);

@@ -7,10 +7,11 @@
 //! |---|---|
 //! | in a layout that the file has shown: its first line's, one with levels, or a frequent one | always |
 //! | in such a layout, which began without levels and has few | unless the log resumes after it, as after a listing |
-//! | in another layout, or without the level that the others have | it fits in between the times around it |
+//! | in another layout, whose several lines are in order and are no table | unless the log resumes after it |
+//! | in any other, or without the level that the others have, or in a table | it fits in between the times around it |
 //! | that is a guess, such as a bare number | most lines have one in that place |
 //!
-//! Invariant: only the first two kinds can get a line refused. Any other time that the node would refuse
+//! Invariant: only the first three kinds can get a line refused. Any other time that the node would refuse
 //! is not used among lines that it accepts, and is counted as unread.
 
 use std::{
@@ -323,7 +324,9 @@ impl Layouts {
             offered.filter(|it| match it.needs {
                 Needs::Nothing => true,
                 Needs::Majority => tally.with_level * 2 > tally.lines,
-                Needs::Info => place(it).0 * 2 > tally.lines && place(it).1 & bit_of(Level::Info) != 0,
+                Needs::Info => {
+                    place(it).0 * 2 > tally.lines && place(it).1 & bit_of(Level::Info) != 0
+                }
             })
         });
         // A thread's name is in fewer lines than the level, or else is the same in all.

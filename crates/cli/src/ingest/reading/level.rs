@@ -106,10 +106,14 @@ fn loose_at(before: &str, rest: &str) -> Option<LooseLevel> {
     if token.starts_with('/') || token.contains('?') || token.contains("://") {
         return None;
     }
-    let is_quoted = [" \"", "=\""].iter().any(|it| before_key.unwrap_or(before).contains(it));
+    let is_quoted = [" \"", "=\""]
+        .iter()
+        .any(|it| before_key.unwrap_or(before).contains(it));
     if let Some(before) = before_key {
         // As in `battery level=critical`, and not in `app=shop level=error`.
-        let last = before.strip_suffix(' ').and_then(|it| it.rsplit(' ').next());
+        let last = before
+            .strip_suffix(' ')
+            .and_then(|it| it.rsplit(' ').next());
         return Some(LooseLevel {
             level,
             is_whole: !is_quoted,
@@ -175,9 +179,7 @@ impl Place<'_> {
         let rest = self.rest;
         match self.field {
             // With slog's `ERROR+2`.
-            Field::Pair(key, value) if is_key(key) => {
-                sure(of_word(value.split('+').next()?))
-            }
+            Field::Pair(key, value) if is_key(key) => sure(of_word(value.split('+').next()?)),
             // Away from a time it may be the sign of a copyright.
             Field::Group(text) if text.len() == 1 && !self.is_beside_time() => {
                 Some((of_letter(text)?, Needs::Majority))

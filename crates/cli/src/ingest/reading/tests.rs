@@ -248,7 +248,10 @@ fn a_second_log_in_one_stream_keeps_its_times() {
 #[test]
 #[should_panic(expected = "it has the time that it states")]
 fn known_issue_an_expired_line_after_another_log_in_one_stream_gets_a_borrowed_time() {
-    let (logs, _) = load(&["2027-01-01 04:00:00 INFO up", "2026/10/01 04:00:00 listening"]);
+    let (logs, _) = load(&[
+        "2027-01-01 04:00:00 INFO up",
+        "2026/10/01 04:00:00 listening",
+    ]);
     assert!(
         time(&logs[1].0).starts_with("2026-10-01"),
         "it has the time that it states"
@@ -260,9 +263,15 @@ fn a_time_after_a_level_counts_among_more_lines_that_have_none() {
     let untimed = [("INFO", "INFO: GET /"); 3];
     for timed in [
         &[("23:00:00 ERROR", "ERROR 2027-01-01T23:00:00Z failed")][..],
-        &[("2026-12-20 03:00:00 ERROR", "ERROR 2026-12-20 04:00:00,123 failed")],
+        &[(
+            "2026-12-20 03:00:00 ERROR",
+            "ERROR 2026-12-20 04:00:00,123 failed",
+        )],
         &[
-            ("2026-12-20 03:00:00 ERROR", "ERROR 2026-12-20 04:00:00 failed"),
+            (
+                "2026-12-20 03:00:00 ERROR",
+                "ERROR 2026-12-20 04:00:00 failed",
+            ),
             ("2026-12-21 03:00:00 WARN", "WARN 2026-12-21 04:00:00 slow"),
         ],
     ] {
@@ -296,8 +305,14 @@ fn an_empty_field_before_the_time_makes_no_other_layout() {
 #[test]
 fn a_file_may_have_only_errors() {
     for (layout, expected) in [
-        ("2027-01-01 04:00:00 MainProcess MainThread root ERROR no {}", "ERROR"),
-        ("2027-01-01 04:00:00 shop pay cart ERROR {} is down", "ERROR"),
+        (
+            "2027-01-01 04:00:00 MainProcess MainThread root ERROR no {}",
+            "ERROR",
+        ),
+        (
+            "2027-01-01 04:00:00 shop pay cart ERROR {} is down",
+            "ERROR",
+        ),
         ("2027-01-01 04:00:00 *ERROR* [main] no {}", "ERROR"),
         (r#""2027-01-01 04:00:00","shop","ERROR","no {}""#, "ERROR"),
         ("2027-01-01 04:00:00 retrying after ERROR from the {}", ""),

@@ -76,7 +76,11 @@ fn times_of_day_pass_for_a_copys_unless_the_files_show_otherwise() {
         (["web-1/job.log", "web-2/job.log"], 200),
         (["logs/job.log", "backup/job.log"], 100),
     ] {
-        assert_eq!(Disk::new().load_each(&names, &schedule), stored, "{names:?}");
+        assert_eq!(
+            Disk::new().load_each(&names, &schedule),
+            stored,
+            "{names:?}"
+        );
     }
 }
 
@@ -110,7 +114,10 @@ fn replicas_in_lockstep_keep_their_lines_through_growth_and_rotation() {
 fn a_backup_is_no_replica() {
     let uneven = text(0..100, |n| timed(n * n % 3001));
     for (names, text) in [
-        (["2027-01-01/job.log", "2027-01-02/job.log"], text(0..100, timed)),
+        (
+            ["2027-01-01/job.log", "2027-01-02/job.log"],
+            text(0..100, timed),
+        ),
         (["daily.0/job.log", "daily.1/job.log"], text(0..100, timed)),
         (["bundle-1/job.log", "bundle-2/job.log"], uneven),
     ] {

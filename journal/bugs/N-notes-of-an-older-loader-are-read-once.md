@@ -1,0 +1,14 @@
+# N: What an older `stratum ingest` loads after the upgrade is stored again
+
+- **State:** fixed
+- **Found by:** a reviewer of the fix of FI1
+- **Test:** `ingest::identity::tests::peers::what_an_earlier_loader_notes_after_the_upgrade_is_taken_over_too`
+
+## How it showed
+The command of c796b1d loaded a new file after this one had run once, as after a rollback. This one then stored that file's opening again.
+
+## Cause
+The older notes were imported at the first run only.
+
+## Fix
+Each run imports what has been noted since the last. `imported`, beside the notes, lists what it has.
