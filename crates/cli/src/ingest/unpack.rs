@@ -139,10 +139,12 @@ fn check_text(sample: &[u8]) -> io::Result<()> {
     let converter = (CONVERTERS.iter())
         .find(|(at, magic, _)| sample.get(*at..).is_some_and(|it| it.starts_with(magic)))
         .filter(|it| is_odd || it.1.len() >= 8);
-    // Its space is ASCII's `@`, and ASCII's space and digits are control characters in it.
+    // Its space is ASCII's `@`, and ASCII's space, digits and line break are control characters in it.
     let is_ebcdic = !is_unicode
         && sample.contains(&b'@')
-        && !sample.iter().any(|it| matches!(it, b' ' | b'0'..=b'9'));
+        && !sample
+            .iter()
+            .any(|it| matches!(it, b' ' | b'\n' | b'0'..=b'9'));
     let has_binary_header = zeros(&first_line[..first_line.len().min(HEADER_BYTES)]) >= 6;
     let has_signature = converter.is_some_and(|it| it.0 == 0);
     if !(is_binary(sample) || is_ebcdic || has_binary_header || has_signature) {
@@ -245,6 +247,7 @@ mod tests {
         check(b"", true);
         check(b"BZh is up\n", true);
         check(b"gr\xfc\xdfe\x1b[0m\x08\x08\x07\r\n", true);
+        check(b"\x92\x8d\x81@\x8a\xae\n", true);
         check(&b"8=FIX\x019=5\x0135=0\x01\n".repeat(9), true);
         check(&[&hole[..], b"up\n", &hole, b"up again\n"].concat(), true);
 

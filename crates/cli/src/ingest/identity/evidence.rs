@@ -459,7 +459,13 @@ fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
         && new.written >= old.written;
     let is_copy_of_present =
         is_later_copy || is_snapshot(old, new) || (old.is_named_as_copy_of(new) && has_all);
+    // It stayed behind in a mirror, and an earlier loader dropped its note for that of its successor.
+    let is_left_behind = note.label.former.is_some()
+        && new.name == new.seed
+        && names::adds_to(&old.name, &new.name)
+        && new.written <= old.written;
     (has_all && new.name == old.name && note.is_free())
+        || is_left_behind
         || (new.is_named_as_copy_of(old) && note.is_free())
         || (names::without_backup_suffix(&new.name) == old.name && new.name != old.name)
         || is_snapshot(new, old)

@@ -14,10 +14,10 @@ impl Disk {
     }
 
     /// As commit c796b1d noted files that it took for one.
-    fn write_and_note_formerly<const N: usize>(&self, names: [&str; N]) {
+    fn write_and_note_formerly<const N: usize>(&self, names: [&str; N], text: &str) {
         let sightings = names.map(|name| {
             tick();
-            self.append(name, text(0..2, timed));
+            self.append(name, text);
             let seen = File::of(Source::open(&self.path(name)).unwrap(), Path::new(name));
             seen.unwrap().seen
         });
@@ -271,15 +271,23 @@ fn generations_may_state_the_same_date_whenever_they_are_loaded() {
 #[test]
 fn files_that_an_earlier_loader_took_for_one_keep_their_further_lines() {
     let (mut disk, names) = (Disk::new(), ["web-1/job.log", "web-2/job.log"]);
-    disk.write_and_note_formerly(names);
+    disk.write_and_note_formerly(names, &text(0..2, timed));
     assert_eq!(disk.load_each(&names, &text(2..4, timed)), 8);
+}
+
+#[test]
+fn a_long_file_that_stayed_behind_in_a_mirror_is_not_stored_again_after_the_upgrade() {
+    let mut disk = Disk::new();
+    disk.append("job.log", text(0..300, untimed));
+    disk.write_and_note_formerly(["job.log.1"], &text(0..310, untimed));
+    assert_eq!(disk.load(&["job.log", "job.log.1"]), 310);
 }
 
 #[test]
 fn what_an_earlier_loader_notes_after_the_upgrade_is_taken_over_too() {
     let mut disk = Disk::new();
     disk.load_each(&["other.log"], "up\n");
-    disk.write_and_note_formerly(["job.log"]);
+    disk.write_and_note_formerly(["job.log"], &text(0..2, timed));
     disk.load(&["job.log"]);
     assert_eq!(disk.former_ids, 2);
 }
