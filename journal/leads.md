@@ -7,8 +7,6 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - A pasted line gets a 400 if it has `| limit …` or `| sort …` in it, or is no valid query and has no mark of a log's line: 18 of 10,655 shapes of real lines.
 - In the web UI, a click on an attribute named `host.name` or `service.name` matches the resource's value too, and services that share 255 bytes count as one.
 - A bare trace id of 16 digits finds nothing in `search`.
-- In SQL, `DISTINCT ON` ignores its subquery's order, and `sum` of an interval reaches pandas as a `DateOffset`.
-- SQL refuses `arrow_cast(sum(gap), …)` and `FROM unnest(struct) AS e`, which c796b1d answered, and also `coalesce(list, '{}')` and `sum((a+1)*2), sum(a+1*2)`.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.
 - A node on a read-only folder can tell that it is cut off only while the leader commits, so `/ready` may pass for longer than 5 s.
 - `stratum verify` deposes a lone running leader of e3ae1b8. That was seen before RC10's fix.
@@ -17,11 +15,9 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - A recovery can double a retry that crossed the upgrade if its logs were also shuffled.
 - Every `Internal` or `Invalid` error of SlateDB counts as damage, so one that lasts for another reason might make a node exit.
 - A renamed store whose `data/` is a link is not protected from a copy until it is written to again.
-- `stddev`, `corr` and sums over `DISTINCT` floats may differ in their last digits between runs.
 - Not tried: two compactors that overwrite each other's setbacks, `Receipt::with` across a day, a failing credentials endpoint, a full or read-only cache disk, `recover` over a narrow link, upgrades from 62a37f9 and 646a48f, and JDBC.
 
 **Tests that are still looser than they once were**
 - `a_slow_query_shows_how_far…` allows stale notices since c796b1d. Its reads take 1.5 s, which is also the lease's own timeout.
 - `a_bucket_that_is_very_slow…` gives a file more than 12 s since d43d20d.
-- `fuzz_sql` accepts more refusals than it did on c796b1d.
 - The test of shuffles has kept its writes off the workers' nodes since 689ec02, and allows four rounds since 428b58e.

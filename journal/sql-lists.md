@@ -10,8 +10,10 @@ What is not listed does not run.
 | list | where | what holds it |
 |---|---|---|
 | Functions and operators, by the kinds of their coerced arguments | `sql::dialect::signatures` | `sweep.py` fails unless each count of arguments and each named kind is seen to agree with a reference on stored edge values |
-| Casts, by kinds | `sql::dialect::cast_list` | `sweep.py` compares those that PostgreSQL has |
-| The optimiser's rules | `sql::dialect::rules` | The random statements |
+| Casts, by kinds | `sql::dialect::cast_list` | `sweep.py` fails unless each pair is seen to agree with its line of `sweep_casts.txt` |
+| The kinds that can be compared | `sql::dialect::cast_list` | The sweep of operators. A text beside another kind is a listed cast |
+| Syntax and the names of types, by the variants of the parser's enums | `sql::dialect::forms` | Each line has a statement. A unit test finds the line's forms in it, and `sweep.py` compares its answer |
+| The analyser's and the optimiser's rules | `sql::dialect::rules` | The random statements |
 
 The lists are checked after coercion. So `left(12345, 2)`, which PostgreSQL refuses, is still answered: it is a listed cast and a listed function.
 
@@ -26,12 +28,18 @@ The lists are checked after coercion. So `left(12345, 2)`, which PostgreSQL refu
 | A cast of a single value to a list, and of an integer to bytes or to a time of day | It wrapped the value, or gave its bits |
 | `ifnull(n, 'text')` of a number and a text that is none | It is `coalesce` now |
 | `count(DISTINCT *)`, and `max(*)` and its like | The star was the constant 1 |
+| `1 << 40`, a power of a decimal beyond 15 digits, `unnest` and a lone subscript of a list of lists | [They differed from PostgreSQL](bugs/N-four-types-differ-from-postgresql.md) |
+| A date compared with a number, `BIGINT UNSIGNED`, a negative scale, casts of a struct's fields that Arrow gets wrong, and sizes, types and names that were ignored | [They were misread](bugs/N-syntax-and-types-are-misread.md) |
+| `INT2 UNSIGNED`, `INT4 UNSIGNED`, `CHAR(n OCTETS)`, and a parameter such as `$1` in a part that is never run | They are rare, and have no reference |
 
 Of the statements of the sweep that c796b1d answered as PostgreSQL does, only `lcm` of decimals is now refused.
 One of our own tests compared `regexp_instr` with a group's number against DataFusion alone. It now leaves that argument out.
 
 Of 15,000 random statements over stored files, with maps carried through subqueries, reused names, `OFFSET` alone and windows over sorted subqueries, none differed from DuckDB's answer.
-Two ran out of time on a busy machine. We repeated one, a window of very many partitions, and c796b1d ran out of time on it too. That generator is not yet part of the tests.
+Two ran out of time on a busy machine. We repeated one, a window of very many partitions, and c796b1d ran out of time on it too. Its nested statements are now `nested.py`, which the tests run.
+
+Three leads were no bugs, or no longer: `ORDER BY x OR NULL` over a sorted subquery, `from_unixtime` in a zone, and `f(x) AS x` beside `unnest` agree with PostgreSQL.
+A sum of intervals reaches pandas as a `DateOffset`, because Arrow's only type with months and days does.
 
 ## What the dropped rules cost
 
@@ -54,10 +62,9 @@ A `DISTINCT` or a window under a `LIMIT` now reads all its rows, which will show
 
 ## What is not closed
 
-- **The syntax.** It is still the generic dialect, less the clauses that we refuse. That list is complete for the parser's structs, but not for its expressions.
 - **Types.** `arrow_cast` can name any of Arrow's, and is Arrow's own cast.
-- **Comparisons** of two kinds go by DataFusion's coercion, though only by listed casts.
-- A line that says `any` or `list` is compared for some kinds of value, and not for all. The casts that PostgreSQL lacks, such as that of a time to nanoseconds, have no reference.
+- A line that says `any` or `list` is compared for some kinds of value, and not for all. A form of syntax is compared in one statement, and in whichever others the sweep and the generators have.
+- `SHOW`, `DESCRIBE` and `EXPLAIN` give DataFusion's own text.
 - The engine's own fuzzer still takes our dialect, without our optimiser and scans, for the reference of the constructs that the dialect corrects. PostgreSQL is asked about each, and the tests fail if it is not installed.
 
 ## Whether the changed tests are as strict as at c796b1d
@@ -65,5 +72,7 @@ A `DISTINCT` or a window under a `LIMIT` now reads all its rows, which will show
 A second engineer judged them. Those with `needs_frugal_plan()`, `overflow.slt` and the test of attempts are ([SQ1](bugs/SQ1-a-subquery-beside-attributes-is-dropped.md#review), [SQ7](bugs/SQ7-results-have-other-types.md#review), [SQ12](bugs/SQ12-a-distinct-count-does-not-spill.md#review)).
 
 - `honest.rs` lost only the argument that is now refused. `refusals.slt` now checks that refusal.
-- **`fuzz_sql` is less strict.** With `round`, `factorial`, `from_unixtime`, `nvl`, `ifnull` or a cast of lists or bytes, a statement need only agree with our own dialect. That still tests the optimiser and the scans, but only the sweep tests those functions.
-  It also accepts any refusal by the lists, so it would not notice a line that is missing from them.
+- `fuzz_sql` had come to accept any refusal by the lists, and our own dialect as the reference for five more functions and for casts of lists and bytes. Both allowances are gone.
+  It now names the three refusals that its cases meet, all from the table above, and for `from_unixtime` and a list as text it asks DataFusion alone for their equivalents. That showed that `NULL @> list` had been refused by mistake.
+  On new seeds it reports other corrections of the dialect as differences, such as a time as text.
+- `sql_that_multiplies_as_it_is_planned_ends_alone` made its huge NULL by `BIGINT[1000000000]`, whose size is now ignored as in PostgreSQL. It makes the same type by `arrow_cast`.

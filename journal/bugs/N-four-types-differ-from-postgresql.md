@@ -1,21 +1,33 @@
 # N: Integer literals, shifts, powers and lists of lists have other types than in PostgreSQL
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester of the fix of SQ7
-- **Test:** `sql::scripts::known_issue_an_integer_literal_is_a_bigint`, `…a_shift_is_as_wide_as_its_wider_operand`, `…a_power_of_a_decimal_loses_digits`, `…a_list_of_lists_is_no_array_of_two_dimensions`
+- **Test:** `sql::scripts::widths`, `sql::scripts::decimal_powers`, `sql::scripts::lists_of_lists`. Their statements were seen to give the old answers on the server of 79a50df0.
 
 ## How it showed
-Each is a 200, on c796b1d too. The sweep of functions found them, and exempts them.
+Each was a 200, on c796b1d too. The sweep of functions found them, and exempted them.
 
-| | here | PostgreSQL | instead |
+| | was | PostgreSQL | now |
 |---|---|---|---|
-| `to_hex(-1)`, `1 << 31` | 16 digits, 2147483648 | 8 digits, −2147483648 | Cast each literal to `INT` |
-| `1::int << 33`, `1::smallint << 17::smallint` | 8589934592, 2 | 2, 0 | Shift a `BIGINT` |
-| `power(3::numeric, 39)` | 4052555153018976256 | 4052555153018976267 | Multiply decimals, if over 15 digits matter |
-| `unnest(ARRAY[ARRAY[1, 2], ARRAY[3, 4]])`, `ARRAY[NULL::int[]]` | two lists, a list with a NULL | four numbers, an empty list | Use `flatten` |
+| `to_hex(-1)`, `1 << 31` | 16 digits, 2147483648 | 8 digits, −2147483648 | 8 digits, a 400 |
+| `1::int << 33`, `1::smallint << 17::smallint` | 8589934592, 2 | 2, 0 | 2, 0 |
+| `power(3::numeric, 39)` | 4052555153018976256 | 4052555153018976267 | a 400 |
+| `unnest(ARRAY[ARRAY[1, 2], ARRAY[3, 4]])`, `ARRAY[NULL::int[]]` | two lists, a list with a NULL | four numbers, an empty list | a 400, an empty list |
+
+Subscripts, `@>` and `<` of lists of lists differed too.
 
 ## Cause
 DataFusion makes every integer literal a `BIGINT`, gives both sides of a shift one type, and works a power out in floats. Arrow nests lists, where PostgreSQL has dimensions.
 
-## Still open
-No fix has been tried yet. Narrower literals would change the types of most statements. Powers and shifts need kernels of our own. A refusal would also hit `1 << 20`, `power(price, 2)` and `array_agg` of lists, which are answered rightly.
+## Fix
+An integer's width shows only in a shift and in `to_hex`. Their operand is followed to its source, and gets the width that it has in PostgreSQL (`sql::dialect::widths`). Where that is in doubt, a row is refused if the two widths give different results.
+A literal that is shifted counts as in doubt: PostgreSQL makes 256 of `1 << 40`, which nobody means.
+
+A power of a decimal is worked out in 256 bits where it fits, and rounded once. It is refused if a float would lose digits before the point (`powers`).
+
+Lists of lists are compared by their innermost items (`dimensions`). `unnest` and a lone subscript of one are refused, since PostgreSQL and DuckDB mean different things by them.
+
+The sweep no longer exempts any of these. The four tests that were expected to fail wanted PostgreSQL's answers, and three of their statements now expect a refusal.
+
+## Cost
+Those refusals. `power(duration_ns::numeric, 2)` is among them from about 95 ms on. A power is still a `DOUBLE`, so it has about 16 significant digits where PostgreSQL has 16 places.

@@ -177,7 +177,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-one-stored-line-cancels-two.md) | One stored line can cancel two equal lines of a block | partly fixed | `known_issue_a_piece_that_equals_part_of_another_is_taken_for_its_retry` |
 | [N](N-other-languages-syntax-is-misread.md) | Syntax from other search languages gets a plausible, wrong answer | fixed | `search_corners::a_value_may_be_in_single_quotes` |
 | [N](N-random-uids-without-a-time.md) | Logs with random uids and no stated time slow writes down as they accumulate | partly fixed | `known_issue_random_uids_cost_more_reads_once_their_filters_outgrow_the_cache` |
-| [N](N-rare-statements-fail-unnamed.md) | A few valid statements fail in DataFusion's words | partly fixed | `sql::scripts::known_issue_a_test_with_a_subquery_and_a_division_does_not_guard_another` |
+| [N](N-rare-statements-fail-unnamed.md) | A few valid statements fail in DataFusion's words | partly fixed | `sql::scripts::known_issue_unnest_beside_distinct_on_fails_unnamed` |
 | [N](N-recover-brings-back-an-old-horizon.md) | A second `recover --keep-all` drops records by the horizon of a catalog lost earlier | fixed | `simulation::recoveries::a_checkpoint_from_before_an_earlier_recovery_drops_no_row` |
 | [N](N-recover-doubles-across-the-upgrade.md) | `recover` doubles a request that was retried across the upgrade from e3ae1b8 | partly fixed | `known_issue_an_upload_of_e3ae1b8_whose_retry_was_cut_is_doubled_without_commits` |
 | [N](N-recover-forgets-a-try-in-the-same-file.md) | After `recover`, a retry doubles a record if two tries of its request were flushed together | fixed | `file_ids::tests::two_tries_in_one_file_have_the_receipts_that_their_commit_stored` |
@@ -262,7 +262,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [SQ6](SQ6-rows-and-json-members-are-misread.md) | `ROW(a, b)` takes NULL for a value, and `->>` reads the first of two equal keys | fixed | `sql::scripts::rows` |
 | [SQ7](SQ7-results-have-other-types.md) | A sum of gaps loses its days, a date moves the wrong way in a zone, and `nvl2` makes text | fixed | `sql::scripts::time_types` |
 | [SQ8](SQ8-words-and-rare-values-are-misread.md) | `ISNULL` is an alias, `/*! */` is run, and rarer values are misread | fixed | `sql::scripts::grammar` |
-| [SQ9](SQ9-everyday-statements-are-refused.md) | Everyday statements get a 400 that blames something else | partly fixed | `sql::scripts::known_issue_unnest_over_a_join_cannot_be_sorted_by_an_unselected_column` |
+| [SQ9](SQ9-everyday-statements-are-refused.md) | Everyday statements get a 400 that blames something else | fixed | `sql::scripts::grammar` |
 | [SQ10](SQ10-a-window-drops-a-subquerys-order.md) | A window or `unnest` between a subquery's `ORDER BY` and a `LIMIT` drops the sort | fixed | `sql::scripts::orders` |
 | [SQ11](SQ11-a-value-differs-from-itself.md) | A NULL map keeps its keys, a `WITH` query differs from itself, and two draws are one | fixed | `sql::scripts::map_keys` |
 | [SQ12](SQ12-a-distinct-count-does-not-spill.md) | A plain distinct count does not spill | fixed | `large::tests::a_frugal_plan_whose_worker_was_killed_gets_a_smaller_pool` |
@@ -331,7 +331,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-window-sorts-for-its-first-call.md) | `row_number() OVER ()` after `count(*) OVER ()` ignores a subquery's order | fixed | `sql::scripts::orders` |
 | [N](N-a-hash-sign-starts-an-alias.md) | `5 #3` is 5 | fixed | `sql::scripts::grammar` |
 | [N](N-a-sum-of-gaps-is-no-number.md) | A sum of gaps cannot be cast to a number | fixed | `sql::scripts::time_types` |
-| [N](N-four-types-differ-from-postgresql.md) | Integer literals, shifts, powers and lists of lists have other types than in PostgreSQL | open | `sql::scripts::known_issue_an_integer_literal_is_a_bigint` |
+| [N](N-four-types-differ-from-postgresql.md) | Integer literals, shifts, powers and lists of lists have other types than in PostgreSQL | fixed | `sql::scripts::widths` |
 | [N](N-a-later-request-vouches-for-a-lost-record.md) | After a recovery, a lost record without a time is acknowledged by the id of a later request | fixed | `accidents::histories::a_lost_record_without_a_time_is_not_known_by_a_later_request_that_had_it` |
 | [N](N-recover-passes-a-file-that-is-damaged-inside.md) | `recover` passes an older data file that is damaged inside, and keeps its ids | partly fixed | `accidents::histories::keep_all_finds_damage_inside_an_older_file` |
 | [N](N-recover-forgets-ids-in-silence.md) | `recover --keep-all` forgets the ids of a lost flush without saying so | fixed | `accidents::histories::a_recovery_says_that_it_has_forgotten_the_ids_of_a_lost_flush` |
@@ -345,3 +345,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-an-upload-is-refused-for-a-stale-claim.md) | A slow export is refused for another tenant's stale claim on memory | fixed | `memory::tests::a_slow_upload_is_not_refused_for_an_earlier_shortage` |
 | [N](N-a-counter-after-a-number-makes-another-file.md) | `stratum ingest` stores a rotated file again if its counter follows a number | fixed | `ingest::identity::tests::a_name_that_ends_in_a_number_may_get_a_counter_too` |
 | [N](N-notes-of-an-older-loader-are-read-once.md) | What an older `stratum ingest` loads after the upgrade is stored again | fixed | `ingest::identity::tests::peers::what_an_earlier_loader_notes_after_the_upgrade_is_taken_over_too` |
+| [N](N-distinct-on-ignores-a-subquerys-order.md) | `DISTINCT ON` ignores its subquery's order, and a sort shuffles the items of `unnest` | fixed | `sql::scripts::orders` |
+| [N](N-statistics-differ-between-runs.md) | Variances, correlations and sums of distinct floats differ between runs | fixed | `sql::scripts::statistics` |
+| [N](N-syntax-and-types-are-misread.md) | Rare syntax, types and comparisons are misread | fixed | `sql::scripts::unlisted` |

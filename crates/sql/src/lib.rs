@@ -234,7 +234,7 @@ pub fn with_dialect(session: SessionStateBuilder) -> SessionStateBuilder {
     session
         .with_expr_planners(planners)
         .with_relation_planners(vec![Arc::new(relations)])
-        .with_analyzer_rule(Arc::new(dialect::TypedCorrections))
+        .with_analyzer_rules(dialect::analyzer_rules())
         .with_query_planner(Arc::new(dialect::PlanOnce))
 }
 

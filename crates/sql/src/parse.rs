@@ -18,6 +18,22 @@ use crate::dialect::{self, Guess};
 /// Room for 25,000 trace ids.
 const SQL_BYTES_MAX: usize = 1 << 20;
 
+const OUTPUTS_ALIKE: &str = "Projections require unique expression names";
+const NAMES_ALIKE: &[&str] = &[
+    OUTPUTS_ALIKE,
+    "Windows require unique",
+    "a name for two expressions",
+];
+
+type Remedy = fn(&mut ast::Statement);
+
+/// Ways to restate a valid statement that the planner fails on, each with the errors that call for it.
+const REMEDIES: [(&[&str], Remedy); 3] = [
+    (&[OUTPUTS_ALIKE], dialect::name_by_text),
+    (NAMES_ALIKE, dialect::name_parentheses),
+    (&["No field named"], dialect::select_sort_keys),
+];
+
 /// `state` must have been given [`crate::with_dialect`].
 pub async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
     if sql.len() > SQL_BYTES_MAX {
@@ -28,10 +44,16 @@ pub async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
     let mut statement = parsed(sql)?;
     dialect::check_clauses(query_of(&mut statement)?, state)?;
     let mut planned = as_planned(state, statement, Guess::Never).await;
-    if planned.as_ref().is_err_and(has_two_outputs_alike) {
-        let mut statement = parsed(sql)?;
-        dialect::name_by_text(query_of(&mut statement)?);
-        planned = as_planned(state, statement, Guess::Never).await.or(planned);
+    let mut remedies = Vec::new();
+    for (symptoms, remedy) in REMEDIES {
+        let has_one = |error: &QueryError| symptoms.iter().any(|it| error.to_string().contains(it));
+        if planned.as_ref().is_err_and(has_one) {
+            remedies.push(remedy);
+            let mut statement = parsed(sql)?;
+            let query = query_of(&mut statement)?;
+            remedies.iter().for_each(|remedy| remedy(query));
+            planned = as_planned(state, statement, Guess::Never).await.or(planned);
+        }
     }
     let plan = match planned {
         Ok((plan, _)) => plan,
@@ -53,10 +75,6 @@ pub async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
         .with_allow_statements(false);
     read_only.verify_plan(&plan).map_err(|_| not_a_read())?;
     Ok(dialect::correct(plan)?)
-}
-
-fn has_two_outputs_alike(error: &QueryError) -> bool {
-    (error.to_string()).contains("Projections require unique expression names")
 }
 
 /// A query sorts by outputs in place of inputs only if the statement cannot be planned otherwise.
@@ -83,7 +101,9 @@ fn parsed(sql: &str) -> Result<Statement> {
     let statement = statements.into_iter().exactly_one();
     let mut statement =
         statement.map_err(|_| QueryError::Invalid("send exactly one statement".to_owned()))?;
+    dialect::spell_alike(query_of(&mut statement)?);
     dialect::spell_out_joins(query_of(&mut statement)?);
+    dialect::select_all_from(query_of(&mut statement)?);
     dialect::fetch_as_limit(query_of(&mut statement)?);
     dialect::flatten_group_keys(query_of(&mut statement)?);
     dialect::name_function_tables(query_of(&mut statement)?, sql);
@@ -100,7 +120,9 @@ async fn as_planned(
     let query = query_of(&mut statement)?;
     let in_doubt = dialect::resolve_names(query, &tables, guess)?;
     dialect::restate(query);
-    Ok((state.statement_to_plan(statement).await?, in_doubt))
+    let plan = state.statement_to_plan(statement).await?;
+    plan.apply_with_subqueries(dialect::check_keys_past_unnest)?;
+    Ok((plan, in_doubt))
 }
 
 fn query_of(statement: &mut Statement) -> Result<&mut ast::Statement> {

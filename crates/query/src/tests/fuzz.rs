@@ -101,6 +101,14 @@ const TABLES: [&str; 2] = [
     "SELECT length(body)::bigint v, body s, [service, host] l, time FROM logs",
 ];
 
+/// How the refusals start of what DataFusion answers, and we have chosen not to (journal/sql-lists.md). So a
+/// line that goes missing from the dialect's lists fails the test.
+const UNLISTED: &[&str] = &[
+    "arrow_field is not supported",
+    "arrow_metadata is not supported",
+    "timezone of (text, integer) is not supported",
+];
+
 /// No longer text gets past the API, and this test's own copy of it counts as memory held.
 const REQUEST_BYTES_MAX: usize = 2 << 20;
 
@@ -348,6 +356,7 @@ fn fuzz_sql() {
                     if let Some(expected) = references.next().filter(|expected| *expected != given)
                         && references.all(|other| other != given)
                         && !target.differs_by_dialect(&plain, &sql, batches)
+                        && !target.is_as_if_restated(&plain, &sql, batches)
                     {
                         let first = expected
                             .iter()
@@ -363,7 +372,7 @@ fn fuzz_sql() {
                 Err(error) => {
                     let is_rightly_refused = target.expected(&plain, &sql).is_none()
                         || target.refusal(&unoptimised, &sql).as_ref() == Some(error)
-                        || target.is_unlisted(&plain, &sql, error);
+                        || UNLISTED.iter().any(|it| error.to_string().starts_with(it));
                     assert!(is_rightly_refused, "{:.200}, for {sql}", error.to_string());
                 }
             }

@@ -5,7 +5,7 @@
 //! Python's `math.fsum`), and is rounded once at the end. Only a subtotal beyond the largest float
 //! is not exact: it becomes infinite.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Float64Array},
@@ -21,13 +21,49 @@ pub(super) const STATE: DataType = DataType::Binary;
 
 /// The exact sum of some floats.
 #[derive(Clone, Debug, Default)]
-struct Total {
+pub struct FloatTotal {
     count: u64,
     /// From the smallest to the largest. One that is not finite is the only one.
     parts: Vec<f64>,
 }
 
-impl Total {
+impl FloatTotal {
+    /// Adds one more term.
+    pub fn push(&mut self, value: f64) {
+        self.count += 1;
+        self.add(value);
+    }
+
+    /// Adds a product as one more term, with all its digits.
+    pub fn push_product(&mut self, one: f64, other: f64) {
+        let product = one * other;
+        self.push(product);
+        let error = one.mul_add(other, -product);
+        if error != 0.0 && product.is_finite() {
+            self.add(error);
+        }
+    }
+
+    /// How many terms it has.
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// For the total of `x * y`, given those of `x` and `y`: the sum of the products of their deviations
+    /// from their means. Nothing is rounded before the subtraction, so no digit is lost to it.
+    pub fn about_means(&self, x: &Self, y: &Self) -> f64 {
+        let (mut scaled, count) = (Self::default(), self.count as f64);
+        for &part in &self.parts {
+            scaled.push_product(part, count);
+        }
+        for &of_x in &x.parts {
+            for &of_y in &y.parts {
+                scaled.push_product(-of_x, of_y);
+            }
+        }
+        scaled.rounded() / count
+    }
+
     fn add(&mut self, mut value: f64) {
         let mut kept = 0;
         for place in 0..self.parts.len() {
@@ -47,7 +83,7 @@ impl Total {
     }
 
     /// The nearest float, and of two the even one.
-    fn rounded(&self) -> f64 {
+    pub fn rounded(&self) -> f64 {
         let mut parts = self.parts.iter().rev();
         let mut sum = 0.0;
         while let Some(&part) = parts.next() {
@@ -70,12 +106,14 @@ impl Total {
         sum
     }
 
-    fn state(&self) -> Option<Vec<u8>> {
+    /// What [`Self::merge`] takes. `None` if it has no terms.
+    pub fn state(&self) -> Option<Vec<u8>> {
         let parts = self.parts.iter().flat_map(|it| it.to_le_bytes());
         (self.count > 0).then(|| self.count.to_le_bytes().into_iter().chain(parts).collect())
     }
 
-    fn merge(&mut self, state: &[u8]) {
+    /// Adds the terms of another.
+    pub fn merge(&mut self, state: &[u8]) {
         if let [count, parts @ ..] = state.as_chunks().0 {
             self.count += u64::from_le_bytes(*count);
             parts
@@ -84,7 +122,8 @@ impl Total {
         }
     }
 
-    fn heap_bytes(&self) -> usize {
+    /// Beyond its own size.
+    pub fn heap_bytes(&self) -> usize {
         self.parts.capacity() * size_of::<f64>()
     }
 }
@@ -92,7 +131,7 @@ impl Total {
 /// The totals of some groups, or of the only one.
 #[derive(Debug)]
 pub(super) struct FloatSums {
-    totals: Vec<Total>,
+    totals: Vec<FloatTotal>,
     heap_bytes: usize,
     is_average: bool,
 }
@@ -111,9 +150,9 @@ impl FloatSums {
         &mut self,
         values: impl Iterator<Item = (Option<T>, usize)>,
         group_count: usize,
-        change: impl Fn(&mut Total, T),
+        change: impl Fn(&mut FloatTotal, T),
     ) {
-        self.totals.resize(group_count, Total::default());
+        self.totals.resize(group_count, FloatTotal::default());
         for (value, group) in values {
             if let Some(value) = value {
                 let total = &mut self.totals[group];
@@ -124,21 +163,16 @@ impl FloatSums {
         }
     }
 
-    fn take(&mut self, groups: EmitTo) -> Vec<Total> {
+    fn take(&mut self, groups: EmitTo) -> Vec<FloatTotal> {
         let taken = groups.take_needed(&mut self.totals);
-        self.heap_bytes -= taken.iter().map(Total::heap_bytes).sum::<usize>();
+        self.heap_bytes -= taken.iter().map(FloatTotal::heap_bytes).sum::<usize>();
         taken
     }
 
-    fn result(&self, total: &Total) -> Option<f64> {
+    fn result(&self, total: &FloatTotal) -> Option<f64> {
         let divisor = if self.is_average { total.count } else { 1 };
         (total.count > 0).then(|| total.rounded() / divisor as f64)
     }
-}
-
-fn count_and_add(total: &mut Total, value: f64) {
-    total.count += 1;
-    total.add(value);
 }
 
 fn floats<'a>(
@@ -152,18 +186,22 @@ fn floats<'a>(
 
 impl Accumulator for FloatSums {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        self.each(floats(&values[0], None).map(|it| (it, 0)), 1, count_and_add);
+        self.each(
+            floats(&values[0], None).map(|it| (it, 0)),
+            1,
+            FloatTotal::push,
+        );
         Ok(())
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        let state = self.totals.first().and_then(Total::state);
+        let state = self.totals.first().and_then(FloatTotal::state);
         Ok(vec![ScalarValue::Binary(state)])
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
         let states = states[0].as_binary::<i32>().iter();
-        self.each(states.map(|it| (it, 0)), 1, Total::merge);
+        self.each(states.map(|it| (it, 0)), 1, FloatTotal::merge);
         Ok(())
     }
 
@@ -185,7 +223,7 @@ impl GroupsAccumulator for FloatSums {
         group_count: usize,
     ) -> Result<()> {
         let values = floats(&values[0], filter).zip(groups.iter().copied());
-        self.each(values, group_count, count_and_add);
+        self.each(values, group_count, FloatTotal::push);
         Ok(())
     }
 
@@ -200,13 +238,13 @@ impl GroupsAccumulator for FloatSums {
     }
 
     fn state(&mut self, groups: EmitTo) -> Result<Vec<ArrayRef>> {
-        let states = BinaryArray::from_iter(self.take(groups).iter().map(Total::state));
+        let states = BinaryArray::from_iter(self.take(groups).iter().map(FloatTotal::state));
         Ok(vec![Arc::new(states)])
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], count: usize) -> Result<()> {
         let states = states[0].as_binary::<i32>().iter();
-        self.each(states.zip(groups.iter().copied()), count, Total::merge);
+        self.each(states.zip(groups.iter().copied()), count, FloatTotal::merge);
         Ok(())
     }
 
@@ -217,7 +255,84 @@ impl GroupsAccumulator for FloatSums {
     }
 
     fn size(&self) -> usize {
-        self.totals.capacity() * size_of::<Total>() + self.heap_bytes
+        self.totals.capacity() * size_of::<FloatTotal>() + self.heap_bytes
+    }
+}
+
+/// The total of the distinct values. Its state is their bytes.
+#[derive(Debug)]
+pub(super) struct DistinctFloatSum {
+    /// How often each value, by its bits, is among the rows. A window may drop some of those again.
+    copies: HashMap<u64, u64>,
+    of_distinct: Box<FloatSums>,
+}
+
+impl DistinctFloatSum {
+    pub fn new(is_average: bool) -> Box<Self> {
+        Box::new(Self {
+            copies: HashMap::new(),
+            of_distinct: FloatSums::new(is_average),
+        })
+    }
+
+    fn insert(&mut self, bits: u64) {
+        let copies = self.copies.entry(bits).or_default();
+        *copies += 1;
+        if *copies == 1 {
+            let value = [(Some(f64::from_bits(bits)), 0)].into_iter();
+            self.of_distinct.each(value, 1, FloatTotal::push);
+        }
+    }
+}
+
+/// The two zeros are one value.
+fn bits(values: &ArrayRef) -> impl Iterator<Item = u64> {
+    floats(values, None)
+        .flatten()
+        .map(|it| (it + 0.0).to_bits())
+}
+
+impl Accumulator for DistinctFloatSum {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        bits(&values[0]).for_each(|it| self.insert(it));
+        Ok(())
+    }
+
+    /// An infinity cannot be subtracted, so the rest is added up again.
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        for leaving in bits(&values[0]) {
+            self.copies.entry(leaving).and_modify(|it| *it -= 1);
+        }
+        self.copies.retain(|_, copies| *copies > 0);
+        self.of_distinct = FloatSums::new(self.of_distinct.is_average);
+        let rest = self.copies.keys().map(|it| (Some(f64::from_bits(*it)), 0));
+        self.of_distinct.each(rest, 1, FloatTotal::push);
+        Ok(())
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        let bytes = self.copies.keys().flat_map(|it| it.to_le_bytes());
+        Ok(vec![ScalarValue::Binary(Some(bytes.collect()))])
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        for state in states[0].as_binary::<i32>().iter().flatten() {
+            let values = state.as_chunks().0.iter();
+            values.for_each(|it| self.insert(u64::from_le_bytes(*it)));
+        }
+        Ok(())
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        Accumulator::evaluate(&mut *self.of_distinct)
+    }
+
+    fn size(&self) -> usize {
+        self.copies.capacity() * size_of::<(u64, u64)>() + Accumulator::size(&*self.of_distinct)
     }
 }
 
@@ -229,10 +344,10 @@ mod tests {
 
     /// By way of the states of runs of so many values.
     fn sum(values: &[f64], run: usize) -> f64 {
-        let mut all = Total::default();
+        let mut all = FloatTotal::default();
         for run in values.chunks(run) {
-            let mut total = Total::default();
-            run.iter().for_each(|&it| count_and_add(&mut total, it));
+            let mut total = FloatTotal::default();
+            run.iter().for_each(|&it| total.push(it));
             all.merge(&total.state().unwrap());
         }
         all.rounded()

@@ -31,7 +31,7 @@ use datafusion::{
     },
 };
 
-use super::float_sums::{self, FloatSums};
+use super::float_sums::{self, DistinctFloatSum, FloatSums};
 use crate::QueryError;
 
 /// The type of the partial state of a sum of integers.
@@ -62,6 +62,10 @@ fn wider(narrow: &DataType) -> Option<DataType> {
         Decimal128(precision, scale) if precision > 20 => Some(Decimal256(76, scale)),
         _ => None,
     }
+}
+
+fn is_float(argument: &Field) -> bool {
+    *argument.data_type() == DataType::Float64
 }
 
 fn widen(values: &ArrayRef) -> Result<ArrayRef> {
@@ -115,14 +119,13 @@ impl Widened {
                 .build()
         };
         // Its average of decimals widens them itself.
-        let is_safe = self.name() == "avg" && narrow.data_type().is_decimal();
+        let is_safe = self.is_average() && narrow.data_type().is_decimal();
         let wide = wider(narrow.data_type()).filter(|_| !is_safe);
         wide.map(call).transpose()
     }
 
-    fn of_floats(&self, argument: &Field, is_distinct: bool) -> Option<Box<FloatSums>> {
-        let is_of_floats = *argument.data_type() == DataType::Float64 && !is_distinct;
-        is_of_floats.then(|| FloatSums::new(self.name() == "avg"))
+    fn is_average(&self) -> bool {
+        self.name() == "avg"
     }
 
     fn wide_of(&self, call: &AccumulatorArgs) -> Result<Option<AggregateFunctionExpr>> {
@@ -156,10 +159,7 @@ impl AggregateUDFImpl for Widened {
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        if self
-            .of_floats(&call.input_fields[0], call.is_distinct)
-            .is_some()
-        {
+        if is_float(&call.input_fields[0]) {
             let name = format!("{}[total]", call.name);
             return Ok(vec![Field::new(name, float_sums::STATE, true).into()]);
         }
@@ -170,8 +170,11 @@ impl AggregateUDFImpl for Widened {
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        if let Some(sums) = self.of_floats(&call.expr_fields[0], call.is_distinct) {
-            return Ok(sums);
+        if is_float(&call.expr_fields[0]) {
+            return Ok(match call.is_distinct {
+                true => DistinctFloatSum::new(self.is_average()),
+                false => FloatSums::new(self.is_average()),
+            });
         }
         match self.wide_of(&call)? {
             Some(wide) => Ok(Narrowing::of(wide.create_accumulator()?, &call)),
@@ -180,6 +183,9 @@ impl AggregateUDFImpl for Widened {
     }
 
     fn create_sliding_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if is_float(&call.expr_fields[0]) && call.is_distinct {
+            return self.accumulator(call);
+        }
         let Some(wide) = self.wide(call.name, &call.expr_fields[0], false)? else {
             return self.0.create_sliding_accumulator(call);
         };
@@ -196,8 +202,8 @@ impl AggregateUDFImpl for Widened {
         &self,
         call: AccumulatorArgs,
     ) -> Result<Box<dyn GroupsAccumulator>> {
-        if let Some(sums) = self.of_floats(&call.expr_fields[0], call.is_distinct) {
-            return Ok(sums);
+        if is_float(&call.expr_fields[0]) && !call.is_distinct {
+            return Ok(FloatSums::new(self.is_average()));
         }
         match self.wide_of(&call)? {
             Some(wide) => Ok(Narrowing::of(wide.create_groups_accumulator()?, &call)),

@@ -70,7 +70,9 @@ fn common_types(stock: &ScalarUDF, mut types: Vec<DataType>) -> Result<Vec<DataT
         decimals.for_each(|it| *it = DataType::Float32);
     }
     stock.coerce_types(&types).or_else(|error| {
-        let is_read = |it: &&DataType| it.is_temporal() || **it == DataType::Boolean;
+        let is_read = |it: &&DataType| {
+            it.is_temporal() || matches!(it, DataType::Boolean | DataType::List(_))
+        };
         let to = types.iter().find(is_read).ok_or(error)?;
         // No text can be cast to a difference of times.
         let to = if is_interval(to) { &INTERVAL } else { to };

@@ -30,7 +30,7 @@ use super::{
 };
 
 /// Those of `statistics` cannot subtract, and slide in the same way.
-const SUBTRACTING: &[&str] = &["avg", "stddev", "sum", "var"];
+const SUBTRACTING: &[&str] = &["avg", "sum"];
 
 /// That of `WITHIN GROUP` stays, since it says which end a percentile counts from.
 pub(super) fn drop_needless_order(mut expr: Expr, _: &DFSchema) -> Result<Transformed<Expr>> {

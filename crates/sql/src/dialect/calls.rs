@@ -88,7 +88,9 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
             expr = when(are_known, expr).end()?;
         }
         // An empty list has no dimensions.
-        ("array_ndims", [list]) => expr = when(!array_empty(list.clone()), expr).end()?,
+        ("array_ndims", [list]) if !list.get_type(schema)?.is_null() => {
+            expr = when(!array_empty(list.clone()), expr).end()?
+        }
         ("array_replace", _) => call.func = array_replace_all_udf(),
         (name, _) if crate::json::NAMES.contains(&name) => expr = crate::json::correct(call)?,
         _ => return Ok(Transformed::no(expr)),

@@ -3,7 +3,10 @@
 //! Each pair is compared with a reference on stored values. `docs/interface.md` shows the same table.
 
 use arrow::datatypes::DataType;
-use datafusion::common::Result;
+use datafusion::{
+    common::{DFSchema, Result, tree_node::Transformed},
+    logical_expr::{Expr, ExprSchemable, Operator},
+};
 
 use super::{lists::item_of, times::is_interval, unsupported};
 
@@ -63,6 +66,47 @@ pub(super) fn check(from: &DataType, to: &DataType) -> Result<()> {
     ))
 }
 
+/// The closed list of the kinds that can be compared. This is for an expression whose types are not
+/// coerced yet: `CAST(time AS DATE) = 2026-08-01` would compare a date with day 2017.
+pub(super) fn check_compared(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
+    let (value, others): (&Expr, Vec<&Expr>) = match &expr {
+        Expr::BinaryExpr(it)
+            if matches!(
+                it.op,
+                Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom
+            ) =>
+        {
+            (&it.left, vec![&it.right])
+        }
+        Expr::InList(it) => (&it.expr, it.list.iter().collect()),
+        Expr::Between(it) => (&it.expr, vec![&it.low, &it.high]),
+        Expr::Case(it) if let Some(value) = &it.expr => {
+            (value, it.when_then_expr.iter().map(|it| &*it.0).collect())
+        }
+        _ => return Ok(Transformed::no(expr)),
+    };
+    // A text is read as the other kind.
+    let kind = |it: &Expr| {
+        Some(kind_of(&it.get_type(schema).ok()?)).filter(|it| !["null", "text"].contains(it))
+    };
+    let family = |kind| match kind {
+        "float" | "decimal" => "integer",
+        "date" => "timestamp",
+        other => other,
+    };
+    if let Some(own) = kind(value)
+        && let Some(other) =
+            (others.into_iter().filter_map(kind)).find(|it| family(it) != family(own))
+    {
+        return Err(unsupported(
+            format_args!("a comparison of {own} with {other}"),
+            "cast one to the other's type, or put a date in quotes",
+        ));
+    }
+    Ok(Transformed::no(expr))
+}
+
 #[cfg(test)]
 mod tests {
     #[test]
@@ -71,6 +115,19 @@ mod tests {
         for (from, to) in super::CASTS {
             let row = format!("| {from} | {} |", to.join(", "));
             assert!(interface.contains(&row), "{row}");
+        }
+    }
+
+    #[test]
+    fn each_cast_has_a_reference() {
+        let references = include_str!("../../../stratum/tests/e2e/python/sweep_casts.txt");
+        for (from, all) in super::CASTS {
+            for to in *all {
+                assert!(
+                    references.contains(&format!("\n{from} to {to}")),
+                    "{from} to {to}"
+                );
+            }
         }
     }
 }

@@ -4,20 +4,59 @@
 //! for `h` among the keys of a group or a sort, and `sum(CAST(x AS INT))` for `sum(x)`. Each cast
 //! that is written is therefore wrapped in a function whose name shows the type. The simplifier
 //! takes it off again, and keeps the name.
+//!
+//! Names also leave out parentheses, so `sum((a + 1) * 2)` is called as `sum(a + 1 * 2)` is. A statement
+//! that fails for that is planned again, with the same function around each operand that has them.
 
-use std::sync::LazyLock;
+use std::{ops::ControlFlow, sync::LazyLock};
 
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::{
-    common::Result,
+    common::{DFSchema, Result, tree_node::Transformed},
     logical_expr::{
         Cast, ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDFImpl, Signature,
         TryCast, Volatility,
         simplify::{ExprSimplifyResult, SimplifyContext},
     },
+    sql::sqlparser::ast::{self, Statement, visit_expressions_mut},
 };
 
+use super::syntax::{call, take, within_parentheses};
+
 pub(super) const NAMED_CAST: &str = "named_cast";
+
+pub(crate) fn name_parentheses(statement: &mut Statement) {
+    use ast::Expr::{BinaryOp, IsNotNull, IsNull, Nested, UnaryOp};
+    let _ = visit_expressions_mut(statement, |expr| {
+        let operands = match expr {
+            BinaryOp { left, right, .. } => vec![left, right],
+            UnaryOp { expr, .. } | IsNull(expr) | IsNotNull(expr) => vec![expr],
+            _ => Vec::new(),
+        };
+        for operand in operands.into_iter().filter(|it| matches!(***it, Nested(_))) {
+            if matches!(
+                within_parentheses(operand),
+                BinaryOp { .. } | UnaryOp { .. }
+            ) {
+                **operand = call(NAMED_CAST, [take(operand)]);
+            }
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+/// Once the names are fixed, the corrections must see the operands again.
+pub(super) fn drop_parentheses(expr: Expr, _: &DFSchema) -> Result<Transformed<Expr>> {
+    Ok(match expr {
+        Expr::ScalarFunction(mut call)
+            if call.name() == NAMED_CAST
+                && !matches!(call.args[..], [Expr::Cast(_) | Expr::TryCast(_)]) =>
+        {
+            Transformed::yes(call.args.remove(0))
+        }
+        other => Transformed::no(other),
+    })
+}
 
 /// Returns its argument.
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -32,6 +71,7 @@ impl ScalarUDFImpl for NamedCast {
         let (verb, operand, field) = match arguments {
             [Expr::Cast(Cast { expr, field })] => ("CAST", expr, field),
             [Expr::TryCast(TryCast { expr, field })] => ("TRY_CAST", expr, field),
+            [other] => return Ok(format!("({})", other.schema_name())),
             _ => return Ok(format!("{NAMED_CAST}({arguments:?})")),
         };
         let (operand, data_type) = (operand.schema_name(), field.data_type());

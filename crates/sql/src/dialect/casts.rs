@@ -31,12 +31,13 @@ use super::times::{
     text::{self, CLOCK_TEXT, DAY_TEXT, TIME_TEXT, TO_INTERVAL, TO_TEXT},
 };
 use super::{
-    cast_list,
+    cast_list::{self, kind_of},
     cast_names::NAMED_CAST,
     function::Function,
     lists::{LIST_TO_TEXT, TO_LIST, item_of},
     nested::{holds, replaced, type_of},
     simplifier::rewrite_keeping_names,
+    unsupported,
 };
 use crate::pushdown::text_of;
 
@@ -77,6 +78,22 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
                 true => to_list(ROUND_TO_EVEN.call([old()]))?,
                 false => to_list(old())?,
             }
+        }
+        (DataType::Struct(own), DataType::Struct(wanted)) => {
+            for field in wanted {
+                if let Some((_, own)) = own.find(field.name())
+                    && of_column(own.data_type(), field.data_type(), may_fail)?
+                        .0
+                        .transformed
+                {
+                    let (from, to) = (kind_of(own.data_type()), kind_of(field.data_type()));
+                    return Err(unsupported(
+                        format_args!("a cast of a struct's field from {from} to {to}"),
+                        "cast the field itself",
+                    ));
+                }
+            }
+            return Ok(Transformed::no(expr));
         }
         (Timestamp(..), _) if to.is_string() => TO_TEXT.call([old()]),
         _ if is_interval(&from) && to.is_string() => TO_TEXT.call([old()]),
@@ -121,6 +138,19 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         _ => return Ok(Transformed::no(expr)),
     };
     Ok(Transformed::yes(expr))
+}
+
+/// `arrow_cast` is Arrow's own cast, which makes a number or a duration of a difference of times, but not
+/// of a sum of those. So an interval is given to it as a duration of its length.
+pub(super) fn intervals_for_arrow(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let is_one = matches!(&expr, Expr::ScalarFunction(call)
+        if matches!(call.name(), "arrow_cast" | "arrow_try_cast") && call.args[0].get_type(schema)? == INTERVAL)
+        && matches!(expr.get_type(schema)?, to if to.is_numeric() || matches!(to, DataType::Duration(_)));
+    if let (true, Expr::ScalarFunction(call)) = (is_one, &mut expr) {
+        let nanos = cast(LENGTH.call(&call.args[..1]), DataType::Int64);
+        call.args[0] = cast(nanos, DataType::Duration(TimeUnit::Nanosecond));
+    }
+    Ok(Transformed::new_transformed(expr, is_one))
 }
 
 /// The corrected cast of a column, and the schema that has that column alone.
@@ -170,6 +200,27 @@ pub(super) fn of_bytes(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<
     };
     **value = function.call([std::mem::take(&mut **value)]);
     Ok(Transformed::yes(expr))
+}
+
+/// A number that is cast to a timestamp counts seconds. The planner sees to that only in a `CAST` of a
+/// `BIGINT`, and Arrow takes any other for nanoseconds. This too is for casts that are written.
+pub(super) fn of_seconds(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let kind = if matches!(expr, Expr::TryCast(_)) {
+        try_cast
+    } else {
+        cast
+    };
+    if let Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) =
+        &mut expr
+        && let DataType::Timestamp(TimeUnit::Nanosecond, zone) = field.data_type()
+        && value.get_type(schema).is_ok_and(|it| it.is_numeric())
+    {
+        let micros = cast(std::mem::take(&mut **value), DataType::Float64) * lit(1e6);
+        let time = DataType::Timestamp(TimeUnit::Microsecond, zone.clone());
+        **value = kind(kind(micros, DataType::Int64), time);
+        return Ok(Transformed::yes(expr));
+    }
+    Ok(Transformed::no(expr))
 }
 
 pub(super) const BYTES_TO_TEXT: Function = Function {

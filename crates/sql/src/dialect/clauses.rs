@@ -29,7 +29,7 @@ pub(crate) fn check_clauses(statement: &Statement, state: &SessionState) -> Resu
     statement
         .visit(&mut Clauses(state))
         .break_value()
-        .map_or(Ok(()), Err)
+        .map_or_else(|| super::forms::check(statement), Err)
 }
 
 struct Clauses<'a>(&'a SessionState);
@@ -263,12 +263,9 @@ impl Visitor for Clauses<'_> {
             || over.is_some()
             || !within_group.is_empty()
             || matches!(args, FunctionArguments::List(list) if list.duplicate_treatment.is_some() || !list.clauses.is_empty());
+        let name = name.to_string().to_lowercase();
         refuse(
-            is_of_aggregate
-                && self
-                    .0
-                    .scalar_functions()
-                    .contains_key(&name.to_string().to_lowercase()),
+            is_of_aggregate && (name == "unnest" || self.0.scalar_functions().contains_key(&name)),
             "DISTINCT, ORDER BY, FILTER or OVER on a scalar function",
             "put it on the aggregate",
         )

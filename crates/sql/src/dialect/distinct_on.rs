@@ -2,6 +2,10 @@
 //!
 //! DataFusion's own plan takes the `first_value` of each column. It fails if a column is selected
 //! twice, and its optimiser filters the rows before they are picked.
+//!
+//! Where the query's own `ORDER BY` leaves a tie, that of its subquery picks the row.
+
+use std::sync::Arc;
 
 use datafusion::{
     common::{Result, alias::AliasGenerator, tree_node::Transformed},
@@ -11,7 +15,7 @@ use datafusion::{
     },
 };
 
-use super::correlation::columns_of;
+use super::{correlation::columns_of, ordered_input::with_keys};
 
 pub(super) fn by_row_number(
     plan: LogicalPlan,
@@ -34,6 +38,8 @@ pub(super) fn by_row_number(
             .map(|key| key.clone().sort(true, false))
             .collect()
     });
+    let sorted = with_keys(&input, names)?;
+    let (input, inherited) = sorted.unwrap_or_else(|| (Arc::unwrap_or_clone(input), Vec::new()));
     let mut columns = columns_of(&input);
     for key in &mut order {
         let name = names.next("__key");
@@ -48,7 +54,7 @@ pub(super) fn by_row_number(
         names.next("__row"),
         row_number()
             .partition_by(keys)
-            .order_by(order.clone())
+            .order_by([order.clone(), inherited].concat())
             .build()?,
     );
     let numbered = LogicalPlanBuilder::from(input)

@@ -78,7 +78,7 @@ impl Grammar {
 }
 
 /// Each way to quote a text becomes the plain one. A text that goes on in the next line is joined, since the
-/// parser would take its second part for an alias.
+/// parser would take its second part for an alias. A number in hex becomes one in digits.
 fn with_plain_texts(tokens: Vec<TokenWithSpan>) -> datafusion::common::Result<Vec<TokenWithSpan>> {
     let mut all = Vec::<TokenWithSpan>::new();
     // Where the last token that is not a space lies, and whether a line has ended since.
@@ -87,6 +87,16 @@ fn with_plain_texts(tokens: Vec<TokenWithSpan>) -> datafusion::common::Result<Ve
         next.token = match next.token {
             Token::EscapedStringLiteral(text) => Token::SingleQuotedString(text),
             Token::DollarQuotedString(text) => Token::SingleQuotedString(text.value),
+            // The tokenizer reads `0x10` as it does `X'10'`, which is one character longer.
+            Token::HexStringLiteral(digits)
+                if next.span.end.column == next.span.start.column + digits.len() as u64 + 2 =>
+            {
+                let number = u64::from_str_radix(&digits.replace('_', ""), 16);
+                let number = number.map_err(|_| {
+                    unsupported(format_args!("0x{digits:.40}"), "write bytes as X'…'")
+                })?;
+                Token::Number(number.to_string(), false)
+            }
             other => other,
         };
         match (all.get_mut(last).map(|it| &mut it.token), &next.token) {

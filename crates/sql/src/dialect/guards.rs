@@ -62,6 +62,33 @@ fn may_fail(expr: &Expr, schema: &DFSchema) -> bool {
     matches!(expr.exists(is_one), Ok(true))
 }
 
+/// Only results are guarded. So if a later test of a `CASE` needs a guard, it and the rest become a `CASE`
+/// in the `ELSE`.
+pub(super) fn with_tests_nested(mut expr: Expr, schema: &DFSchema) -> Expr {
+    if let Expr::Case(case) = &mut expr
+        && !case.expr.as_ref().is_some_and(|it| it.is_volatile())
+        && let Some(at) = (1..case.when_then_expr.len())
+            .find(|at| needs_guard(&case.when_then_expr[*at].0, schema))
+    {
+        let rest = Case::new(
+            case.expr.clone(),
+            case.when_then_expr.split_off(at),
+            case.else_expr.take(),
+        );
+        case.else_expr = Some(Expr::Case(rest).into());
+    }
+    expr
+}
+
+fn needs_guard(expr: &Expr, schema: &DFSchema) -> bool {
+    let is_one = |it: &Expr| {
+        Ok(is_subquery(it)
+            && (within(it.clone(), &lit(true))?.transformed
+                || before(it.clone(), &lit(true), schema)?.transformed))
+    };
+    matches!(expr.exists(is_one), Ok(true))
+}
+
 /// A guard repeats the tests of its `CASE`, which one with a subquery or `random()` cannot bear. So if
 /// `expr` is a `CASE` that needs a guard, `plain` puts columns in the place of those.
 pub(super) fn with_plain_tests(
@@ -72,14 +99,14 @@ pub(super) fn with_plain_tests(
     let Expr::Case(case) = &mut expr else {
         return Ok(expr);
     };
-    let needs_guard =
-        |it: &Expr| Ok(is_subquery(it) && within(it.clone(), &lit(true))?.transformed);
-    let is_risky = |it: &Expr| matches!(it.exists(needs_guard), Ok(true));
     let results = case.when_then_expr.iter().map(|it| &it.1);
-    if results.chain(&case.else_expr).any(|it| is_risky(it)) {
+    if results
+        .chain(&case.else_expr)
+        .any(|it| needs_guard(it, schema))
+    {
         let tests = case.when_then_expr.iter_mut().map(|it| &mut it.0);
         for test in case.expr.iter_mut().chain(tests) {
-            if (test.is_volatile() || has_subquery(test)) && !may_fail(test, schema) {
+            if test.is_volatile() || has_subquery(test) {
                 **test = plain(std::mem::take(&mut **test))?;
             }
         }
@@ -107,8 +134,12 @@ pub(super) fn guard_subqueries(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             Some(lit(at == tests.len()).into()),
         ));
         if !is_reached.is_volatile() && !has_subquery(&is_reached) {
-            let guard = is_reached.transform_up(|it| as_outer(it, schema))?.data;
-            let guarded = std::mem::take(&mut **result).transform_up(|it| within(it, &guard));
+            let guard = (is_reached.clone())
+                .transform_up(|it| as_outer(it, schema))?
+                .data;
+            let guarded = std::mem::take(&mut **result).transform_up(|it| {
+                within(it, &guard)?.transform_data(|it| before(it, &is_reached, schema))
+            });
             **result = guarded?.data;
         }
     }
@@ -138,6 +169,18 @@ fn as_outer(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     )))
 }
 
+/// Guards the value that `expr` compares with a subquery, if it does that.
+fn before(mut expr: Expr, guard: &Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let value = match &mut expr {
+        Expr::InSubquery(it) if may_fail(&it.expr, schema) => &mut *it.expr,
+        Expr::SetComparison(it) if may_fail(&it.expr, schema) => &mut *it.expr,
+        _ => return Ok(Transformed::no(expr)),
+    };
+    let value = within_guards(value, Expr::any_column_refs);
+    *value = when(guard.clone(), std::mem::take(value)).end()?;
+    Ok(Transformed::yes(expr))
+}
+
 /// Guards the operands within `expr`, if it is a subquery.
 fn within(mut expr: Expr, guard: &Expr) -> Result<Transformed<Expr>> {
     let plan = match &mut expr {
@@ -161,7 +204,7 @@ fn within(mut expr: Expr, guard: &Expr) -> Result<Transformed<Expr>> {
                 _ => return Ok(Transformed::no(it)),
             };
             if operand.contains_outer() {
-                let operand = within_guards(operand);
+                let operand = within_guards(operand, Expr::contains_outer);
                 *operand = when(guard.clone(), std::mem::take(operand)).end()?;
                 is_changed = true;
             }
@@ -184,11 +227,11 @@ fn within(mut expr: Expr, guard: &Expr) -> Result<Transformed<Expr>> {
 }
 
 /// The guard of an inner `CASE` goes within that of the outer, which keeps rows from its tests too.
-fn within_guards(operand: &mut Expr) -> &mut Expr {
+fn within_guards(operand: &mut Expr, varies: fn(&Expr) -> bool) -> &mut Expr {
     let is_guarded = matches!(operand, Expr::Case(it) if it.else_expr.is_none()
-        && matches!(&it.when_then_expr[..], [(_, result)] if result.contains_outer()));
+        && matches!(&it.when_then_expr[..], [(_, result)] if varies(result)));
     match (is_guarded, operand) {
-        (true, Expr::Case(it)) => within_guards(&mut it.when_then_expr[0].1),
+        (true, Expr::Case(it)) => within_guards(&mut it.when_then_expr[0].1, varies),
         (_, operand) => operand,
     }
 }

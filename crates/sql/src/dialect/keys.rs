@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, AsArray, Float64Array, StringViewArray},
+    array::{Array, ArrayRef, AsArray, Float64Array, StringViewArray},
     compute::SortOptions,
     datatypes::{DataType, Float64Type},
     row::{Row, RowConverter, SortField},
@@ -29,6 +29,7 @@ use datafusion::{
 
 use super::{
     correlation::columns_of,
+    dimensions,
     function::Function,
     nested::{holds, replaced},
     times::{
@@ -59,8 +60,9 @@ pub(super) const NESTED_KEY: Function = Function {
     returns: |_| Ok(DataType::Utf8View),
     kernel: |arguments| {
         let (values, order) = (&arguments[0], SortOptions::default().nulls_last());
-        let field = SortField::new_with_options(values.data_type().clone(), order);
-        let rows = RowConverter::new(vec![field])?.convert_columns(&arguments[..1])?;
+        let keys = dimensions::sort_keys(values)?;
+        let field = |it: &ArrayRef| SortField::new_with_options(it.data_type().clone(), order);
+        let rows = RowConverter::new(keys.iter().map(field).collect())?.convert_columns(&keys)?;
         // A window cannot be ordered by bytes.
         let text = |row: Row| String::from_iter(row.data().iter().copied().map(char::from));
         let keys =

@@ -18,7 +18,7 @@ use datafusion::{
     logical_expr::{Expr, ExprSchemable},
 };
 
-use super::{casts, function::Function, times::converted};
+use super::{casts, dimensions::has_several, function::Function, times::converted};
 
 pub(super) fn item_of(list: &DataType) -> Option<&DataType> {
     use DataType::{FixedSizeList, LargeList, LargeListView, List, ListView};
@@ -52,9 +52,7 @@ pub(super) const LIST_TO_TEXT: Function = Function {
     name: "list_to_text",
     returns: |_| Ok(DataType::Utf8View),
     kernel: |arguments| {
-        let is_nested = item_of(arguments[0].data_type())
-            .and_then(item_of)
-            .is_some();
+        let is_nested = has_several(arguments[0].data_type());
         let lists = with_items(plain(&arguments[0])?, item_texts)?;
         let text = |items: ArrayRef| {
             let items = items.as_string_view().iter().map(|item| match item {
@@ -129,7 +127,7 @@ fn with_empty_nulls(values: &ArrayRef) -> Result<ArrayRef> {
 }
 
 /// Lists of the usual kind, whose items are only those that they show.
-fn plain(lists: &ArrayRef) -> Result<ListArray> {
+pub(super) fn plain(lists: &ArrayRef) -> Result<ListArray> {
     let item = item_of(lists.data_type()).unwrap_or(&DataType::Null);
     let lists = converted(lists, &DataType::new_list(item.clone(), true))?;
     let lists = with_empty_nulls(&lists)?;

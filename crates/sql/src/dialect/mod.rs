@@ -5,7 +5,8 @@
 //!
 //! | module | DataFusion alone | here |
 //! |---|---|---|
-//! | `clauses` | parses the clauses of many dialects, and ignores some | they are refused |
+//! | `forms` | parses the syntax of many dialects | what is not listed is refused |
+//! | `clauses` | ignores some clauses | they are refused |
 //! | `subqueries` | forgets that `IN` can be NULL, and moves conditions past any operator | we turn subqueries into joins ourselves (`correlation`, `domain`) |
 //! | `names` | keeps both columns of a key of `USING`, and takes an output for the input of its name | we resolve such names ourselves |
 //! | `joins` | takes `count(t.*)` for `count(*)` | it counts a column |
@@ -24,6 +25,7 @@
 //! | `padding` | takes `CHAR(n)` for any text | it is carried without trailing spaces, and padded where they show |
 //! | `signatures`, `cast_list` | has functions and casts that no test has compared with a reference | those that are not listed are refused |
 //! | `lists` | wraps a text in a list, and gives items Arrow's casts | `{a,b}` is read and written, and items get ours |
+//! | `dimensions` | nests lists, where PostgreSQL has arrays of several dimensions | they go by their innermost items, or are refused |
 //! | `adapted`, `unions` | has no type for `coalesce(time, '2026-08-01')`, and makes a date a time without a zone | PostgreSQL's types |
 //! | `map_keys` | drops a projection as it moves `attributes['k']` past it | we move the look-up ourselves |
 //! | `outputs` | refuses two outputs that it would call alike | they are called after their text |
@@ -32,6 +34,8 @@
 //! | `nested_loops` | miscounts when a join without an equality spills | it spills only where that is right |
 //! | `grammar` | reads `^` as XOR, and binds some operators too tightly | PostgreSQL's operators |
 //! | `numbers` | has inexact literals, and cuts quotients off | they are exact, and rounded |
+//! | `widths` | shifts a small literal, or shows it in hex, as a `BIGINT` | as the type that it has in PostgreSQL |
+//! | `powers` | works out a power of a decimal in floats | it is the nearest float, or refused |
 //! | `floats` | lets a float's last bit show in `round`, `trunc`, `log` and `to_timestamp` | they go by its digits |
 //! | `calls`, `regexes`, `aggregates`, `percentiles`, `statistics` | has functions of PostgreSQL's names with other results | they are corrected or replaced |
 //! | `array_agg` | measures all that it holds after each batch | it keeps a total |
@@ -60,11 +64,13 @@ mod casts;
 mod clauses;
 mod correlation;
 mod dependencies;
+mod dimensions;
 mod distinct_on;
 mod distinct_values;
 mod domain;
 mod equivalences;
 mod floats;
+mod forms;
 mod frugal;
 mod function;
 mod grammar;
@@ -85,6 +91,7 @@ mod outputs;
 mod overflow;
 mod padding;
 mod percentiles;
+mod powers;
 mod recursion;
 mod regexes;
 mod relations;
@@ -95,6 +102,7 @@ mod samples;
 mod set_operations;
 mod signatures;
 mod simplifier;
+mod spellings;
 mod statistics;
 mod subqueries;
 mod syntax;
@@ -102,6 +110,7 @@ mod table_arguments;
 mod times;
 mod typed;
 mod unions;
+mod widths;
 mod with_queries;
 
 use std::fmt::Display;
@@ -113,30 +122,34 @@ use datafusion::{
 use stratum_scan::QueryError;
 
 pub(super) use self::{
+    cast_names::name_parentheses,
     clauses::check_clauses,
     equivalences::ForgetExec,
     function::Function,
     grammar::Grammar,
     joins::spell_out_joins,
     keys::FLOAT_KEY,
-    names::{Guess, Tables, resolve_names},
+    names::{Guess, Tables, resolve_names, select_sort_keys},
     operators::Operators,
+    ordered_input::check_keys_past_unnest,
     outputs::{name_by_text, name_function_tables},
     percentiles::ExactPercentile,
     relations::Relations,
     replay::{Replay, ReplayExec},
-    rules::{cautious_rules, optimizer_rules, physical_rules},
+    rules::{analyzer_rules, cautious_rules, optimizer_rules, physical_rules},
+    spellings::{fetch_as_limit, flatten_group_keys, select_all_from, spell_alike},
     statistics::statistics,
-    syntax::{fetch_as_limit, flatten_group_keys, restate},
+    syntax::restate,
     times::{converted, fields::ROUND_TIME},
-    typed::TypedCorrections,
     with_queries::PlanOnce,
 };
 
 /// Corrects a plan as it comes from the SQL planner, before its types are coerced.
 pub(super) fn correct(plan: LogicalPlan) -> Result<LogicalPlan> {
     recursion::check(&plan)?;
+    plan.apply_with_subqueries(dimensions::check_unnest)?;
     let plan = padding::correct(names::reveal(plan)?)?;
+    let plan = plan.transform_down_with_subqueries(widths::correct)?.data;
     let plan = plan.transform_up_with_subqueries(|node| {
         subqueries::supply_sort_keys(node)?.transform_data(typed::as_written)
     })?;
@@ -209,6 +222,8 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         casts::ROUND_TO_EVEN,
         casts::UNORDERED,
         casts::WITHOUT_EXPONENT,
+        dimensions::AS_ARRAY,
+        dimensions::INNERMOST,
         domain::FLOAT_FROM_BYTES,
         domain::FLOAT_TO_BYTES,
         floats::FROM_SECONDS,
@@ -225,6 +240,7 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         padding::IF_FULL,
         padding::IF_TRIMMED,
         padding::PADDED,
+        powers::DECIMAL_POWER,
         regexes::MATCH,
         regexes::REPLACE,
         rows::ALL_FIELDS,
@@ -241,6 +257,9 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         times::text::TIME_TEXT,
         times::text::TO_INTERVAL,
         times::text::TO_TEXT,
+        widths::OWN_BITS,
+        widths::SHIFT_LEFT,
+        widths::SHIFT_RIGHT,
     ];
     let all = checked.into_iter().chain(opaque);
     all.chain(kernels.map(ScalarUDF::from))

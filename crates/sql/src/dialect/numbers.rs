@@ -7,6 +7,8 @@ use datafusion::{
     sql::sqlparser::ast::BinaryOperator,
 };
 
+use super::{cast_names::NAMED_CAST, powers};
+
 /// A float holds every integer of so many digits.
 const EXACT_DIGITS: i32 = 15;
 
@@ -15,6 +17,9 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<E
     use BinaryOperator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, PGExp, Plus};
     let RawBinaryExpr { op, left, right } = operation;
     if *op == PGExp {
+        if let Some(power) = powers::of_decimals(left, right, schema) {
+            return Some(power);
+        }
         for operand in [&mut *left, &mut *right] {
             *operand = cast(std::mem::take(operand), DataType::Float64);
         }
@@ -123,6 +128,7 @@ pub(super) fn widen_products(mut expr: Expr, schema: &DFSchema) -> Result<Transf
 
 fn has_field(expr: &Expr) -> bool {
     match expr {
+        Expr::ScalarFunction(call) if call.name() == NAMED_CAST => has_field(&call.args[0]),
         Expr::ScalarFunction(call) => call.name() == "date_part",
         Expr::BinaryExpr(it) => has_field(&it.left) || has_field(&it.right),
         _ => false,

@@ -13,7 +13,7 @@ use datafusion::{
 };
 
 use super::{
-    numbers,
+    dimensions, numbers,
     times::{arithmetic, fields::DatePart},
 };
 use crate::pushdown::text_of;
@@ -30,6 +30,9 @@ impl ExprPlanner for Operators {
     ) -> Result<PlannerResult<RawBinaryExpr>> {
         quoted_lists(&mut operation, schema);
         texts_beside_bytes(&mut operation, schema);
+        if let Some(planned) = dimensions::plan(&mut operation, schema)? {
+            return Ok(PlannerResult::Planned(planned));
+        }
         // NULL is in no list. DataFusion's functions find it in one that has a NULL.
         let searched = match operation.op {
             BinaryOperator::AtArrow => Some(&mut operation.left),
@@ -78,11 +81,14 @@ impl ExprPlanner for Operators {
     }
 }
 
-/// Beside a list, `'{a,b}'` is a list of its type, and so is a NULL that is joined to it.
+/// Beside a list, `'{a,b}'` is a list of its type, and so is a NULL that is joined to it or searched.
 fn quoted_lists(operation: &mut RawBinaryExpr, schema: &DFSchema) {
     let RawBinaryExpr { op, left, right } = operation;
     let is_untyped = |it: &Expr| match it.as_literal() {
-        Some(ScalarValue::Null) => *op == BinaryOperator::StringConcat,
+        Some(ScalarValue::Null) => matches!(
+            op,
+            BinaryOperator::StringConcat | BinaryOperator::AtArrow | BinaryOperator::ArrowAt
+        ),
         _ => text_of(it).is_some_and(|it| it.trim_start().starts_with('{')),
     };
     let (untyped, other) = match (is_untyped(left), is_untyped(right)) {

@@ -11,12 +11,13 @@ use datafusion::{
     common::{
         Column, RecursionUnnestOption, Result,
         alias::AliasGenerator,
-        tree_node::{Transformed, TreeNode},
+        tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     functions_window::expr_fn::row_number,
     logical_expr::{
         Distinct, Expr, ExprFunctionExt, FetchType, LogicalPlan, LogicalPlanBuilder, SkipType,
-        SortExpr, Unnest, Window, WindowFrame, WindowFrameBound, WindowFrameUnits, ident, lit,
+        Sort, SortExpr, Unnest, Window, WindowFrame, WindowFrameBound, WindowFrameUnits, ident,
+        lit,
     },
     optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule},
 };
@@ -34,6 +35,16 @@ pub(super) fn inherit(
     plan: LogicalPlan,
     names: &AliasGenerator,
 ) -> Result<Transformed<LogicalPlan>> {
+    if let LogicalPlan::Sort(sort) = &plan
+        && is_unnested(&sort.input)
+        && let Some((rows, places)) = with_keys(&in_list_order((*sort.input).clone())?.data, names)?
+    {
+        let rows = LogicalPlanBuilder::from(unsorted(rows)?.data);
+        let sorted = rows.sort([sort.expr.clone(), places].concat())?;
+        return Ok(Transformed::yes(
+            sorted.project(columns_of(&plan))?.build()?,
+        ));
+    }
     let calls = match &plan {
         LogicalPlan::Aggregate(it) => &it.aggr_expr[..],
         LogicalPlan::Window(it) => &it.window_expr,
@@ -73,6 +84,40 @@ pub(super) fn inherit(
         .recompute_schema()?;
     let ordered = LogicalPlanBuilder::from(ordered).project(columns)?;
     Ok(Transformed::yes(ordered.build()?))
+}
+
+/// Whether the rows come of an `unnest` among the outputs of their own query.
+fn is_unnested(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(it) => is_unnested(&it.input),
+        other => matches!(other, LogicalPlan::Unnest(_)),
+    }
+}
+
+/// Sorts what is unnested by nothing, so that the items' places become keys. Those break the ties of the
+/// query's own `ORDER BY`, which PostgreSQL applies before it spreads the lists.
+fn in_list_order(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if is_unnested(&plan) {
+        return plan.map_children(in_list_order);
+    }
+    let (expr, input, fetch) = (Vec::new(), unsorted(plan)?.data.into(), None);
+    Ok(Transformed::yes(LogicalPlan::Sort(Sort {
+        expr,
+        input,
+        fetch,
+    })))
+}
+
+/// The planner loses a sort key that is not selected at an `unnest`, and does not notice.
+pub(crate) fn check_keys_past_unnest(plan: &LogicalPlan) -> Result<TreeNodeRecursion> {
+    if let LogicalPlan::Sort(sort) = plan
+        && is_unnested(&sort.input)
+    {
+        for column in sort.expr.iter().flat_map(|key| key.expr.column_refs()) {
+            sort.input.schema().qualified_field_from_column(column)?;
+        }
+    }
+    Ok(TreeNodeRecursion::Continue)
 }
 
 /// Puts a sort right below a limit, or at the top of what `EXPLAIN` explains, if its rows have an order.

@@ -25,6 +25,7 @@ impl RelationPlanner for Relations {
         mut table: TableFactor,
         context: &mut dyn RelationPlannerContext,
     ) -> Result<RelationPlanning> {
+        keep_names_of_fields(&mut table, context);
         // DataFusion offers us the table again when we ask it for the plan. It then has this alias.
         let second_time = Some(TableAlias {
             explicit: false,
@@ -74,16 +75,33 @@ impl RelationPlanner for Relations {
     }
 }
 
+/// The alias of `unnest` names its column too, but a struct gives a column for each field.
+fn keep_names_of_fields(table: &mut TableFactor, context: &mut dyn RelationPlannerContext) {
+    if let TableFactor::UNNEST {
+        alias: Some(alias),
+        array_exprs,
+        ..
+    } = table
+        && let ([column], [value]) = (&alias.columns[..], &array_exprs[..])
+        && column.name == alias.name
+        && matches!(type_of(value, context), Some(DataType::Struct(_)))
+    {
+        alias.columns.clear();
+    }
+}
+
+fn type_of(argument: &ast::Expr, context: &mut dyn RelationPlannerContext) -> Option<DataType> {
+    let nothing = DFSchema::empty();
+    let planned = context.sql_to_expr(argument.clone(), &nothing);
+    planned.and_then(|it| it.get_type(&nothing)).ok()
+}
+
 /// A series of dates by an interval is one of instants, unless its other bound is a wall clock.
 fn dates_as_instants(arguments: &mut [FunctionArg], context: &mut dyn RelationPlannerContext) {
     let [start, end, _] = &mut syntax::plain(arguments)[..] else {
         return;
     };
-    let nothing = DFSchema::empty();
-    let types = [&start, &end].map(|it| {
-        let planned = context.sql_to_expr((**it).clone(), &nothing);
-        planned.and_then(|it| it.get_type(&nothing)).ok()
-    });
+    let types = [&start, &end].map(|it| type_of(it, context));
     let is_wall_clock = |it: &Option<DataType>| matches!(it, Some(DataType::Timestamp(_, None)));
     if types.contains(&Some(DataType::Date32)) && !types.iter().any(is_wall_clock) {
         for bound in [start, end] {

@@ -17,7 +17,12 @@ use datafusion::{
         BinaryExpr, Expr, JoinType, LogicalPlan, LogicalPlanBuilder, WindowFrameBound,
         WindowFrameUnits, ident,
     },
-    optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule},
+    optimizer::{
+        AnalyzerRule, ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule,
+        analyzer::{
+            resolve_grouping_function::ResolveGroupingFunction, type_coercion::TypeCoercion,
+        },
+    },
     physical_optimizer::{
         PhysicalOptimizerRule, combine_partial_final_agg::CombinePartialFinalAggregate,
         ensure_coop::EnsureCooperative, ensure_requirements::EnsureRequirements,
@@ -43,10 +48,19 @@ use super::{
     ordered_input::SkipByNumber,
     samples,
     simplifier::{Simplifier, rewrite_keeping_names},
+    typed::TypedCorrections,
 };
 
 type Step = Arc<dyn ExecutionPlan>;
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
+
+pub(crate) fn analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
+    vec![
+        Arc::new(ResolveGroupingFunction::new()),
+        Arc::new(TypeCoercion::new()),
+        Arc::new(TypedCorrections),
+    ]
+}
 
 pub(crate) fn optimizer_rules() -> Vec<Rule> {
     let all = Optimizer::new().rules;

@@ -2,8 +2,8 @@
 //!
 //! DataFusion has a formula for each, and they part ways on infinities and NaN. Under `GROUP BY`, its
 //! `corr` also subtracts sums of squares, which loses every digit for large values that lie close
-//! together, such as times. Here all come from one state, which holds deviations from the means.
-//! Two states are merged by the formulas of Chan, Golub and LeVeque, and a row is a state of one.
+//! together, such as times. And its last digits depend on the order of the rows. Here all come from one
+//! state, which holds the sums of the values and of their products exactly.
 
 use std::{
     hash::{Hash, Hasher},
@@ -12,7 +12,6 @@ use std::{
 
 use arrow::{
     array::{ArrayRef, AsArray},
-    compute::sort,
     datatypes::{DataType, Field, FieldRef, Float64Type},
 };
 use datafusion::{
@@ -23,12 +22,15 @@ use datafusion::{
         function::{AccumulatorArgs, StateFieldsArgs},
     },
 };
+use stratum_scan::{FloatTotal, QueryError};
 
 /// A statistic of at least one row.
 type Formula = fn(&Moments) -> Option<f64>;
 
 fn formula(name: &str) -> Option<Formula> {
     Some(match name {
+        "var" => |it| (it.count > 1.0).then(|| it.yy / (it.count - 1.0)),
+        "stddev" => |it| (it.count > 1.0).then(|| (it.yy / (it.count - 1.0)).sqrt()),
         "var_pop" => |it| Some(it.yy / it.count),
         "stddev_pop" => |it| Some((it.yy / it.count).sqrt()),
         "covar_pop" => |it| Some(it.xy / it.count),
@@ -63,7 +65,6 @@ pub(super) fn is_statistic(name: &str) -> bool {
 }
 
 /// The means, and the sums of products of the deviations from them.
-#[derive(Clone, Copy, Debug, Default)]
 struct Moments {
     count: f64,
     x: f64,
@@ -74,50 +75,37 @@ struct Moments {
 }
 
 impl Moments {
-    fn of_row(y: f64, x: f64) -> Self {
-        let deviation = |value: f64| if value.is_finite() { 0.0 } else { f64::NAN };
-        let (xx, yy) = (deviation(x), deviation(y));
-        Self::from_fields([1.0, x, y, xx, yy, xx + yy])
-    }
-
-    fn from_fields([count, x, y, xx, yy, xy]: [f64; 6]) -> Self {
-        Self {
+    fn of([y, yy, x, xx, xy]: &Sums) -> Result<Self> {
+        let count = y.count() as f64;
+        let about_means = |products: &FloatTotal, one: &FloatTotal, other: &FloatTotal| {
+            let sum = products.about_means(one, other);
+            match products.count() > 0 && one.rounded().is_finite() && other.rounded().is_finite() {
+                false => Ok(f64::NAN),
+                true if sum.is_finite() => Ok(sum),
+                true => Err(QueryError::Invalid(
+                    "overflow: the values of a statistic are too large to be squared: divide them first".to_owned(),
+                )),
+            }
+        };
+        // Squares below the least float lose digits, and may then add up to less than nothing.
+        let not_negative = |sum: f64| if sum < 0.0 { 0.0 } else { sum };
+        Ok(Self {
             count,
-            x,
-            y,
-            xx,
-            yy,
-            xy,
-        }
-    }
-
-    fn fields(&self) -> [f64; 6] {
-        [self.count, self.x, self.y, self.xx, self.yy, self.xy]
+            x: x.rounded() / count,
+            y: y.rounded() / count,
+            xx: not_negative(about_means(xx, x, x)?),
+            yy: not_negative(about_means(yy, y, y)?),
+            xy: about_means(xy, x, y)?,
+        })
     }
 
     fn slope(&self) -> Option<f64> {
         (self.xx != 0.0).then(|| self.xy / self.xx)
     }
-
-    fn merge(&mut self, other: Self) {
-        if self.count == 0.0 {
-            *self = other;
-        } else if other.count > 0.0 {
-            let share = other.count / (self.count + other.count);
-            let (dx, dy, weight) = (other.x - self.x, other.y - self.y, self.count * share);
-            // An infinite mean stays so, until it meets the opposite one.
-            let mean = |own: f64, theirs: f64| match own.is_finite() {
-                true => own + (theirs - own) * share,
-                false => own + theirs,
-            };
-            (self.x, self.y) = (mean(self.x, other.x), mean(self.y, other.y));
-            self.xx += other.xx + dx * dx * weight;
-            self.yy += other.yy + dy * dy * weight;
-            self.xy += other.xy + dx * dy * weight;
-            self.count += other.count;
-        }
-    }
 }
+
+/// Of `y`, `y * y`, `x`, `x * x` and `x * y`. A statistic of one argument has only the first two.
+type Sums = [FloatTotal; 5];
 
 #[derive(Debug)]
 struct Statistic {
@@ -160,13 +148,13 @@ impl AggregateUDFImpl for Statistic {
         if call.is_distinct {
             return var_pop_udaf().state_fields(call);
         }
-        let field = |it| Field::new(format!("{}[{it}]", call.name), DataType::Float64, true).into();
-        Ok(["count", "x", "y", "xx", "yy", "xy"].map(field).into())
+        let field = |it| Field::new(format!("{}[{it}]", call.name), DataType::Binary, true).into();
+        Ok(["y", "yy", "x", "xx", "xy"].map(field).into())
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         match (call.is_distinct, call.exprs) {
-            (false, _) => Ok(Box::new(Running(Moments::default(), self.formula))),
+            (false, _) => Ok(Box::new(Running(Sums::default(), self.formula))),
             (true, [_]) => Ok(Box::new(OfDistinct(
                 var_pop_udaf().accumulator(call)?,
                 self.formula,
@@ -195,9 +183,8 @@ impl Accumulator for OfDistinct {
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
         let values = self.state()?[0].to_array()?.as_list::<i32>().value(0);
-        let mut running = Running(Moments::default(), self.1);
-        // They come in the order of a hash table, and the rounding would vary with that.
-        running.update_batch(&[sort(&values, None)?])?;
+        let mut running = Running(Sums::default(), self.1);
+        running.update_batch(&[values])?;
         running.evaluate()
     }
 
@@ -207,37 +194,45 @@ impl Accumulator for OfDistinct {
 }
 
 #[derive(Debug)]
-struct Running(Moments, Formula);
+struct Running(Sums, Formula);
 
 impl Accumulator for Running {
-    /// The arguments are `y` and `x`, or one that is both.
+    /// The arguments are `y`, and perhaps `x`.
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         let [ys, xs] = [0, values.len() - 1].map(|at| values[at].as_primitive::<Float64Type>());
+        let [of_y, yy, of_x, xx, xy] = &mut self.0;
         for (y, x) in ys.iter().zip(xs).filter_map(|(y, x)| y.zip(x)) {
-            self.0.merge(Moments::of_row(y, x));
+            of_y.push(y);
+            yy.push_product(y, y);
+            if values.len() > 1 {
+                of_x.push(x);
+                xx.push_product(x, x);
+                xy.push_product(x, y);
+            }
         }
         Ok(())
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        for row in 0..states[0].len() {
-            let field = |at: usize| states[at].as_primitive::<Float64Type>().value(row);
-            self.0
-                .merge(Moments::from_fields(std::array::from_fn(field)));
+        for (sum, states) in self.0.iter_mut().zip(states) {
+            let states = states.as_binary::<i32>().iter().flatten();
+            states.for_each(|it| sum.merge(it));
         }
         Ok(())
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        Ok(self.0.fields().map(ScalarValue::from).into())
+        let states = self.0.iter().map(|it| ScalarValue::Binary(it.state()));
+        Ok(states.collect())
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let rows = Some(&self.0).filter(|it| it.count > 0.0);
-        Ok(rows.and_then(self.1).into())
+        let moments = Moments::of(&self.0)?;
+        let of_rows = Some(&moments).filter(|it| it.count > 0.0);
+        Ok(of_rows.and_then(self.1).into())
     }
 
     fn size(&self) -> usize {
-        size_of::<Self>()
+        size_of::<Self>() + self.0.iter().map(FloatTotal::heap_bytes).sum::<usize>()
     }
 }

@@ -42,7 +42,7 @@ use super::{
     },
     domain,
     function::Function,
-    guards::{guard_subqueries, is_subquery, with_plain_tests},
+    guards::{guard_subqueries, is_subquery, with_plain_tests, with_tests_nested},
     opaque::Opaque,
     ordered_input::with_keys,
     recursion::reads_last_round,
@@ -455,7 +455,7 @@ impl<'a> Outer<'a> {
     fn value(&mut self, expr: Expr) -> Result<Expr> {
         let guarded = expr.transform_down(|node| {
             let schema = self.rows.schema().clone();
-            let node = with_plain_tests(node, &schema, |test| {
+            let node = with_plain_tests(with_tests_nested(node, &schema), &schema, |test| {
                 // A domain could not be taken from such rows.
                 if test.contains_outer()
                     || is_correlated(&self.rows)

@@ -5,15 +5,15 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, BinaryOperator, CaseWhen, CastKind, CharacterLength, DataType,
     ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, GroupByExpr, Ident, Interval, LimitClause, ObjectName, Query, Select,
-    Statement, Subscript, TableFactor, TimezoneInfo, UnaryOperator, Value, VisitMut, VisitorMut,
+    FunctionArguments, Ident, Interval, ObjectName, Statement, Subscript, TableFactor,
+    TimezoneInfo, UnaryOperator, Value, VisitMut, VisitorMut,
     helpers::attached_token::AttachedToken, visit_expressions, visit_expressions_mut,
 };
 use itertools::Itertools;
 
 use super::{
     cast_names::NAMED_CAST,
-    lists,
+    dimensions, lists,
     padding::{AS_CHAR, CUT_ITEMS},
     rows,
     times::{fields::ROUND_TIME, text},
@@ -24,6 +24,7 @@ use super::{
 const UNSIGNED: &[&str] = &[
     "approx_distinct", "array_length", "array_ndims", "array_position", "cardinality", "json_length",
     "regr_count",
+    "array_indexof", "json_len", "list_indexof", "list_length", "list_ndims", "list_position",
 ];
 
 /// They take only integers, or only integers after their first argument.
@@ -40,71 +41,10 @@ const WITH_COUNTS: &[&str] = &[
 
 pub(crate) fn restate(statement: &mut Statement) {
     let _ = statement.visit(&mut Restate);
-    // The items of `ARRAY[...]` are planned without the queries around them. Arguments are not.
     let _ = visit_expressions_mut(statement, |expr| {
-        if let Expr::Array(list) = expr
-            && !list.elem.iter().all(|it| matches!(it, Expr::Value(_)))
-        {
-            *expr = call("make_array", std::mem::take(&mut list.elem));
-        }
+        dimensions::mark(expr);
         ControlFlow::<()>::Continue(())
     });
-}
-
-/// `FETCH FIRST n ROWS ONLY` becomes `LIMIT n`. `clauses` refuses the other forms.
-pub(crate) fn fetch_as_limit(statement: &mut Statement) {
-    let _ = statement.visit(&mut FetchAsLimit);
-}
-
-struct FetchAsLimit;
-
-impl VisitorMut for FetchAsLimit {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
-        let no_limit = LimitClause::LimitOffset {
-            limit: None,
-            offset: None,
-            limit_by: Vec::new(),
-        };
-        if let Some(fetch) = &mut query.fetch
-            && !(fetch.with_ties || fetch.percent)
-            && let LimitClause::LimitOffset {
-                limit: limit @ None,
-                ..
-            } = query.limit_clause.get_or_insert(no_limit)
-        {
-            *limit = Some(fetch.quantity.take().unwrap_or_else(|| number(1)));
-            query.fetch = None;
-        }
-        ControlFlow::Continue(())
-    }
-}
-
-/// `GROUP BY (a, b)` is `GROUP BY a, b`.
-pub(crate) fn flatten_group_keys(statement: &mut Statement) {
-    let _ = statement.visit(&mut FlattenGroupKeys);
-}
-
-struct FlattenGroupKeys;
-
-impl VisitorMut for FlattenGroupKeys {
-    type Break = ();
-
-    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
-        fn flat(key: Expr) -> Vec<Expr> {
-            match within_parentheses(&key) {
-                Expr::Tuple(keys) if !keys.is_empty() => {
-                    keys.iter().cloned().flat_map(flat).collect()
-                }
-                _ => vec![key],
-            }
-        }
-        if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
-            *keys = keys.drain(..).flat_map(flat).collect();
-        }
-        ControlFlow::Continue(())
-    }
 }
 
 struct Restate;
@@ -296,12 +236,13 @@ fn restate_top(expr: &mut Expr) {
         Expr::Function(function) => {
             let name = function.name.to_string().to_lowercase();
             match (&*name, &mut arguments(function)[..]) {
-                ("date_trunc", [unit, time, rest @ ..]) => {
+                ("date_trunc" | "datetrunc", [unit, time, rest @ ..]) => {
                     edit_text(unit, unit_in_full);
                     if let [zone] = rest {
                         *expr = truncated_in_zone(take(unit), take(time), take(zone));
                     }
                 }
+                ("concat" | "concat_ws", all) => all.iter_mut().for_each(|it| as_decimal_text(it)),
                 ("date", [time]) => {
                     *expr = cast(take(time), DataType::Date);
                     restate_cast(expr);
@@ -328,7 +269,9 @@ fn restate_top(expr: &mut Expr) {
                     counts.iter_mut().for_each(|it| whole_fields(it));
                 }
                 // An empty list has no dimensions.
-                ("array_length", [_, _]) => *expr = call("nullif", [signed(take(expr)), number(0)]),
+                ("array_length" | "list_length", [_, _]) => {
+                    *expr = call("nullif", [signed(take(expr)), number(0)])
+                }
                 (name, _) if UNSIGNED.contains(&name) => *expr = signed(take(expr)),
                 ("ifnull" | "nvl", [value, other]) => {
                     *expr = call("coalesce", [take(value), take(other)])
@@ -361,6 +304,25 @@ fn whole_fields(argument: &mut Expr) {
         }
         _ if is_field(argument) => *argument = signed(call("trunc", [take(argument)])),
         _ => {}
+    }
+}
+
+/// As a text, `1.50` keeps its places and `1e3` has none. Their floats would be `1.5` and `1000.0`.
+fn as_decimal_text(expr: &mut Expr) {
+    if let Expr::Value(literal) = within_parentheses(expr)
+        && let Value::Number(digits, _) = &literal.value
+        && digits.contains(['.', 'e', 'E'])
+        && let Ok(float) = digits.parse::<f64>()
+    {
+        let (mantissa, power) = digits.split_once(['e', 'E']).unwrap_or((digits, "0"));
+        let places = mantissa.split_once('.').map_or(0, |it| it.1.len()) as i64;
+        let places = places
+            .saturating_sub(power.parse().unwrap_or(0))
+            .clamp(0, 1000) as usize;
+        let shortest = float.to_string();
+        let (whole, fraction) = shortest.split_once('.').unwrap_or((&shortest, ""));
+        let point = if places > 0 { "." } else { "" };
+        *expr = quoted(format!("{whole}{point}{fraction:0<places$}"));
     }
 }
 
@@ -467,6 +429,9 @@ fn restate_cast(cast: &mut Expr) {
         _ => None,
     };
     let (mut cut, is_named) = (None, names_a_column(expr));
+    if matches!(data_type, DataType::Text | DataType::Varchar(_)) {
+        as_decimal_text(expr);
+    }
     match *data_type {
         DataType::Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..)) => {
             *data_type = DataType::DoublePrecision;
@@ -483,6 +448,7 @@ fn restate_cast(cast: &mut Expr) {
             (cut, *data_type) = (count(length).map(|it| ("left", it)), DataType::Text);
         }
         DataType::Array(_) => {
+            drop_sizes(data_type);
             let item = item_type(data_type);
             if let DataType::Varchar(length)
             | DataType::CharacterVarying(length)
@@ -507,6 +473,14 @@ fn restate_cast(cast: &mut Expr) {
     }
     if let Some((function, length)) = cut {
         *cast = call(function, [take(cast), number(length)]);
+    }
+}
+
+/// PostgreSQL ignores the 3 of `INT[3]`.
+fn drop_sizes(data_type: &mut DataType) {
+    if let DataType::Array(ArrayElemTypeDef::SquareBracket(item, size)) = data_type {
+        *size = None;
+        drop_sizes(item);
     }
 }
 

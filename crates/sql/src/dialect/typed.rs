@@ -14,8 +14,8 @@ use datafusion::{
 };
 
 use super::{
-    aggregates, calls, casts, floats, guards, keys, lists, numbers, overflow, regexes, rows,
-    signatures,
+    aggregates, calls, cast_list, cast_names, casts, floats, guards, keys, lists, numbers,
+    overflow, powers, regexes, rows, signatures,
     times::{arithmetic, totals},
     unions,
 };
@@ -24,9 +24,16 @@ use super::{
 type Correction = fn(Expr, &DFSchema) -> Result<Transformed<Expr>>;
 
 /// For the first plan, in which every cast and test was written, and none has been added by us.
-const AS_WRITTEN: &[Correction] = &[casts::of_bytes, rows::test_fields];
+const AS_WRITTEN: &[Correction] = &[
+    cast_names::drop_parentheses,
+    casts::of_bytes,
+    casts::of_seconds,
+    rows::test_fields,
+];
 const BEFORE_COERCION: &[Correction] = &[
     aggregates::drop_needless_order,
+    cast_list::check_compared,
+    powers::correct,
     calls::shift,
     calls::retype,
     calls::write_items,
@@ -42,6 +49,7 @@ const BEFORE_COERCION: &[Correction] = &[
 ];
 const AFTER_COERCION: &[Correction] = &[
     signatures::check,
+    casts::intervals_for_arrow,
     overflow::checked,
     numbers::exactly,
     casts::correct,

@@ -205,7 +205,10 @@ fn sql_that_multiplies_as_it_is_planned_ends_alone() {
             ),
             OutOfTime,
         );
-        check("SELECT NULL::BIGINT[1000000000]".into(), TooLarge);
+        check(
+            "SELECT arrow_cast(NULL, 'FixedSizeList(1000000000 x Int64)')".into(),
+            TooLarge,
+        );
         check(
             format!("SELECT arrow_cast(NULL, 'FixedSizeBinary(2000000000)') FROM {ROWS}"),
             TooLarge,

@@ -107,20 +107,40 @@ impl Target {
     ) -> bool {
         // Only PostgreSQL can say what these mean. The test that asks it reads the same list.
         const CORRECTED: &str = include_str!("corrected_constructs.txt");
-        // `sweep_statements.sql` has a statement with each.
-        const RESTATED: [&str; 5] = ["factorial(", "from_unixtime(", "ifnull(", "nvl", "round("];
-        // These are corrected for some types only, so they are looked for in the plan. `sweep.py` asks
-        // PostgreSQL about each.
-        const BY_TYPE: [&str; 5] = [
-            "bytes_to_text(",
-            "cast_to_list(",
-            "items_to_text(",
-            "list_to_text(",
-            "text_to_bytes(",
+        let mut state = stratum_sql::with_dialect(plain.state().into()).build();
+        stratum_sql::register_functions(&mut state).unwrap();
+        let meant = stratum_fuzz::uncounted(|| {
+            self.runtime.block_on(async {
+                let plan = stratum_sql::logical_plan(&state, sql).await.ok()?;
+                DataFrame::new(state, plan).collect().await.ok()
+            })
+        });
+        meant.is_some_and(|meant| with_heading(&meant) == with_heading(given))
+            && (CORRECTED.lines().any(|it| sql.contains(it)) || self.gives(plain, sql, given))
+    }
+
+    /// Whether DataFusion alone answers so, once it is told in its own words what we mean.
+    pub fn is_as_if_restated(
+        &self,
+        plain: &SessionContext,
+        sql: &str,
+        given: &[RecordBatch],
+    ) -> bool {
+        const MEANINGS: [(&str, &str); 2] = [
+            ("from_unixtime(", "to_timestamp("),
+            (
+                "(l)::text",
+                "('{' || array_to_string(l, ',', 'NULL') || '}')::text",
+            ),
         ];
-        let Ok((plan, meant)) = self.meaning(plain, sql) else {
-            return false;
-        };
+        let restated = MEANINGS
+            .iter()
+            .fold(sql.to_owned(), |sql, it| sql.replace(it.0, it.1));
+        restated != sql && self.gives(plain, &restated, given)
+    }
+
+    /// Whether DataFusion alone answers with these rows and types, under whatever names.
+    fn gives(&self, plain: &SessionContext, sql: &str, given: &[RecordBatch]) -> bool {
         let columns = given.first().map_or(0, RecordBatch::num_columns);
         let (given, alone) = (
             with_heading(given),
@@ -128,44 +148,7 @@ impl Target {
         );
         let is_alike =
             |at: usize| given[at] == alone[at] || at < 2 * columns && at.is_multiple_of(2);
-        with_heading(&meant) == given
-            && (CORRECTED.lines().chain(RESTATED).any(|it| sql.contains(it))
-                || BY_TYPE.iter().any(|it| plan.contains(it))
-                || given.len() == alone.len() && (0..given.len()).all(is_alike))
-    }
-
-    /// Whether the dialect itself, without our optimiser or scans, refuses it in these words, as a function
-    /// or a cast that is not listed.
-    pub fn is_unlisted(&self, plain: &SessionContext, sql: &str, error: &QueryError) -> bool {
-        let advice = [
-            "for the functions that SQL has",
-            "cast the arguments to",
-            "a cast from",
-        ];
-        advice.iter().any(|it| error.to_string().contains(it))
-            && self.meaning(plain, sql).is_err_and(|it| it == *error)
-    }
-
-    /// The typed plan that the dialect makes of it, as text, and what DataFusion makes of that plan.
-    fn meaning(
-        &self,
-        plain: &SessionContext,
-        sql: &str,
-    ) -> Result<(String, Vec<RecordBatch>), QueryError> {
-        let mut state = stratum_sql::with_dialect(plain.state().into()).build();
-        stratum_sql::register_functions(&mut state).unwrap();
-        stratum_fuzz::uncounted(|| {
-            self.runtime.block_on(async {
-                let plan = stratum_sql::logical_plan(&state, sql).await?;
-                let options = state.config_options();
-                let typed =
-                    (state.analyzer()).execute_and_check(plan.clone(), options, |_, _| {})?;
-                Ok((
-                    typed.to_string(),
-                    DataFrame::new(state, plan).collect().await?,
-                ))
-            })
-        })
+        given.len() == alone.len() && (0..given.len()).all(is_alike)
     }
 
     /// What DataFusion alone answers, as `with_heading` writes it.

@@ -31,7 +31,7 @@ use datafusion::{
 };
 
 pub(super) use self::outputs::{reveal, unused};
-pub(crate) use self::probe::Tables;
+pub(crate) use self::{probe::Tables, unnest::select_sort_keys};
 use self::{
     probe::{all_of, query_of, subquery},
     scope::{Scope, normalized},

@@ -30,6 +30,7 @@ use datafusion::{
         },
     },
 };
+use itertools::Itertools;
 
 use super::{Resolver, scope::Scope};
 use crate::dialect::restate;
@@ -130,6 +131,14 @@ pub(super) fn alias(name: &str) -> TableAlias {
         columns: Vec::new(),
         at: None,
     }
+}
+
+/// `SELECT * EXCEPT (columns) FROM table`
+pub(super) fn all_but(columns: &[Ident], table: TableFactor) -> SetExpr {
+    let text = format!("SELECT * EXCEPT ({}) FROM t", columns.iter().format(", "));
+    let mut select = parser(&text).parse_select().expect("it is valid");
+    select.from[0].relation = table;
+    SetExpr::Select(select.into())
 }
 
 pub(super) fn query_of(body: SetExpr) -> Query {

@@ -214,3 +214,21 @@ SELECT round(duration_ns) / 8, round(duration_ns, -6) / 1000000, factorial(lengt
 SELECT concat('on ', string_to_array(attributes['tags'], ','), decode('61', 'hex')), array_to_string(ARRAY[time], ',') FROM logs
 SELECT service, extract(hour FROM avg(time - timestamptz '@D')), extract(day FROM sum(time - timestamptz '@D')) FROM spans GROUP BY 1
 SELECT unnest(string_to_array(body, ' ')) FROM logs WHERE service = 'api' ORDER BY time DESC LIMIT 30
+SELECT DISTINCT ON (name) name, time FROM (SELECT * FROM spans ORDER BY time DESC) t WHERE host = 'web-1' AND name = 'charge'
+SELECT time, coalesce(string_to_array(attributes['tags'], ','), '{}'), coalesce(string_to_array(host, '-'), '{none}') FROM logs
+SELECT sum((flags + 1) * 2), sum(flags + 1 * 2), count(*) FILTER (WHERE NOT (level = 'INFO' AND flags = 1)), count(*) FILTER (WHERE NOT level = 'INFO' AND flags = 1) FROM logs
+SELECT (flags + 1) * 2 AS a, flags + 1 * 2 AS b, sum((extract(hour FROM time) + 1) / 2) FROM logs GROUP BY 1, 2
+SELECT sum((flags + 1) * 2) OVER (ORDER BY time) - sum(flags + 1 * 2) OVER (ORDER BY time) FROM logs
+SELECT unnest(ARRAY[l.level]) FROM logs l JOIN spans s USING (span_id) ORDER BY s.time DESC, l.time LIMIT 20
+SELECT service, unnest(ARRAY[min(host)]) FROM spans GROUP BY service ORDER BY sum(duration_ns)
+SELECT * FROM GENERATE_SERIES(1, 3)
+SELECT "factorial"(5) / 7, "array_length"(ARRAY[]::int[], 1)
+SELECT concat(1e3, ' ', 1.50, ' ', 2.0, ' ', 25e-3), 1.5e1::text
+SELECT unnest(ARRAY[l.level, 'x', 'y', 'z']) FROM logs l JOIN spans s USING (span_id) ORDER BY s.time, l.time LIMIT 14
+SELECT time, unnest(string_to_array(body, ' ')) FROM logs ORDER BY 1 DESC
+SELECT CASE WHEN k = 0 THEN 0 WHEN 2 / k IN (SELECT 1) THEN (SELECT sum(n / (k - 1)) FROM generate_series(0, 2) r (n)) END FROM generate_series(0, 2) t (k) ORDER BY k
+SELECT CASE WHEN k = 0 THEN 0 WHEN (SELECT sum(n / k) FROM generate_series(0, 2) r (n)) > 1 THEN 1 ELSE 2 END FROM generate_series(0, 2) t (k) ORDER BY k
+SELECT CASE k WHEN 0 THEN 0 WHEN (SELECT sum(n / k) FROM generate_series(0, 1) r (n)) THEN 1 END FROM generate_series(0, 2) t (k) ORDER BY k
+SELECT time, CASE WHEN body ~ '^[0-9]+$' THEN body::int IN (SELECT severity_number + 3 FROM logs) END FROM logs
+SELECT NULL @> ARRAY[flags, 2], ARRAY[host] <@ NULL FROM logs
+SELECT time, CASE WHEN body ~ '^[0-9]+$' THEN CASE WHEN body::int > 1 THEN body::int IN (SELECT 12) END END FROM logs

@@ -126,6 +126,12 @@ async fn random_queries_agree_with_postgresql_or_are_refused_by_name() {
 }
 
 #[tokio::test]
+async fn nested_statements_over_many_files_agree_with_duckdb() {
+    let tally = compare(&Bed::single().await, "nested.py", scaled(300), &[]);
+    assert_few_are_refused(&tally);
+}
+
+#[tokio::test]
 async fn ambiguous_names_agree_with_postgresql() {
     let tally = compare(&Bed::single().await, "postgres_names.py", scaled(500), &[]);
     assert_few_are_refused(&tally);
@@ -134,7 +140,8 @@ async fn ambiguous_names_agree_with_postgresql() {
 /// `make fuzz-sql` sweeps every form, with operands of every type.
 #[tokio::test]
 async fn listed_functions_and_everyday_statements_agree_with_their_references() {
-    let parts = variable("STRATUM_FUZZ_SEED").map_or("signatures,statements,casts", |_| "all");
+    let parts = variable("STRATUM_FUZZ_SEED")
+        .map_or("signatures,syntax,listed_casts,statements,casts", |_| "all");
     let bed = Bed::single().await;
     let tally = tally_of(&[], "sweep.py", &[bed.client(0).url(), parts]);
     assert!(tally["agree"] > 4000);

@@ -153,6 +153,7 @@ scripts!(
     attributes,
     clauses,
     correlated,
+    decimal_powers,
     except_of_dates,
     expressions,
     functions,
@@ -165,6 +166,7 @@ scripts!(
     keys,
     levels,
     lists,
+    lists_of_lists,
     map_keys,
     null_lists,
     nulls,
@@ -187,8 +189,12 @@ scripts!(
     statistics,
     subqueries,
     time_types,
+    time_without_colons,
     times,
-    tokens
+    tokens,
+    unlisted,
+    unnest_over_join,
+    widths
 );
 
 #[tokio::test]
@@ -198,42 +204,7 @@ async fn known_issue_a_draw_within_two_correlated_subqueries_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "Divide by zero")]
-async fn known_issue_a_test_with_a_subquery_and_a_division_does_not_guard_another() {
-    run("unguarded_subquery").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "No field named b.body")]
-async fn known_issue_unnest_over_a_join_cannot_be_sorted_by_an_unselected_column() {
-    run("unnest_over_join").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_an_integer_literal_is_a_bigint() {
-    run("integer_literals").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_a_shift_is_as_wide_as_its_wider_operand() {
-    run("shift_counts").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_a_power_of_a_decimal_loses_digits() {
-    run("decimal_powers").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_a_list_of_lists_is_no_array_of_two_dimensions() {
-    run("lists_of_lists").await;
-}
-
-#[tokio::test]
-async fn time_without_colons() {
-    run("time_without_colons").await;
+#[should_panic(expected = "Unnest should be rewritten")]
+async fn known_issue_unnest_beside_distinct_on_fails_unnamed() {
+    run("unnest_beside_distinct_on").await;
 }
