@@ -33,7 +33,7 @@ Found by a reading of the list of leads, by variants of an outside tester's find
 | a stopwatch with the same milliseconds at each run, or a schedule | a time without a date makes no text distinctive. 16 fine ones make it long, unless they begin in hour 0 |
 | `02:00:00,101,ok` | digits between two commas are a column |
 | lines that begin with ids or checksums of 10 to 19 digits | a bare number is a time only from 2017 on, and within a day of the one before |
-| `worker.1.log` and `worker.2.log`, or `web-1/job.log` and `web-2/job.log`, with 64 lines or more in the same seconds | text whose events come at even steps could be a timer's. Such names, or being first named side by side, show replicas |
+| `worker.1.log` and `worker.2.log`, or `web-1/job.log` and `web-2/job.log`, with 64 lines or more in the same seconds | text whose events come at even steps could be a timer's. Such names, being first named side by side, or having been told apart while they were short, show replicas |
 | generations that repeat a date, and are rotated before any load | a file that was renamed or deleted has one successor, and one that is older than the live file is no copy of it |
 
 ## Still open

@@ -162,7 +162,9 @@ impl File {
     pub fn is_replica_of(&self, note: &Note) -> bool {
         let (new, old) = (&self.seen, &note.file);
         if new.opening.is_fine
-            || (new.has_fine_time() && new.written == old.written)
+            || (new.has_fine_time()
+                && new.written == old.written
+                && (new.is_handled || old.is_handled))
             || names::program(&new.seed) != names::program(&old.seed)
         {
             return false;

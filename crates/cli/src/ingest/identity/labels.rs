@@ -164,9 +164,26 @@ impl Labelling<'_> {
                 Reverse(old.written),
             )
         };
-        let Some(best) = candidates.into_iter().filter(fits).max_by_key(nearness) else {
+        let Some(best) = candidates.iter().copied().filter(fits).max_by_key(nearness) else {
             return;
         };
+        let own = &self.notes.all[best];
+        let mut label = own.label.clone();
+        // Files that were told apart while they were short stay so, if they go on in lockstep.
+        let is_in_lockstep = |other: &Note| {
+            let were_told_apart = new.opening.is_steady && own.label.former.is_none();
+            other.label != own.label
+                && other.file.opening.digest == new.opening.digest
+                && (file.is_replica_of(other) || (were_told_apart && other.file.seed == new.seed))
+        };
+        let has_become_distinctive = new.opening.is_distinctive && !own.file.opening.is_distinctive;
+        if has_become_distinctive
+            && candidates
+                .iter()
+                .any(|it| is_in_lockstep(&self.notes.all[*it]))
+        {
+            label.lines = u64::MAX;
+        }
         let note = &mut self.notes.all[best];
         let old = &note.file;
         let heritage = Heritage {
@@ -183,7 +200,6 @@ impl Labelling<'_> {
         let is_presumed = evidence == Evidence::Length
             || (evidence == Evidence::Text && new.opening.is_steady && new.folder != old.folder);
         let doubt = is_presumed.then_some(Doubt::TakenForCopy(shared));
-        let label = note.label.clone();
         self.give(at, label, heritage, doubt);
     }
 

@@ -183,8 +183,7 @@ pub fn are_folders_of_replicas(this: &str, other: &str) -> bool {
     let are_replicas = |(this, other): (&str, &str)| {
         is_name(this) && differ_in_numbers(&program(this), &program(other))
     };
-    let mut different = (this.split('/').zip(other.split('/'))).filter(|it| it.0 != it.1);
-    differ_in_numbers(this, other) && different.all(are_replicas)
+    this.split('/').zip(other.split('/')).any(are_replicas)
 }
 
 /// As in `app.log.0`, which java.util.logging writes to.

@@ -86,14 +86,17 @@ fn times_of_day_pass_for_a_copys_unless_the_files_show_otherwise() {
 
 #[test]
 fn replicas_in_lockstep_keep_their_lines_through_growth_and_rotation() {
-    for names in [
+    for (names, first) in [
         ["worker.1.log", "worker.2.log", "worker.3.log"],
         ["worker.log", "worker.2.log", "worker.3.log"],
-        ["web-1/job.log", "web-2/job.log", "web-3/job.log"],
+        ["web-1/job.log", "web-2/job.log", "web-3/old/job.log"],
         ["ash/job.log", "elm/job.log", "oak/job.log"],
-    ] {
+    ]
+    .into_iter()
+    .cartesian_product([5, 100])
+    {
         let mut disk = Disk::new();
-        for (old, new) in [(0, 100), (100, 300)] {
+        for (old, new) in [(0, first), (first, 200), (200, 300)] {
             for name in names {
                 tick();
                 disk.append(name, text(old..new, timed));
