@@ -379,7 +379,7 @@ What each fix costs besides, and the formats and replies that it changes:
 - [FI4](bugs/FI4-what-is-not-text-is-stored.md), [FI7](bugs/FI7-half-a-line-of-a-file-with-a-counter.md), [FI8](bugs/FI8-a-load-gives-up-under-a-write-limit.md): a packed file is unpacked once more, to check it. A rotated file that ends within a line can wait as a live one does. A node that is overloaded when a load starts is waited for.
 - SQL with an outer join, `EXCEPT` or a negated subquery is [never partial](bugs/N-partial-sql-negates-what-it-could-not-read.md): it fails while a file that it needs is unreadable.
 - The store's format is 4. A node with the `catalog` role raises it when it starts, and no earlier release starts on it from then on ([RC13](bugs/RC13-an-old-node-leads-an-upgraded-store.md)).
-- A data file of another history takes room until its rows must have expired, not for the grace. So does an upload that a node of format 3 leaves under a new leader, or that an overlooked node makes after a recovery. While one is there, `stratum recover` needs `--keep-all` once. Names of files have 40 random bits, not 64. The ledger and each checkpoint keep up to 1,024 epochs, not 64, and after a recovery up to 10 bytes for each file that it saw. A commit's copy gains about 25 bytes ([RC2](bugs/RC2-a-second-sync-is-lost.md)).
+- A data file of another history takes room until its rows must have expired, not for the grace. So does an upload that an overlooked node makes after a recovery. While one is there, `stratum recover` needs `--keep-all` once. Names of files have 40 random bits, not 64. The ledger and each checkpoint keep up to 1,024 epochs, not 64, and after a recovery up to 10 bytes for each file that it saw. A commit's copy gains about 25 bytes ([RC2](bugs/RC2-a-second-sync-is-lost.md)).
 - A recovery that forgets ids writes again the segments from the oldest lost row on, and reads every data file of those times, or all if it cannot tell which. Logs without a uid, and requests with a key, are then doubled more often if they are sent again ([RC1](bugs/RC1-lost-records-are-acknowledged.md)).
 - After a recovery, snapshots' numbers have 16 digits. A recovery within a second of the last waits for up to 3 s ([RC8](bugs/RC8-snapshot-numbers-repeat-after-recover.md)).
 - While a live file is missing or cut short, replaced files of its times are not deleted ([RC5](bugs/RC5-the-inputs-of-a-missing-file-are-deleted.md)).
@@ -398,3 +398,11 @@ What each fix costs besides, and the formats and replies that it changes:
 - After an upload of data has been cut off at 4.5 s, none is cut off while the bucket answers, until one has ended. One that meets a dead connection then waits 50 s for each MB ([N](bugs/N-late-uploads-fill-a-shared-link.md)).
 - In SQL, shifts, `to_hex`, powers of decimals and lists of lists [give PostgreSQL's answer or a 400](bugs/N-four-types-differ-from-postgresql.md), so `1 << 40` needs a cast. [Syntax, types and comparisons that are not listed](bugs/N-syntax-and-types-are-misread.md) are refused, `0x10` is a number, and any number that is cast to a timestamp counts seconds.
 - SQL's [variances and correlations add up exactly](bugs/N-statistics-differ-between-runs.md), which takes more time and memory, and changes their states in a shuffle. The rows below [a sorted `unnest`](bugs/N-distinct-on-ignores-a-subquerys-order.md) are numbered. Neither was timed.
+- **The ack of a retry reads the bucket:** a call to the leader, a HEAD and a GET for each live file of its times and services, and their row groups at most once a minute. It gets a 503 while one of those is lost, damaged or unreadable ([RC1](bugs/RC1-lost-records-are-acknowledged.md#cost)). The heartbeat and the calls have new fields.
+- **A plain `stratum recover` downloads every live data file,** unless it is given the new `--recent-only` ([damage inside one](bugs/N-recover-passes-a-file-that-is-damaged-inside.md)). In doubt it reads merged files once more ([an old upload](bugs/N-an-upload-outlives-its-retry.md)).
+- **Snapshots' numbers skip to 16 digits** whenever a leader starts without having followed another. Nodes of c796b1d then refuse them. The head has a new field, and the 410 has other words ([KI7](bugs/N-a-restore-reuses-snapshot-numbers.md)).
+- Each version with a commit takes one more GET, of the new object `probe/anchor`: $8 to $16 a month under steady load (computed). A node does not lead a copy of the bucket that it began with ([KI5](bugs/N-endpoint-pointed-at-a-copy.md)).
+- A leader that has just started lists the bucket once more, and commits the undecided uploads whose records all have an identity ([KI4](bugs/N-file-names-lag-behind-commits.md)).
+- A store with a linked directory is refused once its own folder has another inode, until `.stratum-owner` is deleted ([a linked folder](bugs/N-a-copy-shares-a-linked-folder.md)).
+- **`recover --keep-all` lists a missing or damaged file no longer,** and its tenant's signal is derived again. A copy that is put back needs another recovery ([counted twice](bugs/N-a-lost-files-records-count-twice.md)).
+- `stratum retention` and `verify --repair` need a running leader on a store of an older format ([the format](bugs/N-a-command-raises-the-format.md)). Epochs, members and a recovery's baseline have new fields ([older nodes](bugs/N-an-old-ingesters-upload-is-a-stranger.md)).

@@ -9,13 +9,9 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - A bare trace id of 16 digits finds nothing in `search`.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.
 - A node on a read-only folder can tell that it is cut off only while the leader commits, so `/ready` may pass for longer than 5 s.
-- `stratum verify` deposes a lone running leader of e3ae1b8. That was seen before RC10's fix.
 
 **From reading**
-- A recovery can double a retry that crossed the upgrade if its logs were also shuffled.
-- Every `Internal` or `Invalid` error of SlateDB counts as damage, so one that lasts for another reason might make a node exit.
-- A renamed store whose `data/` is a link is not protected from a copy until it is written to again.
-- Not tried: two compactors that overwrite each other's setbacks, `Receipt::with` across a day, a failing credentials endpoint, a full or read-only cache disk, `recover` over a narrow link, upgrades from 62a37f9 and 646a48f, and JDBC.
+- Not tried: two compactors that overwrite each other's setbacks, `Receipt::with` across a day, a failing credentials endpoint, a full or read-only cache disk, upgrades from 62a37f9 and 646a48f, and JDBC.
 
 **Tests that are still looser than they once were**
 - `a_slow_query_shows_how_far…` allows stale notices since c796b1d. Its reads take 1.5 s, which is also the lease's own timeout.

@@ -20,4 +20,5 @@ A store with such a link must be reached by paths that show the same `catalog/`,
 The original must have been written to by this release first. A directory that is shared by a mount is not noticed.
 
 ## Review
-A second engineer started, verified and recovered stores in which one directory or all were links, and all worked. By reading: an original that has been renamed must be written to again before it is protected.
+A second engineer started, verified and recovered stores in which one directory or all were links, and all worked. By reading, an original that had been renamed was not protected until it was written to again.
+So the mark now holds the store's inode too, and a store with another is refused until the mark is deleted, as the refusal says. That includes a store that was restored or moved to another disk and kept its link. The test has that case, and it fails with the old rule, which knows no other store.

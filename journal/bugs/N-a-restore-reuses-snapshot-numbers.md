@@ -1,7 +1,7 @@
 # N: After a restore of the whole store, a tail skips new records in silence
 
-- **State:** partly fixed
-- **Test:** `accidents::copies::a_cursor_outlasts_a_restart_but_not_a_restore`, in `catalog`, `simulation::scenarios::a_cursor_from_before_a_takeover_needs_no_leader` and `a_cursor_that_only_a_leader_can_check_waits_out_a_takeover_but_not_an_outage`, and `accidents::copies::known_issue_a_bare_snapshot_number_outlasts_a_restore`. The set `cursors` of [the checks from outside](../outside-checks.md#runs-on-3207f60) shows it
+- **State:** fixed
+- **Test:** `accidents::copies::a_cursor_outlasts_a_restart_but_not_a_restore`, in `catalog`, `simulation::scenarios::a_cursor_from_before_a_takeover_needs_no_leader` and `a_cursor_that_only_a_leader_can_check_waits_out_a_takeover_but_not_an_outage`, and `accidents::copies::a_snapshots_number_outlasts_a_restart_but_not_a_restore`, whose first half failed on 79a50df0 as a known issue. The set `cursors` of [the checks from outside](../outside-checks.md#runs-on-3207f60) shows it
 
 ## How it showed
 In seeds 61036 and 61136 of the check from outside, on 3207f60. Commit e3ae1b8 does the same (61236).
@@ -40,13 +40,13 @@ A leader that starts cold skipped one version for each millisecond by which the 
   That state was made by hand, in a stopped store at version 2. With a copy of version 3, nodes of this release and of 3207f60 started. With one of 34,507, both exited with `catalog/ is older than the rest of the store`. The copy could name its predecessor, but 3207f60 would not read that, nor the gap, whose numbers it would answer.
 - **A jump would pass for a recovery.** From the code: `stratum recover` distrusts a checkpoint that is 2²⁹ versions old, which six days off would make it, and ingesters take 2³⁰ for a recovery. A slower rate may be below that of a busy catalog's versions.
 
-A cure thus needs a new format that shuts out earlier releases, and a change to the check that keeps an older catalog from losing records. A mistake there is worse than this bug.
+## The cure of bare numbers (KI7)
+All three troubles came of making *versions* jump. Versions now follow each other as before, and only the *numbers* that clients see skip (`catalog/src/state/numbering.rs`). The two are different types.
+A leader that was not following another a moment ago numbers its versions from the time in microseconds. The head keeps where each such run begins, back to the read floor.
+A number from before a restart is still answered. One that another history gave lies in a gap, and gets a 410.
 
-## Still open
-A bare number, given as `snapshot` or as a tail's `after`, is still answered from the new history once that has reached it. A restored store is byte for byte a store that was stopped at the backup and never went further, so it cannot know which numbers were given out since.
-So a restored store cannot be treated apart from one that is merely started again, and only numbers that jump at every such start would cure it. That was tried, and failed: see below.
-Putting the epoch into the number was weighed too. A number must stay below 2⁵³ for JavaScript, which leaves no room beside [a recovery's version](RC8-snapshot-numbers-repeat-after-recover.md), and a text in its place would break every client that compares two.
-After restoring a whole store, run `stratum recover` before any node starts, as the runbook now says: old numbers are then refused (seed 61136).
+After a store's first such start, numbers have 16 digits. A node of c796b1d knows only versions, so it and a new node then refuse each other's numbers. A handover to a standby skips nothing.
+If a clock goes back, or two copies start within a second on machines whose clocks are wrong, only a random skip of up to 2¹⁹, or nothing, keeps two histories apart.
 
 ## Review
 A second engineer ran a tail and a page's cursor on two query nodes, under writes, on a folder. The two nodes that could lead, one of them of 3207f60, were killed or stopped in turn ten times, and then both at once. The tail began with a cursor of 3207f60. It gave each of 1,013 acknowledged rows once, and had no error. Nothing was a 410.
@@ -54,7 +54,7 @@ But 125 of 660 pages were a 503: once a cursor had outlived one leader, it neede
 In the same run with that, all 802 pages were answered, and the tail gave each of 1,606 rows once. It had four 503s while the leader was down, whose cause was not traced: a cursor that is ahead of a node's own version gets one in any release.
 A node of 3207f60 does refuse the new cursors. Its parser skips no suffix, so that cost stays. A bucket's outage was not run.
 
-A third engineer read that memory of epochs, and found no fault: it is cleared under the same lock as the state. In one restore on real nodes, the old cursors of a tail and of a page each got a 410. Bare numbers were answered from the new history, as above.
+A third engineer read that memory of epochs, and found no fault: it is cleared under the same lock as the state. In one restore on real nodes, the old cursors of a tail and of a page each got a 410. Bare numbers were then still answered from the new history.
 
 The checker then [broke `HonestCause`](../lab-runs.md#the-last-fixes) in seeds 64002 and 64014. A deposed leader that was cut off got a tail's cursor from its successor, asked once, and gave a 503 at once.
 It now waits for a leader as any read does that cannot be stale. That test was not run without the fix.

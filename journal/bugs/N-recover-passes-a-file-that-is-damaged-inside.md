@@ -1,8 +1,8 @@
 # N: `recover` passes an older data file that is damaged inside, and keeps its ids
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of the fix of RC9
-- **Test:** `accidents::histories::keep_all_finds_damage_inside_an_older_file`; open: `known_issue_a_plain_recovery_does_not_look_inside_older_files`. It was seen to fail with the server of a3c4220e.
+- **Test:** `accidents::histories::keep_all_finds_damage_inside_an_older_file`, which was seen to fail with the server of a3c4220e, and `a_plain_recovery_refuses_damage_inside_an_older_file`, which failed on 79a50df0 as a known issue.
 
 ## How it showed
 `stratum verify` named a damaged file. `stratum recover --keep-all` exited with 0, and the file's records, sent again, got a plain 200 and were not stored.
@@ -11,7 +11,7 @@
 A recovery opened the checkpoint's older files only once one of them was missing or cut short.
 
 ## Fix
-With `--keep-all` it reads every file that the checkpoint lists, and treats a damaged one as lost.
+It reads every file that the checkpoint lists, and treats a damaged one as lost.
 
-## Still open
-Without `--keep-all` it checks only that the older files are there at their full length, so that the plain loss of a catalog does not cost a download of the store while every node is stopped. Queries that need the damaged bytes fail and name the file.
+## Cost
+The plain loss of a catalog now costs a download of the store while every node is stopped. `--recent-only` spares that, and says that it has not looked. Even then a damaged file's records [are not acknowledged](RC1-lost-records-are-acknowledged.md#before-a-recovery).

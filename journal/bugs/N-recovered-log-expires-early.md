@@ -1,7 +1,7 @@
 # N: A recovered log without a time may expire early
 
-- **State:** partly fixed
-- **Test:** `rebuild::tests::of_two_tries_the_one_that_was_committed_is_kept`, `of_two_tries_that_overlapped_the_later_stamp_is_kept`, and the oracle of `simulation::salvage`; open: `known_issue_without_commits_a_recovery_can_keep_the_earlier_stamp_of_a_log`
+- **State:** fixed
+- **Test:** `rebuild::tests::of_two_tries_the_one_that_was_committed_is_kept`, `of_two_tries_that_overlapped_the_later_stamp_is_kept`, and the oracle of `simulation::salvage`. `the_later_stamp_of_a_log_is_kept_though_its_file_ranks_last` failed on 79a50df0 as a known issue
 
 ## How it showed
 
@@ -17,11 +17,12 @@ The last commit's copy now names [every live file](N-a-flush-lost-with-the-commi
 
 ## Cost
 
-None beyond that of those names.
+Those names. A recovery reads the ids of the uploads in question once more, if any has a stamped log.
 
-## Still open
+## Without `commits/`
 
-With `commits/` lost too, the recovery exits with 3. It then prefers a file that a merge has read, and else the one with the newer rows, which may hold the earlier stamp of some request.
+The recovery then exits with 3, and prefers a file that a merge has read, since that was committed. Among the other sound uploads, it ranked whole files by their newest rows, and the first could hold the earlier stamp of some request.
+Now each stamped row gives way to the try of it that was stamped last, whichever file ranks first (`dedup/src/file_ids/stamps.rs`). Stamps only rise along such a chain, so its last row is kept.
 
 ## Review
 A second engineer read the ranking and ran its tests. It has not been tried with real nodes.

@@ -1,8 +1,8 @@
 # RC1: After a recovery, missing records that are sent again get a plain 200 and are not stored
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** an outside tester, finding 7; it repeated on c796b1d
-- **Test:** `accidents::histories::ids_that_were_copied_later_than_the_files_acknowledge_nothing`, `the_records_of_a_lost_file_are_stored_when_they_are_sent_again`; open: `known_issue_the_ids_of_a_lost_file_count_until_a_recovery`. It was seen to fail with the server of c796b1d.
+- **Test:** `accidents::histories::ids_that_were_copied_later_than_the_files_acknowledge_nothing`, `the_records_of_a_lost_file_are_stored_when_they_are_sent_again`, `no_record_is_acknowledged_by_a_file_that_is_lost_or_damaged`. The first two were seen to fail with the server of c796b1d, and the last with that of 79a50df0.
 
 ## How it showed
 Data files were lost, or a backup had read `ids/` later than `data/`. After `stratum recover` the records were sent again, acknowledged and not stored. With `ids/` read earlier, resent spans were doubled.
@@ -16,8 +16,19 @@ If a checkpoint's file is lost, the segments are written again without the ids t
 
 A checkpoint now names the top of the list of segments, so their loss shows too. Whenever ids are forgotten or lost, those of spans and of logs with a uid are worked out again from the rows (`dedup/src/named.rs`), and the command says that other logs may be doubled.
 
-## Still open
-A node that runs on a store which lacks a listed file still counts that file's ids, until a recovery. Queries of its times fail and name it. The leader's sweep sees the loss, and could void the ids of those times as a recovery does. That was not built: ids would have to count again once the file is put back.
+## Before a recovery
+A node that ran on a store which lacked a listed file still counted that file's ids. Now no row is left out as a retry until the ingester has looked (`ingest/src/audit.rs`).
+The leader names the live files that overlap the matched rows in time and service. Each must be there at its full length, and its footer and the overlapping row groups must match their checksums.
+Otherwise the request gets a 503 that names the file and the cure. Storing it instead would double the rows of sound files, at every retry, and those of a file that is put back.
+A recovery [lists such a file no longer](N-a-lost-files-records-count-twice.md).
+
+## Cost
+The ack of a retry takes one more call to the leader, a HEAD and a GET for each such file, and a read of those row groups, at most once a minute on each node. It fails while data files cannot be read.
+New records cost nothing, and do not wait for the retries in their batch unless they share a request with stored ones.
+
+## Limits
+A disk can spoil bytes within a minute of a look. A log that was stamped on arrival, and is known only by its pair with a neighbour, is sought at that neighbour's time.
+A loaded line that an earlier load gave another service is checked only for the presence of its file. A leader of c796b1d names no files, so nothing is checked while one leads.
 
 Without any checkpoint, an equal number of rows is taken as proof that the last commit's files are kept. Segments of format 3 have no tags, so those of two histories are told apart only by their versions.
 

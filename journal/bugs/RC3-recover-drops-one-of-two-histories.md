@@ -16,7 +16,15 @@ With `--keep-all` the strangers are planned for by their own lineage, and keep t
 
 ## Still open
 Both histories may have merged what they shared with their own records, so a merged stranger gives up each row that equals one of the other files. If each history stored a record of its own, and the two are equal in every field, one is left out.
-To keep both would double all that they shared. A log of merges would tell a file that has no shared row, which is the common case; for one that mixes both, only a column that names each row's flush could. Neither was built.
+This concerns only logs without an identity. Equal ones with an identity are one record, which a client sent to both.
+
+No recovery can be right here. Let the merged files hold the rows `s e x` and `s e y`, and let each have been merged twice, so that its lineage names only files from after the fork.
+
+1. `s` and `e` were stored before the fork. There is one record `e`.
+2. Only `s` was, and each history then stored an `e` of its own. There are two.
+
+The files are the same, and `e` left no id. To keep both rows is right in the second, and in the first doubles every log without an identity that the histories share, which can be the whole store. So one is kept, the command exits with 3, and the other file stays until it expires.
+Only a column that names each row's flush could tell, at a cost to every stored row, and no file that exists has one.
 
 ## Review
 A second engineer's 126 random recoveries had restores, syncs of several histories and files that were put back. None left out a record of a sound file, and only those that exited with 3 doubled any.

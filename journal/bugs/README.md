@@ -125,7 +125,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-query-waits-for-a-paused-peer.md) | A query that was passed to a peer waits out its deadline if that peer is paused | fixed | `sickness::a_query_that_was_passed_to_a_paused_peer_is_taken_back` |
 | [N](N-a-refused-write-is-committed-later.md) | A write that got its 503 is committed by a leader that comes later | fixed | `ingest::tests::rows_without_an_identity_are_not_committed_by_a_leader_that_comes_after_their_refusal` |
 | [N](N-a-reordered-retry-is-doubled.md) | Logs without a uid are doubled if a retry reorders or thins them | partly fixed | `known_issue_a_retry_whose_logs_are_thinned_is_doubled` |
-| [N](N-a-restore-reuses-snapshot-numbers.md) | After a restore of the whole store, a tail skips new records in silence | partly fixed | `accidents::copies::known_issue_a_bare_snapshot_number_outlasts_a_restore` |
+| [N](N-a-restore-reuses-snapshot-numbers.md) | After a restore of the whole store, a tail skips new records in silence | fixed | `accidents::copies::a_snapshots_number_outlasts_a_restart_but_not_a_restore` |
 | [N](N-a-retry-to-the-collector-is-doubled.md) | Logs that a program sends to the recommended Collector twice are stored twice | partly fixed | `go::collector::known_issue_a_batch_with_coarse_times_that_is_sent_to_the_collector_twice_is_doubled` |
 | [N](N-a-second-attempt-names-no-damaged-file.md) | `recover --keep-all`, run again after a kill, lists a damaged file and does not name it | fixed | `simulation::recoveries::a_second_attempt_names_the_damaged_files_that_the_first_listed` |
 | [N](N-a-short-table-is-taken-for-an-outage.md) | A table of the catalog that is cut short is taken for an outage | fixed | `system::damage::tests::a_table_that_is_cut_short_is_not_taken_for_an_outage` |
@@ -183,7 +183,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-recover-forgets-a-try-in-the-same-file.md) | After `recover`, a retry doubles a record if two tries of its request were flushed together | fixed | `file_ids::tests::two_tries_in_one_file_have_the_receipts_that_their_commit_stored` |
 | [N](N-recover-forgets-part-of-a-receipt.md) | After `recover`, a retry doubles a record that only one of two tries accepted | fixed | `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost` |
 | [N](N-recover-keeps-a-refused-upload.md) | A recovery doubles a log without an identity whose first try was uploaded and refused | partly fixed | `rebuild::tests::known_issue_a_killed_ingesters_upload_without_an_identity_is_kept_beside_its_retry` |
-| [N](N-recovered-log-expires-early.md) | A recovered log without a time may expire early | partly fixed | `known_issue_without_commits_a_recovery_can_keep_the_earlier_stamp_of_a_log` |
+| [N](N-recovered-log-expires-early.md) | A recovered log without a time may expire early | fixed | `rebuild::tests::the_later_stamp_of_a_log_is_kept_though_its_file_ranks_last` |
 | [N](N-refused-commits-on-a-very-slow-bucket.md) | On a very slow bucket, repeated batches hold up a new file for over 12 s | fixed | `simulation::sickness::refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket` |
 | [N](N-rejected-by-an-old-retention.md) | An ingester that was paused rejects records by a retention that has since been raised | fixed | `retention::an_ingester_that_was_paused_rejects_nothing_by_the_old_retention` |
 | [N](N-retention-exits-with-1.md) | `stratum retention` exits with 1 whatever went wrong | fixed | `cli::a_key_is_taken_from_its_flag_or_the_environment` |
@@ -300,6 +300,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-sort-of-long-rows-does-not-spill.md) | A sort of long rows does not spill | fixed | `sql::spills::a_sort_of_long_rows_spills` |
 | [N](N-the-collector-reads-a-file-and-its-link.md) | The Collector stores a file's first 16 KiB twice if `app.log` is a link to it | partly fixed | `go::collector::rotation::known_issue_a_short_file_without_times_and_a_link_to_it_are_both_stored` |
 | [RC1](RC1-lost-records-are-acknowledged.md) | After a recovery, missing records that are sent again get a plain 200 and are not stored | partly fixed | `accidents::histories::ids_that_were_copied_later_than_the_files_acknowledge_nothing` |
+| [N](N-the-collector-reads-a-file-and-its-link.md) | The Collector stores a file's first 16 KiB twice if `app.log` is a link to it | open | `go::collector::rotation::known_issue_a_short_file_and_a_link_to_it_are_both_read` |
+| [RC1](RC1-lost-records-are-acknowledged.md) | After a recovery, missing records that are sent again get a plain 200 and are not stored | fixed | `accidents::histories::no_record_is_acknowledged_by_a_file_that_is_lost_or_damaged` |
 | [RC2](RC2-a-second-sync-is-lost.md) | A recovered copy that is synced again is served without the new records, which are then deleted | fixed | `accidents::histories::a_second_sync_into_a_recovered_copy_is_refused_and_then_recovered` |
 | [RC3](RC3-recover-drops-one-of-two-histories.md) | `recover` exits with 0 and drops one of two histories | partly fixed | `accidents::histories::two_histories_that_merged_the_same_records_are_recovered_with_each_once` |
 | [RC4](RC4-a-file-that-is-put-back-is-passed-over.md) | A lost file that is put back after `--keep-all` is passed over, and deleted | fixed | `accidents::histories::a_file_that_is_put_back_after_a_recovery_outlasts_the_grace_and_is_taken_in` |
@@ -333,7 +335,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-sum-of-gaps-is-no-number.md) | A sum of gaps cannot be cast to a number | fixed | `sql::scripts::time_types` |
 | [N](N-four-types-differ-from-postgresql.md) | Integer literals, shifts, powers and lists of lists have other types than in PostgreSQL | fixed | `sql::scripts::widths` |
 | [N](N-a-later-request-vouches-for-a-lost-record.md) | After a recovery, a lost record without a time is acknowledged by the id of a later request | fixed | `accidents::histories::a_lost_record_without_a_time_is_not_known_by_a_later_request_that_had_it` |
-| [N](N-recover-passes-a-file-that-is-damaged-inside.md) | `recover` passes an older data file that is damaged inside, and keeps its ids | partly fixed | `accidents::histories::keep_all_finds_damage_inside_an_older_file` |
+| [N](N-recover-passes-a-file-that-is-damaged-inside.md) | `recover` passes an older data file that is damaged inside, and keeps its ids | fixed | `accidents::histories::a_plain_recovery_refuses_damage_inside_an_older_file` |
 | [N](N-recover-forgets-ids-in-silence.md) | `recover --keep-all` forgets the ids of a lost flush without saying so | fixed | `accidents::histories::a_recovery_says_that_it_has_forgotten_the_ids_of_a_lost_flush` |
 | [N](N-verify-calls-a-running-store-damaged.md) | `verify` calls a sound catalog damaged while nodes write to it | fixed | `system::slate_reader::tests::a_reader_sees_nothing_that_is_written_after_it_is_opened` |
 | [KT5](KT5-two-tests-of-recovery-were-loosened.md) | Two tests of recovery were loosened | fixed | `accidents::salvage::a_damaged_object_of_the_catalog_is_named_with_its_cure` |
@@ -348,3 +350,11 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-distinct-on-ignores-a-subquerys-order.md) | `DISTINCT ON` ignores its subquery's order, and a sort shuffles the items of `unnest` | fixed | `sql::scripts::orders` |
 | [N](N-statistics-differ-between-runs.md) | Variances, correlations and sums of distinct floats differ between runs | fixed | `sql::scripts::statistics` |
 | [N](N-syntax-and-types-are-misread.md) | Rare syntax, types and comparisons are misread | fixed | `sql::scripts::unlisted` |
+| [N](N-a-recovery-doubles-a-shuffled-retry.md) | A recovery doubles a retry that crossed the upgrade and was shuffled | fixed | `file_ids::tests::a_shuffled_repeat_is_known_across_an_upgrade` |
+| [N](N-a-mistyped-store-leaves-a-folder.md) | A command with a mistyped `--store` leaves an empty folder | fixed | `accidents::histories::a_command_makes_no_folder_of_a_mistyped_store` |
+| [N](N-a-lost-files-records-count-twice.md) | A lost file's records are counted twice once they are sent again | fixed | `accidents::histories::the_records_of_a_lost_file_are_stored_when_they_are_sent_again` |
+| [N](N-an-old-ingesters-upload-is-a-stranger.md) | An upload of an older node under a new leader passes for another history's | fixed | `provenance::tests::a_file_is_accounted_for_only_by_the_epoch_that_wrote_its_version` |
+| [N](N-a-backup-from-before-a-recovery-doubles-logs.md) | A backup that spans a recovery in doubt doubles logs without an identity | fixed | `accidents::histories::a_flush_from_before_a_recovery_in_doubt_is_not_doubled_by_a_backup` |
+| [N](N-recover-forgets-a-replaced-flushs-ids.md) | `recover` forgets the ids of a replaced flush in silence | fixed | `catalog::recovering::tests::a_replaced_flush_that_is_gone_may_have_taken_ids_with_it` |
+| [N](N-a-command-raises-the-format.md) | `stratum retention` raises the format of an older store | fixed | `accidents::histories::a_command_leaves_the_format_of_an_older_store_alone` |
+| [N](N-a-paused-query-reports-sound-files-as-lost.md) | A query node that wakes from a long pause reports deleted files as lost | fixed | `losses::tests::a_read_that_was_paused_reports_no_missing_object` |

@@ -85,7 +85,7 @@ pub async fn status(State(node): State<Node>, grant: Grant) -> Result<Json<Statu
         .into_iter()
         .filter(|node| !node.roles.is_empty());
     Ok(Json(Status {
-        snapshot: status.version.0,
+        snapshot: status.snapshot.0,
         own,
         all_tenants: grant.is_admin.then_some(all),
         compaction_backlog: status.backlog,

@@ -126,7 +126,7 @@ pub async fn pass_on_if_outdone(
     let (is_tail, started) = (route.as_str().ends_with("/tail"), Instant::now());
     let from_now = is_tail.then(|| TailFromNow::of(&body)).flatten();
     // Until the leader confirms a tail's start, it is the newest version that this node has heard of.
-    let heard = from_now.as_ref().zip(catalog.version());
+    let heard = from_now.as_ref().zip(catalog.newest_heard());
     let mut with_start = heard.map_or(body.clone(), |(tail, version)| tail.after(version));
     let mut has_run = false;
     let answer_here = async {
@@ -134,7 +134,7 @@ pub async fn pass_on_if_outdone(
         if let Some(tail) = &from_now
             && let Ok(current) = catalog.snapshot(None).await
         {
-            with_start = tail.after(current.version());
+            with_start = tail.after(current.number());
         }
         here(with_start.clone()).await
     };

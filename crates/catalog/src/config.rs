@@ -27,6 +27,8 @@ pub struct Config {
     pub new_store: Settings,
     /// Otherwise a place that holds no store is an error.
     pub may_create_store: bool,
+    /// Otherwise it does not lead a store of an older format, since that would shut older releases out.
+    pub may_raise_format: bool,
     /// Whether to have the leader look for this node's uploads before it adds them. Only tests that
     /// commit invented entries go without.
     pub checks_uploads: bool,
@@ -48,6 +50,7 @@ impl Default for Config {
             holds_files: true,
             new_store: Settings::default(),
             may_create_store: true,
+            may_raise_format: true,
             checks_uploads: true,
             id_memory_bytes: 256 << 20,
             backlog: Arc::new(|_, _, _| 0),

@@ -1,6 +1,6 @@
 //! Why the catalog could not answer.
 
-use stratum_model::Version;
+use stratum_model::SnapshotNumber;
 
 pub type Result<T, E = CatalogError> = std::result::Result<T, E>;
 
@@ -9,10 +9,12 @@ pub enum CatalogError {
     /// Worth retrying. A commit or swap that ends so may or may not have been applied.
     #[error("the catalog is unavailable: {0}")]
     Unavailable(String),
-    #[error("snapshot {0} has expired: leave `snapshot` out to read the current one")]
-    Expired(Version),
+    #[error(
+        "snapshot {0} has expired, or the store has been restored since: leave `snapshot` out to read the current one"
+    )]
+    Expired(SnapshotNumber),
     #[error("there is no snapshot {0} yet: pass one that an earlier answer gave")]
-    UnknownVersion(Version),
+    UnknownVersion(SnapshotNumber),
     /// The caller's bug.
     #[error("the catalog was misused: {0}")]
     Invalid(String),

@@ -65,7 +65,7 @@ pub use catalog::{
 };
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
-pub use protocol::Node;
+pub use protocol::{Node, Sought};
 pub use rebuild::{Doubt, Lineages, Upload};
 pub use settings::Settings;
 pub use state::{Fingerprint, Revision, Snapshot, Totals};

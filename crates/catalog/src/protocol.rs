@@ -5,7 +5,9 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stratum_dedup::{Ids, Known};
-use stratum_model::{Entry, Nanos, ObjectName, Tenant, Version};
+use stratum_model::{
+    Entry, Nanos, ObjectName, Signal, SnapshotNumber, Tenant, TimeRanges, Version,
+};
 use stratum_wire::{message, oneof};
 
 use crate::state::{Cursor, Page, Revision, Totals};
@@ -76,6 +78,8 @@ pub enum Request {
     Date,
     /// Asks any node for its last heartbeat, with the running time carried on by its own clock.
     Stopwatch,
+    /// Asks for the live data files on which stored ids of such rows may rest.
+    Holders(Arc<Sought>),
 }
 oneof!(Request {
     1 Apply(operation),
@@ -94,7 +98,19 @@ oneof!(Request {
     50 Confirm,
     70 Date,
     110 Stopwatch,
+    130 Holders(rows),
 });
+
+/// What is known of some stored rows.
+#[derive(Clone, Debug)]
+pub struct Sought {
+    pub tenant: Tenant,
+    pub signal: Signal,
+    pub times: TimeRanges,
+    /// None, if they may be of any.
+    pub services: Vec<String>,
+}
+message!(Sought { 1 tenant, 2 signal, 3 times, 4 services });
 
 #[derive(Clone, Debug)]
 pub enum Reply {
@@ -130,6 +146,7 @@ pub enum Reply {
     /// The store has been restored or recovered since the caller last heard of it.
     AnotherHistory,
     Date(Nanos),
+    Files(Vec<Arc<Entry>>),
 }
 oneof!(Reply {
     1 Outcome(outcome, epoch),
@@ -147,6 +164,7 @@ oneof!(Reply {
     31 Object(content),
     32 AnotherHistory,
     70 Date(date),
+    130 Files(files),
 });
 
 /// A member of the cluster.
@@ -159,8 +177,10 @@ pub struct Node {
     pub holds_files: bool,
     /// Whether it has found itself worse off than its peers.
     pub is_sick: bool,
+    /// Whether the names of its files have their epoch's tag. Those of format 3 do not.
+    pub tags_files: bool,
 }
-message!(Node { 1 address, 2 roles, 3 merge_memory_bytes, 4 may_lead, 5 holds_files, 6 is_sick });
+message!(Node { 1 address, 2 roles, 3 merge_memory_bytes, 4 may_lead, 5 holds_files, 6 is_sick, 130 tags_files });
 
 pub(crate) fn least_merge_memory(nodes: &[Node]) -> Option<u64> {
     nodes
@@ -213,6 +233,10 @@ pub struct Heartbeat {
     pub former_ids_before: Option<Nanos>,
     /// Logs may have been stamped up to this time by a folder's clock that has since been set back.
     pub stamped_until: Nanos,
+    /// Whether the leader knows [`Request::Holders`]. Those up to commit c796b1d do not.
+    pub names_holders: bool,
+    /// How far the number of `version` is ahead of it.
+    pub numbers_skipped: u64,
 }
 // Field 8 said whether single records got ids.
 message!(Heartbeat {
@@ -242,7 +266,15 @@ message!(Heartbeat {
     110 former_ids_before,
     111 stamped_until,
     112 still_commits,
+    130 names_holders,
+    131 numbers_skipped,
 });
+
+impl Heartbeat {
+    pub fn number(&self) -> SnapshotNumber {
+        SnapshotNumber(self.version.0.saturating_add(self.numbers_skipped))
+    }
+}
 
 #[derive(Clone, Debug)]
 pub struct Operation {

@@ -32,8 +32,10 @@ pub struct Epoch {
     pub last: Version,
     /// Format 3 had no tags, so any name with one of its versions counts as its own.
     pub has_tags: bool,
+    /// Nodes of format 3 followed it, and may have named files without a tag before this version.
+    pub untagged_before: Version,
 }
-message!(Epoch { 1 id, 2 first, 3 last, 4 has_tags });
+message!(Epoch { 1 id, 2 first, 3 last, 4 has_tags, 5 untagged_before });
 
 impl Epoch {
     pub fn untagged(first: Version, last: Version) -> Self {
@@ -79,7 +81,9 @@ fn has_name(epochs: &[Epoch], began: Version, tag: u64) -> bool {
 }
 
 pub fn has_file(epochs: &[Epoch], file: &ObjectName) -> bool {
-    has_name(epochs, file.began, file.unique >> FILE_TAG_SHIFT)
+    let needs_no_tag =
+        |it: &Epoch| (it.first..=it.last).contains(&file.began) && file.began < it.untagged_before;
+    has_name(epochs, file.began, file.unique >> FILE_TAG_SHIFT) || epochs.iter().any(needs_no_tag)
 }
 
 pub fn has_segment(epochs: &[Epoch], name: SegmentName) -> bool {
@@ -126,8 +130,11 @@ pub struct Baseline {
     /// The strangers that it left out for equal rows, which are no proof. They are not deleted.
     pub compared: Vec<u64>,
     pub ids: Vouched,
+    /// Those that would be among `file_epochs`, but for a recovery that may have lacked records. Their
+    /// files are strangers. But outside the times of a [`Loss`] they were replaced, or never committed.
+    pub doubted_epochs: Vec<Epoch>,
 }
-message!(Baseline { 1 version, 2 seen, 3 file_epochs, 4 files, 5 compared, 6 ids });
+message!(Baseline { 1 version, 2 seen, 3 file_epochs, 4 files, 5 compared, 6 ids, 8 doubted_epochs });
 
 impl Baseline {
     /// Whether a `revision` from before the recovery is of a history that it knew nothing of, or that
@@ -207,10 +214,11 @@ mod tests {
             files: vec![file(3, 9).unique],
             ..Baseline::default()
         });
-        let epochs = vec![epoch(0, 11, 20), epoch(1, 21, 30), epoch(2, 31, 40)];
+        let mut epochs = vec![epoch(0, 11, 20), epoch(1, 21, 30), epoch(2, 31, 40)];
+        epochs[1].untagged_before = Version(25);
         let provenance = Provenance { epochs, baseline };
         let accounts = provenance.accounts();
-        for (began, epoch) in [(3, 9), (15, 7), (30, 1), (31, 2)] {
+        for (began, epoch) in [(3, 9), (15, 7), (24, 7), (30, 1), (31, 2)] {
             assert!(accounts(&file(began, epoch)));
         }
         // From before the recovery, of a copy that went on under epoch 1, and of another store.

@@ -105,6 +105,12 @@ pub trait Bucket: Send + Sync {
     async fn read_ledger(&self) -> Result<Arc<dyn Ledger>>;
     fn id_segments(&self) -> Arc<dyn SegmentStore>;
     fn folder(&self) -> Option<&Path>;
+    /// Fails for good if the bucket is seen to be a copy of the one that an earlier call found.
+    async fn check_is_no_copy(&self) -> Result<()> {
+        Ok(())
+    }
+    /// Makes the next such call the first.
+    fn accept_copy(&self) {}
     /// Fails if the store is a folder that is no longer at its path.
     fn check_in_place(&self) -> Result<()> {
         Ok(())

@@ -35,6 +35,10 @@ use crate::{
     set::{join_hashes, split_hashes, steps, sums},
 };
 
+mod stamps;
+
+pub use stamps::LatestStamps;
+
 /// The requests of a flushed file, in the order in which their rows were given to it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FileIds {
@@ -71,10 +75,12 @@ struct RequestIds {
     /// Those of `twins` that lie in a pair which was stored already, in order. If the file has such a
     /// row, it is one more than the stored one, and must not pass for that.
     surplus: Vec<u32>,
-    /// As in [`Identity::former_parts`], but for sorted blocks, whose ranks are not kept.
+    /// As in [`Identity::former_parts`].
     former_ids: Parts,
+    /// As in [`Identity::former_ranks`].
+    former_ranks: Vec<u32>,
 }
-message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus, 13 former_ids });
+message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus, 13 former_ids, 14 former_ranks });
 
 /// A request's parts, after its own id as if that were a block's. Their groups are not kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -253,11 +259,8 @@ impl FileIds {
                 scattered_pairs: request.scattered_pairs.clone(),
                 twins: request.twins.clone(),
                 surplus: twins_in_stored_pairs(request, &selection.ids),
-                former_ids: Parts(
-                    former_parts
-                        .filter(|it| it.shape != Shape::Sorted)
-                        .collect(),
-                ),
+                former_ids: Parts(former_parts.collect()),
+                former_ranks: request.former_ranks.clone(),
             }
         };
         let requests = izip!(requests, &selection.kept_rows, &selection.equal_rows);
@@ -367,6 +370,40 @@ impl FileIds {
         all
     }
 
+    /// For each of the file's rows, whether it names itself by one of the `named` ids, at whatever time.
+    pub fn rows_named_in(&self, named: &Ids) -> Vec<bool> {
+        self.rows_in(|part| part.shape == Shape::Named && named[part.kind].contains(part.id))
+    }
+
+    /// Whether any record that names itself could be stored under another time.
+    pub fn has_timeless_names(&self) -> bool {
+        let mut parts = self.requests.iter().flat_map(RequestIds::strong_ids);
+        parts.any(|it| it.shape == Shape::Named && it.id.is_timeless())
+    }
+
+    /// Whether a commit of it can neither double a row, however that is sent again, nor vouch for one
+    /// that it lacks: it has all rows of its requests, and each has an id of its own or of its block.
+    pub fn stands_alone(&self) -> bool {
+        let is_known = |it: &Part| it.kind != IdKind::Request && it.shape != Shape::Pair;
+        !self.requests.is_empty()
+            && self.revised.is_empty()
+            && self.requests.iter().all(|it| it.kept.is_empty())
+            && !self.rows_in(is_known).contains(&false)
+    }
+
+    fn rows_in(&self, counts: impl Fn(&Part) -> bool) -> Vec<bool> {
+        let mut all = Vec::new();
+        for request in &self.requests {
+            let mut rows = vec![false; request.rows as usize];
+            for part in request.strong_ids().filter(|it| counts(it)) {
+                rows[part.range()].fill(true);
+            }
+            let rows = rows.into_iter().enumerate();
+            all.extend(rows.filter(|it| request.is_kept(it.0)).map(|it| it.1));
+        }
+        all
+    }
+
     /// Whether no row has an id.
     pub fn is_empty(&self) -> bool {
         self.requests.iter().all(|request| request.ids.0.is_empty())
@@ -380,11 +417,13 @@ impl FileIds {
                 part.rows.start <= part.rows.end
                     && part.rows.end <= request.rows
                     && (has_details || !needs_details(part))
-                    && (part.shape != Shape::Sorted || part.range().end <= request.ranks.len())
+                    && (part.shape != Shape::Sorted
+                        || part.range().end <= request.ranks_under(part).len())
             };
             let records = request.rows as usize + request.refused.len();
+            let mut ranks = request.ranks.iter().chain(&request.former_ranks);
             let is_sound = [0, request.rows as usize].contains(&request.kept.len())
-                && request.ranks.iter().all(|&rank| (rank as usize) < records)
+                && ranks.all(|&rank| (rank as usize) < records)
                 && request.twins.iter().all(|it| it.1 < request.rows)
                 && request.all_ids().all(is_sound);
             let left_out = request.kept.iter().filter(|is_kept| !**is_kept).count();
@@ -436,6 +475,23 @@ impl RequestIds {
         self.kept.get(row).is_none_or(|&is_kept| is_kept)
     }
 
+    /// `part` must be one of this request's own, and no copy.
+    fn ranks_under(&self, part: &Part) -> &[u32] {
+        let former = self.former_ids.0.as_ptr_range();
+        match former.contains(&std::ptr::from_ref(part)) {
+            true => &self.former_ranks,
+            false => &self.ranks,
+        }
+    }
+
+    /// The time that the row was given on its arrival, if it stated none.
+    fn stamp(&self, row: usize) -> Option<Nanos> {
+        match self.details.0.get(row) {
+            Some(row) => row.is_stamped.then_some(row.time),
+            None => (self.ids.0.first()?.id.is_timeless()).then_some(self.receipt.newest_row),
+        }
+    }
+
     /// Each row of `part`, with its place under the part's id.
     fn places<'a>(
         &'a self,
@@ -447,7 +503,7 @@ impl RequestIds {
         let refused_up_to = |row| self.refused.partition_point(|&it| it as usize <= row);
         (start..end).map(move |row| {
             let refused = match shape {
-                Shape::Sorted => return (row, self.ranks[row] as usize),
+                Shape::Sorted => return (row, self.ranks_under(part)[row] as usize),
                 Shape::Named | Shape::Pair => 0,
                 Shape::Block { .. } if part.kind == IdKind::Request => refused_up_to(row),
                 Shape::Block { refused_before } => {
@@ -496,6 +552,11 @@ impl HeldRows {
 
     /// Adds a file. Returns, for each of its rows, whether a file that was added before holds it.
     pub fn add(&mut self, file: &FileIds) -> Vec<bool> {
+        self.add_yielding(file, &LatestStamps::default())
+    }
+
+    /// The same, but a row that has a later stamp among the `latest` is a repeat too, and cancels none.
+    pub fn add_yielding(&mut self, file: &FileIds, latest: &LatestStamps) -> Vec<bool> {
         let held: Vec<_> = file
             .requests
             .iter()
@@ -503,10 +564,11 @@ impl HeldRows {
             .collect();
         let mut repeats = Vec::new();
         for (request, held) in file.requests.iter().zip(held) {
+            let yields = latest.outdated_rows(request);
             repeats.extend(
                 (0..held.len())
                     .filter(|&row| request.is_kept(row))
-                    .map(|row| held[row]),
+                    .map(|row| held[row] || yields[row]),
             );
             if request.receipt.newest_row < self.dropped_before {
                 continue;
@@ -524,7 +586,8 @@ impl HeldRows {
                 for (row, place) in request.places(part, &mut twins) {
                     let is_surplus = part.shape == Shape::Pair
                         && request.surplus.binary_search(&(row as u32)).is_ok();
-                    let is_here = request.is_kept(row) && !is_gone(row) && !is_surplus;
+                    let is_here =
+                        request.is_kept(row) && !is_gone(row) && !is_surplus && !yields[row];
                     of_id.resize(of_id.len().max(place + 1), false);
                     of_id[place] |= held[row] || is_here;
                 }

@@ -1,6 +1,6 @@
 //! What an id is, whatever it names.
 
-use stratum_model::Nanos;
+use stratum_model::{Nanos, TimeRange};
 use stratum_wire::{Error, convert};
 
 /// Names a request, a block or a few records. It follows from what the client sent, never from a
@@ -52,6 +52,14 @@ impl Id {
     /// Whether it is of 64 bits, as earlier releases made them.
     pub(crate) fn is_legacy(self) -> bool {
         (64..128).contains(&{ self.hash }.trailing_zeros())
+    }
+
+    /// The newest row under an id of the kind [`IdKind::Record`] has one of these.
+    pub(crate) fn coarse_times(self) -> TimeRange {
+        TimeRange {
+            min: self.time.saturating_mul(1 << Self::COARSE_TIME_SHIFT),
+            max: self.coarse_time_end(),
+        }
     }
 
     /// No row under an id of the kind [`IdKind::Record`] is newer.

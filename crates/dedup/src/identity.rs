@@ -70,6 +70,8 @@ pub struct Identity {
     /// For each row under a [`Shape::Sorted`], its place in the sorted block, where refused records
     /// count too. It ends with the last such row.
     pub(crate) ranks: Vec<u32>,
+    /// The same under `former_parts`. Records of one time are sorted by their hashes, which differ.
+    pub(crate) former_ranks: Vec<u32>,
     /// The pairs that occur in several places of their block, other than in one run of equal records:
     /// the first row of each occurrence, with that of the last occurrence.
     pub(crate) scattered_pairs: Vec<(u32, u32)>,
@@ -155,6 +157,7 @@ impl Identity {
             + capacity_bytes(&self.rows)
             + capacity_bytes(&self.refused)
             + capacity_bytes(&self.ranks)
+            + capacity_bytes(&self.former_ranks)
             + capacity_bytes(&self.scattered_pairs)
             + capacity_bytes(&self.twins)
     }
@@ -292,6 +295,7 @@ impl IdentityBuilder {
                 rows: Vec::new(),
                 refused: Vec::new(),
                 ranks: Vec::new(),
+                former_ranks: Vec::new(),
                 scattered_pairs: Vec::new(),
                 twins: Vec::new(),
                 too_old: 0,

@@ -23,12 +23,13 @@ mod id;
 mod identity;
 mod index;
 mod legacy;
+mod matches;
 mod named;
 mod receipt;
 mod selection;
 mod set;
 
-pub use file_ids::{FileIds, HeldRows};
+pub use file_ids::{FileIds, HeldRows, LatestStamps};
 pub use holds::{HOLD_LIFETIME_MAX, Holds};
 pub use id::{Id, IdKind};
 pub use identity::{Identity, IdentityBuilder, Part, Shape, TooManyIds, line::strip_line};
@@ -37,6 +38,7 @@ pub use index::{
     Unavailable, Update,
 };
 pub use legacy::LegacyDigest;
+pub use matches::Match;
 pub use named::NamedIds;
 pub use receipt::{Notes, Receipt};
 pub use selection::{Known, Selection};

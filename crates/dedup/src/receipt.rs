@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, ops::RangeInclusive};
 
-use stratum_model::Nanos;
+use stratum_model::{Nanos, TimeRange};
 use stratum_wire::{convert, message};
 
 use crate::evidence::Row;
@@ -63,6 +63,13 @@ impl Receipt {
             oldest_row: times.clone().min().unwrap_or_default(),
             newest_row: times.max().unwrap_or_default(),
             notes: Notes::default(),
+        }
+    }
+
+    pub(crate) fn times(self) -> TimeRange {
+        TimeRange {
+            min: self.oldest_row,
+            max: self.newest_row,
         }
     }
 

@@ -1,8 +1,8 @@
 //! Stores one batch, in these steps:
 //!
-//! 1. Ask the leader about the batch's ids. Requests that it has stored are acknowledged at once.
-//!    Those that meet another batch's hold are put aside until the rest are done, and by then are
-//!    mostly stored.
+//! 1. Ask the leader about the batch's ids. Requests that it has stored are acknowledged once
+//!    their rows are seen to be there (`audit`). Those that meet another batch's hold are put aside
+//!    until the rest are done, and by then are mostly stored.
 //! 2. Encode the rows that are not stored yet, and upload the file. It names their ids, and any
 //!    file of the batch that was refused, in case the catalog is ever lost.
 //!    Before the upload the leader confirms the time, if any request relies on it (`time_check`).
@@ -27,7 +27,7 @@
 use std::{sync::Arc, time::Duration};
 
 use stratum_catalog::{Catalog, CommitOutcome, Holder};
-use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Selection};
+use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Known, Selection};
 use stratum_format::{EncodedFile, Rows, encode_flush};
 use stratum_memory::job::Pool;
 use stratum_model::{Entry, Kind, Lineage, ObjectName, Tenant};
@@ -37,14 +37,20 @@ use tokio::time::{Instant, sleep};
 use tracing::{Instrument, Span};
 
 use crate::{
-    Ack, WriteError, copies::Promise, cpu_pool::CpuPool, intake::Request, pressure::Pressure,
-    stalls::Stalls, time_check::TimeCheck,
+    Ack, WriteError,
+    audit::{Auditor, Claim},
+    copies::Promise,
+    cpu_pool::CpuPool,
+    intake::Request,
+    pressure::Pressure,
+    stalls::Stalls,
+    time_check::TimeCheck,
 };
 
 /// No round begins later than this: by then clients have given up, and will send their requests
 /// again.
 const TIMEOUT: Duration = Duration::from_secs(30);
-const ASK_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(4);
 /// Before asking again, when nothing else could be done. A commit takes about as long.
 const ASK_PAUSE: Duration = Duration::from_millis(80);
 const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen behind");
@@ -63,6 +69,7 @@ pub(crate) struct Member {
 pub(crate) struct Flusher {
     pub catalog: Catalog,
     pub store: Store,
+    pub auditor: Auditor,
     pub encoding: CpuPool,
     pub pressure: Pressure,
 }
@@ -135,11 +142,7 @@ impl Flusher {
             };
             match object {
                 Err(error) => refuse(members, error),
-                Ok(object) => match self.select(&mut flush, &mut members).await {
-                    Some(selection) => self.store(object, &mut flush, members, selection).await,
-                    None if flush.groups.is_empty() => {}
-                    None => sleep(ASK_PAUSE).await,
-                },
+                Ok(object) => self.round(object, &mut flush, members).await,
             }
         }
         metrics::histogram!("stratum_ingest_flush_seconds").record(flush.started.elapsed());
@@ -148,36 +151,71 @@ impl Flusher {
         }
     }
 
-    /// Leaves in `members` those that are to be stored now, and says what is new in them, unless
-    /// there are none.
-    async fn select(&self, flush: &mut Flush, members: &mut Vec<Member>) -> Option<Selection> {
-        let all = select(members, &Ids::default());
-        let question = Arc::new(all.question(&identities(members)));
+    /// Answers each member, or puts it into a later group.
+    async fn round(&self, object: ObjectName, flush: &mut Flush, members: Vec<Member>) {
+        let all = select(&members, &Ids::default());
+        let question = Arc::new(all.question(&identities(&members)));
         let answer = self.catalog.hold(flush.holder, question, ASK_TIMEOUT);
         let Ok(known) = answer.await else {
-            flush.groups.push(std::mem::take(members));
-            return None;
+            flush.groups.push(members);
+            return sleep(ASK_PAUSE).await;
         };
         if known.is_empty() {
-            return Some(all);
+            return self.store(object, flush, members, all).await;
         }
+        drop(all);
         // Others could take the same ids again and again.
         let respects_holds = flush.started.elapsed() < 2 * HOLD_LIFETIME_MAX;
-        let mut waiting = Vec::new();
-        for member in std::mem::take(members) {
-            if let Some(ack) = Ack::for_retry(&known, &member.request) {
-                count_duplicates(member.request.identity.row_count());
-                member.answer(Ok(ack));
+        let (mut retries, mut waiting, mut new) = (Vec::new(), Vec::new(), Vec::new());
+        for member in members {
+            if known.receipt(&member.request.identity).is_some() {
+                retries.push(member);
             } else if respects_holds && known.is_held(&member.request.identity) {
                 waiting.push(member);
             } else {
-                members.push(member);
+                new.push(member);
             }
         }
         flush
             .groups
             .extend(Some(waiting).filter(|waiting| !waiting.is_empty()));
-        (!members.is_empty()).then(|| select(members, &known.stored))
+        let tenant = &object.tenant.clone();
+        let answer_retries = async {
+            for member in self.audit(tenant, &known, retries).await {
+                let ack = Ack::for_retry(&known, &member.request).expect("it has a receipt");
+                count_duplicates(member.request.identity.row_count());
+                member.answer(Ok(ack));
+            }
+        };
+        let store_new = async {
+            let members = self.audit(tenant, &known, new).await;
+            if !members.is_empty() {
+                let selection = select(&members, &known.stored);
+                self.store(object, flush, members, selection).await;
+            } else if !flush.groups.is_empty() {
+                sleep(ASK_PAUSE).await;
+            }
+        };
+        futures::join!(answer_retries, store_new);
+    }
+
+    /// Refuses the members whose stored rows may be lost, and returns the others.
+    async fn audit(&self, tenant: &Tenant, known: &Known, members: Vec<Member>) -> Vec<Member> {
+        let (mut claims, mut has_claim) = (Vec::new(), Vec::new());
+        for member in &members {
+            let claim = Claim::of(&member.request, known);
+            has_claim.push(claim.is_some());
+            claims.extend(claim);
+        }
+        let mut verdicts = self.auditor.check(tenant, &claims).await.into_iter();
+        let mut passed = Vec::new();
+        for (member, has_claim) in members.into_iter().zip(has_claim) {
+            match has_claim.then(|| verdicts.next()).flatten() {
+                Some(Err(error)) => refuse(vec![member], error),
+                Some(Ok(())) | None => passed.push(member),
+            }
+        }
+        passed
     }
 
     /// `object` was named before the leader was asked.

@@ -14,6 +14,7 @@ use tracing::{Instrument, Span};
 
 use crate::{
     Ack, Intake, Reservation, WriteError,
+    audit::Auditor,
     batch::Batcher,
     copies::{Copies, PendingAnswer},
     cpu_pool::CpuPool,
@@ -66,6 +67,7 @@ impl Ingester {
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
         let batcher = Batcher {
             flusher: Flusher {
+                auditor: Auditor::new(catalog.clone(), store.clone()),
                 catalog,
                 store,
                 encoding: CpuPool::new(config.cores),

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! 1. An [`Ack`] follows a durable commit of the request's rows, by this write or by an earlier one
-//!    (`ack`).
+//!    (`ack`), whose files are then seen to be sound (`audit`).
 //! 2. A request with an id is stored once, however many copies arrive and wherever
 //!    (`stratum_dedup`, `copies`, `flush`).
 //! 3. All that a write holds is charged to one budget, and overload is refused before it costs CPU
@@ -11,6 +11,8 @@
 //! Nothing here knows a wire format: the caller's decoder fills an [`Intake`].
 
 mod ack;
+mod adoption;
+mod audit;
 mod batch;
 mod copies;
 mod cpu_limit;
@@ -26,6 +28,7 @@ mod stalls;
 mod time_check;
 
 pub use ack::Ack;
+pub use adoption::adopt_uploads;
 pub use error::WriteError;
 pub use ingester::{Config, Envelope, Ingester};
 pub use intake::Intake;

@@ -20,6 +20,7 @@ use stratum_store::{
 use tokio::time::Instant;
 
 use crate::{
+    audit::Auditor,
     batch::Batcher,
     copies::{Copies, PendingAnswer},
     cpu_pool::CpuPool,
@@ -84,6 +85,7 @@ impl Cluster {
     fn flusher(&self) -> Flusher {
         let store = Store::from_object_store(self.bucket.clone());
         Flusher {
+            auditor: Auditor::new(self.catalog.clone(), store.clone()),
             catalog: self.catalog.clone(),
             store,
             encoding: CpuPool::new(1),

@@ -66,7 +66,7 @@ impl fmt::Display for Tenant {
     }
 }
 
-/// A state of the catalog. Every commit makes the next one; clients know it as `snapshot`.
+/// A state of the catalog. Every commit makes the next one. Clients know it by its [`SnapshotNumber`].
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -85,6 +85,20 @@ impl Version {
 }
 
 impl fmt::Display for Version {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// What clients call a [`Version`]: an answer's `snapshot`. These rise with the versions, but skip, so
+/// that a store which is restored from a backup gives none of them twice.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct SnapshotNumber(pub u64);
+newtype!(SnapshotNumber(u64));
+
+impl fmt::Display for SnapshotNumber {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         self.0.fmt(formatter)
     }

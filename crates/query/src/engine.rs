@@ -14,7 +14,7 @@ use itertools::Itertools;
 use stratum_catalog::Catalog;
 use stratum_cluster::{QueryPeers, RemoteTasks};
 use stratum_memory::{Governor, Meter};
-use stratum_model::{Nanos, SECOND, Signal, SpanKind, Tenant, TraceId, Version};
+use stratum_model::{Nanos, SECOND, Signal, SnapshotNumber, SpanKind, Tenant, TraceId};
 use stratum_plan::{RegexBudget, ScanRequest};
 use stratum_scan::{
     AggregateCache, Batches, CpuScheduler, Execution, FairPool, FairSemaphore, FooterCache, Owner,
@@ -81,7 +81,7 @@ pub struct SqlRequest {
     pub sql: String,
     pub timeout: Duration,
     pub allow_partial: bool,
-    pub snapshot: Option<Version>,
+    pub snapshot: Option<SnapshotNumber>,
 }
 
 /// On what terms a query is to be answered.
@@ -91,9 +91,9 @@ pub struct QueryOptions {
     /// Answer without the files that the bucket cannot deliver, and say so, rather than fail.
     pub allow_partial: bool,
     /// The default is the newest.
-    pub snapshot: Option<Version>,
+    pub snapshot: Option<SnapshotNumber>,
     /// Leaves out the rows that were stored by this version.
-    pub arrived_after: Option<Version>,
+    pub arrived_after: Option<SnapshotNumber>,
     /// Its part in a progressive answer.
     pub watch: Option<Watch>,
     /// It only prepares the search, so what it reads is no progress.
@@ -120,7 +120,7 @@ impl Default for QueryOptions {
 #[derive(Clone, Debug)]
 pub struct Answer<T> {
     pub value: T,
-    pub snapshot: Version,
+    pub snapshot: SnapshotNumber,
     pub partial: bool,
     /// Only under a [`Watch`]: how far the scans have got, from 0 to 1. It is 1 unless this is a preview.
     pub progress: Option<f64>,
@@ -139,7 +139,7 @@ struct Asker {
     regexes: Option<Arc<RegexBudget>>,
     /// The snapshot of the request's answer that was stale. A later query that names a snapshot asks
     /// no leader, and would otherwise pass for fresh.
-    stale_snapshot: Option<Arc<OnceLock<Version>>>,
+    stale_snapshot: Option<Arc<OnceLock<SnapshotNumber>>>,
     reliance_on_now: Option<Arc<OnceLock<Reliance>>>,
 }
 
@@ -648,7 +648,7 @@ impl Engine {
                 value: value.unwrap_or_else(|_| {
                     Err(QueryError::Internal("see this node's log".to_owned()))
                 })?,
-                snapshot: query.snapshot.version(),
+                snapshot: query.snapshot.number(),
                 partial: query.is_partial(),
                 progress: options.watch.is_some().then_some(1.0),
                 stale: self.is_stale(&query) || self.may_miss_by_now(&query),
@@ -681,7 +681,7 @@ impl Engine {
     }
 
     fn is_stale(&self, query: &Execution) -> bool {
-        let (version, is_stale) = (query.snapshot.version(), query.snapshot.is_stale());
+        let (version, is_stale) = (query.snapshot.number(), query.snapshot.is_stale());
         let Some(earlier) = &self.1.stale_snapshot else {
             return is_stale;
         };
@@ -725,7 +725,7 @@ async fn preview<T, F: Future<Output = Result<T>>>(
     };
     Ok(Answer {
         value: work(session.into()).await?,
-        snapshot: query.snapshot.version(),
+        snapshot: query.snapshot.number(),
         partial: true,
         progress: Some(share),
         stale: query.snapshot.is_stale(),

@@ -10,7 +10,7 @@ use std::{fmt, str::FromStr};
 use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::Deserialize;
-use stratum_model::{Nanos, TimeRange, Version};
+use stratum_model::{Nanos, SnapshotNumber, TimeRange};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
@@ -22,7 +22,7 @@ pub enum Order {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cursor {
-    pub snapshot: Version,
+    pub snapshot: SnapshotNumber,
     /// The range of the first page, which says where relations look for spans on every page.
     pub asked: TimeRange,
     /// Those that are left.
@@ -70,7 +70,7 @@ impl Cursor {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TailCursor {
     /// All that had arrived by this version was given.
-    pub after: Version,
+    pub after: SnapshotNumber,
     /// The place among later arrivals, if they did not fit one page.
     pub within: Option<Cursor>,
 }
@@ -115,7 +115,7 @@ impl FromStr for Cursor {
             max: part(max)?,
         };
         Ok(Self {
-            snapshot: Version(part(snapshot)?),
+            snapshot: SnapshotNumber(part(snapshot)?),
             asked: TimeRange {
                 min: part(from)?,
                 max: part(to)?,
@@ -143,7 +143,7 @@ impl FromStr for TailCursor {
             .split_once('.')
             .map_or((text, None), |(after, within)| (after, Some(within)));
         Ok(Self {
-            after: Version(part(after)?),
+            after: SnapshotNumber(part(after)?),
             within: within.map(str::parse).transpose()?,
         })
     }
@@ -165,7 +165,7 @@ mod tests {
             let order = if newest { Order::Newest } else { Order::Oldest };
             let rows = times.into_iter().sorted_by_key(|&time| if newest { -time } else { time }).enumerate();
             let (rows, mut seen) = (rows.collect_vec(), Vec::<(usize, Nanos)>::new());
-            let mut cursor = Cursor { snapshot: Version(1), asked: TimeRange::ALL, times: TimeRange { min: 0, max: 5 }, skip: 0, last: None };
+            let mut cursor = Cursor { snapshot: SnapshotNumber(1), asked: TimeRange::ALL, times: TimeRange { min: 0, max: 5 }, skip: 0, last: None };
             for _ in 0..=rows.len() {
                 let left = rows.iter().filter(|(_, time)| cursor.times.contains(*time));
                 let page = left.skip(cursor.skip as usize).take(limit).collect_vec();

@@ -27,6 +27,9 @@ use crate::{
 
 /// A reply that keeps arriving may take this many times longer, or as long as on the narrowest link.
 const SLOW_BODY_FACTOR: u32 = 16;
+/// A later 404 may have outlasted its query, as in a paused process, and with it the snapshot that kept
+/// the object. The next read reports one that is really lost.
+const LOSS_REPORTED_WITHIN: Duration = Duration::from_secs(10);
 /// Large enough that transfer outweighs the wait for the first byte.
 pub(crate) const PART_BYTES: u64 = 8 << 20;
 const PARTS_IN_FLIGHT_MAX: usize = 4;
@@ -34,6 +37,14 @@ const PARTS_IN_FLIGHT_MAX: usize = 4;
 const DELETES_PER_REQUEST_MAX: usize = 250;
 /// At a second each, that is 2,000 objects a second. S3 allows 3,500 before it has divided a bucket.
 const DELETES_IN_FLIGHT_MAX: usize = 8;
+
+/// What the bucket says of an object without reading it.
+#[derive(Clone, Debug)]
+pub struct Stat {
+    pub bytes: u64,
+    /// Changes if the object is written again.
+    pub tag: String,
+}
 
 pub(crate) struct Bucket {
     pub backend: Backend,
@@ -118,8 +129,14 @@ impl Bucket {
         range: Range<u64>,
         reads: &Reads,
     ) -> Result<Bytes> {
+        let began = Instant::now();
         let fetched = self.fetch_range(object, range, reads).await;
-        fetched.inspect_err(|error| self.losses.report(error))
+        let is_prompt = began.elapsed() < LOSS_REPORTED_WITHIN;
+        let is_loss = |it: &&StoreError| is_prompt || !matches!(it, StoreError::Missing(_));
+        if let Some(error) = fetched.as_ref().err().filter(is_loss) {
+            self.losses.report(error);
+        }
+        fetched
     }
 
     async fn fetch_range(
@@ -198,6 +215,18 @@ impl Bucket {
         }
         self.throttle.observe(length, first_byte.elapsed());
         Ok(body)
+    }
+
+    pub async fn head(&self, object: &ObjectName) -> Result<Stat> {
+        let attempt = |timeout| async move {
+            let reply = within(timeout, self.backend.data.head(&path(object))).await?;
+            Ok(reply.map_err(|error| StoreError::reading(object, error))?)
+        };
+        let found = retry("HEAD", self.backend.timeout, attempt).await?;
+        Ok(Stat {
+            bytes: found.size,
+            tag: format!("{:?} {}", found.e_tag, found.last_modified),
+        })
     }
 
     async fn ends_before(&self, object: &ObjectName, end: u64, reads: &Reads) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! `data/` may be a link to a larger disk. `cp -a` copies the link, so a node on the copy would merge and
 //! delete the original's files. Hence a store leaves its path in each directory that it links to, and
-//! refuses one that is another store's.
+//! refuses one that is another store's. A store may have been renamed since, so it leaves its inode too.
 
 use std::{
     ffi::OsStr,
@@ -11,6 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+/// Holds the store's inode, a space, and its path.
 const OWNER: &str = ".stratum-owner";
 
 /// Fails if a link in `root` leads to a directory of another store.
@@ -24,9 +25,11 @@ pub(crate) fn check(root: &Path) -> io::Result<()> {
 pub(crate) fn claim(root: &Path) -> io::Result<()> {
     for link in links(root) {
         check_link(root, &link)?;
-        if owner(&link).as_deref() != Some(root) {
+        let inode = fs::metadata(root)?.ino();
+        if owner(&link) != Some((inode, root.to_owned())) {
+            let mark = [format!("{inode} ").as_bytes(), root.as_os_str().as_bytes()].concat();
             // It may be somebody else's link, to where nothing can be written.
-            fs::write(link.join(OWNER), root.as_os_str().as_bytes()).ok();
+            fs::write(link.join(OWNER), mark).ok();
         }
     }
     Ok(())
@@ -53,8 +56,11 @@ fn links(root: &Path) -> Vec<PathBuf> {
     paths.filter(|it| it.is_symlink() && it.is_dir()).collect()
 }
 
-fn owner(link: &Path) -> Option<PathBuf> {
-    Some(OsStr::from_bytes(&fs::read(link.join(OWNER)).ok()?).into())
+fn owner(link: &Path) -> Option<(u64, PathBuf)> {
+    let mark = fs::read(link.join(OWNER)).ok()?;
+    let (inode, path) = mark.split_at(mark.iter().position(|it| *it == b' ')?);
+    let inode = str::from_utf8(inode).ok()?.parse().ok()?;
+    Some((inode, OsStr::from_bytes(&path[1..]).into()))
 }
 
 fn check_link(root: &Path, link: &Path) -> io::Result<()> {
@@ -69,11 +75,23 @@ fn check_link(root: &Path, link: &Path) -> io::Result<()> {
             && inode(&other.join("catalog"))
                 .is_some_and(|it| Some(it) != inode(&root.join("catalog")))
     };
-    let mut others = owner(link)
-        .into_iter()
-        .chain(target.parent().map(PathBuf::from));
-    match others.find(is_rival) {
-        None => Ok(()),
+    let (own_inode, owner) = (fs::metadata(root)?.ino(), owner(link));
+    let others = owner.iter().map(|(_, path)| path.clone());
+    match others
+        .chain(target.parent().map(PathBuf::from))
+        .find(is_rival)
+    {
+        None => match owner.filter(|(inode, _)| *inode != own_inode) {
+            None => Ok(()),
+            Some((_, path)) => Err(io::Error::other(format!(
+                "{} is a link to a directory of the store that was at {}, and each would delete \
+                 the other's files. Give a copy its own files, as `cp -aL` does. If that store \
+                 is no longer wanted, or has become this one, delete {}",
+                link.display(),
+                path.display(),
+                link.join(OWNER).display(),
+            ))),
+        },
         Some(other) => Err(io::Error::other(format!(
             "{} is a link to a directory of the store at {}, and each would delete the other's \
              files. Give a copy its own files, as `cp -aL` does. If that store is no longer \
@@ -113,5 +131,9 @@ mod tests {
         }
         fs::rename(path("original"), path("moved")).unwrap();
         open("moved").unwrap();
+        let refusal = open("copy").unwrap_err().to_string();
+        assert!(refusal.contains(OWNER), "{refusal}");
+        fs::remove_file(path("disk/data").join(OWNER)).unwrap();
+        open("copy").unwrap();
     }
 }

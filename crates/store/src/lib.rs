@@ -50,6 +50,7 @@ pub use crate::{
     reads::Reads,
     wait_clock::WaitClock,
 };
+pub use bucket::Stat;
 
 /// A handle on the bucket. Clones share their connections, limits and cache.
 #[derive(Clone)]
@@ -67,6 +68,18 @@ impl Store {
     /// false timeouts.
     pub fn open(url: &str) -> Result<Self> {
         Self::open_keeping(url, usize::MAX)
+    }
+
+    /// Like [`Store::open`], but it creates no folder.
+    pub fn open_existing(url: &str) -> Result<Self> {
+        let folder = url.strip_prefix("file://").unwrap_or(url);
+        let is_a_path = !folder.is_empty() && !folder.contains(':');
+        if is_a_path && matches!(Path::new(folder).try_exists(), Ok(false)) {
+            return Err(StoreError::Config(format!(
+                "there is no store at {url}: pass the --store that the nodes have"
+            )));
+        }
+        Self::open(url)
     }
 
     /// Like [`Store::open`], with a limit on the idle connections that a burst of GETs leaves
@@ -225,6 +238,11 @@ impl Store {
     /// lost, and [report](Self::report_loss) that.
     pub async fn get(&self, object: &ObjectName, bytes: u64) -> Result<Bytes> {
         self.bucket.get_whole(object, bytes).await
+    }
+
+    /// Asks the bucket, whatever is cached. As for [`Store::get`], a missing object is not reported.
+    pub async fn head(&self, object: &ObjectName) -> Result<Stat> {
+        self.bucket.head(object).await
     }
 
     /// Counts and logs an object that should have been there.

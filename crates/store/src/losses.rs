@@ -32,3 +32,35 @@ impl Losses {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Arc, time::Duration};
+
+    use stratum_model::Extent;
+
+    use super::*;
+    use crate::{
+        Reads, Store,
+        faulty::{Fault, FaultyStore},
+        tests::name,
+    };
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_that_was_paused_reports_no_missing_object() {
+        let bucket = Arc::new(FaultyStore::default());
+        let store = Store::from_object_store(bucket.clone());
+        let (file, extents, reads) = (name(1), [Extent::of(0, b"rows")], Reads::default());
+        let read = || store.read(&file, &extents, &reads);
+        let missing = Err(StoreError::Missing(file.clone()));
+        bucket.inject([Fault::Delay(Duration::from_millis(20))]);
+        let pause = async {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            tokio::time::advance(Duration::from_mins(20)).await;
+        };
+        assert_eq!(tokio::join!(read(), pause).0, missing);
+        assert!(store.bucket.losses.logged.lock().is_empty());
+        assert_eq!(read().await, missing);
+        assert_eq!(store.bucket.losses.logged.lock().len(), 1);
+    }
+}

@@ -38,11 +38,18 @@ pub struct Args {
     /// any sound file holds. If some may then be missing or there twice, it exits with 3
     #[arg(long)]
     keep_all: bool,
+    /// Reads only the data files of about the last quarter of an hour, for a store that is too large
+    /// to download. Damage inside an older one then goes unnoticed
+    #[arg(long, conflicts_with = "keep_all")]
+    recent_only: bool,
 }
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (store, shown) = (Store::open(&args.store)?, Mutex::new(Instant::now()));
+    let (store, shown) = (
+        Store::open_existing(&args.store)?,
+        Mutex::new(Instant::now()),
+    );
     let show = |progress| match progress {
         Progress::Listing => eprintln!("Listing the bucket."),
         Progress::Reading { files, of } => {
@@ -62,6 +69,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let in_doubt = match args.keep_all {
         true => InDoubt::KeepAll,
+        false if args.recent_only => InDoubt::StopOnRecentFiles,
         false => InDoubt::Stop,
     };
     let files = Files {
@@ -70,6 +78,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         hashed: Mutex::default(),
     };
     let recovery = stratum_catalog::recover(store, &files, in_doubt, &show).await?;
+    if args.recent_only {
+        println!("Older data files were not read. Run `stratum verify` to check them.");
+    }
     report(&recovery);
     Ok(match recovery.doubts.is_empty() {
         true => ExitCode::SUCCESS,
@@ -147,7 +158,7 @@ fn report(recovery: &Recovery) {
         &recovery.unconfirmed,
     );
     list(
-        "These files are missing or damaged, and queries of their times will fail until they are put back:",
+        "These files are missing or damaged, and are left out. Send their records again, or put them back and run this again:",
         &recovery.unreadable,
     );
     list(

@@ -167,7 +167,7 @@ impl Way {
                 )?)
             }
             Self::Store { url } => {
-                let store = Store::open(url)?;
+                let store = Store::open_existing(url)?;
                 direct::with_catalog(&store, async |catalog| catalog.confirmed_retention().await)
                     .await
             }
@@ -182,7 +182,7 @@ impl Way {
                 Ok(client.put(ROUTE, &body).await?)
             }
             Self::Store { url } => {
-                let store = Store::open(url)?;
+                let store = Store::open_existing(url)?;
                 direct::with_catalog(&store, async |catalog| {
                     catalog.set_retention(retention).await
                 })

@@ -182,6 +182,11 @@ impl Server {
         }
         let catalog = self.join(advertise.clone()).await?;
         let background_store = self.open_in_background()?;
+        let (own, to_adopt) = (catalog.clone(), background_store.clone());
+        self.background.transfers.spawn(async move {
+            own.ready().await;
+            stratum_ingest::adopt_uploads(own, to_adopt).await;
+        });
         let mut peer_routes = catalog.peer_routes();
         let mut queries = None;
         if flags.has(Role::Query) {
@@ -286,6 +291,7 @@ impl Server {
             roles: roles.map(Role::name).collect(),
             may_lead: flags.has(Role::Catalog),
             may_create_store: true,
+            may_raise_format: true,
             checks_uploads: true,
             holds_files: flags.roles.iter().any(|role| *role != Role::Ingest),
             new_store: Settings {

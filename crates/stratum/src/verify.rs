@@ -60,7 +60,7 @@ struct Damage {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let store = Store::open(&args.store)?;
+    let store = Store::open_existing(&args.store)?;
     let times = TimeRange {
         min: args.from.unwrap_or(Nanos::MIN),
         max: args.to.map_or(Nanos::MAX, |to| to - 1),
@@ -74,7 +74,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Kind::ALL.map(|kind| files.iter().filter(|file| file.object.kind == kind).count());
     println!(
         "Snapshot {}: {data} data files, {indexes} indexes and {rollups} rollups, with {summaries} summaries: {bytes}.",
-        snapshot.version()
+        snapshot.number()
     );
 
     let mut progress = Progress {

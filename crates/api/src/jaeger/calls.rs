@@ -12,7 +12,7 @@ use arrow::{
     array::{Array, AsArray},
     datatypes::{Float64Type, Int64Type},
 };
-use stratum_model::{Signal, Tenant, TimeRange, Version};
+use stratum_model::{Signal, SnapshotNumber, Tenant, TimeRange};
 use stratum_plan::{Fixed, Literal, Output, Predicate, Scalar, ScanRequest};
 use stratum_query::{Answer, Engine, QueryError, QueryOptions, SqlRequest, Table};
 use stratum_search::in_traces;
@@ -46,7 +46,7 @@ pub struct Joined {
 pub struct Sample<'a> {
     pub engine: &'a Engine,
     pub tenant: &'a Tenant,
-    pub snapshot: Version,
+    pub snapshot: SnapshotNumber,
     pub deadline: Instant,
     /// Both spans of a call start in these.
     pub times: TimeRange,
@@ -260,7 +260,7 @@ mod tests {
             let reply = send(&node, "POST /v1/traces", &[JSON], export.to_string()).await;
             assert_eq!(reply.status, 200);
         }
-        let snapshot = catalog.snapshot(None).await.unwrap().version();
+        let snapshot = catalog.snapshot(None).await.unwrap().number();
         let counts = node.query(async move |queries: crate::Queries| {
             let window = TimeRange {
                 min: start + 50 * SECOND,

@@ -14,7 +14,7 @@ use arrow::{
     datatypes::Int64Type,
 };
 use futures::future::try_join_all;
-use stratum_model::{Signal, Tenant, TimeRange, Version};
+use stratum_model::{Signal, SnapshotNumber, Tenant, TimeRange};
 use stratum_plan::{Fixed, Literal, Measure, Output, Predicate, ScanRequest};
 use stratum_query::{Answer, Engine, QueryError, QueryOptions, TIMEOUT_DEFAULT, shown_service};
 use tokio::time::Instant;
@@ -38,7 +38,7 @@ pub struct Census<'a> {
     tenant: &'a Tenant,
     /// Both spans of a call start in these.
     times: TimeRange,
-    snapshot: Option<Version>,
+    snapshot: Option<SnapshotNumber>,
     deadline: Instant,
 }
 

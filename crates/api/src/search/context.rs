@@ -23,7 +23,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use stratum_catalog::Catalog;
 use stratum_memory::Meter;
-use stratum_model::{HOUR, Nanos, Signal, Tenant, TimeRange, Version};
+use stratum_model::{HOUR, Nanos, Signal, SnapshotNumber, Tenant, TimeRange};
 use stratum_plan::{Condition, ScanRequest};
 use stratum_query::{Answer, Pick, QueryError, QueryOptions, Stats, Table, Watch};
 use stratum_search::{
@@ -73,7 +73,7 @@ struct Request<T> {
     round: Option<bool>,
     /// Reads the `snapshot` of an earlier answer again.
     #[schemars(with = "Option<u64>")]
-    snapshot: Option<Version>,
+    snapshot: Option<SnapshotNumber>,
     timeout_ms: Option<u64>,
     allow_partial: Option<bool>,
     #[serde(flatten)]
@@ -85,7 +85,7 @@ struct SearchReply<T> {
     #[serde(flatten)]
     particulars: T,
     #[schemars(with = "Option<u64>")]
-    snapshot: Option<Version>,
+    snapshot: Option<SnapshotNumber>,
     partial: bool,
     /// Only of an answer in lines: the share of the rows that has been searched. It is 1 in the last.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -161,9 +161,9 @@ pub struct SearchContext {
     /// The request allowed round bounds, and `times` has them.
     pub is_rounded: bool,
     /// Set by the first scan, if not before.
-    pub snapshot: Option<Version>,
+    pub snapshot: Option<SnapshotNumber>,
     /// Leaves out the rows that were stored by this version.
-    pub arrived_after: Option<Version>,
+    pub arrived_after: Option<SnapshotNumber>,
     pub allow_partial: bool,
     /// Its scans only prepare the search just now, and are no progress.
     pub is_preliminary: bool,

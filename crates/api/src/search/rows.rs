@@ -10,7 +10,7 @@ use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use stratum_model::{TimeRange, Version};
+use stratum_model::{SnapshotNumber, TimeRange};
 use stratum_query::{Pick, QueryError, bytes_of, equal_rows_at_end, row_digest};
 use stratum_search::{Cursor, LastRow, Order, Search, TailCursor};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -52,7 +52,7 @@ pub(super) struct TailRequest {
     limit: Option<usize>,
     /// Starts after this snapshot. The default is the current one.
     #[schemars(with = "Option<u64>")]
-    after: Option<Version>,
+    after: Option<SnapshotNumber>,
     /// The `next` of the answer before.
     cursor: Option<String>,
     /// How long to wait for a row. The default is 10 seconds, and the most 30.
@@ -144,7 +144,7 @@ impl Route for TailRequest {
                     .await
                     .map_err(QueryError::from)?;
                 TailCursor {
-                    after: current.version(),
+                    after: current.number(),
                     within: None,
                 }
             }

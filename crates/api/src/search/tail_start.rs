@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, de::IgnoredAny};
 use serde_json::value::RawValue;
-use stratum_model::Version;
+use stratum_model::SnapshotNumber;
 
 /// The request of a tail that names neither a snapshot nor a cursor.
 pub struct TailFromNow {
@@ -43,7 +43,7 @@ impl TailFromNow {
     }
 
     /// The body of the same request, from this version on.
-    pub fn after(&self, version: Version) -> Bytes {
+    pub fn after(&self, version: SnapshotNumber) -> Bytes {
         let (body, version) = (&self.body, version.0);
         let (place, text) = match &self.null {
             Some(null) => (null.clone(), version.to_string()),
@@ -70,7 +70,7 @@ mod tests {
             ("[null,null]", None),
             ("", None),
         ] {
-            let edited = TailFromNow::of(&body.into()).map(|tail| tail.after(Version(7)));
+            let edited = TailFromNow::of(&body.into()).map(|tail| tail.after(SnapshotNumber(7)));
             assert_eq!(edited, expected.map(Bytes::from), "{body}");
         }
     }

@@ -6,7 +6,7 @@ use axum::{extract::State, response::Response};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use stratum_model::Version;
+use stratum_model::SnapshotNumber;
 use stratum_query::{Answer, QueryOptions, Stats, Table};
 use tokio::time::Instant;
 
@@ -31,7 +31,7 @@ struct Request {
     allow_partial: Option<bool>,
     /// Reads the `snapshot` of an earlier answer again.
     #[schemars(with = "Option<u64>")]
-    snapshot: Option<Version>,
+    snapshot: Option<SnapshotNumber>,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -44,7 +44,7 @@ struct SqlReply<'t> {
     rows: cells::Rows<'t>,
     /// The version of the store that was read.
     #[schemars(with = "u64")]
-    snapshot: Version,
+    snapshot: SnapshotNumber,
     /// Rows may be missing. Only with `allow_partial`, or before the last of an answer's lines.
     partial: bool,
     /// Only of an answer in lines: the share of the rows that has been searched. It is 1 in the last.

@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
-use stratum_model::Version;
+use stratum_model::{SnapshotNumber, Version};
 use stratum_net::Peers;
 use stratum_store::Store;
 use tokio::sync::watch;
@@ -41,10 +41,17 @@ pub struct Catalog {
 impl Catalog {
     /// Joins the store's cluster, creating it if need be, and returns before a leader is found.
     /// `cancel` does what [`Catalog::shutdown`] does, so writers must have drained by then.
-    pub async fn start(store: Store, config: Config, cancel: CancellationToken) -> Result<Self> {
+    pub async fn start(
+        store: Store,
+        mut config: Config,
+        cancel: CancellationToken,
+    ) -> Result<Self> {
         let bucket = Arc::new(StoreBucket::new(store));
         let new_store = config.may_create_store.then_some(config.new_store);
         let (mut manifest, is_new_store) = ClusterManifest::load(&*bucket, new_store).await?;
+        if !config.may_raise_format && manifest.is_of_older_format() {
+            config.may_lead = false;
+        }
         // A store that takes no writes can still be read. Its leader tries again.
         if config.may_lead {
             let raised = manifest.raise_format(&*bucket);
@@ -89,6 +96,11 @@ impl Catalog {
             }
             tokio::time::sleep(Duration::from_millis(20 << attempts)).await;
         }
+    }
+
+    /// False if [`Config::may_raise_format`] forbids it.
+    pub fn may_lead(&self) -> bool {
+        self.link.around.config.may_lead
     }
 
     /// Whether the store has a catalog, and can be read just now.
@@ -258,7 +270,7 @@ impl Catalog {
     /// The current snapshot, or an earlier one again. If the leader cannot be reached, the current
     /// one is the last that it confirmed, marked as stale. Past the stale limit it waits for the
     /// leader, unless that is an outage by now.
-    pub async fn snapshot(&self, at: Option<Version>) -> Result<Snapshot> {
+    pub async fn snapshot(&self, at: Option<SnapshotNumber>) -> Result<Snapshot> {
         node::snapshot(
             &self.link,
             Wanted {
@@ -292,10 +304,14 @@ impl Catalog {
         .await
     }
 
-    /// As [`Catalog::snapshot`], but with only the rows that were stored after the version `after`,
+    /// As [`Catalog::snapshot`], but with only the rows that were stored after the snapshot `after`,
     /// in the files that they arrived in, even if they have expired since. Those last as long as
     /// `after` itself can be read.
-    pub async fn arrivals(&self, after: Version, at: Option<Version>) -> Result<Snapshot> {
+    pub async fn arrivals(
+        &self,
+        after: SnapshotNumber,
+        at: Option<SnapshotNumber>,
+    ) -> Result<Snapshot> {
         node::snapshot(
             &self.link,
             Wanted {
@@ -327,17 +343,17 @@ impl Catalog {
             // The rows were read from `own`, which this node may drop for another history as it waits.
             && !node::is_in_history(&self.link, &[own, earlier], &self.stop).await?
         {
-            return Err(CatalogError::Expired(earlier.version));
+            return Err(CatalogError::Expired(SnapshotNumber(earlier.version.0)));
         }
         Ok(own.or(earlier))
     }
 
-    /// The newest version that this node has heard of.
-    pub fn version(&self) -> Option<Version> {
-        self.latest().ok().map(|heard| heard.heartbeat.version)
+    /// The newest snapshot that this node has heard of.
+    pub fn newest_heard(&self) -> Option<SnapshotNumber> {
+        self.latest().ok().map(|heard| heard.heartbeat.number())
     }
 
-    pub(super) fn latest(&self) -> Result<Heard> {
+    pub(crate) fn latest(&self) -> Result<Heard> {
         self.link
             .contact
             .read(Contact::newest)

@@ -3,13 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use stratum_dedup::{Ids, Known};
-use stratum_model::Nanos;
+use stratum_model::{Entry, Nanos};
 
-use super::handle::Catalog;
+use super::{handle::Catalog, writing::ATTEMPT_TIMEOUT};
 use crate::{
     error::Result,
     node::Link,
-    protocol::{Reply, Request},
+    protocol::{Reply, Request, Sought},
     world::within,
 };
 
@@ -33,6 +33,21 @@ impl Catalog {
     pub fn former_ids_before(&self) -> Option<Nanos> {
         let stated = (self.latest().ok()).and_then(|heard| heard.heartbeat.former_ids_before);
         Some(stated.unwrap_or(Nanos::MAX)).filter(|&time| time > Nanos::MIN)
+    }
+
+    /// The live data files that may hold such `rows`, if those were stored before this call. It asks until
+    /// a leader answers. One of commit c796b1d or earlier names none.
+    pub async fn holders(&self, rows: Sought) -> Result<Vec<Arc<Entry>>> {
+        let request = Request::Holders(Arc::new(rows));
+        while self.latest()?.heartbeat.names_holders {
+            match self.link.call(&request, ATTEMPT_TIMEOUT).await {
+                Ok(Reply::Files(files)) => return Ok(files),
+                Ok(_) => return Err(Link::misunderstood()),
+                Err(error) if self.stop.is_cancelled() => return Err(error),
+                Err(_) => self.link.pause().await,
+            }
+        }
+        Ok(Vec::new())
     }
 
     /// Tells which of `ids` are stored or held by others, and holds the rest for a few seconds. It

@@ -6,7 +6,9 @@ mod clock;
 mod handle;
 mod health;
 mod holding;
+mod keeping;
 mod last_commit;
+mod named_repeats;
 mod recovered_ids;
 mod recovering;
 mod remains;
@@ -14,6 +16,7 @@ mod status;
 mod stored_before;
 #[cfg(test)]
 mod tests;
+mod undecided;
 mod vouching;
 mod writing;
 

@@ -61,7 +61,8 @@ impl Sources {
         let saved = saved.map(|ids| new_loss.map_or_else(|| ids.clone(), |it| ids.outside(it)));
 
         let is_unwitnessed = remains.checkpoint_of_files().is_none() && !recovery.doubts.is_empty();
-        let may_lack_any = recovery.ids_lost_before.is_some() || is_unwitnessed;
+        let lacks_a_lineage = remains.lacks_a_replaced_file();
+        let may_lack_any = recovery.ids_lost_before.is_some() || is_unwitnessed || lacks_a_lineage;
         let oldest = [
             may_lack_any.then_some(Nanos::MIN),
             forgotten.oldest_named_row(),
@@ -84,10 +85,11 @@ impl Sources {
         to_hash.retain(|it| {
             it.object.kind == Kind::Data
                 && oldest.is_some_and(|oldest| it.times.hull().max >= oldest)
-                && !recovery.unreadable.contains(&it.object)
         });
         Self {
-            forgets_any: lost.or(new_loss).is_some() || forgotten.names().next().is_some(),
+            forgets_any: lacks_a_lineage
+                || lost.or(new_loss).is_some()
+                || forgotten.names().next().is_some(),
             kept,
             cut,
             lost,

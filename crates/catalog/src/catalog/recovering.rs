@@ -16,7 +16,11 @@
 //! So it can be killed at any step and run again. It deletes no data file: those that it leaves out
 //! are unknown to the new catalog, and wait out the grace, or if they are strangers the retention.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use futures::TryStreamExt;
@@ -28,6 +32,7 @@ use stratum_store::Store;
 use tokio::time::sleep;
 
 use super::{
+    keeping::cut,
     recovered_ids::{RecoveredIds, Sources},
     remains::Remains,
     stored_before::StoredBefore,
@@ -39,12 +44,9 @@ use crate::{
     error::{CatalogError, Result},
     leader::{self, CommitCopy, CopyName, Leadership, Surroundings, UNKNOWN_PATH, rows},
     provenance::{self, Baseline, Epoch, Provenance, Vouched},
-    rebuild::{
-        Checkpoint, Doubt, Flushed, Lineages, Markers, Plan, Upload, may_share_rows, rebuild,
-        rebuild_strangers,
-    },
+    rebuild::{Checkpoint, Doubt, Flushed, Lineages, Markers, Upload, rebuild, rebuild_strangers},
     settings::Settings,
-    state::{Head, Position, Record, State, Timeline},
+    state::{Head, Position, Record, State, Timeline, microseconds},
     system::{ClusterManifest, Process, StoreBucket},
     world::{Batch, Bucket, Condition, Ledger},
 };
@@ -59,8 +61,6 @@ const LEASE_WAIT: Duration = Duration::from_secs(8);
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
 /// How long it waits for the bucket's clock to pass the versions of an earlier recovery.
 const CLOCK_WAIT_MAX: Duration = Duration::from_secs(3);
-/// Clients in JavaScript count exactly up to twice this.
-const CLOCK_VERSION_MAX: u64 = 1 << 52;
 const RECORDS_PER_WRITE: usize = 50_000;
 
 /// What a recovery needs done to data files, of whose insides the catalog knows nothing.
@@ -90,6 +90,8 @@ pub struct Opened {
 pub enum InDoubt {
     /// It fails, and has changed nothing.
     Stop,
+    /// The same, but it takes the checkpoint's older files for sound if they have their full length.
+    StopOnRecentFiles,
     /// It keeps every record that any sound file holds, perhaps twice.
     KeepAll,
 }
@@ -131,7 +133,7 @@ pub struct Recovery {
     pub doubts: Vec<Doubt>,
     /// Live files that may repeat rows of others.
     pub doubtful: Vec<ObjectName>,
-    /// Live data files that are damaged, or not in the bucket.
+    /// Data files that were live, and are left out because they are damaged or not in the bucket.
     pub unreadable: Vec<ObjectName>,
     /// The copies that were made of damaged data files that are left out.
     pub saved: Vec<String>,
@@ -243,7 +245,10 @@ pub(crate) async fn recover_in(
         };
         Checkpoint::save(bucket, &state, (&segments, ids.clone()), settings, history).await?;
         let listed: HashSet<_> = live.iter().map(|it| &it.object).collect();
-        let left_out = remains.present.iter().filter(|it| !listed.contains(it));
+        let left_out = remains
+            .present
+            .iter()
+            .filter(|it| !listed.contains(it) && !rebuilt.recovery.unreadable.contains(it));
         let left_out: Markers = left_out.cloned().collect();
         left_out.write(bucket, markers, &state).await?;
         let mut recovery = rebuilt.recovery;
@@ -278,14 +283,13 @@ pub(crate) async fn recover_in(
 /// recovered earlier has come this far, unless the clock has gone back since.
 async fn first_version(bucket: &dyn Bucket, newest: Version) -> Result<(Version, Nanos)> {
     let least = newest.0.saturating_add(Version::RECOVERY_GAP);
-    let micros = |time: Nanos| ((time.max(0) / 1000) as u64).min(CLOCK_VERSION_MAX);
     let mut now = bucket.now().await?;
-    let behind = Duration::from_micros(least.saturating_sub(micros(now)));
+    let behind = Duration::from_micros(least.saturating_sub(microseconds(now)));
     if !behind.is_zero() && behind <= CLOCK_WAIT_MAX {
         sleep(behind).await;
         now = bucket.now().await?;
     }
-    Ok((Version(least.max(micros(now))), now))
+    Ok((Version(least.max(microseconds(now))), now))
 }
 
 async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Result<Leadership> {
@@ -328,7 +332,7 @@ impl<'a> Rebuilt<'a> {
         }
         let strangers = remains.strangers.present.iter().sorted();
         plan.doubts.extend(strangers.cloned().map(Doubt::Stranger));
-        if in_doubt == InDoubt::Stop && !plan.doubts.is_empty() {
+        if in_doubt != InDoubt::KeepAll && !plan.doubts.is_empty() {
             return Err(refusal(&plan.doubts));
         }
         plan.keep_uncommitted_if_in_doubt(survey, files, remains.dropped_before())
@@ -339,6 +343,7 @@ impl<'a> Rebuilt<'a> {
         let strangers = rebuild_strangers(&plan, surveys, files, remains.dropped_before()).await?;
         let checkpoint = checkpoint.filter(|_| !plan.ignores_checkpoint);
         let mut recovery = Recovery {
+            unreadable: plan.give_up_unreadable(survey),
             checkpoint: checkpoint.map(|it| it.version),
             repeats: plan.repeats + strangers.repeats - plan.refused,
             unconfirmed: plan.unconfirmed,
@@ -349,19 +354,21 @@ impl<'a> Rebuilt<'a> {
             ..Recovery::default()
         };
         let copies = remains.last_commit.copies.iter();
-        let named_before: HashSet<_> = copies.flat_map(|it| &it.unreadable).collect();
+        let named_before = copies.flat_map(|it| &it.unreadable).unique();
+        let named_before =
+            named_before.filter(|it| !survey.is_sound(it) && !recovery.unreadable.contains(it));
+        let named_before = named_before.cloned().collect_vec();
+        recovery.unreadable.extend(named_before);
         let partial_list = survey.last_live.as_ref().filter(|it| !it.is_current);
         let stored_before = (partial_list.and_then(|it| it.version))
             .map(|version| StoredBefore::new(around, &remains.segments, version));
+        let mut in_question = plan.flushed.in_question.clone();
+        in_question.retain(|it| !recovery.doubts.is_empty() && survey.is_sound(&it.entry.object));
+        let in_question: HashMap<_, _> =
+            (in_question.into_iter().map(|it| (&it.entry.object, it))).collect();
+        let mut uploads = Vec::new();
         for file in plan.files {
             let entry = file.entry;
-            if entry.object.kind == Kind::Data && !survey.is_sound(&entry.object) {
-                recovery.unreadable.push(entry.object.clone());
-            } else if named_before.contains(&entry.object) {
-                let Opened { upload, is_damaged } = files.open(&entry.object).await?;
-                let is_unreadable = is_damaged || upload.is_none();
-                (recovery.unreadable).extend(is_unreadable.then(|| entry.object.clone()));
-            }
             let mut repeats = file.repeats;
             if !file.overlaps.is_empty() {
                 let mut found = files.repeats(&entry, &file.overlaps).await?;
@@ -379,14 +386,21 @@ impl<'a> Rebuilt<'a> {
             if let Some(left_out) = plan.flushed.set_aside.get_mut(&entry.object) {
                 *left_out = Some(repeats.clone());
             }
+            if let Some(&upload) = in_question.get(&entry.object) {
+                uploads.push((upload, repeats, file.is_doubtful));
+                continue;
+            }
             let kept = cut(entry, &repeats, remains, around, files).await?;
             recovery.keep(kept, file.is_doubtful);
         }
+        recovery
+            .add_uploads(uploads, remains, around, files)
+            .await?;
         let mut flushed = plan.flushed;
         flushed.in_question.extend(&strangers.flushed.committed);
         flushed.in_question.extend(&strangers.flushed.in_question);
         recovery
-            .add_strangers(strangers, remains, around, files)
+            .add_strangers(strangers, &vouched, remains, around, files)
             .await?;
         if !recovery.doubts.is_empty() {
             flushed.keep_only_proven(survey);
@@ -422,6 +436,7 @@ impl<'a> Rebuilt<'a> {
             first: Version(remains.newest.0 + 1),
             last: *version,
             has_tags: true,
+            ..Epoch::default()
         });
         let mut compared: HashSet<_> = remains
             .strangers
@@ -432,14 +447,15 @@ impl<'a> Rebuilt<'a> {
         if let Some(checkpoint) = remains.checkpoint_of_files() {
             let earlier = checkpoint.provenance();
             compared.extend(&earlier.baseline.compared);
+            let epochs = provenance::before(&earlier.epochs, checkpoint.commit_floor);
+            let epochs = earlier.baseline.file_epochs.iter().copied().chain(epochs);
+            (baseline.doubted_epochs).clone_from(&earlier.baseline.doubted_epochs);
             // If any record may be missing, any file that turns up may have it.
             if self.recovery.doubts.is_empty() {
-                let epochs = provenance::before(&earlier.epochs, checkpoint.commit_floor);
-                baseline
-                    .file_epochs
-                    .clone_from(&earlier.baseline.file_epochs);
                 baseline.file_epochs.extend(epochs);
                 baseline.files.clone_from(&earlier.baseline.files);
+            } else {
+                baseline.doubted_epochs.extend(epochs);
             }
         }
         let listed = live
@@ -449,7 +465,9 @@ impl<'a> Rebuilt<'a> {
         listed
             .clone()
             .for_each(|it| _ = compared.remove(&it.unique));
-        let files = listed.chain(&remains.present);
+        // A sound copy may be put in the place of a damaged file, and must then be a stranger.
+        let present = remains.present.iter();
+        let files = listed.chain(present.filter(|it| !self.recovery.unreadable.contains(it)));
         let files = files.filter(|it| !provenance::has_file(&baseline.file_epochs, it));
         let files = files
             .map(|it| it.unique)
@@ -516,85 +534,6 @@ impl<'a> Rebuilt<'a> {
         self.recovery.retention = retention;
         self.recovery.is_retention_known = remains.last_commit.is_current;
         state
-    }
-}
-
-impl Recovery {
-    fn add_repeats(&mut self, repeats: &mut Vec<bool>, found: Vec<bool>) {
-        repeats.resize(found.len(), false);
-        for (is_repeat, is_found) in repeats.iter_mut().zip(found) {
-            self.repeats += u64::from(is_found && !*is_repeat);
-            *is_repeat |= is_found;
-        }
-    }
-
-    fn keep(&mut self, file: Option<Arc<Entry>>, is_doubtful: bool) {
-        let doubtful = file.iter().filter(|_| is_doubtful);
-        self.doubtful.extend(doubtful.map(|it| it.object.clone()));
-        self.live.extend(file);
-    }
-
-    /// Keeps their rows that equal none of the files so far. A flush has ids too, so its row gives
-    /// way only if that of its record has been stored.
-    async fn add_strangers(
-        &mut self,
-        strangers: Plan<'_>,
-        remains: &Remains,
-        around: &Surroundings,
-        files: &dyn DataFiles,
-    ) -> Result<()> {
-        let mut own = self.live.clone();
-        own.retain(|it| it.object.kind == Kind::Data && !self.unreadable.contains(&it.object));
-        let stored = StoredBefore::ever(around, remains);
-        for file in strangers.files {
-            let (entry, mut repeats) = (file.entry, file.repeats);
-            if !file.overlaps.is_empty() {
-                self.add_repeats(&mut repeats, files.repeats(&entry, &file.overlaps).await?);
-            }
-            let others = own
-                .iter()
-                .filter(|it| may_share_rows(it, &entry))
-                .cloned()
-                .collect_vec();
-            if !others.is_empty() {
-                let mut found = files.repeats(&entry, &others).await?;
-                let mut flushes = remains
-                    .strangers
-                    .uploads
-                    .iter()
-                    .filter(|it| it.is_flushed());
-                if let Some(upload) = flushes.find(|it| it.entry.object == entry.object) {
-                    let mut stored = stored.rows_of(upload, files).await?.into_iter();
-                    (found.iter_mut()).for_each(|it| *it &= stored.next() == Some(true));
-                }
-                self.add_repeats(&mut repeats, found);
-            }
-            self.keep(cut(entry, &repeats, remains, around, files).await?, true);
-        }
-        Ok(())
-    }
-}
-
-/// What is left of a file without its `repeats`.
-async fn cut(
-    file: Arc<Entry>,
-    repeats: &[bool],
-    remains: &Remains,
-    around: &Surroundings,
-    files: &dyn DataFiles,
-) -> Result<Option<Arc<Entry>>> {
-    match (repeats.contains(&true), repeats.contains(&false)) {
-        (false, _) => Ok(Some(file)),
-        (true, false) => Ok(None),
-        (true, true) => {
-            // Below the new floor, so that no later recovery opens it.
-            let output = ObjectName {
-                began: remains.newest,
-                unique: around.host.random(),
-                ..file.object.clone()
-            };
-            Ok(Some(Arc::new(files.cut(&file, repeats, output).await?)))
-        }
     }
 }
 

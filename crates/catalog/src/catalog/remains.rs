@@ -140,7 +140,7 @@ impl Remains {
         in_doubt: InDoubt,
         progress: &(dyn Fn(Progress) + Sync),
     ) -> Result<()> {
-        let (mut done, mut has_checked_all) = (0, in_doubt == InDoubt::Stop);
+        let (mut done, mut has_checked_all) = (0, in_doubt == InDoubt::StopOnRecentFiles);
         loop {
             let checkpoint = self.checkpoint_of_files();
             let mut to_open = files_to_open(checkpoint, &self.survey);
@@ -255,6 +255,19 @@ impl Remains {
                 && (it.merges > 0 || !checkpoint.recent.contains(&it.object))
         };
         (!has_ids && checkpoint.live.iter().any(is_old)).then_some(checkpoint.commit_floor)
+    }
+
+    /// Whether a file is gone that was added and replaced shortly before the checkpoint. If it was a flush,
+    /// its ids may be in no segment.
+    pub fn lacks_a_replaced_file(&self) -> bool {
+        let Some(checkpoint) = self.checkpoint_of_files() else {
+            return false;
+        };
+        let mut known: HashSet<_> = checkpoint.live.iter().map(|it| &it.object).collect();
+        known.extend(self.survey.uploads.iter().map(|it| &it.entry.object));
+        let segments = checkpoint.segments.as_ref();
+        segments.is_none_or(|it| it.archived_through < checkpoint.version)
+            && checkpoint.recent.iter().any(|it| !known.contains(it))
     }
 
     /// They never change.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stratum_model::{Tenant, Version};
+use stratum_model::{SnapshotNumber, Tenant, Version};
 use tokio::time::timeout;
 
 use super::handle::Catalog;
@@ -24,6 +24,7 @@ pub struct Status {
     pub leader: Option<String>,
     pub nodes: Vec<Node>,
     pub version: Version,
+    pub snapshot: SnapshotNumber,
     pub totals: Totals,
     /// See [`Config::backlog`](crate::Config::backlog).
     pub backlog: usize,
@@ -117,6 +118,7 @@ impl Catalog {
             return status;
         };
         (status.version, status.totals) = (heard.heartbeat.version, heard.heartbeat.totals);
+        status.snapshot = heard.heartbeat.number();
         if link.holds_files() {
             let caught_up = timeout(TIMEOUT, around.replica.reached(status.version)).await;
             let state = caught_up.ok().or_else(|| around.replica.get());

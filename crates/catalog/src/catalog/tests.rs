@@ -9,7 +9,9 @@ use std::{cell::Cell, path::Path, sync::Arc, time::Duration};
 use futures::{TryStreamExt, future::join_all};
 use object_store::ObjectStoreExt;
 use stratum_dedup::{Id, IdKind, Ids, Receipt};
-use stratum_model::{DAY, Entry, HOUR, Kind, Nanos, Part, Signal, Tenant, TimeRange, Version};
+use stratum_model::{
+    DAY, Entry, HOUR, Kind, Nanos, Part, Signal, SnapshotNumber, Tenant, TimeRange, Version,
+};
 use stratum_store::{
     Store,
     faulty::{Fault, FaultyStore},
@@ -179,7 +181,7 @@ async fn arrivals_are_the_commits_between_two_versions_even_once_merged() {
     );
     for entry in &entries {
         commit(&catalog, entry, &[]).await;
-        versions.push(catalog.snapshot(None).await.unwrap().version());
+        versions.push(catalog.snapshot(None).await.unwrap().number());
     }
     catalog
         .swap(
@@ -204,8 +206,8 @@ async fn arrivals_are_the_commits_between_two_versions_even_once_merged() {
     assert_eq!(arrivals(versions[1], None).await.unwrap(), entries[2..]);
     assert_eq!(arrivals(versions[2], None).await.unwrap(), []);
     assert_eq!(
-        arrivals(Version(u64::MAX), None).await,
-        Err(CatalogError::UnknownVersion(Version(u64::MAX)))
+        arrivals(SnapshotNumber(u64::MAX), None).await,
+        Err(CatalogError::UnknownVersion(SnapshotNumber(u64::MAX)))
     );
 }
 
@@ -302,13 +304,16 @@ async fn check_handover(store: Store) {
     second.shutdown().await;
     let third = join(&store, Config::default()).await;
     assert_eq!(
-        listed(&third.snapshot(Some(old.version())).await.unwrap()),
+        listed(&third.snapshot(Some(old.number())).await.unwrap()),
         listed(&old)
     );
     assert_eq!(live(&third).await.len(), 1);
     assert_eq!(
-        third.snapshot(Some(Version(9999))).await.unwrap_err(),
-        CatalogError::UnknownVersion(Version(9999))
+        third
+            .snapshot(Some(SnapshotNumber(u64::MAX)))
+            .await
+            .unwrap_err(),
+        CatalogError::UnknownVersion(SnapshotNumber(u64::MAX))
     );
     third.shutdown().await;
 }
@@ -438,8 +443,8 @@ async fn collects_replaced_and_orphaned_objects_but_no_others() {
     };
     eventually(only_kept).await;
     assert_eq!(
-        catalog.snapshot(Some(old.version())).await.unwrap_err(),
-        CatalogError::Expired(old.version())
+        catalog.snapshot(Some(old.number())).await.unwrap_err(),
+        CatalogError::Expired(old.number())
     );
     store.put(&late.object, "rows".into()).await.unwrap();
     assert_eq!(

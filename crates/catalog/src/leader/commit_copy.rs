@@ -82,7 +82,7 @@ pub struct CommitCopy {
     pub has_doubts: bool,
     /// Otherwise `files` are only some of those, as in a legacy copy.
     pub names_all_files: bool,
-    /// Of a recovery: the files that it lists and could not read, for a second attempt to name again.
+    /// Of a recovery: the files that it gave up as unreadable, for a second attempt to name again.
     pub unreadable: Vec<ObjectName>,
     /// Whether a recovery wrote it. Commit 646a48f did not say.
     pub is_of_recovery: bool,
@@ -273,6 +273,18 @@ impl CommitCopies {
         Err(CatalogError::Unavailable(format!(
             "{path} is gone: it was deleted, or the store was restored, or is now another copy"
         )))
+    }
+
+    /// Fails if this node's endpoint now leads to a copy that lags in nothing. What it acknowledged there
+    /// would be missing from the original.
+    pub async fn check_bucket_is_no_copy(&self) -> Result<()> {
+        let look = || async {
+            match self.around.bucket.check_is_no_copy().await {
+                Err(error) if error.is_retryable() => Err(error),
+                verdict => Ok(verdict),
+            }
+        };
+        with_hedging("reading the anchor", look).await?
     }
 
     /// The operations of the version after the ledger's `last`, if that has a copy. They were decided

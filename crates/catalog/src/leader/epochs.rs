@@ -5,7 +5,10 @@
 //! writes, its *epoch*, and updates it with every version. In one history the epochs follow each
 //! other. If two claim a version, or none does, the ledger is a mixture.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use futures::TryStreamExt;
 use stratum_model::Version;
@@ -21,6 +24,8 @@ use crate::{
 /// A deposed leader's write may be late by this many takeovers, and still be noticed. An
 /// unlisted file of an older epoch is a stranger.
 const EPOCHS_MAX: usize = 1024;
+/// A node calls twice a second, but may name a file by any version that it hears of meanwhile.
+const VERSIONS_BETWEEN_CALLS_MAX: u64 = 1000;
 
 /// The latest epochs, as one leader knows them.
 #[derive(Clone)]
@@ -30,6 +35,8 @@ pub struct Epochs {
     baseline: Arc<Baseline>,
     pub own_id: u64,
     own_first: Version,
+    /// See [`Epoch::untagged_before`]. Clones share it.
+    own_untagged_before: Arc<AtomicU64>,
 }
 
 impl Epochs {
@@ -47,6 +54,7 @@ impl Epochs {
             earlier,
             baseline: Arc::new(rows::decode(&baseline.unwrap_or_default())?),
             own_id,
+            own_untagged_before: Arc::default(),
             own_first: Version(version.0.saturating_add(1)),
         })
     }
@@ -90,12 +98,19 @@ impl Epochs {
         earlier.iter().copied().chain(own).collect()
     }
 
+    /// A node of format 3 is about to hear of this `version`.
+    pub fn allow_untagged_files(&self, version: Version) {
+        let end = version.0.saturating_add(VERSIONS_BETWEEN_CALLS_MAX);
+        self.own_untagged_before.fetch_max(end, Relaxed);
+    }
+
     fn own(&self, last: Version) -> Epoch {
         Epoch {
             id: self.own_id,
             first: self.own_first,
             last,
             has_tags: true,
+            untagged_before: Version(self.own_untagged_before.load(Relaxed)),
         }
     }
 

@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::try_join5};
 use stratum_dedup::NextPack;
 use stratum_model::Version;
 use tokio::{sync::mpsc, time::timeout};
@@ -25,7 +25,7 @@ use crate::{
     error::Result,
     protocol::Outcome,
     settings::Settings,
-    state::{Head, Replica, State},
+    state::{Head, Replica, Skip, State},
     world::{Ledger, transfer_time, within},
 };
 
@@ -47,6 +47,8 @@ pub struct Sequencer {
     pub has_more_to_expire: bool,
     /// Whether the next step must write a version, though nothing has changed.
     pub must_write: bool,
+    /// For the next version that is written.
+    pub skip: Option<Skip>,
 }
 
 impl Sequencer {
@@ -86,6 +88,9 @@ impl Sequencer {
         self.leadership.until_valid().await?;
         let epoch = self.watermark.epochs.own_id;
         let mut transaction = Transaction::begin(self.state.clone(), self.clocks.uptime(), epoch);
+        if let Some(skip) = self.skip {
+            transaction.skip_numbers(skip);
+        }
         let (mut outcomes, mut pack) = (Vec::new(), NextPack::default());
         let mut applied = Vec::new();
         for it in &group {
@@ -119,14 +124,20 @@ impl Sequencer {
             // A recovery does not fence the old ledger, and a frozen machine trusts its old lease.
             let lease = self.leadership.until_seen_afresh().map(Ok);
             let last = self.copies.check_last_is_there(self.state.head());
-            let write = futures::future::try_join4(self.ledger.write(batch), copy, lease, last);
+            let place = async {
+                match group.is_empty() {
+                    true => Ok(()),
+                    false => self.copies.check_bucket_is_no_copy().await,
+                }
+            };
+            let write = try_join5(self.ledger.write(batch), copy, lease, last, place);
             within(limit, "writing the catalog", write).await?;
             log_retention(self.state.head(), state.head(), self.settings.grace);
             // If the bucket ignores conditions, a deposed leader's write is not fenced.
             self.leadership.until_valid().await?;
             self.garbage.add_refused(refused);
             self.copies.supersede_before(state.head());
-            self.state = state;
+            (self.state, self.skip) = (state, None);
             if !group.is_empty() {
                 self.watermark.raise(self.state.version());
             }

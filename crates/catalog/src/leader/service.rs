@@ -7,8 +7,9 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::future::{Either, select};
+use itertools::Itertools;
 use parking_lot::Mutex;
-use stratum_model::{MovingRate, Nanos, nanos};
+use stratum_model::{Entry, Kind, MovingRate, Nanos, nanos};
 use tokio::time::{Instant, timeout};
 
 use super::{
@@ -16,7 +17,9 @@ use super::{
     leadership::Leadership, membership::Membership, surroundings::Surroundings, transaction,
 };
 use crate::{
-    protocol::{Change, FOLLOW_HOLD, Heartbeat, Outcome, Reply, Request, least_merge_memory},
+    protocol::{
+        Change, FOLLOW_HOLD, Heartbeat, Outcome, Reply, Request, Sought, least_merge_memory,
+    },
     state::{Cursor, Page, Revision, State},
 };
 
@@ -34,7 +37,7 @@ pub struct Leader {
     pub leadership: Arc<Leadership>,
     clocks: Arc<Clocks>,
     ids: Arc<StoredIds>,
-    epochs: Epochs,
+    pub epochs: Epochs,
     intake: Intake,
     claims: Mutex<Claims>,
     membership: Mutex<Membership>,
@@ -150,6 +153,7 @@ impl Leader {
                 }
             }
             Request::Hold { holder, ids } => self.ids.hold(holder, &ids, &self.clocks).await,
+            Request::Holders(rows) => Reply::Files(self.holders(&rows)),
             Request::Heartbeat => Reply::Heartbeat(self.heartbeat(&self.state()), None),
             Request::Confirm => {
                 let seen = pin!(self.leadership.until_seen_afresh());
@@ -163,6 +167,9 @@ impl Leader {
                 cursor,
                 in_touch,
             } => {
+                if !node.tags_files {
+                    self.epochs.allow_untagged_files(self.state().version());
+                }
                 self.membership.lock().hear(node, in_touch, now);
                 if in_touch {
                     // A lapse is news too: the sooner a standby hears of it, the sooner it leads.
@@ -215,6 +222,17 @@ impl Leader {
             | Request::ReadBack { .. } => Reply::NotLeader,
             Request::Totals(tenant) => Reply::Totals(self.state().snapshot().totals(&tenant)),
         }
+    }
+
+    fn holders(&self, rows: &Sought) -> Vec<Arc<Entry>> {
+        let (snapshot, services) = (self.state().snapshot(), &rows.services);
+        let of_times = |&times| snapshot.entries(&rows.tenant, rows.signal, Kind::Data, times);
+        let files = rows.times.ranges().iter().flat_map(of_times);
+        let may_hold = |file: &Arc<Entry>| {
+            services.is_empty() || services.iter().any(|it| file.services.may_contain(it))
+        };
+        let files = files.filter(may_hold);
+        files.unique_by(|it| it.object.clone()).collect()
     }
 
     async fn news_for(&self, cursor: Option<Cursor>) {
@@ -289,6 +307,8 @@ impl Heartbeat {
             has_legacy_ids: true,
             former_ids_before: head.former_ids_before,
             stamped_until: head.clock.stamped_until,
+            names_holders: true,
+            numbers_skipped: head.number().0.saturating_sub(head.version.0),
         }
     }
 }

@@ -7,7 +7,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use stratum_model::{Nanos, SECOND};
+use futures::future::try_join;
+use stratum_model::{Nanos, SECOND, Version};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -26,7 +27,7 @@ use super::{
 };
 use crate::{
     error::{CatalogError, Result},
-    state::DISAGREEMENT_MIN,
+    state::{DISAGREEMENT_MIN, Skip},
     world::{OPEN_TIMEOUT, within},
 };
 
@@ -61,7 +62,8 @@ pub async fn lead(
         if is_cold {
             check_not_lost(&*around.bucket, version_min).await?;
         }
-        let reading = Reading::take(&around).await?;
+        let (reading, ()) =
+            try_join(Reading::take(&around), around.bucket.check_is_no_copy()).await?;
         leadership.until_ledger_may_open().await;
         Ok(reading)
     });
@@ -82,7 +84,7 @@ pub async fn lead(
     let mut last_watermark = None;
     let serve = async {
         let recovery = recover(&around, &*ledger, known, reading.time);
-        let recovery = futures::future::try_join(recovery, ids.recover(&*ledger));
+        let recovery = try_join(recovery, ids.recover(&*ledger));
         let ((state, epochs, copies, checkpoint), ()) =
             within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
         let copies = CommitCopies::new(
@@ -109,7 +111,10 @@ pub async fn lead(
             was_following,
         ));
         let is_copied = copies.end_at(state.head());
+        let may_be_restored = (is_cold || !was_following) && state.version() > Version(0);
+        let (wall_clock, epoch) = (around.host.wall_clock(), watermark.epochs.own_id);
         let mut sequencer = Sequencer {
+            skip: may_be_restored.then(|| Skip::new(clocks.bucket_now(), wall_clock, epoch)),
             state,
             ledger: ledger.clone(),
             ids: ids.clone(),

@@ -9,7 +9,7 @@ use super::{rederive, rows};
 use crate::{
     protocol::{Change, Operation, Outcome},
     settings::Settings,
-    state::{Head, Observation, Position, Record, State},
+    state::{Head, Observation, Position, Record, Skip, State},
     world::Batch,
 };
 
@@ -123,6 +123,12 @@ impl Transaction {
     /// version than this was named before the store was restored.
     fn is_committable(&self, began: Version) -> bool {
         (self.head.timeline.commit_floor..self.head.version).contains(&began)
+    }
+
+    /// Begins a new run of snapshot numbers with this version.
+    pub fn skip_numbers(&mut self, skip: Skip) {
+        let head = &mut self.head;
+        (head.numbering).skip(head.version, skip, head.timeline.read_floor);
     }
 
     /// Writes rows of another family with this version.

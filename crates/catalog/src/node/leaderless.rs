@@ -111,7 +111,7 @@ pub async fn check_not_pending(link: &Link, current: &State, version: Version) -
         let copies = within(READ_TIMEOUT, "listing the last commits", copies).await?;
         if copies.iter().any(|copy| copy.version >= version) {
             return Err(CatalogError::Unavailable(format!(
-                "the leader has yet to finish writing snapshot {version}"
+                "the leader has yet to finish writing version {version}"
             )));
         }
     }

@@ -167,6 +167,7 @@ impl Link {
             merge_memory_bytes: config.merge_memory_bytes,
             may_lead: config.may_lead,
             holds_files: self.holds_files(),
+            tags_files: true,
             is_sick: self.health.read(Health::is_sick) || self.place.standing().is_observer,
         }
     }
@@ -179,7 +180,7 @@ impl Link {
         self.target.read(|(target, _)| target.is_own())
     }
 
-    pub(super) fn leader(&self) -> Option<Arc<Leader>> {
+    pub fn leader(&self) -> Option<Arc<Leader>> {
         self.target.read(|(target, _)| match target {
             Target::Local(leader) => Some(leader.clone()),
             _ => None,

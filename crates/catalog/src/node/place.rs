@@ -19,7 +19,8 @@
 //! An endpoint may be pointed at a copy later. So before another node's operation adds objects, the
 //! leader looks for them, and a node whose upload it lacks must prove its place again. A leader whose
 //! own endpoint has moved finds an older lease, or no copy of its last commit. It looks at both before
-//! every ack, and then ends its term.
+//! every ack, and then ends its term. An exact copy has both, but its objects were put there at other
+//! times (`system::anchor`). No node leads such a copy, unless it has followed a new leader there.
 //!
 //! A node that cannot write, as at a quota or with credentials for reading only, has weaker
 //! evidence: that it and the leader read the same lease. A copy that was made a moment ago would
@@ -147,6 +148,13 @@ pub async fn prove_places(link: &Link) {
             match prove(link, &leader).await {
                 Ok(Some(standing)) => {
                     link.adopt(standing);
+                    if standing.token != token && link.around.config.may_lead && !link.leads() {
+                        let bucket = &link.around.bucket;
+                        bucket.accept_copy();
+                        timeout(REQUEST_TIMEOUT, bucket.check_is_no_copy())
+                            .await
+                            .ok();
+                    }
                     sleep(RETRY_PAUSE).await;
                 }
                 Ok(None) => {

@@ -13,7 +13,7 @@
 use std::{pin::pin, time::Duration};
 
 use futures::future::{Either, select};
-use stratum_model::Version;
+use stratum_model::{SnapshotNumber, Version};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -45,9 +45,9 @@ const OUTAGE_AFTER: Duration = Duration::from_secs(15);
 #[derive(Clone, Copy, Default)]
 pub struct Wanted {
     /// `None` for the current version.
-    pub at: Option<Version>,
+    pub at: Option<SnapshotNumber>,
     /// Only the rows that were stored after this version.
-    pub after: Option<Version>,
+    pub after: Option<SnapshotNumber>,
     pub never_stale: bool,
     /// Takes the leader's word, without a read of its lease.
     pub trusts_clocks: bool,
@@ -55,7 +55,7 @@ pub struct Wanted {
 
 impl Wanted {
     fn is_within(&self, state: &State) -> bool {
-        self.at.max(self.after) <= Some(state.version())
+        self.at.max(self.after) <= Some(state.head().number())
     }
 
     fn needs_confirming(&self, state: &State) -> bool {
@@ -77,7 +77,6 @@ pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> 
             "this node does not hold the list of files".into(),
         ));
     }
-    let Wanted { at, after, .. } = wanted;
     timeout(
         STARTUP_TIMEOUT,
         link.contact.wait_until(Contact::has_loaded),
@@ -100,13 +99,8 @@ pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> 
                 (view.state, view.heard, version, view.is_fresh)
             }
         };
-    for version in at.into_iter().chain(after) {
-        if version > state.version() {
-            leaderless::check_not_pending(link, &state, version).await?;
-            return Err(CatalogError::UnknownVersion(version));
-        }
-        check_unexpired(link, &state, heard, version).await?;
-    }
+    let at = readable_version(link, &state, heard, wanted.at).await?;
+    let after = readable_version(link, &state, heard, wanted.after).await?;
     let version = at.unwrap_or(current.max(after.unwrap_or_default()));
     let snapshot = after.map_or_else(
         || state.snapshot_at(version),
@@ -267,7 +261,28 @@ pub async fn heard_afresh(link: &Link, timeout: Duration) -> Result<Heard> {
     link.ask_for_heartbeat(&Request::Confirm, timeout).await
 }
 
-async fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Version) -> Result<()> {
+async fn readable_version(
+    link: &Link,
+    state: &State,
+    heard: Heard,
+    number: Option<SnapshotNumber>,
+) -> Result<Option<Version>> {
+    let Some(number) = number else {
+        return Ok(None);
+    };
+    let version = state.head().numbering.version(number);
+    let version = version.ok_or(CatalogError::Expired(number))?;
+    if version > state.version() {
+        leaderless::check_not_pending(link, state, version).await?;
+        return Err(CatalogError::UnknownVersion(number));
+    }
+    match has_expired(link, state, heard, version).await? {
+        true => Err(CatalogError::Expired(number)),
+        false => Ok(Some(version)),
+    }
+}
+
+async fn has_expired(link: &Link, state: &State, heard: Heard, version: Version) -> Result<bool> {
     // The heartbeat was taken at some moment between the two, so this node knows the leader's
     // uptime only that well.
     let host = &link.around.host;
@@ -282,7 +297,7 @@ async fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Vers
                 )
         });
     if !may_have_expired {
-        return Ok(());
+        return Ok(false);
     }
     // It can be neither read nor yet called expired, and after this long it has expired by either
     // reckoning.
@@ -294,7 +309,7 @@ async fn check_unexpired(link: &Link, state: &State, heard: Heard, version: Vers
         }
         sleep(heard.answered - heard.asked).await;
     }
-    Err(CatalogError::Expired(version))
+    Ok(true)
 }
 
 async fn current(link: &Link) -> Result<View> {

@@ -18,7 +18,7 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
-use stratum_dedup::{FileIds, HeldRows};
+use stratum_dedup::{FileIds, HeldRows, LatestStamps};
 use stratum_model::{Nanos, ObjectName, Version};
 
 use super::{Doubt, Lineages, Plan, Recovered, Survey, Upload, survey::Standing, unlisted};
@@ -72,21 +72,22 @@ pub(super) async fn add<'a>(
     lineages: &dyn Lineages,
     dropped_before: Nanos,
 ) -> Result<()> {
-    let in_question = sort(plan, standing, survey);
-    let (floor, files) = (standing.floor, &in_question);
+    let (in_question, peers) = sort(plan, standing, survey);
+    let (floor, files) = (standing.floor, (&in_question[..], &peers[..]));
     compare(plan, files, floor, survey, lineages, dropped_before).await
 }
 
 /// Keeps each of the `files` in turn, less the rows that the plan has by then. `floor` is the
-/// checkpoint's.
+/// checkpoint's. Among those that are `peers`, the try of a log that was stamped last keeps it.
 pub(super) async fn compare<'a>(
     plan: &mut Plan<'a>,
-    files: &[&'a Upload],
+    (files, peers): (&[&'a Upload], &[&'a Upload]),
     floor: Option<Version>,
     survey: &Survey,
     lineages: &dyn Lineages,
     dropped_before: Nanos,
 ) -> Result<()> {
+    let peer_names: HashSet<_> = peers.iter().map(|it| &it.entry.object).collect();
     let mut rest = files;
     while let [first, others @ ..] = rest {
         let mut rows = first.entry.rows;
@@ -106,10 +107,23 @@ pub(super) async fn compare<'a>(
         while let Some(ids) = rivals.try_next().await? {
             held.add(&ids);
         }
+        let (mut latest, none) = (LatestStamps::of_rows_in(&own), LatestStamps::default());
+        if !latest.is_empty() {
+            let mut peers = ids_of(lineages, peers);
+            while let Some(ids) = peers.try_next().await? {
+                latest.add(&ids);
+            }
+        }
         for (upload, ids) in batch.iter().zip(&own) {
             let may_repeat_old = floor.is_some_and(|it| ids.asked_after < Some(it));
             let is_doubtful = may_repeat_old && !ids.is_empty();
-            let (file, mut repeats) = (&upload.entry.object, held.add(ids));
+            let file = &upload.entry.object;
+            let latest = if peer_names.contains(file) {
+                &latest
+            } else {
+                &none
+            };
+            let mut repeats = held.add_yielding(ids, latest);
             if survey.markers.abandoned.contains(file) && survey.is_sound(file) {
                 for (is_repeat, has_no_id) in repeats.iter_mut().zip(ids.rows_without_ids()) {
                     plan.refused += u64::from(has_no_id);
@@ -128,8 +142,12 @@ pub(super) async fn compare<'a>(
 }
 
 /// Keeps the files that are known to have been committed. Returns those in question, in the order
-/// of their rank.
-fn sort<'a>(plan: &mut Plan<'a>, standing: &Standing, survey: &'a Survey) -> Vec<&'a Upload> {
+/// of their rank, and those of them that are sound and that nothing speaks for or against.
+fn sort<'a>(
+    plan: &mut Plan<'a>,
+    standing: &Standing,
+    survey: &'a Survey,
+) -> (Vec<&'a Upload>, Vec<&'a Upload>) {
     let inputs = survey.uploads.iter().map(|it| &it.lineage.inputs);
     let merged: HashSet<_> = inputs.clone().flatten().collect();
     // Only what was committed is ever merged. But a file that a recovery has cut looks like a merge
@@ -185,8 +203,7 @@ fn sort<'a>(plan: &mut Plan<'a>, standing: &Standing, survey: &'a Survey) -> Vec
     plan.doubts
         .extend(gone.map(|it| Doubt::Incomparable((*it).clone())));
 
-    // The first to have a row keeps it. A log without a time is stamped anew at each try, and must
-    // not expire by the earlier stamp.
+    // The first to have a row keeps it. The newest come first, so that few need be cut for a later stamp.
     let aside = unlisted::set_aside(standing, survey);
     in_question.sort_by_key(|it| {
         let (file, newest_row) = (&it.entry.object, it.entry.times.hull().max);
@@ -199,7 +216,12 @@ fn sort<'a>(plan: &mut Plan<'a>, standing: &Standing, survey: &'a Survey) -> Vec
             age,
         )
     });
-    in_question
+    let mut peers = in_question.clone();
+    peers.retain(|it| {
+        let file = &it.entry.object;
+        survey.is_sound(file) && !aside.contains(file) && !it.is_legacy() && !merged.contains(file)
+    });
+    (in_question, peers)
 }
 
 fn keep(

@@ -319,7 +319,7 @@ fn may_be_of_two_tries(this: &Entry, other: &Entry) -> bool {
 
 /// The indexes, rollups and summaries count the rows of `removed`, which now come back in a file that
 /// is not covered. So all of its tenant and signal are derived again.
-fn uncover(files: &mut Vec<Recovered>, removed: &Entry) {
+pub(super) fn uncover(files: &mut Vec<Recovered>, removed: &Entry) {
     let is_alike =
         |it: &Entry| (&it.object.tenant, it.signal) == (&removed.object.tenant, removed.signal);
     files.retain(|it| it.entry.object.kind == Kind::Data || !is_alike(&it.entry));

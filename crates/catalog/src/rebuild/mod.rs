@@ -157,12 +157,23 @@ impl Plan<'_> {
         }
         let (files, kept) = (std::mem::take(&mut self.uncommitted), self.files.len());
         self.ranked.retain(|it| survey.is_sound(&it.entry.object));
-        flushes::compare(self, &files, None, survey, lineages, dropped_before).await?;
+        flushes::compare(self, (&files, &[]), None, survey, lineages, dropped_before).await?;
         for file in &mut self.files[kept..] {
             file.is_doubtful = true;
         }
         self.flushed.in_question.extend(files);
         Ok(())
+    }
+
+    /// Takes out the data files that cannot be read, and whatever counts their rows. Their ids are
+    /// forgotten, so those records may be stored again.
+    pub fn give_up_unreadable(&mut self, survey: &Survey) -> Vec<ObjectName> {
+        let given_up = (self.files).extract_if(.., |it| is_unreadable(&it.entry, survey));
+        let given_up = Vec::from_iter(given_up.map(|it| it.entry));
+        for entry in given_up.iter().filter(|it| it.covered) {
+            merges::uncover(&mut self.files, entry);
+        }
+        given_up.iter().map(|it| it.object.clone()).collect()
     }
 
     /// The rows of its data files, before any repeat is left out.

@@ -237,8 +237,7 @@ fn of_two_tries_that_overlapped_the_later_stamp_is_kept() {
 
 /// The earlier try's file has a newer row of another request, and `commits/` is lost.
 #[test]
-#[should_panic(expected = "the earlier stamp is kept")]
-fn known_issue_without_commits_a_recovery_can_keep_the_earlier_stamp_of_a_log() {
+fn the_later_stamp_of_a_log_is_kept_though_its_file_ranks_last() {
     let mut earlier = try_of_a_request("1:a", 10);
     Arc::make_mut(&mut earlier.entry).times = TimeRange { min: 10, max: 30 }.into();
     let survey = survey_of([earlier, try_of_a_request("2:a", 20)]);

@@ -365,7 +365,7 @@ fn queries_go_on_while_looks_for_the_last_commit_fail() {
     });
 }
 
-/// Such a copy answers every request as the original would have.
+/// If it keeps the times of objects too, a copy answers every request as the original would have.
 #[test]
 #[should_panic(expected = "it acknowledges a file that the original lacks")]
 fn known_issue_a_leader_does_not_notice_an_exact_copy() {

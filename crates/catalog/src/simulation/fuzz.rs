@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use stratum_dedup::{Id, IdSet, Ids, Receipt};
 use stratum_fuzz::{IndexedRandom, Rng};
-use stratum_model::{Kind, Lineage, Signal, Tenant, TimeRange, Version};
+use stratum_model::{Kind, Lineage, Signal, SnapshotNumber, Tenant, TimeRange};
 use tokio::time::sleep;
 
 use super::{
@@ -55,8 +55,8 @@ async fn work(worker: &Worker) -> Result<()> {
         catalog.swap(entries, vec![output]).await?;
     }
     catalog.claimed().await;
-    let earlier = Version(snapshot.version().0.saturating_sub(3));
-    catalog.arrivals(earlier, Some(snapshot.version())).await?;
+    let earlier = SnapshotNumber(snapshot.number().0.saturating_sub(3));
+    catalog.arrivals(earlier, Some(snapshot.number())).await?;
     catalog.snapshot(Some(earlier)).await.map(drop)
 }
 

@@ -110,6 +110,7 @@ impl Oracle {
     pub fn named(&self, object: &ObjectName) {
         let versions = self.versions.range(object.began..).take(2);
         let epochs = versions.map(|(&version, it)| Epoch {
+            untagged_before: Version(0),
             id: it.epoch,
             first: version,
             last: version,

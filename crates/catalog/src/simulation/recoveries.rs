@@ -115,7 +115,7 @@ fn a_recovery_adopts_the_manifest_that_a_killed_one_had_sent() {
 
 /// Had the first attempt been killed after its checkpoint, nobody would have seen its report.
 #[test]
-fn a_second_attempt_names_the_damaged_files_that_the_first_listed() {
+fn a_second_attempt_names_the_damaged_files_that_the_first_gave_up() {
     check(5, |cluster| async move {
         let oracle = &cluster.universe.oracle;
         oracle.lock().skips_rebuilds = true;

@@ -271,7 +271,7 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
         universe.note("recovery that is sure despite harm");
     }
 
-    let recovery = outcome.unwrap();
+    let mut recovery = outcome.unwrap();
     if recovery.refused > 0 {
         universe.note("recovery that leaves out a refused request");
     }
@@ -285,7 +285,9 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
             || !recovery.doubts.is_empty() && retention > Duration::from_hours(10_000),
         "the retention is {retention:?}, and was one of {retentions:?}"
     );
-    put_back_unreadable(universe, &recovery, &intact, backups);
+    if put_back_unreadable(universe, &recovery, &intact, backups) {
+        recovery = recover(cluster, InDoubt::KeepAll).await.unwrap();
+    }
     let stored = universe.stored.lock();
     if (stored.id_segments.keys()).any(|it| !intact.segments.contains_key(it)) && !has_lost_ids {
         universe.note("recovery that writes segments");
@@ -298,30 +300,37 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     (oracle.late).retain(|it| baseline.compared.contains(&it.unique));
 }
 
-/// Queries fail until that is done. A recovery must name each such file, and the store must have had
-/// it. The one exception is a file whose rows had all been dropped for good: without `commits/`, an
-/// older checkpoint that lists it is the last word on it.
+/// Returns whether there were any, which a second recovery must then take in. A recovery must name each
+/// such file, and the store must have had it. The one exception is a file whose rows had all been dropped
+/// for good: without `commits/`, an older checkpoint that lists it is the last word on it.
 fn put_back_unreadable(
     universe: &Universe,
     recovery: &Recovery,
     intact: &Contents,
     backups: &[Contents],
-) {
+) -> bool {
     let mut oracle = universe.oracle.lock();
-    for entry in &recovery.live {
-        let (file, is_named) = (&entry.object, recovery.unreadable.contains(&entry.object));
+    let dropped_before = oracle.ever_dropped_before();
+    let listed = recovery.live.iter().map(|it| &it.object);
+    for file in listed.chain(&recovery.unreadable) {
+        let is_named = recovery.unreadable.contains(file);
         if !is_named && !oracle.damaged.contains_key(file) {
             continue;
         }
         assert!(!is_named || !recovery.doubts.is_empty());
-        let was_dropped = entry.times.hull().max < oracle.ever_dropped_before();
-        assert!(is_named || was_dropped, "{file} is damaged, and not named");
-        let mut sources = once(intact).chain(backups.iter().filter(|_| was_dropped));
+        let mut sources = once(intact).chain(backups);
         let rows = sources.find_map(|it| it.files.get(file));
-        let rows = rows.unwrap_or_else(|| panic!("{file} is listed, and had been replaced"));
+        let rows = rows.unwrap_or_else(|| panic!("{file} is named, and was never there"));
+        let was_dropped = rows.iter().all(|row| row.time < dropped_before);
+        assert!(is_named || was_dropped, "{file} is damaged, and not named");
+        assert!(
+            was_dropped || intact.files.contains_key(file),
+            "{file} is named, and had been replaced"
+        );
         oracle.damaged.remove(file);
         oracle.objects.insert(file.clone(), rows.clone());
     }
+    !recovery.unreadable.is_empty()
 }
 
 /// The copies of the highest version, and their retentions: the last that was acknowledged, or any

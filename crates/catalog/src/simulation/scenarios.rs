@@ -170,13 +170,13 @@ fn a_read_that_must_wait_for_its_node_to_catch_up_misses_nothing() {
                 .snapshot(None)
                 .await
                 .unwrap()
-                .version();
+                .number();
             let (fresh, named) = futures::join!(
                 reader.query_afresh(),
                 reader.catalog.snapshot(Some(version))
             );
             assert_eq!(
-                (fresh, named.map(|snapshot| snapshot.version())),
+                (fresh, named.map(|snapshot| snapshot.number())),
                 (Ok(()), Ok(version))
             );
         };

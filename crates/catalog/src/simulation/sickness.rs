@@ -583,7 +583,7 @@ fn a_node_without_a_leader_gives_no_snapshot_that_the_leader_calls_unknown() {
 
         let cut_off = cluster.member(QUERY).worker.catalog;
         let given = cut_off.snapshot(None).await.unwrap();
-        let again = leader.catalog.snapshot(Some(given.version())).await;
+        let again = leader.catalog.snapshot(Some(given.number())).await;
         assert_eq!(again.map(|it| it.version()), Ok(Version(version.0 - 1)));
         assert!(given.is_stale());
     });

@@ -6,7 +6,8 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use stratum_dedup::{FileIds, Identity, Ids, Known, Selection};
 use stratum_model::{
-    Entry, Extent, Kind, Lineage, ObjectName, Part, Signal, Tenant, TimeRange, TimeRanges, Version,
+    Entry, Extent, Kind, Lineage, ObjectName, Part, Signal, SnapshotNumber, Tenant, TimeRange,
+    TimeRanges, Version,
 };
 use tokio::time::{Instant, sleep};
 
@@ -23,7 +24,7 @@ pub struct Clients {
     /// Whether ingesters name a file and then ask about its ids, as the real ones do. A recovery relies
     /// on that, though a commit must not.
     pub always_asks: bool,
-    answers: Vec<(Version, Instant)>,
+    answers: Vec<(Version, SnapshotNumber, Instant)>,
 }
 
 #[derive(Clone)]
@@ -69,7 +70,11 @@ impl Worker {
             if always_asks || was_refused || universe.chance(0.5) {
                 let ids = select(&requests, &known.stored).ids;
                 // A real ingester records the version in the name, which it chose just now.
-                asked_after = (name.as_ref().map(|it| it.began)).or(self.catalog.version());
+                asked_after = (name.as_ref().map(|it| it.began)).or(self
+                    .catalog
+                    .latest()
+                    .ok()
+                    .map(|it| it.heartbeat.version));
                 known = self
                     .catalog
                     .hold(holder, ids, Duration::from_secs(4))
@@ -117,10 +122,11 @@ impl Worker {
 
     fn next_batch(&self, clock: Clock) -> Vec<Request> {
         let universe = &self.universe;
-        universe
-            .oracle
-            .lock()
-            .check_clock(&clock, self.catalog.version(), universe.true_time());
+        universe.oracle.lock().check_clock(
+            &clock,
+            self.catalog.latest().ok().map(|it| it.heartbeat.version),
+            universe.true_time(),
+        );
         let mut batch = Vec::<Request>::new();
         for _ in 0..universe.roll(1..4) {
             let senders = &mut self.clients.lock().senders;
@@ -264,7 +270,7 @@ impl Worker {
         self.clients
             .lock()
             .answers
-            .push((snapshot.version(), asked));
+            .push((snapshot.version(), snapshot.number(), asked));
         self.universe.note(if snapshot.is_stale() {
             "stale read"
         } else {
@@ -282,11 +288,11 @@ impl Worker {
                 .next()
                 .unwrap_or_default(),
         );
-        let Some((version, first_asked)) = earlier else {
+        let Some((version, number, first_asked)) = earlier else {
             return Ok(());
         };
         let (asked, settings) = (Instant::now(), self.catalog.settings());
-        match self.catalog.snapshot(Some(version)).await {
+        match self.catalog.snapshot(Some(number)).await {
             Ok(snapshot) => {
                 assert_eq!(snapshot.version(), version);
                 self.universe

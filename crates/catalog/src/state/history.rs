@@ -7,12 +7,13 @@
 use std::{sync::Arc, time::Duration};
 
 use imbl::OrdMap;
-use stratum_model::{Kind, Nanos, Version};
+use stratum_model::{Kind, Nanos, SnapshotNumber, Version};
 use stratum_wire::message;
 
 use super::{
     cluster_clock::ClusterClock,
     file_index::{FileIndex, Totals},
+    numbering::Numbering,
     record::{Position, Record},
     snapshot::Snapshot,
     timeline::Timeline,
@@ -43,8 +44,9 @@ pub struct Head {
     /// Logs before this time may be stored under the ids of releases up to commit c796b1d. `None` if
     /// one of those or a recovery wrote the head: the next tick then sets it.
     pub former_ids_before: Option<Nanos>,
+    pub numbering: Numbering,
 }
-message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 110 former_ids_before });
+message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 110 former_ids_before, 130 numbering });
 
 /// A version of one history. A store that is restored from a backup uses the same numbers again,
 /// but under other epochs.
@@ -61,6 +63,10 @@ impl Head {
             version: self.version,
             epoch: self.epoch,
         }
+    }
+
+    pub fn number(&self) -> SnapshotNumber {
+        self.numbering.number(self.version)
     }
 
     pub fn expired_before(&self) -> Nanos {
@@ -131,6 +137,7 @@ impl State {
         }
         Snapshot {
             version,
+            number: self.head.numbering.number(version),
             expired_before: self.head.timeline.expired_before(version),
             dropped_before: self.head.timeline.dropped_before(),
             file_index,
@@ -156,6 +163,7 @@ impl State {
         }
         Snapshot {
             version,
+            number: self.head.numbering.number(version),
             expired_before: Nanos::MIN,
             dropped_before: self.head.timeline.dropped_before(),
             file_index,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, ops::Add, sync::Arc};
 
-use stratum_model::{Entry, Kind, Nanos, Signal, Tenant, TimeRange, Version};
+use stratum_model::{Entry, Kind, Nanos, Signal, SnapshotNumber, Tenant, TimeRange, Version};
 
 use super::{
     file_index::{FileIndex, Fingerprint, Totals, day_of},
@@ -14,6 +14,7 @@ use super::{
 #[derive(Clone)]
 pub struct Snapshot {
     pub(super) version: Version,
+    pub(super) number: SnapshotNumber,
     pub(super) expired_before: Nanos,
     pub(super) dropped_before: Nanos,
     pub(super) file_index: FileIndex,
@@ -25,6 +26,7 @@ impl Snapshot {
     pub fn empty() -> Self {
         Self {
             version: Version::default(),
+            number: SnapshotNumber::default(),
             expired_before: Nanos::MIN,
             dropped_before: Nanos::MIN,
             file_index: FileIndex::default(),
@@ -34,6 +36,11 @@ impl Snapshot {
 
     pub fn version(&self) -> Version {
         self.version
+    }
+
+    /// By which it can be asked for again.
+    pub fn number(&self) -> SnapshotNumber {
+        self.number
     }
 
     /// Whether the leader could not be asked, so that there may be a newer version.

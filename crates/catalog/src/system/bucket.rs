@@ -14,8 +14,8 @@ use stratum_model::{Kind, Nanos, ObjectName, Version};
 use stratum_store::Store;
 
 use super::{
-    damage::Damage, generation, id_segments::IdSegments, replay::Replay, slate::Slate,
-    slate_reader::SlateReader,
+    anchor::Anchor, damage::Damage, generation, id_segments::IdSegments, replay::Replay,
+    slate::Slate, slate_reader::SlateReader,
 };
 use crate::{
     error::{CatalogError, Result},
@@ -43,6 +43,7 @@ pub struct StoreBucket {
     damage: Arc<Damage>,
     /// What readers of the ledger have met.
     read_damage: Arc<Damage>,
+    anchor: Anchor,
 }
 
 impl StoreBucket {
@@ -52,6 +53,7 @@ impl StoreBucket {
             store,
             damage,
             read_damage,
+            anchor: Anchor::default(),
         }
     }
 }
@@ -235,6 +237,18 @@ impl Bucket for StoreBucket {
 
     fn folder(&self) -> Option<&Path> {
         self.store.folder()
+    }
+
+    /// A folder is held open instead.
+    async fn check_is_no_copy(&self) -> Result<()> {
+        match self.folder() {
+            Some(_) => Ok(()),
+            None => self.anchor.check(&self.store).await,
+        }
+    }
+
+    fn accept_copy(&self) {
+        self.anchor.forget();
     }
 
     fn check_in_place(&self) -> Result<()> {

@@ -16,6 +16,12 @@ use crate::error::{CatalogError, Result};
 const OPENINGS_MAX: u32 = 4;
 /// Longer than a node rests, and than writes take to stall once the ledger is not compacted.
 const SUSPICION_LIFETIME: Duration = Duration::from_mins(10);
+/// SlateDB's words for its own tasks, which end whenever a ledger is closed under them.
+const OF_TASKS: [&str; 3] = [
+    "background task",
+    "read channel error",
+    "compaction executor failed",
+];
 pub const CURE: &str = "Nothing has been deleted. Stop every node, and run `stratum recover`";
 
 /// What one node has seen, over all its openings of the ledger.
@@ -33,8 +39,11 @@ struct Seen {
 impl Damage {
     pub fn is_shown_by(error: &slatedb::Error) -> bool {
         match error.kind() {
-            // Whatever is neither an outage nor a takeover is in what it has read.
-            ErrorKind::Data | ErrorKind::Internal | ErrorKind::Invalid => true,
+            ErrorKind::Data => true,
+            // Whatever is neither an outage, a takeover nor the end of a task is in what it has read.
+            ErrorKind::Internal | ErrorKind::Invalid => {
+                !OF_TASKS.iter().any(|it| error.to_string().contains(it))
+            }
             // A table that was cut short. The client reports a read past its end like an outage.
             ErrorKind::Unavailable => ["status code: 416", "Requested range was invalid"]
                 .iter()
@@ -104,6 +113,8 @@ mod tests {
     fn only_an_outage_or_a_takeover_is_no_damage() {
         let mixed = slatedb::Error::internal("WAL replay saw out-of-order seqs".into());
         assert!(Damage::is_shown_by(&mixed));
+        let closed = slatedb::Error::internal("background task cancelled. name=`writer`".into());
+        assert!(!Damage::is_shown_by(&closed));
         assert!(!Damage::is_shown_by(&slatedb::Error::unavailable(
             String::new()
         )));

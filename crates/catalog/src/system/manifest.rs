@@ -153,6 +153,10 @@ impl ClusterManifest {
         Ok(())
     }
 
+    pub fn is_of_older_format(&self) -> bool {
+        self.format < FORMAT
+    }
+
     /// Shuts out the releases that would misread what this one writes, or delete what it keeps.
     pub async fn raise_format(&mut self, bucket: &dyn Bucket) -> Result<()> {
         if self.format == FORMAT {

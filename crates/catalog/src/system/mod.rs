@@ -4,6 +4,7 @@
     reason = "this is where real time, randomness and tasks come from"
 )]
 
+mod anchor;
 mod bucket;
 mod damage;
 mod epoch_guard;

@@ -4,7 +4,7 @@ use std::alloc::System;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use stratum_memory::Metered;
-use stratum_model::{Value, Version};
+use stratum_model::{SnapshotNumber, Value};
 
 use super::*;
 use crate::policy::LongAfter;
@@ -53,7 +53,7 @@ impl Cluster {
     }
 
     /// The rows that a tail from the beginning would show.
-    async fn arrived(&self, after: Version) -> u64 {
+    async fn arrived(&self, after: SnapshotNumber) -> u64 {
         let arrivals = self.catalog.arrivals(after, None).await.unwrap();
         entries(&arrivals, Kind::Data).map(|it| it.rows).sum()
     }
@@ -65,7 +65,7 @@ async fn a_merge_that_outgrows_its_estimate_is_stopped_and_tried_again_smaller()
         records_sizes: false,
         ..Cluster::start().await
     };
-    let before = cluster.snapshot().await.version();
+    let before = cluster.snapshot().await.number();
     for file in 0..20 {
         let line =
             |row: Nanos| cluster.line(100 * row + file, format!("{file}{}", "!".repeat(1 << 20)));

@@ -72,6 +72,29 @@ fn a_repeat_is_known_across_an_upgrade_though_its_keys_are_unsorted() {
 }
 
 #[test]
+fn a_shuffled_repeat_is_known_across_an_upgrade() {
+    let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+    let tries = [
+        former_identity("map@1001 a@1303 b@1505 map@1707"),
+        identity_in(
+            builder.with_former_ids(Some(2000)),
+            "b@1505 map@1001 map@1707 a@1303",
+        ),
+    ];
+    let files = tries.map(|it| {
+        let file = FileIds::of(&[&it], &Selection::of(&[&it], &Ids::default()), None);
+        let file: FileIds = stratum_wire::decode(&stratum_wire::encode(&file)).unwrap();
+        assert!(file.fits(4));
+        file
+    });
+    for [first, second] in [[0, 1], [1, 0]] {
+        let mut held = HeldRows::of_ids_in(&files, Nanos::MIN);
+        held.add(&files[first]);
+        assert_eq!(held.add(&files[second]), [true; 4]);
+    }
+}
+
+#[test]
 fn tries_that_had_different_records_refused_share_only_the_others() {
     check(&[("a@1 b@2!", ""), ("a@1 b@2", "")], &["+", "-+"]);
     check(&[("!a@1 b@2", ""), ("a@1 b@2", "")], &["+", "+-"]);

@@ -85,6 +85,10 @@ impl IdentityBuilder {
         let hash = (self.block_hashes.len(), builder.block_hashes[0]);
         self.former.block_hashes.push(hash);
         let first_row = self.identity.rows.len() as u32;
+        if !builder.identity.ranks.is_empty() {
+            self.identity.former_ranks.resize(first_row as usize, 0);
+            self.identity.former_ranks.extend(&builder.identity.ranks);
+        }
         let is_half = |part: &Part| part.shape == Shape::Pair && part.rows.len() == 1;
         let parts = builder.identity.parts.into_iter().filter(|it| !is_half(it));
         self.identity.former_parts.extend(parts.map(|part| Part {

@@ -133,7 +133,8 @@ impl Group {
         Some(self.chunks[found.ok()?])
     }
 
-    fn extents(&self) -> impl Iterator<Item = Extent> {
+    /// All its chunks, and its filter.
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
         self.chunks
             .iter()
             .map(|chunk| chunk.extent)

@@ -46,7 +46,7 @@ impl Participants {
             build: build(),
             tenant: query.tenant.clone(),
             person: person.to_string(),
-            snapshot: query.snapshot.version(),
+            snapshot: query.snapshot.number(),
             time_left: query.deadline.saturating_duration_since(Instant::now()),
             nodes,
             is_frugal,

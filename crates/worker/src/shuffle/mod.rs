@@ -22,7 +22,7 @@ mod tunnels;
 use std::{collections::HashMap, io, path::PathBuf, time::Duration};
 
 use parking_lot::Mutex;
-use stratum_model::{ObjectName, Tenant, Version};
+use stratum_model::{ObjectName, SnapshotNumber, Tenant};
 use stratum_net::Peers;
 use stratum_wire::{Message, message, oneof};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -67,7 +67,7 @@ pub struct Invitation {
     /// Who asked, within the tenant.
     person: String,
     /// Which rows its scans read.
-    pub snapshot: Version,
+    pub snapshot: SnapshotNumber,
     /// Until the statement's deadline.
     pub time_left: Duration,
     /// All that were invited, after the coordinator. Workers know them by their places here.

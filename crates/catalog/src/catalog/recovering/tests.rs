@@ -91,6 +91,22 @@ async fn a_checkpoint_from_before_a_recovery_hides_no_file_that_it_listed() {
     }
 }
 
+#[tokio::test]
+async fn a_replaced_flush_that_is_gone_may_have_taken_ids_with_it() {
+    let bucket = StoreBucket::new(Store::in_memory());
+    let mut remains = Remains::find(&bucket, Version(0)).await.unwrap();
+    let flush = flush_with_key("1:a", b"key", 1);
+    remains.checkpoints = vec![Checkpoint {
+        recent: vec![flush.entry.object.clone()],
+        ..Checkpoint::default()
+    }];
+    let forgets =
+        |it: &Remains| Sources::of(it, &Vouched::default(), &Recovery::default()).forgets_any;
+    assert!(forgets(&remains), "it says nothing");
+    remains.survey.uploads.push(flush);
+    assert!(!forgets(&remains));
+}
+
 /// Has a file's ids in segments alone, and then recovers after each of the `losses`, with no leader
 /// in between. Returns whether a retry would be known, and the last recovery.
 async fn lose_in_turn(losses: &[&[&str]]) -> (bool, Recovery) {

@@ -1,5 +1,7 @@
 //! Stores are restored, copied and pointed at by hand, and not always rightly.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 use stratum_lab::cluster::{Cluster, Store};
 
@@ -105,11 +107,44 @@ async fn a_cursor_outlasts_a_restart_but_not_a_restore() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a snapshot of the old history was answered")]
-async fn known_issue_a_bare_snapshot_number_outlasts_a_restore() {
-    let (bed, [(_, page), _]) = restored_under_readers().await;
-    let (status, _) = post(&bed, 0, "", json!({ "snapshot": page["snapshot"] })).await;
-    assert_ne!(status, 200, "a snapshot of the old history was answered");
+async fn a_snapshots_number_outlasts_a_restart_but_not_a_restore() {
+    let (mut bed, [(_, page), _]) = restored_under_readers().await;
+    for (route, field) in [("", "snapshot"), ("/tail", "after")] {
+        let (status, said) = post(&bed, 0, route, json!({ field: page["snapshot"] })).await;
+        assert_eq!(status, 410, "{said}");
+    }
+
+    let before = ask(&bed, "", json!({})).await;
+    stop(&mut bed).await;
+    bed.cluster.start_stopped().await.unwrap();
+    bed.store(&numbered(now(), 40..50)).await;
+    let again = ask(&bed, "", json!({ "snapshot": before["snapshot"] })).await;
+    assert_eq!(again["rows"], before["rows"]);
+    let since = ask(&bed, "/tail", json!({ "after": before["snapshot"] })).await;
+    assert_eq!(since["rows"].as_array().unwrap().len(), 10);
+}
+
+/// To put every object again is, for the node, to point its endpoint at an exact copy.
+#[tokio::test]
+async fn a_leader_acknowledges_nothing_into_an_exact_copy_until_it_is_restarted() {
+    let mut bed = Bed::start([node("ingest,query,catalog")]).await;
+    store_batch(&bed, 0).await;
+    // S3 tells times in whole seconds.
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    bed.cluster.nodes[0].pause();
+    put_all(&bed, &copy_of(&bed, "").await).await;
+    bed.cluster.nodes[0].resume();
+    let export = numbered(now(), 10..20);
+    tokio::select! {
+        biased;
+        sent = bed.client(0).send(&export) => assert_eq!(status_of(sent), 503),
+        () = until_logged(&bed, "it is a copy of the store that this node began with") => {}
+    }
+
+    bed.cluster.kill_all();
+    bed.cluster.start_stopped().await.unwrap();
+    bed.store(&export).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(20));
 }
 
 #[tokio::test]

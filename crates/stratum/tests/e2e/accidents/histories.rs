@@ -150,13 +150,16 @@ async fn the_records_of_a_lost_file_are_stored_when_they_are_sent_again() {
         let mut bed = holding(&objects).await;
         recover_in_doubt(&bed, path).await;
         bed.cluster.start_stopped().await.unwrap();
-        store_all(&bed, &[lost.clone(), spans.clone()]).await;
-        // It is still listed, so queries need it.
+        assert_eq!(bed.count("logs").await, 0);
+        store_all(&bed, &[lost.clone(), spans.clone(), lost.clone()]).await;
+        let counts = async |bed: &Bed| [bed.count("logs").await, bed.count("spans").await];
+        assert_eq!(counts(&bed).await, [100, 10]);
+
+        stop(&mut bed).await;
         put_all(&bed, &file).await;
-        assert_eq!(
-            [bed.count("logs").await, bed.count("spans").await],
-            [200, 10]
-        );
+        recover_in_doubt(&bed, STRANGER).await;
+        bed.cluster.start_stopped().await.unwrap();
+        assert_eq!(counts(&bed).await, [100, 10]);
     };
     let mut cut_short = store.clone();
     cut_short.get_mut(path).unwrap().truncate(100);
@@ -260,6 +263,33 @@ async fn a_backup_that_was_synced_again_and_again_has_each_record_once() {
     assert_eq!(census(bed).await, census_of(150));
 }
 
+/// The first backup has the flush of a log without an identity, and the second its merged file.
+#[tokio::test]
+async fn a_flush_from_before_a_recovery_in_doubt_is_not_doubled_by_a_backup() {
+    let line = logs_of("shop", [log(now() / 1_000_000 * 1_000_000, "0")]);
+    let first = going_on(&Objects::new(), UNMERGING, async |bed| {
+        bed.store(&line).await
+    })
+    .await;
+    let bed = holding(&without(&with_merged_batch(&first, 1).await, &["commits/"])).await;
+    recover_in_doubt(&bed, "commits/").await;
+    let later = with_batch(&copy_of(&bed, "").await, 2).await;
+    let mut bed = holding(&synced(&only(&first, &["data/"]), &later)).await;
+    recover_in_doubt(&bed, STRANGER).await;
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(bed.count("logs").await, 21);
+}
+
+#[tokio::test]
+async fn a_command_leaves_the_format_of_an_older_store_alone() {
+    let sample = crate::operation::samples::store_of_e3ae1b8();
+    let bed = crate::operation::samples::restore(&sample).await;
+    let before = copy_of(&bed, "cluster/charter").await;
+    let (code, said) = run(&bed, "retention", &["3650d"]).await;
+    assert!(code != 0 && said.contains("older format"), "{said}");
+    assert!(copy_of(&bed, "cluster/charter").await == before);
+}
+
 #[tokio::test]
 async fn two_restores_of_one_backup_share_no_snapshot_number() {
     let backup = with_batch(&Objects::new(), 0).await;
@@ -302,9 +332,7 @@ async fn a_lost_record_without_a_time_is_not_known_by_a_later_request_that_had_i
     recover_in_doubt(&bed, path).await;
     bed.cluster.start_stopped().await.unwrap();
     bed.store(&timeless(7)).await;
-    // It is still listed, so queries need it.
-    put_all(&bed, &file).await;
-    assert_eq!(bed.count("logs").await, 17);
+    assert_eq!(bed.count("logs").await, 7);
 }
 
 #[tokio::test]
@@ -332,10 +360,36 @@ async fn keep_all_finds_damage_inside_an_older_file() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the damage goes unnoticed")]
-async fn known_issue_a_plain_recovery_does_not_look_inside_older_files() {
-    let code = recovery_of_an_older_damaged_file(&[]).await;
-    assert!(code == 1, "the damage goes unnoticed");
+async fn a_plain_recovery_refuses_damage_inside_an_older_file() {
+    assert_eq!(recovery_of_an_older_damaged_file(&[]).await, 1);
+}
+
+#[tokio::test]
+async fn a_recovery_can_be_told_to_read_only_recent_files() {
+    assert_eq!(
+        recovery_of_an_older_damaged_file(&["--recent-only"]).await,
+        0
+    );
+}
+
+#[test]
+fn a_command_makes_no_folder_of_a_mistyped_store() {
+    let parent = tempfile::tempdir().unwrap();
+    let typo = parent.path().join("typo");
+    for words in [&["verify"][..], &["recover"], &["retention", "1d"]] {
+        let mut command = std::process::Command::new(crate::bed::BINARY);
+        let output = command
+            .args(words)
+            .arg("--store")
+            .arg(&typo)
+            .output()
+            .unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            said.contains("there is no store") && !typo.exists(),
+            "{said}"
+        );
+    }
 }
 
 #[tokio::test]
@@ -376,15 +430,40 @@ async fn a_node_that_may_lead_raises_the_format_of_an_older_store() {
     );
 }
 
+/// Each kind of id, and pieces that only pairs and uids know.
 #[tokio::test]
-#[should_panic(expected = "it was acknowledged and not stored")]
-async fn known_issue_the_ids_of_a_lost_file_count_until_a_recovery() {
-    let (bed, export) = (Bed::start([node(UNMERGING)]).await, numbered(now(), 0..100));
-    bed.store(&export).await;
-    super::lose_all(&bed, "data/").await;
-    bed.store(&export).await;
-    let is_stored = !copy_of(&bed, "data/").await.is_empty();
-    assert!(is_stored, "it was acknowledged and not stored");
+async fn no_record_is_acknowledged_by_a_file_that_is_lost_or_damaged() {
+    let (time, bed) = (
+        now(),
+        Bed::start([node("ingest,query"), node("catalog")]).await,
+    );
+    let ([with_uids, spans], [more_with_uids, _]) = (named(1, time), named(6, time));
+    let stored = [numbered(time, 0..100), with_uids, spans];
+    store_all(&bed, &stored).await;
+    let (files, older) = (copy_of(&bed, "data/").await, numbered(time - DAY, 0..100));
+    bed.store(&older).await;
+    let resent = [&stored[..], &[numbered(time, 7..50), more_with_uids]].concat();
+
+    let harms: [fn(&mut Vec<u8>); 3] = [Vec::clear, |it| it.truncate(100), |it| it[10] ^= 1];
+    for harm in harms {
+        store_all(&bed, &stored).await;
+        for (path, mut bytes) in files.clone() {
+            harm(&mut bytes);
+            match bytes.is_empty() {
+                true => super::lose_all(&bed, &path).await,
+                false => bed.put(&path, bytes).await,
+            }
+        }
+        for export in &resent {
+            let refusal = bed.client(0).send(export).await.unwrap_err();
+            let names_the_cure = refusal.to_string().contains("stratum recover --keep-all");
+            assert!(refusal.status() == Some(503) && names_the_cure, "{refusal}");
+        }
+        bed.store(&older).await;
+        put_all(&bed, &files).await;
+    }
+    store_all(&bed, &resent).await;
+    assert_eq!(bed.count("logs").await, 245);
 }
 
 #[tokio::test]

@@ -133,9 +133,13 @@ async fn check_uploaded_twice(order: fn(Export, Export) -> [Export; 2]) {
     bed.cluster.nodes[0].kill();
     assert!(unacked.await.unwrap().is_err());
     bed.bucket.set_faults(&Faults::default()).await.unwrap();
+    // It lands late, or the next leader would commit it as it starts.
+    let upload = copy_of(&bed, "data/").await;
+    super::lose_all(&bed, "data/").await;
     bed.cluster.start_stopped().await.unwrap();
     bed.store(&second).await;
     stop(&mut bed).await;
+    put_all(&bed, &upload).await;
 
     let mut damaged = copy_of(&bed, "catalog/manifest/").await;
     damaged.values_mut().for_each(|bytes| bytes.fill(7));

@@ -813,34 +813,47 @@ async fn known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkp
 
 /// Each try is stamped with the time of its arrival.
 #[tokio::test]
-#[should_panic(expected = "a log is kept twice")]
-async fn known_issue_an_upload_whose_retry_has_other_rows_is_doubled_without_checkpoints() {
+async fn an_upload_with_a_uid_gives_way_to_a_merged_retry_that_has_other_rows() {
     let timeless = LogRecord {
         attributes: attributes(&[("log.record.uid", "1")]),
         ..LogRecord::default()
     };
     let bed = with_an_upload_that_outlived_its_retry(&logs_of("shop", [timeless])).await;
     let [logs, _] = kept_of_the_data_files(&bed).await;
-    assert!(logs != 2, "a log is kept twice");
+    assert_eq!(logs, 1);
 }
 
-/// All but `data/` is put back from a backup that lacks one commit. Its file gets the name that it would
-/// have had if the node had not been stopped for the backup.
-#[tokio::test]
-#[should_panic(expected = "is served without its last commit")]
-async fn known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served() {
+/// All but `data/` is put back from a backup that lacks the commit of `last`. Its file gets the name that
+/// it would have had if the node had not been stopped for the backup.
+async fn started_without_the_commit_of(last: &Export) -> Bed {
     let mut bed = Bed::start([node(UNMERGING)]).await;
     store_batch(&bed, 0).await;
     stop(&mut bed).await;
     let mut store = copy_of(&bed, "").await;
     let first = copy_of(&bed, "data/").await.pop_first().unwrap().0;
     bed.cluster.start_stopped().await.unwrap();
-    store_batch(&bed, 1).await;
+    bed.store(last).await;
     let mut newer = without(&copy_of(&bed, "data/").await, &[&first]);
     store.insert(renamed(&first), newer.pop_first().unwrap().1);
-    let census = census(holding(&store).await).await;
-    assert!(
-        census == census_of(20),
-        "the store is served without its last commit"
-    );
+    let mut bed = holding(&store).await;
+    bed.cluster.start_stopped().await.unwrap();
+    bed
+}
+
+#[tokio::test]
+async fn a_lost_commit_of_records_with_an_identity_is_made_again() {
+    let last = numbered(now(), 10..20);
+    let bed = started_without_the_commit_of(&last).await;
+    let census = async || bed.rows(CENSUS).await;
+    eventually("it is adopted", census, |it| *it == census_of(20)).await;
+    bed.store(&last).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(20));
+}
+
+#[tokio::test]
+#[should_panic(expected = "is served without its last commit")]
+async fn known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served() {
+    let bed = started_without_the_commit_of(&logs_of("shop", [LogRecord::default()])).await;
+    let is_whole = bed.count("logs").await == 11;
+    assert!(is_whole, "the store is served without its last commit");
 }

@@ -1,0 +1,132 @@
+//! Adds files to a recovered catalog, less the rows that it has already.
+
+use std::{collections::HashSet, sync::Arc};
+
+use itertools::Itertools;
+use stratum_model::{Entry, Kind, ObjectName};
+
+use super::{
+    named_repeats::named_repeats,
+    recovering::{DataFiles, Recovery},
+    remains::Remains,
+    stored_before::StoredBefore,
+};
+use crate::{
+    error::Result,
+    leader::Surroundings,
+    provenance::{Vouched, has_file},
+    rebuild::{Plan, Upload, may_share_rows},
+};
+
+impl Recovery {
+    pub(super) fn add_repeats(&mut self, repeats: &mut Vec<bool>, found: Vec<bool>) {
+        repeats.resize(found.len(), false);
+        for (is_repeat, is_found) in repeats.iter_mut().zip(found) {
+            self.repeats += u64::from(is_found && !*is_repeat);
+            *is_repeat |= is_found;
+        }
+    }
+
+    pub(super) fn keep(&mut self, file: Option<Arc<Entry>>, is_doubtful: bool) {
+        let doubtful = file.iter().filter(|_| is_doubtful);
+        self.doubtful.extend(doubtful.map(|it| it.object.clone()));
+        self.live.extend(file);
+    }
+
+    /// Keeps flushes that may never have been committed, each with its repeats so far and whether it is
+    /// doubtful. They come last, since the other files may have given rows up to them.
+    pub(super) async fn add_uploads(
+        &mut self,
+        uploads: Vec<(&Upload, Vec<bool>, bool)>,
+        remains: &Remains,
+        around: &Surroundings,
+        files: &dyn DataFiles,
+    ) -> Result<()> {
+        let mut merged = self.live.clone();
+        let flushes = remains.survey.uploads.iter().filter(|it| it.is_flushed());
+        let flushes: HashSet<_> = flushes.map(|it| &it.entry.object).collect();
+        merged.retain(|it| it.object.kind == Kind::Data && !flushes.contains(&it.object));
+        let found =
+            named_repeats(&uploads.iter().map(|it| it.0).collect_vec(), &merged, files).await?;
+        for ((upload, mut repeats, is_doubtful), found) in uploads.into_iter().zip(found) {
+            self.add_repeats(&mut repeats, found);
+            let kept = cut(upload.entry.clone(), &repeats, remains, around, files).await?;
+            self.keep(kept, is_doubtful);
+        }
+        Ok(())
+    }
+
+    /// Keeps their rows that equal none of the files so far. A flush has ids too, so its row gives
+    /// way only if that of its record has been stored, or if this history is known to have replaced it.
+    pub(super) async fn add_strangers(
+        &mut self,
+        strangers: Plan<'_>,
+        vouched: &Vouched,
+        remains: &Remains,
+        around: &Surroundings,
+        files: &dyn DataFiles,
+    ) -> Result<()> {
+        let mut own = self.live.clone();
+        own.retain(|it| it.object.kind == Kind::Data);
+        let stored = StoredBefore::ever(around, remains);
+        let history = remains
+            .checkpoint_of_files()
+            .and_then(|it| it.history.as_ref());
+        let was_replaced = |file: &Entry| {
+            history.is_some_and(|it| has_file(&it.baseline.doubted_epochs, &file.object))
+                && !vouched
+                    .losses
+                    .iter()
+                    .any(|it| file.times.overlaps(it.times))
+        };
+        for file in strangers.files {
+            let (entry, mut repeats) = (file.entry, file.repeats);
+            if !file.overlaps.is_empty() {
+                self.add_repeats(&mut repeats, files.repeats(&entry, &file.overlaps).await?);
+            }
+            let others = own
+                .iter()
+                .filter(|it| may_share_rows(it, &entry))
+                .cloned()
+                .collect_vec();
+            if !others.is_empty() {
+                let mut found = files.repeats(&entry, &others).await?;
+                let mut flushes = remains
+                    .strangers
+                    .uploads
+                    .iter()
+                    .filter(|it| it.is_flushed() && !was_replaced(&it.entry));
+                if let Some(upload) = flushes.find(|it| it.entry.object == entry.object) {
+                    let mut stored = stored.rows_of(upload, files).await?.into_iter();
+                    (found.iter_mut()).for_each(|it| *it &= stored.next() == Some(true));
+                }
+                self.add_repeats(&mut repeats, found);
+            }
+            self.keep(cut(entry, &repeats, remains, around, files).await?, true);
+        }
+        Ok(())
+    }
+}
+
+/// What is left of a file without its `repeats`.
+pub(super) async fn cut(
+    file: Arc<Entry>,
+    repeats: &[bool],
+    remains: &Remains,
+    around: &Surroundings,
+    files: &dyn DataFiles,
+) -> Result<Option<Arc<Entry>>> {
+    match (repeats.contains(&true), repeats.contains(&false)) {
+        (false, _) => Ok(Some(file)),
+        (true, false) => Ok(None),
+        (true, true) => {
+            // Below the new floor, so that no later recovery opens it.
+            let output = ObjectName {
+                began: remains.newest,
+                unique: around.host.random(),
+                ..file.object.clone()
+            };
+            Ok(Some(Arc::new(files.cut(&file, repeats, output).await?)))
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Finds the spans and the logs with a uid that an upload shares with merged files.
+//!
+//! A recovery in doubt may keep an upload that was never committed, beside a merged file that has its
+//! retry. That file has no ids. But those of records that name themselves follow from its rows, so they
+//! can be compared even if the two tries were stamped or changed differently.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use stratum_model::Entry;
+
+use super::recovering::DataFiles;
+use crate::{
+    error::Result,
+    rebuild::{Upload, ids_of, may_share_rows},
+};
+
+/// Of the uploads whose ids are in memory together, which then take up to 200 MB.
+const BATCH_ROWS_MAX: u64 = 1 << 20;
+
+/// For each row of each of the `uploads`, whether one of the `merged` files has a record of that name.
+/// Those must be sound, and be kept as they are.
+pub(super) async fn named_repeats(
+    uploads: &[&Upload],
+    merged: &[Arc<Entry>],
+    files: &dyn DataFiles,
+) -> Result<Vec<Vec<bool>>> {
+    let none = |it: &&Upload| vec![false; it.entry.rows as usize];
+    let (mut all, mut rest) = (Vec::new(), uploads);
+    while let [first, others @ ..] = rest {
+        let mut rows = first.entry.rows;
+        let fitting = others.iter().take_while(|it| {
+            rows += it.entry.rows;
+            rows <= BATCH_ROWS_MAX
+        });
+        let batch;
+        (batch, rest) = rest.split_at(1 + fitting.count());
+
+        let ids: Vec<_> = ids_of(files, batch).try_collect().await?;
+        let is_timeless = Vec::from_iter(ids.iter().map(|it| it.has_timeless_names()));
+        let mut repeats = Vec::from_iter(batch.iter().map(none));
+        for file in merged {
+            let may_share = |&at: &usize| {
+                let upload = &batch[at].entry;
+                (&upload.object.tenant, upload.signal) == (&file.object.tenant, file.signal)
+                    && (is_timeless[at] || may_share_rows(upload, file))
+            };
+            let candidates = Vec::from_iter((0..batch.len()).filter(may_share));
+            if candidates.is_empty() {
+                continue;
+            }
+            for named in files.named_ids(file).await? {
+                for &at in &candidates {
+                    let found = repeats[at].iter_mut().zip(ids[at].rows_named_in(&named));
+                    found.for_each(|(is_repeat, is_found)| *is_repeat |= is_found);
+                }
+            }
+        }
+        all.extend(repeats);
+    }
+    Ok(all)
+}

@@ -1,0 +1,132 @@
+//! Tells the bucket that a process began with from an exact copy, should its endpoint be pointed there.
+//!
+//! A copy has the same bytes, but a bucket stamps each object with the time at which it was put there.
+//! So the store has an *anchor*: a random object that is written once, and never again. The same bytes
+//! with another time are a copy, unless the bucket's clock has jumped by as much: a server or a proxy
+//! may shift every time that it tells.
+//!
+//! An anchor that is missing or has other bytes is no evidence, since anybody may empty its folder.
+
+use bytes::Bytes;
+use object_store::{Error, ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
+use stratum_model::{MINUTE, Nanos, nanos};
+use stratum_store::Store;
+use tokio::time::Instant;
+
+use crate::error::{CatalogError, Result};
+
+const PATH: &str = "probe/anchor";
+/// How well a jump of the bucket's clock is measured, with slow replies and this machine's drift.
+const JUMP_PRECISION: Nanos = MINUTE;
+
+#[derive(Default)]
+pub struct Anchor {
+    first: Mutex<Option<Sighting>>,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+struct Stamped {
+    content: Bytes,
+    time: Nanos,
+}
+
+#[derive(Clone)]
+struct Sighting {
+    anchor: Stamped,
+    bucket_time: Nanos,
+    at: Instant,
+}
+
+impl Anchor {
+    /// It takes one GET while nothing changes. A store that takes no writes goes without an anchor.
+    pub async fn check(&self, store: &Store) -> Result<()> {
+        let first = self.first.lock().clone();
+        let anchor = match read(store).await? {
+            Some(anchor) if first.as_ref().is_some_and(|it| it.anchor == anchor) => return Ok(()),
+            Some(anchor) => anchor,
+            None => match create(store).await {
+                Some(anchor) => anchor,
+                None => return Ok(()),
+            },
+        };
+        let first = first.filter(|it| it.anchor.content == anchor.content);
+        let bucket_time = match store.now().await {
+            Err(_) if first.is_none() => return Ok(()),
+            time => time.map_err(CatalogError::unavailable)?,
+        };
+        let at = Instant::now();
+        if read(store).await?.as_ref() != Some(&anchor) {
+            return Err(CatalogError::unavailable(format!("{PATH} is changing")));
+        }
+        let latest = Sighting {
+            anchor,
+            bucket_time,
+            at,
+        };
+        if first.is_some_and(|first| !latest.is_shift_of(&first)) {
+            return Err(CatalogError::Unusable(format!(
+                "it is a copy of the store that this node began with: {PATH} has been put there \
+                 since. Point the endpoint back, or restart this node if it is to use the copy"
+            )));
+        }
+        *self.first.lock() = Some(latest);
+        Ok(())
+    }
+
+    pub fn forget(&self) {
+        *self.first.lock() = None;
+    }
+}
+
+impl Sighting {
+    fn is_shift_of(&self, first: &Self) -> bool {
+        let moved = self.anchor.time.saturating_sub(first.anchor.time);
+        let expected = first.bucket_time.saturating_add(nanos(self.at - first.at));
+        let jumped = self.bucket_time.saturating_sub(expected);
+        moved.saturating_abs() > JUMP_PRECISION && moved.abs_diff(jumped) < JUMP_PRECISION as u64
+    }
+}
+
+async fn create(store: &Store) -> Option<Stamped> {
+    let (raw, path) = (store.raw(), PATH.into());
+    let content = format!("{:016x}", rand::random::<u64>());
+    let written = raw.put_opts(&path, content.into(), PutMode::Create.into());
+    written.await.ok();
+    read(store).await.ok()?
+}
+
+async fn read(store: &Store) -> Result<Option<Stamped>> {
+    let found = match store.raw().get(&PATH.into()).await {
+        Err(Error::NotFound { .. }) => return Ok(None),
+        found => found.map_err(CatalogError::unavailable)?,
+    };
+    let time = found.meta.last_modified.timestamp_nanos_opt();
+    Ok(Some(Stamped {
+        time: time.unwrap_or_default(),
+        content: found.bytes().await.map_err(CatalogError::unavailable)?,
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_model::{DAY, SECOND};
+
+    use super::*;
+
+    #[test]
+    fn only_a_time_that_has_moved_with_the_buckets_clock_is_no_copy() {
+        let at = Instant::now();
+        let sighting = |time, bucket_time| Sighting {
+            anchor: Stamped {
+                content: Bytes::new(),
+                time,
+            },
+            bucket_time,
+            at,
+        };
+        let is_shift = |moved, jumped| sighting(moved, jumped).is_shift_of(&sighting(0, 0));
+        assert!(is_shift(DAY, DAY + SECOND) && is_shift(-DAY, -DAY));
+        assert!(!is_shift(SECOND, 0) && !is_shift(DAY, 0) && !is_shift(DAY, 2 * DAY));
+    }
+}

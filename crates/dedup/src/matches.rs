@@ -1,0 +1,81 @@
+//! Under which times the rows must be stored that a request's stored ids stand for.
+//!
+//! An id does not name a file, since merges move its rows. But they keep their times. A retry mostly
+//! states those again, and otherwise the id's receipt has them.
+
+use std::ops::Range;
+
+use stratum_model::TimeRange;
+
+use crate::{Id, IdKind, Identity, Known, Receipt, Shape};
+
+/// A row of a request that may be left out, for a stored one of these `times`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Match {
+    pub row: usize,
+    pub times: TimeRange,
+    /// Otherwise the stored row has the service of this one.
+    pub may_differ_in_service: bool,
+}
+
+impl Known {
+    /// Visits every row that is under a stored id, perhaps several times.
+    pub fn visit_matches(&self, identity: &Identity, mut visit: impl FnMut(Match)) {
+        let receipt_of = |kind, id: Id| {
+            let (_, mut receipt) = self.stored[kind].get(id)?;
+            if let Some(receipt) = receipt.as_mut().filter(|_| id.is_legacy()) {
+                receipt.oldest_row = receipt.newest_row;
+            }
+            Some(receipt)
+        };
+        let all = 0..identity.rows.len();
+        for id in identity.request.into_iter().chain(identity.legacy_request) {
+            if let Some(receipt) = receipt_of(IdKind::Request, id) {
+                visit_rows(identity, all.clone(), receipt, &mut visit);
+            }
+        }
+        for part in identity.all_parts().chain(&identity.legacy_parts) {
+            let Some(receipt) = receipt_of(part.kind, part.id) else {
+                continue;
+            };
+            let (row, id) = (part.rows.start as usize, part.id);
+            // A line of a file is known whatever time and service an earlier load gave it.
+            let elsewhere = match receipt {
+                _ if part.shape != Shape::Named || id.is_legacy() => None,
+                Some(receipt) => Some(receipt.times()),
+                None => Some(id.coarse_times()).filter(|it| !it.contains(identity.rows[row].time)),
+            };
+            match elsewhere {
+                Some(times) => visit(Match {
+                    row,
+                    times,
+                    may_differ_in_service: true,
+                }),
+                None => visit_rows(identity, part.range(), receipt, &mut visit),
+            }
+        }
+    }
+}
+
+/// A row that was stamped on arrival has another time in each try. If only a pair knows it, the time of
+/// its neighbour has to do.
+fn visit_rows(
+    identity: &Identity,
+    rows: Range<usize>,
+    receipt: Option<Receipt>,
+    visit: &mut impl FnMut(Match),
+) {
+    for row in rows {
+        let times = match identity.rows[row].is_stamped {
+            true => receipt.map(Receipt::times),
+            false => Some(TimeRange::at(identity.rows[row].time)),
+        };
+        if let Some(times) = times {
+            visit(Match {
+                row,
+                times,
+                may_differ_in_service: false,
+            });
+        }
+    }
+}

@@ -1,0 +1,17 @@
+# N: An upload of an older node under a new leader passes for another history's
+
+- **State:** fixed
+- **Found by:** a tester of 79a50df0, on real processes
+- **Test:** `provenance::tests::a_file_is_accounted_for_only_by_the_epoch_that_wrote_its_version`. It tests the rule alone. The case that showed the bug fails on 79a50df0.
+
+## How it showed
+In a rolling upgrade, an ingester of c796b1d was killed between upload and commit. Its file stayed past the grace, `stratum recover` refused, and `--keep-all` doubled the retry. A backup from that time doubled logs without an identity.
+
+## Cause
+Every epoch of a new leader demanded [a tag](RC2-a-second-sync-is-lost.md), which older nodes do not give.
+
+## Fix
+A node says whether it tags its files. While one that does not is following, the epoch records that its versions need no tag, up to 1,000 ahead.
+
+## Cost
+Files of a copy that bear those versions go after the grace, as they did in format 3.
