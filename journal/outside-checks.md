@@ -317,6 +317,32 @@ The recorder calls its runs vacuous for "floods told 429". That is only because 
 In a run with just the fault `overload`, seed 1, the flood made 8,823 tries. Of those, 1,355 were acknowledged, 4,832 got a 503 with `Retry-After`, and 2,636 got `UNAVAILABLE`. Every refusal said `overloaded`, and none went unanswered.
 So the overload was reached, and its refusals were judged under R1 and B7, which held. Only the known gaps G1 and G3 broke.
 
+## Random histories of copies and recoveries
+
+A store takes writes while it is synced, folder by folder in a random order, into a second one, up to four times. In between, the second may be recovered, served and written to, and lose a file that comes back later.
+At last it is recovered and served past the grace, and every request is sent again. Half the logs have a uid, and the others fine times. Seeds 1000 to 1199 ran on real nodes, half on S3 and half on a folder, on a very busy machine.
+The second column's server was built just before b6755203 was rebased, with the same code for writes and recoveries.
+
+| records | c796b1d | b6755203 |
+|---|--:|--:|
+| in the end | 189,085 | 222,470 |
+| whose last copy was deleted | 33,160 | 0 |
+| in a sound file, and left out by the last recovery | 52,370 | 0 |
+| sent again, acknowledged with a plain 200, and absent | 42,475 | 0 |
+| doubled by a recovery that exited with 0 | 105 | 0 |
+| doubled by one that exited with 3 | 2,420 | 185 |
+| with a uid, doubled when sent again | 140 | 0 |
+| without a uid, doubled when sent again | 120 | 14,715 |
+
+125 histories lost or left out records on c796b1d. The last row is the price of [forgetting the ids that cannot be vouched for](bugs/RC1-lost-records-are-acknowledged.md), and came of 83 histories.
+The 185 came of four (1046, 1133, 1160 and 1192), in each of which a lost file was put back after a recovery. Their cause was not traced.
+
+On b6755203 each history then lost or overwrote every data file under the running node, and sent five requests again. None of the 1,000 got a plain 200.
+No history had spans, keys, or logs without an identity.
+
+On the same build, a leader whose relay was switched to an exact copy answered with a 503, where 79a50df0 acknowledged into the copy. Jumps of the bucket's clock by 40 days, either way, stopped no write.
+A recovery of 4 MB, whose every request moved 100 kB a second, took 30 s and exited with 0.
+
 ## Findings since 62a37f9
 17 to 22 were known before a run met them. Each file says what is still open.
 
@@ -393,7 +419,7 @@ On 3207f60, from a fresh clone whose dependencies were already compiled. `make d
 | Flags, routes, metrics, alerts and quoted messages, against the program; every link; every test that a bug's file names | one message was misquoted |
 
 The documents were also wrong in these ways, and have been corrected. [The projected bill](../docs/sizing.md#a-month-projected) left out the space for ids, which nearly doubles it at full rate. The runbook said that retries double nothing,
-and did not explain the alert for records that equal stored ones. The guarantees said that a catalog always gets its last commit back. `verify`, `recover` and `retention` leave an empty folder behind if `--store` is mistyped, which was not changed.
+and did not explain the alert for records that equal stored ones. The guarantees said that a catalog always gets its last commit back. `verify`, `recover` and `retention` left an empty folder behind if `--store` is mistyped, which was [changed later](bugs/N-a-mistyped-store-leaves-a-folder.md).
 
 ## What the runs do not show
 - **Most sets on any commit after a9116f6,** such as f26ac6a, which changes how cursors are checked. On that, its author ran only `cursors` (67036, as before) and `restored` (67040, held), and all 99 of the bugs' own scripts, which held. Most sets last ran on 77ead25.

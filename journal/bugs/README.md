@@ -358,3 +358,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-recover-forgets-a-replaced-flushs-ids.md) | `recover` forgets the ids of a replaced flush in silence | fixed | `catalog::recovering::tests::a_replaced_flush_that_is_gone_may_have_taken_ids_with_it` |
 | [N](N-a-command-raises-the-format.md) | `stratum retention` raises the format of an older store | fixed | `accidents::histories::a_command_leaves_the_format_of_an_older_store_alone` |
 | [N](N-a-paused-query-reports-sound-files-as-lost.md) | A query node that wakes from a long pause reports deleted files as lost | fixed | `losses::tests::a_read_that_was_paused_reports_no_missing_object` |
+| [N](N-a-backup-lacks-a-linked-folder.md) | A backup by the runbook lacks a linked `data/` | fixed | none: only the runbook changed |
