@@ -17,7 +17,7 @@ mod value;
 pub use digest::Digest;
 pub use entry::{Derivatives, Entry, Part, Rederiving, ServiceRange, Setback};
 pub use ids::{InvalidTenant, SnapshotNumber, SpanId, Tenant, TraceId, Version};
-pub use lineage::Lineage;
+pub use lineage::{Ancestors, Lineage};
 pub use object::{Extent, Kind, ObjectName, checksum};
 pub use rate::MovingRate;
 pub use record::{

@@ -5,7 +5,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stratum_wire::message;
 
-use crate::{Entry, ObjectName};
+use crate::{Entry, ObjectName, TimeRange};
+
+/// A merged file names so many ancestors at most, which take 10 bytes each.
+const ANCESTORS_MAX: u64 = 2048;
+/// That of a small merge names this many, and one more for every `ROWS_PER_ANCESTOR`.
+const ANCESTORS_MIN: u64 = 512;
+const ROWS_PER_ANCESTOR: u64 = 16;
+/// The rest of an [`Ancestors`] takes as much room as so many names.
+const GROUP_OVERHEAD: usize = 3;
 
 /// What a data file says of its own making. It is written before the commit, and so cannot say
 /// whether that succeeded.
@@ -20,8 +28,25 @@ pub struct Lineage {
     pub ids: Bytes,
     /// For a merged file: how many rows the inputs had. Early files say 0.
     pub input_rows: u64,
+    /// For a merged file: the times of which it has every row of the inputs. `None` if it has only
+    /// some services or severities, and in early files.
+    pub window: Option<TimeRange>,
+    /// For a merged file: some of the files that the inputs were made from, nearest first. They tie it
+    /// to those when an input is gone, as it is from a copy of a running store.
+    pub ancestors: Vec<Ancestors>,
 }
-message!(Lineage { 1 inputs, 2 replaces, 3 ids, 20 input_rows });
+message!(Lineage { 1 inputs, 2 replaces, 3 ids, 20 input_rows, 21 window, 22 ancestors });
+
+/// One input of a merge has every row of these `files` that lies within `times`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ancestors {
+    /// Its place among the [`Lineage::inputs`].
+    pub input: u32,
+    pub times: TimeRange,
+    /// By their [`ObjectName::unique`].
+    pub files: Vec<u64>,
+}
+message!(Ancestors { 1 input, 2 times, 3 files });
 
 impl Lineage {
     pub fn of_merge<'a>(inputs: impl IntoIterator<Item = &'a Arc<Entry>>) -> Self {
@@ -31,5 +56,54 @@ impl Lineage {
             lineage.input_rows += input.rows;
         }
         lineage
+    }
+
+    /// Learns the ancestors from the lineages of the inputs, which come in their order.
+    pub fn with_ancestors<'a>(mut self, inputs: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut distant = Vec::new();
+        for (lineage, input) in inputs.into_iter().zip(0..) {
+            let Some(times) = lineage.window else {
+                continue;
+            };
+            let files = lineage.inputs.iter().map(|it| it.unique).collect();
+            self.ancestors.push(Ancestors {
+                input,
+                times,
+                files,
+            });
+            distant.extend(lineage.ancestors.iter().map(|it| Ancestors {
+                input,
+                times: it.times.intersection(times),
+                files: it.files.clone(),
+            }));
+        }
+        self.ancestors.append(&mut distant);
+        self
+    }
+
+    /// That of one output of this merge, whose rows lie within `times`.
+    pub fn of_output(&self, times: TimeRange, window: Option<TimeRange>) -> Self {
+        let mut room = ANCESTORS_MAX.min(ANCESTORS_MIN + self.input_rows / ROWS_PER_ANCESTOR) as usize;
+        let ancestors = self.ancestors.iter();
+        let ancestors = ancestors.filter(|it| !it.times.intersection(times).is_empty());
+        let ancestors = ancestors.map_while(|it| {
+            room = room.checked_sub(GROUP_OVERHEAD).filter(|it| *it > 0)?;
+            let files = it.files[..room.min(it.files.len())].to_vec();
+            room -= files.len();
+            Some(Ancestors { files, ..*it })
+        });
+        Self {
+            inputs: self.inputs.clone(),
+            input_rows: self.input_rows,
+            window,
+            ancestors: ancestors.collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Whether it names `file` as an input or an ancestor.
+    pub fn names(&self, file: &ObjectName) -> bool {
+        let mut ancestors = self.ancestors.iter();
+        self.inputs.contains(file) || ancestors.any(|it| it.files.contains(&file.unique))
     }
 }

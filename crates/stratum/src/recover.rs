@@ -12,7 +12,7 @@ use stratum_catalog::{
     Upload,
 };
 use stratum_format::{EqualRows, FormatError, Named, RowHashes, verify_checksums};
-use stratum_model::{Entry, Extent, Kind, ObjectName, Origin};
+use stratum_model::{TimeRange, Entry, Extent, Kind, ObjectName, Origin};
 use stratum_store::{Reads, Store, without_echo};
 use tokio::time::Instant;
 
@@ -188,7 +188,7 @@ struct Files {
 
 #[derive(Default)]
 struct Hashed {
-    files: HashMap<ObjectName, RowHashes>,
+    files: HashMap<(ObjectName, TimeRange), RowHashes>,
     rows: u64,
 }
 
@@ -207,9 +207,9 @@ impl Files {
     }
 
     async fn find(&self, rows: &mut EqualRows, others: &[Arc<Entry>]) -> Result<()> {
-        let mut unread = Vec::new();
+        let (mut unread, key) = (Vec::new(), |it: &Entry| (it.object.clone(), it.times.hull()));
         for other in others {
-            match self.hashed.lock().files.get(&other.object) {
+            match self.hashed.lock().files.get(&key(other)) {
                 Some(hashes) => rows.find_among(hashes),
                 None => unread.push(other.clone()),
             }
@@ -227,7 +227,7 @@ impl Files {
             let hashes = RowHashes::of(&other, &whole).map_err(unusable)?;
             rows.find_among(&hashes);
             hashed.rows += other.rows;
-            hashed.files.insert(other.object.clone(), hashes);
+            hashed.files.insert(key(&other), hashes);
         }
         Ok(())
     }

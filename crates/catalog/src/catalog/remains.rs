@@ -141,6 +141,7 @@ impl Remains {
         progress: &(dyn Fn(Progress) + Sync),
     ) -> Result<()> {
         let (mut done, mut has_checked_all) = (0, in_doubt == InDoubt::StopOnRecentFiles);
+        let present: HashSet<_> = self.present.iter().map(|it| it.unique).collect();
         loop {
             let checkpoint = self.checkpoint_of_files();
             let mut to_open = files_to_open(checkpoint, &self.survey);
@@ -170,7 +171,12 @@ impl Remains {
                 if is_damaged || upload.is_none() {
                     self.survey.damaged.insert(file);
                 }
-                let upload = upload.filter(|_| is_damaged || !only_checks);
+                let mut upload = upload.filter(|_| is_damaged || !only_checks);
+                // Most are long gone, and all of them would not fit in memory.
+                for ancestors in upload.iter_mut().flat_map(|it| &mut it.lineage.ancestors) {
+                    ancestors.files.retain(|it| present.contains(it));
+                    ancestors.files.shrink_to_fit();
+                }
                 self.survey
                     .uploads
                     .extend(upload.map(Upload::without_ids).transpose()?);

@@ -155,7 +155,7 @@ impl Chain {
         let stored_by = partial_list.and_then(|it| it.version);
         self.live.clear();
         for file in &plan.files {
-            let of = |it: &Arc<Entry>| self.history.records[&it.object].clone();
+            let of = |it: &Arc<Entry>| self.history.records_of(it);
             let (mut kept, others) = (of(&file.entry), file.overlaps.iter().flat_map(of));
             let needs_id = plan.flushed.set_aside.contains_key(&file.entry.object);
             let may_go = |it: &Record| {

@@ -21,6 +21,10 @@
 //! they have all such rows of those inputs. Otherwise the shared rows are kept twice, since they may be
 //! equal rows of the other lost inputs.
 //!
+//! A lost input may have been merged from files that are sound, as when a copy's listing has missed it.
+//! Its rows are then there already. The outputs name such `ancestors`, so that merge is tangled too, and
+//! each output gives way to them, within the times of which it is known to have all their rows.
+//!
 //! Even so there is a doubt. The merge may never have been committed, and the files of the one that
 //! was may have been merged again and deleted, which leaves only a marker to show that the two share
 //! rows (`unlisted`).
@@ -34,7 +38,7 @@ use std::{
 use itertools::Itertools;
 use stratum_model::{Entry, Kind, ObjectName};
 
-use super::{Doubt, Plan, Recovered, Survey, Upload, survey::Standing, unlisted};
+use super::{Doubt, Plan, Recovered, Survey, Upload, ancestors::Kin, may_share_rows, survey::Standing, unlisted};
 
 /// All tries to merge one set of inputs.
 struct Merge<'a> {
@@ -47,6 +51,8 @@ struct Merge<'a> {
     is_complete: bool,
     /// The sound outputs of the merges that took all its lost inputs, and to which it gives way.
     rivals: Vec<&'a Arc<Entry>>,
+    /// For each output, the sound files that its lost inputs were made from.
+    ancestors: Vec<(&'a ObjectName, Arc<Entry>)>,
     /// Whether its outputs give way to its sound inputs, and not those to them.
     is_tangled: bool,
 }
@@ -99,6 +105,18 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
     let sound: HashMap<_, _> = sound.map(|it| (&it.object, it)).collect();
     let mut merges = needed(merges(&merged, survey), is_lost);
     find_rivals(&mut merges, is_lost, survey);
+    let is_kept = |it: &ObjectName| is_needed(it) && survey.is_sound(it) && !aside.contains(it);
+    let kin = Kin::among(&plan.files, survey, is_kept);
+    for merge in &mut merges {
+        for output in merge.sound_outputs(survey).collect_vec() {
+            let mut ancestors = kin.ancestors(output, is_lost);
+            // A rival has their rows too, which must not count twice.
+            let rivals = merge.rivals.iter().filter(|it| may_share_rows(it, output));
+            ancestors.retain(|it| !rivals.clone().any(|rival| may_share_rows(rival, it)));
+            let ancestors = ancestors.into_iter();
+            (merge.ancestors).extend(ancestors.map(|it| (&output.object, it)));
+        }
+    }
     find_tangles(&mut merges, &merged, is_lost, |it| sound.contains_key(it));
 
     // Newest first. To replace an input that was itself merged, that merge must be done too.
@@ -131,6 +149,9 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
         let stronger = stronger.chain(merge.rivals.iter().copied());
         for (output, other) in merge.outputs.iter().cartesian_product(stronger) {
             overlaps.entry(&output.object).or_default().push(other);
+        }
+        for (output, ancestor) in &merge.ancestors {
+            overlaps.entry(output).or_default().push(ancestor);
         }
         if !is_complete {
             let sound = merge.sound_outputs(survey).collect_vec();
@@ -238,7 +259,7 @@ fn find_tangles(
         let is_shared = |it: &ObjectName| takers.get(it).is_some_and(|count| *count > 1);
         let mut inputs = merge.inputs.iter().filter(|it| is_sound(it));
         merge.is_tangled =
-            !merge.rivals.is_empty() || inputs.any(|it| is_shared(it) || scattered.contains(it));
+            !merge.rivals.is_empty() || !merge.ancestors.is_empty() || inputs.any(|it| is_shared(it) || scattered.contains(it));
         if merge.is_complete && !merge.is_tangled {
             for output in &merge.outputs {
                 scattered.remove(&output.object);
@@ -282,6 +303,7 @@ fn merges<'a>(merged: &[&'a Upload], survey: &Survey) -> Vec<Merge<'a>> {
             inputs,
             outputs,
             rivals: Vec::new(),
+            ancestors: Vec::new(),
             is_tangled: false,
         }
     };

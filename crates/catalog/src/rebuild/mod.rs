@@ -27,6 +27,7 @@
 //! were not refused. A commit that added no row left no file, so its ids may be forgotten. Its
 //! records are still known by the ids under which they were stored.
 
+mod ancestors;
 #[cfg(test)]
 mod chain_tests;
 mod checkpoint;
@@ -68,7 +69,7 @@ pub struct Recovered {
     /// if none has any. Otherwise it must be written again without them.
     pub repeats: Vec<bool>,
     /// Sound files whose rows are kept. Each of those makes a repeat of one equal row of this file
-    /// too.
+    /// too, if it lies within the `times` of that entry, which may have been narrowed.
     pub overlaps: Vec<Arc<Entry>>,
     /// Whether other rows of it may also be in another file.
     pub is_doubtful: bool,

@@ -8,7 +8,7 @@ use std::{
 
 use itertools::Itertools;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use stratum_model::{Entry, Lineage, ObjectName};
+use stratum_model::{Entry, Lineage, ObjectName, TimeRange};
 
 use super::{
     Survey, Upload,
@@ -46,10 +46,25 @@ impl History {
     /// It has an output for the first two rows, and one for the others.
     pub fn merge(&mut self, inputs: &[Arc<Entry>], at: u64) -> Vec<Arc<Entry>> {
         let records = inputs.iter().flat_map(|it| &self.records[&it.object]);
-        let outputs: (Vec<Record>, _) = records.partition(|it| it.0 < b'c');
-        let outputs = <[_; 2]>::from(outputs).into_iter();
-        let outputs = outputs.filter(|it| !it.is_empty());
-        outputs.map(|it| self.upload(it, inputs, at)).collect()
+        let (early, late): (Vec<Record>, _) = records.partition(|it| it.0 < b'c');
+        let parent = |it: &Arc<Entry>| &self.uploads[it.object.unique as usize].lineage;
+        let lineage = Lineage::of_merge(inputs).with_ancestors(inputs.iter().map(parent));
+        let windows = [TimeRange::until(b'b'.into()), TimeRange::since(b'c'.into())];
+        let outputs = std::iter::zip([early, late], windows).filter(|it| !it.0.is_empty());
+        let upload = |(records, window)| {
+            let entry = self.upload(records, inputs, at);
+            let lineage = lineage.of_output(window, Some(window));
+            self.uploads.last_mut().unwrap().lineage = lineage;
+            entry
+        };
+        outputs.map(upload).collect()
+    }
+
+    /// Within the times of that entry.
+    pub fn records_of(&self, file: &Entry) -> Vec<Record> {
+        let mut records = self.records[&file.object].clone();
+        records.retain(|it| file.times.hull().contains(it.0.into()));
+        records
     }
 
     /// Every other merge is committed.
@@ -73,7 +88,24 @@ impl History {
     }
 
     fn rows(&self, file: &Entry) -> impl Iterator<Item = u8> {
-        self.records[&file.object].iter().map(|it| it.0)
+        self.records_of(file).into_iter().map(|it| it.0)
+    }
+
+    /// How often a recovery keeps each row.
+    fn kept(&self, survey: &Survey) -> HashMap<u8, usize> {
+        let mut kept = Vec::new();
+        for file in plan_of(None, survey).files {
+            if survey.is_sound(&file.entry.object) {
+                let mut others = file.overlaps.iter().flat_map(|it| self.rows(it)).counts();
+                for row in self.rows(&file.entry) {
+                    match others.get_mut(&row).filter(|left| **left > 0) {
+                        Some(left) => *left -= 1,
+                        None => kept.push(row),
+                    }
+                }
+            }
+        }
+        kept.into_iter().counts()
     }
 }
 
@@ -92,25 +124,27 @@ fn each_row_is_kept_at_least_as_often_as_the_sound_files_have_records_with_it() 
         }
         let sound = survey.present.difference(&survey.damaged);
         let records: HashSet<_> = sound.flat_map(|it| &history.records[it]).collect();
-        let mut kept = Vec::new();
-        for file in plan_of(None, &survey).files {
-            if survey.is_sound(&file.entry.object) {
-                let mut others = file
-                    .overlaps
-                    .iter()
-                    .flat_map(|it| history.rows(it))
-                    .counts();
-                for row in history.rows(&file.entry) {
-                    match others.get_mut(&row).filter(|left| **left > 0) {
-                        Some(left) => *left -= 1,
-                        None => kept.push(row),
-                    }
-                }
-            }
-        }
-        let kept = kept.into_iter().counts();
+        let kept = history.kept(&survey);
         for (row, count) in records.iter().counts_by(|it| it.0) {
             assert!(kept.get(&row) >= Some(&count), "seed {seed} loses a record");
         }
+    }
+}
+
+/// A listing of a running store can miss any file that is written meanwhile.
+#[test]
+fn a_copy_that_has_every_flush_and_only_some_merges_has_each_record_once() {
+    for seed in 0..20_000 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let (history, mut survey) = (History::random(&mut random), Survey::default());
+        for upload in &history.uploads {
+            if upload.is_flushed() || random.random_bool(0.5) {
+                survey.present.insert(upload.entry.object.clone());
+                survey.uploads.push(upload.clone());
+            }
+        }
+        let flushes = history.uploads.iter().filter(|it| it.is_flushed());
+        let rows = flushes.flat_map(|it| history.rows(&it.entry)).counts();
+        assert_eq!(history.kept(&survey), rows, "seed {seed}");
     }
 }

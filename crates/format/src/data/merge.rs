@@ -21,6 +21,7 @@ use super::{
 };
 use crate::{
     AttributeMap, Column, EncodedFile, Fixed, FormatError, Rows, Severities, Severity,
+    encoded::verified,
     rows::{RowRef, Source},
 };
 
@@ -74,15 +75,27 @@ pub fn merge_files(
         .map(|(entry, bytes)| WholeFile::open(entry, bytes))
         .collect::<Result<Vec<_>, _>>()?;
     let schema = schema_of(first.signal, &files)?;
-    let lineage = Lineage::of_merge(inputs.iter().map(|(entry, _)| entry));
+    let parents = std::iter::zip(inputs, &files).map(|((entry, bytes), file)| {
+        // A flushed file has no ancestors, and its ids are large.
+        if entry.merges == 0 {
+            return Ok(Lineage::default());
+        }
+        let sealed = verified(&entry.object, bytes, file.footer.contents.lineage)?;
+        lineage::lineage_in(entry, &sealed)
+    });
+    // No row depends on them, so a damaged one must not stop the merge.
+    let parents = Vec::from_iter(parents.map(Result::unwrap_or_default));
+    let lineage = Lineage::of_merge(inputs.iter().map(|(entry, _)| entry)).with_ancestors(&parents);
+    drop(parents);
 
     let cover = (!first.covered).then(Cover::whole);
     let mut outputs = Outputs {
         schema: &schema,
-        lineage: lineage::seal(&lineage, 0, std::iter::empty())?,
+        lineage,
         options,
         cover,
         open: BTreeMap::new(),
+        divided: BTreeSet::new(),
         finished: Vec::new(),
     };
     // Rows that are to be indexed have to be decoded.
@@ -176,11 +189,13 @@ pub fn rows_by_service(
 /// The files being written, one for each window that has rows so far.
 struct Outputs<'a> {
     schema: &'a Schema,
-    lineage: Vec<u8>,
+    lineage: Lineage,
     options: &'a MergeOptions<'a>,
     cover: Option<Cover>,
     /// Each with its range of services.
     open: BTreeMap<TimeRange, (usize, FileWriter)>,
+    /// The windows that have several files.
+    divided: BTreeSet<TimeRange>,
     finished: Vec<EncodedFile>,
 }
 
@@ -278,13 +293,24 @@ impl Outputs<'_> {
 
     fn end_file(&mut self, window: TimeRange) -> Result<(), FormatError> {
         let (_, writer) = self.open.remove(&window).expect("it is open");
-        self.finished.push(writer.finish(&self.lineage)?);
+        self.divided.insert(window);
+        self.seal(window, writer)
+    }
+
+    fn seal(&mut self, window: TimeRange, writer: FileWriter) -> Result<(), FormatError> {
+        let has_all = self.options.takes.is_none()
+            && window != MergeOptions::LEFT_UNCOVERED
+            && !self.divided.contains(&window);
+        let kept = window.intersection(TimeRange::since(self.options.keep_since));
+        let lineage = (self.lineage).of_output(window, has_all.then_some(kept));
+        let sealed = lineage::seal(&lineage, 0, std::iter::empty())?;
+        self.finished.push(writer.finish(&sealed)?);
         Ok(())
     }
 
     fn finish(mut self) -> Result<Vec<EncodedFile>, FormatError> {
-        for (_, writer) in self.open.into_values() {
-            self.finished.push(writer.finish(&self.lineage)?);
+        for (window, (_, writer)) in std::mem::take(&mut self.open) {
+            self.seal(window, writer)?;
         }
         let derived = self.cover.map(|cover| {
             let times = self.finished.iter().map(|file| &file.times);

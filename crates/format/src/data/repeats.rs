@@ -6,7 +6,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
-use stratum_model::{Entry, Lineage, Origin};
+use stratum_model::{Entry, Lineage, Origin, TimeRange};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
@@ -43,7 +43,7 @@ impl EqualRows {
         shares: u64,
     ) -> Result<Self, FormatError> {
         let (mut positions, mut hashes) = (positions(entry, whole)?, Vec::new());
-        for_each_hash(entry, whole, |hash| {
+        for_each_hash(entry, whole, TimeRange::ALL, |hash| {
             let position = positions.next().filter(|_| hash as u64 % shares == share);
             hashes.extend(position.map(|it| (it, hash)));
         })?;
@@ -59,9 +59,9 @@ impl EqualRows {
         })
     }
 
-    /// Looks for them in another file.
+    /// Looks for them in another file, within the times of its `entry`, which may have been narrowed.
     pub fn find_in(&mut self, entry: &Entry, whole: &Bytes) -> Result<(), FormatError> {
-        for_each_hash(entry, whole, |hash| self.count(hash))
+        for_each_hash(entry, whole, entry.times.hull(), |hash| self.count(hash))
     }
 
     /// The same, in one that has been read before.
@@ -92,7 +92,7 @@ pub struct RowHashes(Vec<u128>);
 impl RowHashes {
     pub fn of(entry: &Entry, whole: &Bytes) -> Result<Self, FormatError> {
         let mut hashes = Vec::new();
-        for_each_hash(entry, whole, |hash| hashes.push(hash))?;
+        for_each_hash(entry, whole, entry.times.hull(), |hash| hashes.push(hash))?;
         hashes.shrink_to_fit();
         Ok(Self(hashes))
     }
@@ -155,12 +155,15 @@ fn positions(
 fn for_each_hash(
     entry: &Entry,
     whole: &Bytes,
+    times: TimeRange,
     mut visit: impl FnMut(u128),
 ) -> Result<(), FormatError> {
     let (file, mut bytes) = (WholeFile::open(entry, whole)?, Vec::new());
     for group in 0..file.footer.groups().len() {
         let rows = file.whole_rows(group)?;
-        for row in 0..rows.len() {
+        let time = |row: &usize| rows.table().integer(Fixed::Time, *row);
+        let is_wanted = |row: &usize| time(row).is_none_or(|it| times.contains(it));
+        for row in (0..rows.len()).filter(is_wanted) {
             bytes.clear();
             write_row(rows.table(), row, &mut bytes);
             visit(xxh3_128(&bytes));

@@ -290,6 +290,39 @@ async fn a_command_leaves_the_format_of_an_older_store_alone() {
     assert!(copy_of(&bed, "cluster/charter").await == before);
 }
 
+/// Its listing found the last merge, and had passed the places of the earlier ones before they were made.
+#[tokio::test]
+async fn a_backup_that_missed_a_merge_between_two_others_has_each_record_once() {
+    let mut bed = holding(&Objects::new()).await;
+    bed.cluster.nodes[0].spec = node("all");
+    bed.cluster.start_stopped().await.unwrap();
+    // Each is larger than all before it, so they are merged.
+    for numbers in [0..10, 10..30, 30..70] {
+        bed.store(&numbered(now(), numbers)).await;
+        let files = async || bed.client(0).status().await.unwrap();
+        eventually("they are merged", files, |it| {
+            it.files == 1 && it.compaction_backlog == 0
+        })
+        .await;
+    }
+    stop(&mut bed).await;
+    let describe = |(path, bytes): (String, Vec<u8>)| {
+        let name = stratum_model::ObjectName::parse(&path).unwrap();
+        stratum_format::describe(&name, &bytes.into()).unwrap()
+    };
+    let files = Vec::from_iter(copy_of(&bed, "data/").await.into_iter().map(describe));
+    let merged = files.iter().filter(|it| !it.lineage.inputs.is_empty());
+    let missed = merged.filter(|it| it.entry.rows < 70);
+    let missed = Vec::from_iter(missed.map(|it| it.entry.object.to_string()));
+    assert!(!missed.is_empty());
+    let mut backup = copy_of(&bed, "").await;
+    backup.retain(|path, _| !missed.contains(path));
+
+    let bed = holding(&backup).await;
+    assert_eq!(run(&bed, "recover", &["--keep-all"]).await.0, 3);
+    assert_eq!(census(bed).await, census_of(70));
+}
+
 #[tokio::test]
 async fn two_restores_of_one_backup_share_no_snapshot_number() {
     let backup = with_batch(&Objects::new(), 0).await;

@@ -1,0 +1,69 @@
+//! Finds the sound files whose rows a merged file has got by way of an input that is lost.
+
+use std::{collections::HashMap, sync::Arc};
+
+use itertools::Itertools;
+use stratum_model::{Entry, Kind, Lineage, ObjectName};
+
+use super::{Recovered, Survey, may_share_rows};
+
+/// The files whose rows a plan keeps, in one file or another.
+pub(super) struct Kin<'a> {
+    by_unique: HashMap<u64, &'a Arc<Entry>>,
+    lineages: HashMap<&'a ObjectName, &'a Lineage>,
+}
+
+impl<'a> Kin<'a> {
+    /// The `listed` files of a checkpoint need not have been opened.
+    pub fn among(
+        listed: &'a [Recovered],
+        survey: &'a Survey,
+        is_kept: impl Fn(&ObjectName) -> bool,
+    ) -> Self {
+        let opened = survey.uploads.iter().map(|it| &it.entry);
+        let files = opened.chain(listed.iter().map(|it| &it.entry));
+        let files = files.filter(|it| it.object.kind == Kind::Data && is_kept(&it.object));
+        let lineages = survey.uploads.iter();
+        Self {
+            by_unique: files.map(|it| (it.object.unique, it)).collect(),
+            lineages: lineages.map(|it| (&it.entry.object, &it.lineage)).collect(),
+        }
+    }
+
+    /// Each is narrowed to the times of which the merge that made `file` had all its rows. No two share
+    /// a row.
+    pub fn ancestors(
+        &self,
+        file: &Entry,
+        is_lost: impl Fn(&ObjectName) -> bool,
+    ) -> Vec<Arc<Entry>> {
+        let lineage = self.lineages[&file.object];
+        let mut found = Vec::new();
+        for group in &lineage.ancestors {
+            let input = lineage.inputs.get(group.input as usize);
+            let files = group.files.iter().filter_map(|it| self.by_unique.get(it));
+            for ancestor in files.filter(|_| input.is_some_and(&is_lost)) {
+                let times = ancestor.times.hull().intersection(group.times);
+                if !times.is_empty() && may_share_rows(file, ancestor) {
+                    found.push((group.input, ancestor, times));
+                }
+            }
+        }
+        // The rows of one that was merged into another of them must not count twice.
+        let merged = found.iter().filter_map(|(input, file, times)| {
+            let lineage = self.lineages.get(&file.object);
+            Some((input, lineage.filter(|it| !it.inputs.is_empty())?, times))
+        });
+        let merged = merged.collect_vec();
+        let nearest = found.iter().filter(|(input, file, times)| {
+            !merged.iter().any(|(other, lineage, span)| {
+                input == *other && span.overlaps(*times) && lineage.names(&file.object)
+            })
+        });
+        let narrowed = nearest.map(|(_, file, times)| Entry {
+            times: (*times).into(),
+            ..Entry::clone(file)
+        });
+        narrowed.map(Arc::new).collect()
+    }
+}
