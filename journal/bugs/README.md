@@ -359,3 +359,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-command-raises-the-format.md) | `stratum retention` raises the format of an older store | fixed | `accidents::histories::a_command_leaves_the_format_of_an_older_store_alone` |
 | [N](N-a-paused-query-reports-sound-files-as-lost.md) | A query node that wakes from a long pause reports deleted files as lost | fixed | `losses::tests::a_read_that_was_paused_reports_no_missing_object` |
 | [N](N-a-backup-lacks-a-linked-folder.md) | A backup by the runbook lacks a linked `data/` | fixed | none: only the runbook changed |
+| [N](N-a-backup-misses-a-merge.md) | A recovery doubles records if a merge between two files is missing | partly fixed | `accidents::histories::a_backup_that_missed_a_merge_between_two_others_has_each_record_once` |

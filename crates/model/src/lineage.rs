@@ -83,7 +83,8 @@ impl Lineage {
 
     /// That of one output of this merge, whose rows lie within `times`.
     pub fn of_output(&self, times: TimeRange, window: Option<TimeRange>) -> Self {
-        let mut room = ANCESTORS_MAX.min(ANCESTORS_MIN + self.input_rows / ROWS_PER_ANCESTOR) as usize;
+        let mut room =
+            ANCESTORS_MAX.min(ANCESTORS_MIN + self.input_rows / ROWS_PER_ANCESTOR) as usize;
         let ancestors = self.ancestors.iter();
         let ancestors = ancestors.filter(|it| !it.times.intersection(times).is_empty());
         let ancestors = ancestors.map_while(|it| {

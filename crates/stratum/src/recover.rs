@@ -12,7 +12,7 @@ use stratum_catalog::{
     Upload,
 };
 use stratum_format::{EqualRows, FormatError, Named, RowHashes, verify_checksums};
-use stratum_model::{TimeRange, Entry, Extent, Kind, ObjectName, Origin};
+use stratum_model::{Entry, Extent, Kind, ObjectName, Origin, TimeRange};
 use stratum_store::{Reads, Store, without_echo};
 use tokio::time::Instant;
 
@@ -207,7 +207,9 @@ impl Files {
     }
 
     async fn find(&self, rows: &mut EqualRows, others: &[Arc<Entry>]) -> Result<()> {
-        let (mut unread, key) = (Vec::new(), |it: &Entry| (it.object.clone(), it.times.hull()));
+        let (mut unread, key) = (Vec::new(), |it: &Entry| {
+            (it.object.clone(), it.times.hull())
+        });
         for other in others {
             match self.hashed.lock().files.get(&key(other)) {
                 Some(hashes) => rows.find_among(hashes),

@@ -38,7 +38,10 @@ use std::{
 use itertools::Itertools;
 use stratum_model::{Entry, Kind, ObjectName};
 
-use super::{Doubt, Plan, Recovered, Survey, Upload, ancestors::Kin, may_share_rows, survey::Standing, unlisted};
+use super::{
+    Doubt, Plan, Recovered, Survey, Upload, ancestors::Kin, may_share_rows, survey::Standing,
+    unlisted,
+};
 
 /// All tries to merge one set of inputs.
 struct Merge<'a> {
@@ -258,8 +261,9 @@ fn find_tangles(
     for merge in merges {
         let is_shared = |it: &ObjectName| takers.get(it).is_some_and(|count| *count > 1);
         let mut inputs = merge.inputs.iter().filter(|it| is_sound(it));
-        merge.is_tangled =
-            !merge.rivals.is_empty() || !merge.ancestors.is_empty() || inputs.any(|it| is_shared(it) || scattered.contains(it));
+        merge.is_tangled = !merge.rivals.is_empty()
+            || !merge.ancestors.is_empty()
+            || inputs.any(|it| is_shared(it) || scattered.contains(it));
         if merge.is_complete && !merge.is_tangled {
             for output in &merge.outputs {
                 scattered.remove(&output.object);

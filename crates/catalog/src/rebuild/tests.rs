@@ -424,6 +424,14 @@ fn known_issue_two_merges_that_shared_only_some_inputs_double_their_rows() {
     );
 }
 
+/// The missing merge divided its rows by service or by retention rule, so the next names no ancestors.
+#[test]
+#[should_panic(expected = "rows are kept twice: aabbc")]
+fn known_issue_a_missing_merge_that_had_no_window_doubles_its_rows() {
+    let rows = rows_kept(&["1:a", "2:b", "4:c", "5:abc 3:ab 4:c"]);
+    assert!(rows == "abc", "rows are kept twice: {rows}");
+}
+
 /// The last merge lacks its output for `e`, so the first one's input stays. The rows of the damaged file
 /// could be worked out from that.
 #[test]

@@ -1,0 +1,24 @@
+# N: A recovery doubles records if a merge between two files is missing
+
+- **State:** partly fixed
+- **Found by:** a tester of 79a50df, in three ways
+- **Test:** `accidents::histories::a_backup_that_missed_a_merge_between_two_others_has_each_record_once`, and `rebuild::random_tests::a_copy_that_has_every_flush_and_only_some_merges_has_each_record_once`
+
+## How it showed
+After `recover --keep-all`, with no retry and no damage:
+- A running store was backed up as the runbook says. The listing missed one merge's output and found the next one's: 510 of 7,650 spans were there twice.
+- A backup on top of an earlier one was cut short: 60 rows for 40.
+- One output of a merge was lost, and the other had been merged again: 24 rows for 16.
+
+## Cause
+A lineage named only its direct inputs. With one of those gone, nothing tied a file to the sound files that its rows had come from, so both were kept.
+
+## Fix
+A merged file names its ancestors, each with the times of which it has all their rows, and gives way to those that are sound (`rebuild/ancestors.rs`).
+To give way to every older file would have needed no new field, but would have taken equal lines of unrelated files for one.
+
+## Cost
+Up to 20 KiB in a merged file, and 5 KiB in a small one.
+
+## Still open
+Where a file does not name an ancestor, their shared rows are still kept twice, with exit 3 (`known_issue_a_missing_merge_that_had_no_window_doubles_its_rows`): beyond 512 to 2,048 ancestors, and across a merge that an earlier build made, or that divided its rows by service or by retention rule.
