@@ -21,4 +21,4 @@ To give way to every older file would have needed no new field, but would have t
 Up to 20 KiB in a merged file, and 5 KiB in a small one.
 
 ## Still open
-Where a file does not name an ancestor, their shared rows are still kept twice, with exit 3 (`known_issue_a_missing_merge_that_had_no_window_doubles_its_rows`): beyond 512 to 2,048 ancestors, and across a merge that an earlier build made, or that divided its rows by service or by retention rule.
+Where a file does not name an ancestor, their shared rows are still kept twice, with exit 3 (`known_issue_a_missing_merge_that_had_no_window_doubles_its_rows`): beyond 512 to 2,048 ancestors, and across a merge that an earlier build made, that divided its rows by service, or that joined files of different retention rules.

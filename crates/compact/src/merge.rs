@@ -109,6 +109,7 @@ fn merge_data(
             window_of: &|time| cuts.window_of(time),
             range_of: &|window, service| cuts.range_of(window, service),
             takes: sorts.then_some(&takes),
+            class: stratum_model::checksum(format!("{rules:?} {class:?}").as_bytes()) as u64 | 1,
             ..MergeOptions::BY_DAY
         };
         for file in merge_files(inputs, &options)? {

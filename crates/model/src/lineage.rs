@@ -28,16 +28,19 @@ pub struct Lineage {
     pub ids: Bytes,
     /// For a merged file: how many rows the inputs had. Early files say 0.
     pub input_rows: u64,
-    /// For a merged file: the times of which it has every row of the inputs. `None` if it has only
-    /// some services or severities, and in early files.
+    /// For a merged file: the times of which it has every row of the inputs that is of its `class`.
+    /// `None` if it has only a range of the services, and in early files.
     pub window: Option<TimeRange>,
+    /// Stands for a rule by service and severity that all its rows meet. 0 if there is none.
+    pub class: u64,
     /// For a merged file: some of the files that the inputs were made from, nearest first. They tie it
     /// to those when an input is gone, as it is from a copy of a running store.
     pub ancestors: Vec<Ancestors>,
 }
-message!(Lineage { 1 inputs, 2 replaces, 3 ids, 20 input_rows, 21 window, 22 ancestors });
+message!(Lineage { 1 inputs, 2 replaces, 3 ids, 20 input_rows, 21 window, 22 ancestors, 23 class });
 
-/// One input of a merge has every row of these `files` that lies within `times`.
+/// One input of a merge has every row of these `files` that lies within `times`, and is of the
+/// [`Lineage::class`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ancestors {
     /// Its place among the [`Lineage::inputs`].
@@ -59,10 +62,16 @@ impl Lineage {
     }
 
     /// Learns the ancestors from the lineages of the inputs, which come in their order.
-    pub fn with_ancestors<'a>(mut self, inputs: impl IntoIterator<Item = &'a Self>) -> Self {
+    pub fn with_ancestors(mut self, inputs: &[Self]) -> Self {
+        let class = inputs.first().map_or(0, |it| it.class);
+        if inputs.iter().all(|it| it.class == class) {
+            self.class = class;
+        }
         let mut distant = Vec::new();
-        for (lineage, input) in inputs.into_iter().zip(0..) {
-            let Some(times) = lineage.window else {
+        for (lineage, input) in inputs.iter().zip(0..) {
+            // Otherwise another input may have rows that equal those which this one left out.
+            let is_alike = [0, self.class].contains(&lineage.class);
+            let Some(times) = lineage.window.filter(|_| is_alike) else {
                 continue;
             };
             let files = lineage.inputs.iter().map(|it| it.unique).collect();
@@ -97,6 +106,7 @@ impl Lineage {
             inputs: self.inputs.clone(),
             input_rows: self.input_rows,
             window,
+            class: self.class,
             ancestors: ancestors.collect(),
             ..Self::default()
         }
@@ -106,5 +116,28 @@ impl Lineage {
     pub fn names(&self, file: &ObjectName) -> bool {
         let mut ancestors = self.ancestors.iter();
         self.inputs.contains(file) || ancestors.any(|it| it.files.contains(&file.unique))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inputs_that_other_rules_selected_pass_on_no_ancestors() {
+        let passing_on = |classes: &[u64]| {
+            let input = |&class| Lineage {
+                window: Some(TimeRange::ALL),
+                class,
+                ..Lineage::default()
+            };
+            let inputs = Vec::from_iter(classes.iter().map(input));
+            let lineage = Lineage::default().with_ancestors(&inputs);
+            let inputs = lineage.ancestors.iter().map(|it| it.input);
+            (lineage.class, Vec::from_iter(inputs))
+        };
+        assert_eq!(passing_on(&[7, 7]), (7, vec![0, 1]));
+        assert_eq!(passing_on(&[7, 8]), (0, vec![]));
+        assert_eq!(passing_on(&[7, 0]), (0, vec![1]));
     }
 }

@@ -47,8 +47,9 @@ impl History {
     pub fn merge(&mut self, inputs: &[Arc<Entry>], at: u64) -> Vec<Arc<Entry>> {
         let records = inputs.iter().flat_map(|it| &self.records[&it.object]);
         let (early, late): (Vec<Record>, _) = records.partition(|it| it.0 < b'c');
-        let parent = |it: &Arc<Entry>| &self.uploads[it.object.unique as usize].lineage;
-        let lineage = Lineage::of_merge(inputs).with_ancestors(inputs.iter().map(parent));
+        let parent = |it: &Arc<Entry>| self.uploads[it.object.unique as usize].lineage.clone();
+        let lineage =
+            Lineage::of_merge(inputs).with_ancestors(&inputs.iter().map(parent).collect_vec());
         let windows = [TimeRange::until(b'b'.into()), TimeRange::since(b'c'.into())];
         let outputs = std::iter::zip([early, late], windows).filter(|it| !it.0.is_empty());
         let upload = |(records, window)| {

@@ -424,7 +424,7 @@ fn known_issue_two_merges_that_shared_only_some_inputs_double_their_rows() {
     );
 }
 
-/// The missing merge divided its rows by service or by retention rule, so the next names no ancestors.
+/// The missing merge divided its rows by service, so the next names no ancestors.
 #[test]
 #[should_panic(expected = "rows are kept twice: aabbc")]
 fn known_issue_a_missing_merge_that_had_no_window_doubles_its_rows() {

@@ -40,6 +40,8 @@ pub struct MergeOptions<'a> {
     pub range_of: &'a dyn Fn(TimeRange, &str) -> usize,
     /// For a first merge: which rows it takes, by service and severity. `None` for all.
     pub takes: Option<Selection<'a>>,
+    /// With `takes`: not 0, and the same only for selections that take the same rows.
+    pub class: u64,
 }
 
 type Selection<'a> = &'a dyn Fn(&str, Severity) -> bool;
@@ -53,6 +55,7 @@ impl MergeOptions<'_> {
         group_bytes_max: usize::MAX,
         range_of: &|_, _| 0,
         takes: None,
+        class: 0,
     };
     /// The window of rows that a first merge leaves for a later one. Their file is like a flushed one.
     pub const LEFT_UNCOVERED: TimeRange = TimeRange::ALL;
@@ -85,8 +88,12 @@ pub fn merge_files(
     });
     // No row depends on them, so a damaged one must not stop the merge.
     let parents = Vec::from_iter(parents.map(Result::unwrap_or_default));
-    let lineage = Lineage::of_merge(inputs.iter().map(|(entry, _)| entry)).with_ancestors(&parents);
+    let mut lineage =
+        Lineage::of_merge(inputs.iter().map(|(entry, _)| entry)).with_ancestors(&parents);
     drop(parents);
+    if options.takes.is_some() {
+        (lineage.class, lineage.ancestors) = (options.class, Vec::new());
+    }
 
     let cover = (!first.covered).then(Cover::whole);
     let mut outputs = Outputs {
@@ -298,9 +305,7 @@ impl Outputs<'_> {
     }
 
     fn seal(&mut self, window: TimeRange, writer: FileWriter) -> Result<(), FormatError> {
-        let has_all = self.options.takes.is_none()
-            && window != MergeOptions::LEFT_UNCOVERED
-            && !self.divided.contains(&window);
+        let has_all = window != MergeOptions::LEFT_UNCOVERED && !self.divided.contains(&window);
         let kept = window.intersection(TimeRange::since(self.options.keep_since));
         let lineage = (self.lineage).of_output(window, has_all.then_some(kept));
         let sealed = lineage::seal(&lineage, 0, std::iter::empty())?;
