@@ -33,13 +33,22 @@ Random histories on real nodes: 13 kinds of text, the real logrotate in 17 setti
 
 | histories that lost / doubled lines | histories | now | c796b1d |
 |---|--:|--:|--:|
-| one machine | 1,000 | 0 / 28 | 6 / 34 |
-| with chores | 600 | 0 / 55 | 4 / 92 |
-| three machines that share the notes | 400 | 0 / 16 | 30 / 29 |
+| one machine | 1,000 | 0 / 26 | 10 / 45 |
+| with chores | 600 | 0 / 64 | 10 / 90 |
+| three machines that share the notes | 400 | 0 / 25 | 30 / 34 |
 
-A first run on these seeds lost lines in one history, as c796b1d does, and that was mended. Most doubles without chores come from logrotate's `copy` of text without dates, and the rest from mirrors that keep an old `app.log.0`.
+The seeds began at 900,000, 910,000 and 920,000, and no rule had been tried on them. In 33 histories lines are doubled that c796b1d stores once.
+Of the 51 doubles without chores, 42 come from logrotate's `copy`, 6 from java.util.logging's `app.log.0`, and 3 from a file with only a banner that the kubelet packs late.
+Only 8 of all 115 are in the kinds whose every file has dates. The five of those that were traced are files of under 64 seconds, which could recur, beside a backup or an unpacked copy.
 
-In 400 more, c796b1d made every load and this loader one more. It added rows in 8, all of text without times that `copy` or `copytruncate` had rotated. c796b1d keeps no note of a file that it took for a copy, so such a file counts as new, and the command says so.
+Other kinds of history found [losses](bugs/N-ingest-takes-peers-for-copies.md#a-second-pass), and were run again after each fix, so their seeds are not new:
+
+| histories that lost / doubled lines | histories | now | c796b1d |
+|---|--:|--:|--:|
+| every generation repeats a stopwatch's lines | 500 | 0 / 36 | 42 / 54 |
+| three replicas in lockstep, in `web-0` to `web-2` | 120 | 0 / 0 | not run |
+
+In 400 more, c796b1d made every load and this loader one more. It added rows in 8, all of text without times that `copy` or `copytruncate` had rotated. In another 400, half of them with times of day alone, it added rows in 4, all in mirrors and without dates. c796b1d keeps no note of a file that it took for a copy, so such a file counts as new, and the command says so.
 
 `ingest::identity::tests::sweep` is a smaller one without a node.
 

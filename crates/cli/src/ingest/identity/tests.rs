@@ -17,6 +17,8 @@ struct Disk {
     stored: HashMap<Vec<u8>, String>,
     /// How many ids of earlier loaders the node was asked to look up.
     former_ids: usize,
+    /// Of how many files the user was told that they are stored as new ones.
+    taken_for_new: usize,
     /// Otherwise each run is as in a new container.
     keeps_notes: bool,
     service: Option<String>,
@@ -45,6 +47,7 @@ impl Disk {
             root: TempDir::new().unwrap(),
             stored: HashMap::new(),
             former_ids: 0,
+            taken_for_new: 0,
             keeps_notes: true,
             service: None,
         }
@@ -105,6 +108,7 @@ impl Disk {
             let Some(mut file) = file.unwrap() else {
                 continue;
             };
+            self.taken_for_new += usize::from(matches!(file.doubt, Some(Doubt::TakenForNew(_))));
             for piece in file.source.pieces().unwrap().map(Result::unwrap) {
                 let mut log = LogRecord::default();
                 file.uids.next(&piece).attach(&mut log, &file.service);
@@ -310,6 +314,18 @@ fn a_link_or_a_newer_copy_beside_a_file_doubles_nothing() {
         [disk.load(&["app.log.2027-01-04.bak"]), disk.load(&names)],
         [40; 2]
     );
+}
+
+#[test]
+fn the_user_is_told_if_a_backup_whose_original_has_another_name_by_now_is_stored_again() {
+    let mut disk = Disk::new();
+    disk.append("source", "ok\n");
+    for name in ["job.log.2.gz", "job.log.1.gz.bak"] {
+        tick();
+        disk.copy("source", name, false);
+        disk.load(&[name]);
+    }
+    assert_eq!((disk.stored.len(), disk.taken_for_new), (2, 1));
 }
 
 #[test]
