@@ -12,7 +12,7 @@ groups:
         expr: (sum(stratum_catalog_leader) or vector(0)) == 0
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "No node leads the catalog, so writes and queries are refused." }
+        annotations: { summary: "No node leads the catalog, so writes are refused, and as a rule queries too." }
 
       - alert: StratumLeaderChanging
         expr: sum(increase(stratum_catalog_terms_total[15m])) > 5

@@ -6,6 +6,7 @@ One file for each decision that would be costly to undo: the problem, the option
 |---|---|
 | [bugs/](bugs/README.md), [cost-of-fixes.md](cost-of-fixes.md), [outside-checks.md](outside-checks.md) | one file for each bug; what the fixes cost; the runs against the promises |
 | [leads.md](leads.md) | what was seen or suspected, and has no test yet |
+| [contradictions.md](contradictions.md) | where the documents disagreed, and which sentence won |
 | [memory-runs.md](memory-runs.md) | crowds, large queries and poisoned stores against the bounds on memory |
 | [lab-runs.md](lab-runs.md) | the checker's runs after those fixes, and why some failed |
 | [record-ids.md](record-ids.md) | ids of 128 bits that last as long as their rows |
