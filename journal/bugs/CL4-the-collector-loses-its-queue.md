@@ -14,7 +14,8 @@ The queue counted requests, and was shared. Each exporter has a queue of its own
 Queues are sized in bytes, and files have their own. Those of programs are synced. The file has one protocol, so there is nothing to switch to. The first two cases were run again, and hold.
 
 No setting cures the other two, so `deploy/collector.sh` starts the Collector. It allocates the queues' files beyond their ends, where no other program can take the room. And it has the Collector inherit SIGINT as ignored, which lasts until the start is over, and stops it by repeating that signal.
-Both cases were run again through the script: 100,000 of 100,000 lines on a full disk, with a restart and without, and 133,120 of 133,120 spans. Started directly, the Collector still loses in both.
+Both cases were run again through the script: 100,000 of 100,000 lines on a full disk, with a restart and without, and 133,120 of 133,120 spans. Started directly, the Collector still loses in both, and the script's tests fail.
+Two runs of 70 s had 35 stops and kills, 13 of them followed by a SIGTERM in the next start, with outages, rotations and a moving link. All 314,760 lines and 58,950 spans were stored once.
 
 ## Cost
 Programs' requests drain four to five times slower: 162 a second at acks of 0.15 s. The file no longer offers HTTP. The script takes up to 37 GiB of the disk at once.

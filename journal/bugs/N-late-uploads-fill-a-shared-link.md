@@ -16,7 +16,7 @@ An upload of data has no twin. If it is late the pool of connections is replaced
 That left uploads that need over 4.5 s: with a file of 1.1 MB every 8 s over 200 kB a second, 79a50df acknowledged none of 12. So once that time has proved too short as well, every upload goes on for as long as the bucket answers a HEAD. The first five of those writes now get a 503, and all later ones a 200.
 
 ## Cost
-An upload on a dead connection is repeated after 1.1 s, not 0.75 s. After another has been cut off, one of over 256 KiB waits 4.5 s.
+An upload on a dead connection is repeated after 1.1 s, not 0.75 s. After another has been cut off, one of over 16 KiB waits 4.5 s.
 
 ## Limits
 An upload is still bounded by a least rate of 20 kB a second, and not by silence, since the HTTP client does not show how much of it has left. So one whose connection dies in that state waits for as long as it would take at that rate.

@@ -14,7 +14,10 @@ Such a writer goes on at its offset, so the file and its copy both begin with a 
 Polls are 200 ms apart again, and the same run lost 19. Requests of files are joined up to 2 KiB, so that five times as many polls make no more requests than acks allow.
 
 ## Cost
-Fingerprints are read and saved five times as often. Up to about 2,000 small requests of files can be in flight, which a start writes back one by one.
+Fingerprints are read and saved five times as often: 300 idle files take 21% of a core, where they took 4%, and 14% with the settings of c796b1d (one run each). Up to about 2,000 small requests of files can be in flight, which a start writes back one by one.
+
+## Evidence
+The first two tests do not pass with the settings of 79a50df.
 
 ## Still open
 The lines of the last 200 ms before each rotation. No setting tells two files that begin with the same 16 KiB apart. Write with `>>`, or rotate by renaming.

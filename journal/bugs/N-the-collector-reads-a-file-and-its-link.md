@@ -11,7 +11,7 @@ A program wrote to `app.log.20270104`, and `app.log` was a link to that, as cron
 Since [CL5](CL5-the-collector-cuts-and-misses-lines.md), `include` has both names. The Collector drops a second name only if its first bytes equal the fingerprint that it saved for the first. Those of a short file that has grown do not, so it is read as a new one, and again after each quiet minute. With a name such as `app-2027-01-04.log`, the settings of c796b1d had the same fault.
 
 ## Fix
-Both readings give a line the same uid, in the first megabyte of a file whose real name has a date. It is made of the machine, that name, the offset, and the last line of the batch that began with a time. Rotation does not reuse such a name.
+Both readings give a line the same uid, in the first megabyte of a file whose real name has a date. It is made of the machine, that name, the offset, and the last line of the batch that began with a time. Rotation does not reuse such a name. The first test fails with the settings of 79a50df. The case that showed the bug has lines without times, and still doubles them.
 
 ## Cost
 A dated file that is overwritten loses a line that repeats in the same place with the same time, and the equal lines without times after it.

@@ -22,7 +22,7 @@ use crate::{
     reads::Reads,
     retry::{Failure, TIMEOUTS_MAX, retry, within},
     throttle::Throttle,
-    transfer::{Link, transfer_time_max},
+    transfer::{Link, TELLING_BYTES, transfer_time_max},
 };
 
 /// A reply that keeps arriving may take this many times longer, or as long as on the narrowest link.
@@ -53,7 +53,8 @@ pub(crate) struct Bucket {
     pub losses: Losses,
     gets_in_flight: Semaphore,
     hedger: Hedger,
-    link: Mutex<Link>,
+    /// As small uploads find it, and as large ones do.
+    links: [Mutex<Link>; 2],
 }
 
 impl Bucket {
@@ -61,7 +62,7 @@ impl Bucket {
         Self {
             gets_in_flight: Semaphore::new(backend.gets_in_flight_max),
             hedger: Hedger::default(),
-            link: Mutex::default(),
+            links: [Link::of_small_uploads(), Link::default()].map(Mutex::new),
             throttle: Arc::default(),
             budget: Arc::default(),
             losses: Losses::default(),
@@ -81,17 +82,18 @@ impl Bucket {
             has_room.map_err(|error| StoreError::Unavailable(error.to_string()))?;
         }
         let (path, bytes) = (&path(object), &bytes);
+        let link = &self.links[usize::from(bytes.len() >= TELLING_BYTES)];
         // A PUT takes about twice as long as a GET.
         let least_timeout = self.backend.timeout * 3 / 2;
-        let first_timeout = least_timeout + self.link.lock().upload_time(bytes.len());
+        let first_timeout = least_timeout + link.lock().upload_time(bytes.len());
         let [least_third_timeout, third_timeout] =
             [least_timeout, first_timeout].map(|it| it * (1 << (TIMEOUTS_MAX - 2)));
-        let too_short = || self.link.lock().time_too_short(bytes.len());
+        let too_short = || link.lock().time_too_short(bytes.len());
         let timeout_min = too_short().map_or(first_timeout, |_| third_timeout);
         // By now, other uploads may have shown how narrow the link is.
         let is_narrow = |elapsed| {
             too_short().is_some_and(|it| it >= least_third_timeout)
-                || elapsed < self.link.lock().upload_time(bytes.len())
+                || elapsed < link.lock().upload_time(bytes.len())
         };
         let attempt = |timeout: Duration| async move {
             let began = Instant::now();
@@ -103,7 +105,7 @@ impl Bucket {
                 match outcome {
                     Err(_) if is_last && began.elapsed() < transfer_time_max(bytes.len()) => {}
                     put => {
-                        let cut_off = |_: &_| self.link.lock().note_cut_off(bytes.len(), timeout);
+                        let cut_off = |_: &_| link.lock().note_cut_off(bytes.len(), timeout);
                         break put.inspect_err(cut_off)?;
                     }
                 }
@@ -114,7 +116,7 @@ impl Bucket {
                 }
             };
             put?;
-            self.link.lock().observe(bytes.len(), began.elapsed());
+            link.lock().observe(bytes.len(), began.elapsed());
             Ok(())
         };
         retry("PUT", first_timeout, attempt).await?;

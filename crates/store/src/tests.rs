@@ -411,6 +411,17 @@ async fn once_an_upload_has_been_cut_off_the_next_has_more_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn small_uploads_learn_how_long_they_need() {
+    let (faults, store, object) = faulty().await;
+    let narrow = Fault::Delay(Duration::from_millis(1500));
+    faults.inject([narrow; 2]);
+    store.put(&name(2), object.slice(..150_000)).await.unwrap();
+    faults.inject([narrow; 2]);
+    store.put(&name(3), object.slice(..150_000)).await.unwrap();
+    assert_eq!(faults.faults_left(), 1, "it was cut off and repeated");
+}
+
+#[tokio::test(start_paused = true)]
 async fn once_a_third_attempt_has_been_cut_off_no_upload_is() {
     let (faults, store, object) = faulty().await;
     faults.inject([Fault::Hang; 4]);

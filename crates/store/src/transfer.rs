@@ -10,6 +10,9 @@
 //! An upload of data is never sent twice at once, since on a shared link that would halve its speed.
 //! Its caller repeats it, so if it is late the pool is replaced for that.
 //!
+//! Reads of data, and large uploads, are timed and repeated by their callers. If one is given up
+//! after a while in which the pool answered nothing at all, the pool is replaced too.
+//!
 //! The client does not show how much of an upload has left, so that is given up only once it would
 //! have ended on the narrowest link.
 
@@ -39,13 +42,19 @@ const SILENCE_MAX: Duration = Duration::from_secs(30);
 const BYTES_PER_SECOND_USUAL: f64 = 20e6;
 const BYTES_PER_SECOND_MIN: f64 = 20e3;
 /// The time that a smaller upload takes says little of the link's width.
-const TELLING_BYTES: usize = 256 << 10;
+pub(crate) const TELLING_BYTES: usize = 256 << 10;
+/// A smaller upload ends within its first timeout even on the narrowest link.
+const SMALL_TELLING_BYTES: usize = 16 << 10;
+/// Less than any caller waits before it gives a request up as late.
+const POOL_SILENCE_MAX: Duration = Duration::from_millis(500);
 /// A new pool costs a handshake for each of its connections.
 const POOL_AGE_MIN: Duration = Duration::from_secs(5);
 
 /// How long a request takes, by those that were answered last.
 #[derive(Debug)]
 pub(crate) struct Link {
+    /// No smaller upload measures its width.
+    telling_bytes: usize,
     round_trip: Duration,
     bytes_per_second: f64,
     /// The longest that an upload has run before it was cut off, since `bytes_per_second` was measured.
@@ -55,6 +64,7 @@ pub(crate) struct Link {
 impl Default for Link {
     fn default() -> Self {
         Self {
+            telling_bytes: TELLING_BYTES,
             round_trip: Duration::ZERO,
             bytes_per_second: BYTES_PER_SECOND_USUAL,
             cut_off_after: None,
@@ -63,6 +73,14 @@ impl Default for Link {
 }
 
 impl Link {
+    /// For uploads under [`TELLING_BYTES`], whose times tell how long others like them need.
+    pub fn of_small_uploads() -> Self {
+        Self {
+            telling_bytes: SMALL_TELLING_BYTES,
+            ..Self::default()
+        }
+    }
+
     /// For the bytes of an upload, with room to spare.
     pub fn upload_time(&self, bytes: usize) -> Duration {
         Duration::from_secs_f64(bytes as f64 / self.bytes_per_second)
@@ -74,7 +92,7 @@ impl Link {
 
     /// A request with a body of so many `bytes` was answered, and `took` so long.
     pub fn observe(&mut self, bytes: usize, took: Duration) {
-        if bytes < TELLING_BYTES {
+        if bytes < self.telling_bytes {
             self.round_trip = took;
         } else {
             let half_rate = bytes as f64 / 2.0 / took.saturating_sub(PATIENCE_MIN).as_secs_f64();
@@ -84,7 +102,7 @@ impl Link {
     }
 
     pub fn note_cut_off(&mut self, bytes: usize, after: Duration) {
-        if bytes >= TELLING_BYTES {
+        if bytes >= self.telling_bytes {
             self.cut_off_after = self.cut_off_after.max(Some(after));
         }
     }
@@ -92,7 +110,7 @@ impl Link {
     /// The longest time that has proved too short for an upload, if one of so many `bytes` may need
     /// much more than its [`Link::upload_time`].
     pub fn time_too_short(&self, bytes: usize) -> Option<Duration> {
-        self.cut_off_after.filter(|_| bytes >= TELLING_BYTES)
+        self.cut_off_after.filter(|_| bytes >= self.telling_bytes)
     }
 }
 
@@ -117,6 +135,7 @@ impl HttpConnector for Transfers {
             pool: Arc::new(Mutex::new((self.connector.connect(&options)?, None))),
             unpooled: self.connector.connect(&unpooled)?,
             link: Mutex::default(),
+            answered: Mutex::default(),
             connector: self.connector.clone(),
             is_for_data: self.is_for_data,
             options,
@@ -130,6 +149,8 @@ struct Client {
     pool: Arc<Mutex<(HttpClient, Option<Instant>)>>,
     unpooled: HttpClient,
     link: Mutex<Link>,
+    /// When a request that its caller times last got a reply or an error.
+    answered: Mutex<Option<Instant>>,
     connector: Arc<dyn HttpConnector>,
     options: ClientOptions,
     is_for_data: bool,
@@ -142,7 +163,10 @@ impl HttpService for Client {
     async fn call(&self, request: HttpRequest) -> Reply {
         let (method, bytes) = (request.method().clone(), request.body().content_length());
         if self.is_for_data && (method != Method::PUT || bytes >= 32 * TELLING_BYTES) {
-            return self.pooled().execute(request).await;
+            let _awaited = Awaited(self, Instant::now());
+            let reply = self.pooled().execute(request).await;
+            *self.answered.lock() = Some(Instant::now());
+            return reply;
         }
         let reply = within(SILENCE_MAX + transfer_time_max(bytes), self.race(request)).await;
         let (parts, body) = reply.map_err(|_| silence())??.into_parts();
@@ -153,6 +177,19 @@ impl HttpService for Client {
             body.extend_from_slice(&chunk);
         }
         Ok(HttpResponse::from_parts(parts, body.into()))
+    }
+}
+
+/// A request that its caller may give up, and when it began.
+struct Awaited<'c>(&'c Client, Instant);
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        let Self(client, began) = *self;
+        let is_silent = *client.answered.lock() < Some(began) && began.elapsed() > POOL_SILENCE_MAX;
+        if is_silent && tokio::runtime::Handle::try_current().is_ok() {
+            client.replace_pool();
+        }
     }
 }
 
@@ -228,4 +265,49 @@ fn is_final(reply: &Reply) -> bool {
 
 fn silence() -> HttpError {
     HttpError::new_boxed(HttpErrorKind::Timeout, "the bucket fell silent".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use object_store::client::HttpRequestBody;
+
+    use super::*;
+
+    /// As a connector, its first pool is dead. As a pool, it says whether it is alive.
+    #[derive(Debug, Default)]
+    struct Forgotten(AtomicBool);
+
+    impl HttpConnector for Forgotten {
+        fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+            Ok(HttpClient::new(Self(self.0.swap(true, Relaxed).into())))
+        }
+    }
+
+    #[async_trait]
+    impl HttpService for Forgotten {
+        async fn call(&self, _: HttpRequest) -> Reply {
+            if !self.0.load(Relaxed) {
+                std::future::pending::<()>().await;
+            }
+            Ok(HttpResponse::new(Vec::new().into()))
+        }
+    }
+
+    #[tokio::test]
+    async fn reads_of_data_leave_a_pool_whose_connections_have_all_died() {
+        let transfers = Transfers {
+            connector: Arc::new(Forgotten::default()),
+            is_for_data: true,
+        };
+        let client = transfers.connect(&ClientOptions::new()).unwrap();
+        for _ in 0..20 {
+            let read = client.execute(HttpRequest::new(HttpRequestBody::empty()));
+            if tokio::time::timeout(PATIENCE_MIN, read).await.is_ok() {
+                return;
+            }
+        }
+        panic!("every try met a dead connection");
+    }
 }
