@@ -409,3 +409,4 @@ What each fix costs besides, and the formats and replies that it changes:
 - After restores of backups that were made under load, 14,715 of about 111,000 logs without a uid were doubled when every request was sent again, where c796b1d doubled 120 and lost far more ([the runs](outside-checks.md#random-histories-of-copies-and-recoveries)).
 - A merged file names its ancestors, in up to 20 KiB, and a merge reads its inputs' lineages ([N](bugs/N-a-backup-misses-a-merge.md)).
 - The Collector polls its files five times a second again: 300 idle ones take 21% of a core, where those of c796b1d took 14% ([N](bugs/N-the-collector-and-a-writer-that-does-not-append.md)).
+- [Spills have checksums](bugs/N-an-emptied-spill-shortens-the-answer.md), so their bytes are hashed twice. That was not timed.

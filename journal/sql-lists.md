@@ -41,6 +41,20 @@ Two ran out of time on a busy machine. We repeated one, a window of very many pa
 Three leads were no bugs, or no longer: `ORDER BY x OR NULL` over a sorted subquery, `from_unixtime` in a zone, and `f(x) AS x` beside `unnest` agree with PostgreSQL.
 A sum of intervals reaches pandas as a `DateOffset`, because Arrow's only type with months and days does.
 
+## A hundred thousand nested statements
+
+All were new seeds, with DuckDB as the reference. None got a wrong answer, and none a 400.
+
+| build | nodes | seeds | statements | agreed | skipped |
+|---|---|---|--:|--:|--:|
+| 79a50df0 | one alone, and one that shuffles | 580101 to 580103 | 40,000 | 39,916 | 83 |
+| The lists of syntax and types, in three drafts | one alone, by `nested.py` | from 580104, 580105, 580106 and 580107 million | 69,000 | 68,848 | 152 |
+
+Of the first 40,000, a fifth were flat or over 125,000 rows. One of those, two windows over 64,000 spans, ran out of its 25 s on a very busy machine. A statement is skipped if DuckDB fails on it or gives over 20,000 rows.
+They were not put to PostgreSQL, nor to our plan without its optional rules.
+
+The sweep of every form then compared 229,941 statements with PostgreSQL. The only differences were those that `docs/interface.md` lists.
+
 ## What the dropped rules cost
 
 The fastest of ten runs, in milliseconds, on 625,000 records. The machine was very busy, so only a factor of two means anything.

@@ -362,3 +362,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-backup-misses-a-merge.md) | A recovery doubles records if a merge between two files is missing | partly fixed | `accidents::histories::a_backup_that_missed_a_merge_between_two_others_has_each_record_once` |
 | [N](N-small-uploads-fill-a-shared-link.md) | Uploads of under 256 KiB fill a narrow link, and nearly every write is refused | fixed | `tests::small_uploads_learn_how_long_they_need` |
 | [N](N-reads-never-leave-dead-connections.md) | Reads and large uploads go on picking dead connections | fixed | `transfer::tests::reads_of_data_leave_a_pool_whose_connections_have_all_died` |
+| [N](N-an-emptied-spill-shortens-the-answer.md) | A spill that is emptied or damaged shortens or changes the answer | fixed | `spills::tests::a_spill_that_was_emptied_cut_or_overwritten_is_worth_a_retry` |

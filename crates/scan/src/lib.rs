@@ -50,6 +50,7 @@ mod scan;
 mod search;
 mod selected;
 mod small_files;
+mod spills;
 mod splits;
 mod top_k;
 mod trace_bloom;
@@ -78,6 +79,7 @@ pub use self::{
     read_ahead::{Lease, ReadAhead},
     repairs::Repairs,
     scan::Scan,
+    spills::checked_spills,
     splits::{Cluster, GroupRows, Scatter, Split, SplitsRead},
     trace_bloom::TraceBloom,
 };

@@ -32,6 +32,8 @@ use datafusion::{
 use nix::sys::statvfs::statvfs;
 use stratum_memory::Meter;
 
+use crate::checked_spills;
+
 /// In a refusal that no retry can cure. DataFusion spills only on its own kind of error, which holds
 /// nothing but a text.
 pub(crate) const TOO_LARGE_ALONE: &str = "the query alone would pass the memory pool";
@@ -89,6 +91,7 @@ impl QueryMemory {
                 reserved: Meter::current().map_or(0, |it| it.reserved_bytes()),
                 disk: self.runtime.disk_manager.clone(),
             }),
+            disk_manager: checked_spills(self.runtime.disk_manager.clone()),
             ..RuntimeEnv::clone(&self.runtime)
         };
         let (session, scalar, higher_order, aggregate, window) = Default::default();

@@ -21,7 +21,7 @@ use futures::{
 use nix::sys::statvfs::statvfs;
 use parking_lot::Mutex;
 use stratum_plan::{ScanRequest, TimeCuts};
-use stratum_scan::{Counters, QueryError, Result, SPILL_BYTES_MAX, slices};
+use stratum_scan::{Counters, QueryError, Result, SPILL_BYTES_MAX, checked_spills, slices};
 use stratum_sql::{Host, Planner};
 use stratum_telemetry::span;
 use tokio::sync::mpsc;
@@ -89,7 +89,9 @@ fn planner(how: &Settings) -> Result<Planner> {
     let operators = RuntimeEnvBuilder::new()
         .with_memory_pool(Arc::new(SpillPool::new(how)))
         .with_disk_manager_builder(disk(how.dir.as_deref()));
-    let planner = Planner::new(operators.build_arc()?, how.threads);
+    let mut operators = operators.build()?;
+    operators.disk_manager = checked_spills(operators.disk_manager);
+    let planner = Planner::new(operators.into(), how.threads);
     let planner = if how.is_frugal {
         planner.frugal(how.row_bytes)
     } else {
