@@ -99,7 +99,8 @@ pub struct Flags {
     #[arg(long, env = "STRATUM_ALWAYS_SPILL", hide = true, default_value_t = false, action = clap::ArgAction::Set)]
     pub always_spill: bool,
     /// The longest that a record waits for others to share its file. It waits less while the
-    /// cluster flushes under 4.4 files in that time [default: 400ms, or 80ms on a folder]
+    /// cluster flushes under 4.4 files in that time, and at least 500ms on a node that refuses most
+    /// writes [default: 400ms, or 80ms on a folder]
     #[arg(long, env = "STRATUM_FLUSH_INTERVAL", value_parser = parse_duration)]
     pub flush_interval: Option<Duration>,
     /// Queries that take this long are logged, with their SQL
