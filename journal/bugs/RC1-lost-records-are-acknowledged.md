@@ -23,7 +23,8 @@ Otherwise the request gets a 503 that names the file and the cure. Storing it in
 A recovery [lists such a file no longer](N-a-lost-files-records-count-twice.md).
 
 ## Cost
-The ack of a retry takes one more call to the leader, a HEAD and a GET for each such file, and a read of those row groups, at most once a minute on each node. It fails while data files cannot be read.
+The ack of a retry takes one more call to the leader, a HEAD and a GET for each such file, and a read of those row groups, at most once a minute on each node. A file of up to 256 KiB takes one GET in all.
+At first the three requests went one after the other, and `sickness::a_bucket_whose_reads_take_four_seconds_still_takes_writes` never had its retry acknowledged. The look fails while data files cannot be read.
 New records cost nothing, and do not wait for the retries in their batch unless they share a request with stored ones.
 
 ## Limits

@@ -6,7 +6,7 @@
 //! 1. The leader names the live files that overlap the matched rows in time and service.
 //! 2. Each must be in the bucket, at its full length.
 //! 3. Its footer, and the row groups that overlap those rows, must match their checksums. A row group
-//!    is not read again for a minute, unless its file has been written since.
+//!    is not read again for a minute, unless its file has been written since. A small file is read whole.
 //!
 //! Otherwise the request is refused, retryably. To store it would double the rows of sound files, and
 //! those of a file that is put back. A recovery forgets the ids that may rest on a lost file.
@@ -36,6 +36,8 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 const FILES_AT_ONCE_MAX: usize = 32;
 /// Of all audits together. A larger row group is read alone.
 const BYTES_AT_ONCE_MAX: u32 = 8 << 20;
+/// Up to this size, one GET of a whole file costs less than the three for its parts.
+const SMALL_FILE_BYTES: u32 = 256 << 10;
 /// A disk can spoil a file without a write.
 const VERDICT_LIFETIME: Duration = Duration::from_mins(1);
 /// About two megabytes. Beyond this all are forgotten.
@@ -190,17 +192,22 @@ impl Auditor {
 
     async fn check_file(&self, file: &Entry, claims: &[Claim]) -> Result<(), StoreError> {
         let (object, damaged) = (&file.object, || StoreError::Damaged(file.object.clone()));
-        let found = self.store.head(object).await?;
-        if found.bytes < file.bytes {
-            return Err(damaged());
-        }
+        let head = async {
+            let found = self.store.head(object).await?;
+            (found.bytes >= file.bytes)
+                .then_some(found)
+                .ok_or_else(damaged)
+        };
         if !claims.iter().any(|it| it.has_service_in(file)) {
+            return head.await.map(drop);
+        }
+        if file.bytes <= u64::from(SMALL_FILE_BYTES) && self.is_sound_as_a_whole(file).await? {
             return Ok(());
         }
         let reads = &Reads::default();
-        let groups = {
+        let groups = async {
             let footer = [file.footer];
-            let _held = self.reserve(&footer).await;
+            let _held = self.reserve(file.footer.length).await;
             let read = self.store.read_uncached(object, &footer, reads).await?;
             let footer = Footer::decode(file, &read[0]).map_err(|error| match error {
                 FormatError::Damaged { .. } => damaged(),
@@ -208,8 +215,11 @@ impl Auditor {
             })?;
             let groups = BTreeSet::from_iter(claims.iter().flat_map(|it| it.groups_in(&footer)));
             let extents = |group: usize| Vec::from_iter(footer.groups()[group].extents());
-            Vec::from_iter(groups.into_iter().map(|it| (it, extents(it))))
+            Ok(Vec::from_iter(
+                groups.into_iter().map(|it| (it, extents(it))),
+            ))
         };
+        let (found, groups) = futures::try_join!(head, groups)?;
         let checks = Vec::from_iter(groups.into_iter().map(|(group, extents)| {
             let key = (object.clone(), found.tag.clone(), group);
             self.check_group(key, extents, reads).boxed()
@@ -218,13 +228,23 @@ impl Auditor {
         checks.try_collect().await
     }
 
+    /// It takes one round trip. If it is false, the bytes may have been spoilt on their way.
+    async fn is_sound_as_a_whole(&self, file: &Entry) -> Result<bool, StoreError> {
+        let _held = self.reserve(file.bytes as u32).await;
+        let whole = self.store.get(&file.object, file.bytes).await?;
+        Ok(stratum_format::verify_checksums(file, &whole).is_ok())
+    }
+
     async fn check_group(
         &self,
         key: (ObjectName, String, usize),
         extents: Vec<Extent>,
         reads: &Reads,
     ) -> Result<(), StoreError> {
-        let _held = self.reserve(&extents).await;
+        let bytes = extents
+            .iter()
+            .fold(0, |sum, it| it.length.saturating_add(sum));
+        let _held = self.reserve(bytes).await;
         let found_sound = self.verdicts.lock().get(&key).copied();
         if found_sound.is_some_and(|at| at.elapsed() < VERDICT_LIFETIME) {
             return Ok(());
@@ -238,10 +258,7 @@ impl Auditor {
         Ok(())
     }
 
-    async fn reserve(&self, extents: &[Extent]) -> impl Send {
-        let bytes = extents
-            .iter()
-            .fold(0, |sum, it| it.length.saturating_add(sum));
+    async fn reserve(&self, bytes: u32) -> impl Send {
         self.memory.acquire_many(bytes.min(BYTES_AT_ONCE_MAX)).await
     }
 
