@@ -13,7 +13,7 @@ A review of commit c796b1d found 28 pairs of sentences that could not both be tr
 | X5 | a retry is known however it is regrouped | Impossible for [a small piece](bugs/N-small-cut-piece-is-doubled.md), and open for [a sampled or mixed block](bugs/N-a-reordered-retry-is-doubled.md#still-open). The README says which regroupings are covered |
 | X6 | equal records are all kept | [Fixed](bugs/N-one-stored-line-cancels-two.md), but for a piece that equals part of another, which is open |
 | X7 | nothing is left out in silence if chance could explain it | [Fixed](bugs/N-a-cached-clock-passes-for-certain.md) where a block shows its clock's ticks, and open elsewhere |
-| X8 | the same span twice | Reworded: it is shown twice only from one block, or under two keys |
+| X8 | the same span twice | Reworded: it is shown twice only from one block or one request with a key, or under two keys |
 | X9 | what it takes to get a 503 | Reworded: the stronger sentence is about queries, and points to the other causes |
 | X10 | a node's own clock harms nothing | Reworded: the leader's has a vote only when the bucket's is wrong |
 | X11 | a longer retention lets older records in | [Fixed](bugs/WR8-a-longer-retention.md) |
