@@ -410,3 +410,7 @@ What each fix costs besides, and the formats and replies that it changes:
 - A merged file names its ancestors, in up to 20 KiB, and a merge reads its inputs' lineages ([N](bugs/N-a-backup-misses-a-merge.md)).
 - The Collector polls its files five times a second again: 300 idle ones take 21% of a core, where those of c796b1d took 14% ([N](bugs/N-the-collector-and-a-writer-that-does-not-append.md)).
 - [Spills have checksums](bugs/N-an-emptied-spill-shortens-the-answer.md), so their bytes are hashed twice. That was not timed.
+- More true retries are counted in `partial_success`: those of a block whose times [show a cached clock](bugs/N-a-cached-clock-passes-for-certain.md), and cut ones that [hold a log twice](bugs/N-one-stored-line-cancels-two.md) or match in over two places.
+- While clocks disagree on what has expired, answers that reach back to such records are stale, and Flight SQL ends with an error ([a leader that stays ahead](bugs/N-a-leader-that-stays-ahead-rejects-records.md)).
+- Writes that a [lost list of ids](bugs/N-the-list-of-id-segments-grows.md) might know get a 503 until it is made again, where they waited 20 s. So they do while reads of ids get [a gateway's error or a 503](bugs/N-a-gateways-502-doubles-retries.md).
+- An upload after 8 s without a leader's word [first asks one](bugs/N-a-sleeper-uploads-after-a-recovery.md). A takeover from a leader whose reads are slow [takes 0.4 s longer](bugs/KT1-three-fault-tests-were-loosened.md).

@@ -4,6 +4,7 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 **Seen, with no test**
 - `recover --keep-all` doubled records, with exit 3, in [4 of 200 random histories](outside-checks.md#random-histories-of-copies-and-recoveries). In each a file was put back after a recovery had given it up. Likely it was a flush, whose ids were forgotten, beside a merged file with its rows.
+- The simulation of recoveries passes its 40 seeds, but about one in 150 of the seeds up to 1,200 stores a record twice after a recovery that had no doubt, as 93 and 153 do. Whether the oracle or the catalog is wrong is not known.
 - After `parse json`, `stats by time` takes the row's time. A sum whose integers overflow while its fractions cancel them is a 400.
 - A pasted line gets a 400 if it has `| limit …` or `| sort …` in it, or is no valid query and has no mark of a log's line: 18 of 10,655 shapes of real lines.
 - In the web UI, a click on an attribute named `host.name` or `service.name` matches the resource's value too, and services that share 255 bytes count as one.
@@ -12,9 +13,7 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - A node on a read-only folder can tell that it is cut off only while the leader commits, so `/ready` may pass for longer than 5 s.
 
 **From reading**
-- Not tried: two compactors that overwrite each other's setbacks, `Receipt::with` across a day, a failing credentials endpoint, a full or read-only cache disk, upgrades from 62a37f9 and 646a48f, and JDBC.
+- Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.
 
 **Tests that are still looser than they once were**
-- `a_slow_query_shows_how_far…` allows stale notices since c796b1d. Its reads take 1.5 s, which is also the lease's own timeout.
-- `a_bucket_that_is_very_slow…` gives a file more than 12 s since d43d20d.
-- The test of shuffles has kept its writes off the workers' nodes since 689ec02, and allows four rounds since 428b58e.
+- The test of shuffles [allows four rounds](bugs/KT1-three-fault-tests-were-loosened.md#still-open) since 428b58e.

@@ -311,6 +311,7 @@ On this build a cursor that only the leader can check waits out a takeover, and 
 | the 99 cases of the earlier bugs, on a3c4220 | 98 held. `half-written-files-stay-in-a-folder` showed nothing: its control plants a file under an invented name, which is now kept. A corrected copy, checked by a second engineer, holds; RC2's file has the verdict |
 | the recorder, seed 70104 | 14,736,253 records acknowledged, through 52 faults and 20 changes of leader. Only the two known doublings broke. Vacuous for "floods told 429" |
 | CI, on 79a50df | **Broke** `HonestCause` with seed 1. [The rig had frozen its own bucket](bugs/N-the-tests-freeze-their-own-bucket.md) |
+| the recorder, seed 5502, at 6,000 records a second, after the further fixes of the write path | 10,093,173 records acknowledged, through 52 faults and 21 changes of leader. Only the two known doublings broke. Vacuous for "floods told 429" |
 
 ## Runs on 79a50df
 The recorder calls its runs vacuous for "floods told 429". That is only because it counts the status 429, which [an export no longer gets](bugs/CL2-older-sdks-drop-a-batch-on-429.md).

@@ -1,7 +1,7 @@
 # N: Equal lines of two writers on a cached clock are left out in silence
 
 - **State:** partly fixed
-- **Test:** `a_match_of_times_that_show_ticks_is_never_silent`, which failed with the fix switched off; open: `known_issue_equal_lines_of_two_workers_on_a_cached_clock_are_left_out_in_silence`
+- **Test:** `a_match_of_times_that_show_ticks_is_never_silent`, which failed with the fix switched off; `ticks_are_seen_whatever_the_least_gap`, `a_match_in_a_block_whose_neighbours_share_a_time_is_never_silent` and `matches_that_are_strewn_over_a_block_are_never_silent`, whose cases lost acknowledged lines on a real node before the fixes; open: `known_issue_equal_lines_of_two_workers_on_a_cached_clock_are_left_out_in_silence`
 
 ## How it showed
 Two processes read `CLOCK_REALTIME_COARSE`, which advances every 4 ms and has digits down to the nanosecond. Each noted a time about every 4 ms for 5 s, and made a block each second.
@@ -16,17 +16,24 @@ But all who read a cached clock within one tick get the same nanosecond. So a ru
 None can keep these lines. In one history a block is stored, and a Collector sends a piece of it again. In the other, a second writer logs that line at those ticks. The node gets the same bytes,
 and one history wants the rows once and the other twice.
 
-But the silence can be ended where a block shows the ticks (`shows_ticks`): all its times lie whole steps of 1 to 17 ms apart, to within 20 ns a step, and somewhere 2 to 16 steps apart. No time of such a block is certain,
-so a match is counted as rejected. A timer's wake-ups are microseconds off, and do not pass that test.
-A first attempt also went by times that are repeated, or by any longer gap. The recorder's evenly spaced blocks then lost their plain 200, in 12 of 10,362 replies.
+But the silence can be ended wherever a request shows that chance is at work. The match is then counted as rejected.
+
+- **Its block shows the ticks** (`shows_ticks`): all its times lie whole steps of 1 to 17 ms apart, to within 20 ns a step, and two gaps have different numbers of steps, of at most 16. A timer's wake-ups are microseconds off, and do not pass that test.
+  At first the least gap was taken for the step. A tester showed that a worker who logs every 10 ms, with gaps of 8 and 12, then lost 99 lines of 100.
+- **Two neighbours in its block have the same time,** and none are less than a tick apart. That shows any cached clock to a busy writer, with a timer's jitter too.
+- **Its block matches in more than two places** (`may_match_by_chance`). A retry overlaps earlier tries at its ends, but writers that share a clock meet here and there.
+
+An attempt that also went by times which are repeated anywhere in a block, or by any longer gap, was thrown away. Evenly spaced blocks then lost their plain 200, in 12 of 10,362 replies.
 
 ## Cost
-A true retry of such a block is counted in `partial_success`, and is still stored once.
+A true retry of such a block is counted in `partial_success`, and is still stored once. So is a block that comes after three or more of its pieces were stored apart.
 
 ## Still open
-A writer that logs at every tick has evenly spaced times. Forty readings of `CLOCK_REALTIME_COARSE` were 4,000,000 ns apart, but for one at 3,999,999. A sender that computes its times has the same, and is promised a plain 200.
-A clock that a timer caches has the timer's jitter, and shows no ticks either. In both cases, if two writers have the same resource and scope and log the very same line at the same three or more ticks in a row,
-the second's lines are left out with a plain 200. An observed time from a fine clock prevents it, and so does a `service.instance.id` for each writer, or a `log.record.uid` for each log.
+A block that shows none of that. Its writer logs once at every tick, or the block is short, or its clock is kept by a timer. If another writer has the same resource and scope, and logs the very same line at the same three or more ticks in a row,
+those lines are left out with a plain 200. An observed time from a fine clock prevents it, and so does a `service.instance.id` for each writer, or a `log.record.uid` for each log.
+
+No rule can end that and keep the promised plain 200. Forty readings of `CLOCK_REALTIME_COARSE` were 4,000,000 ns apart, but for one at 3,999,999, just as the times of a sender that computes them.
+And three readings of a clock that a timer keeps are three times that a fine clock could have given. The same bytes are a retry in one history, which must be acknowledged, and new in the other.
 
 ## Review
 A second engineer checked the argument, and it holds: the bytes are the same, and a retry may come through any Collector and any node, so its connection tells nothing.

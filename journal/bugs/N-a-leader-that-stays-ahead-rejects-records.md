@@ -1,7 +1,7 @@
 # N: A leader whose clock stays ahead rejects records after the bucket's is set right
 
-- **State:** partly fixed
-- **Test:** `simulation::suspension::a_node_whose_clock_sides_with_the_buckets_rejects_nothing_by_the_leaders` and `a_leader_that_stays_ahead_rejects_no_record_after_the_buckets_clock_is_set_right`, which failed on c796b1d; open: `known_issue_a_leader_that_stays_ahead_hides_records_after_the_buckets_clock_is_set_right`
+- **State:** fixed
+- **Test:** `simulation::suspension::a_node_whose_clock_sides_with_the_buckets_rejects_nothing_by_the_leaders` and `a_leader_that_stays_ahead_rejects_no_record_after_the_buckets_clock_is_set_right`, which failed on c796b1d; `a_leader_that_stays_ahead_knows_which_hidden_records_may_be_current` and `accidents::present::an_answer_is_stale_if_only_one_of_two_clocks_hides_some_of_its_records`
 
 ## How it showed
 In the review of [another fix](N-too-old-while-the-clock-is-behind.md), which caused it. A store with a retention of 30 days was created while the bucket's clock and the leader's were both 40 days ahead, so it rejected current logs as too old.
@@ -18,12 +18,12 @@ No rule can both spare those records and reject an old one while the bucket's cl
 In the other, both clocks are 40 days ahead from the start until the bucket's is set right, and a current log arrives. Every reading of every clock and the log's time are the same in both.
 So two tests that demanded the rejection now demand that the log is not stored.
 
-## Cost
-While the bucket's clock is behind, a request with a record that is beyond the retention by no more than that gets a 503.
+For the same reason stored records stay hidden by the later time, though none is dropped by it: to show them would show expired records in the first run. But no answer lacks them in silence.
+One whose range has a file with rows that only the later time hides says `"stale": true`, and Flight SQL ends with an error (`query/src/present.rs`). The same holds while the bucket's clock alone is ahead and has been believed.
 
-## Still open
-Stored records stay hidden by the wrong time until the leader's clock is set or the grace has passed, though none is dropped by it. To show them would show expired records in the first run.
-It needs both clocks to have been ahead for a whole grace, or since the store was created. Set the leader's clock right first, or both together.
+## Cost
+While the bucket's clock is behind, a request with a record that is beyond the retention by no more than that gets a 503, and answers that reach back to such records are stale.
+Both last until the clocks agree, or the grace has passed.
 
 ## Review of the first fix
 Another engineer sent logs of five ages to an ingester under seven mixes of wrong clocks, on real nodes. With the leader 40 or 400 days ahead and the bucket set right, an ingester whose clock was right or behind gave a 503 for each log within the retention.

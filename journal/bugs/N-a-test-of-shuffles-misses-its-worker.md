@@ -36,7 +36,7 @@ On one node beside such loops, three statements with a timeout of 5 s each got t
 
 The same timeout then came in a run of the whole suite, with a recording and a build beside it. Its logs showed no cause, and the test's other two clusters had finished.
 Either of two causes fits, and neither is proved.
-- Starvation, as above. The rows are now written through a fourth node, so the workers run at niceness 9 and not 19. The statement, the signals, when they are due, the 120 s and every assertion are unchanged,
+- Starvation, as above. The rows were for a time written through a fourth node ([no longer](KT1-three-fault-tests-were-loosened.md)), so the workers ran at niceness 9 and not 19. The statement, the signals, when they are due, the 120 s and every assertion are unchanged,
   and another engineer found the test as strict. Workers beside writes are now paused by `sql::workers` and by the checker's scenario `shuffles`, which `make test` does not run.
 - The statement was passed on to the node that was then paused. That engineer found that [nothing noticed this](N-a-query-waits-for-a-paused-peer.md), which is fixed.
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Test:** `a_piece_cancels_no_more_records_than_it_has_if_a_pair_occurs_twice_in_its_block`, `a_row_of_a_piece_is_not_repeated_by_two_equal_rows_of_its_block`,
-  `no_stored_line_cancels_two`, `a_recovery_keeps_all_the_equal_lines_of_a_block_beside_its_piece`; open: `known_issue_a_piece_that_equals_part_of_another_is_taken_for_its_retry`
+  `no_stored_line_cancels_two`, `a_match_in_a_piece_that_repeats_its_own_logs_is_never_silent`, `a_recovery_keeps_all_the_equal_lines_of_a_block_beside_its_piece`; open: `known_issue_a_piece_that_equals_part_of_another_is_taken_for_its_retry`
 
 ## How it showed
 In a random test of `dedup`, with no node. A piece `a b c` is stored, and then its block `a b a b c` comes, whose `a`s are equal in every field, as are its `b`s. Only one `a` was added, so a `b` was lost.
@@ -29,13 +29,17 @@ No line ever vanished altogether. The histories that kept too few copies of a li
 What was left is cured by counting (`spare_surplus`). A line counts as stored only as often as it begins a known pair, or ends one, or once more than it follows itself. Its other copies are kept, by commits and recoveries alike.
 The third test tries 130,000 pairs of blocks, and failed with that switched off. The fourth failed on c796b1d. A first attempt kept every later copy of a line, and the simulation showed that to double plain cut retries.
 
+Pieces of one block can look alike only if its sender repeats logs to the nanosecond. If a piece shows that, by holding a log twice, its times prove nothing: what it shares with a stored piece is counted as rejected (`may_match_by_chance`).
+
 ## Cost
 If a block comes after its pieces, and a pair occurs on both sides of a cut, a few more of its lines may be stored twice. A flushed file's lineage gains a field, which earlier releases skip.
 A cut piece that begins and ends with the same line has that line stored once too often. An ingester sorts the pairs that repeat within a block. The time was not measured.
+A cut retry that holds a log twice is counted in `partial_success`.
 
 ## Still open
 Pieces of one block may look alike. With `a b` stored, the next piece `a b c` is taken for its retry, as [the rule](../../docs/guarantees.md) says of any equal records with an identity. The reply counts the two as rejected,
-unless their times are certain. A retry of the first piece with a log joined to it has the same bytes, so no rule can keep them. Give each log a `log.record.uid`.
+unless their times are certain and the second piece holds no log twice. A retry of the first piece, alone or with a log joined to it, has the same bytes.
+That must be stored once and get a plain 200, so no rule can keep these logs or count them. Give each log a `log.record.uid`.
 
 ## Review of the first fix
 A second engineer sent 900 blocks of 4 to 40 logs, with fine times and many equal lines, to real nodes of this build and of 3207f60. There were 150 of each kind, and a cut block had three pieces.

@@ -26,3 +26,4 @@ Now each stamped row gives way to the try of it that was stamped last, whichever
 
 ## Review
 A second engineer read the ranking and ran its tests. It has not been tried with real nodes.
+Another found that a row which gave way to a file of a later batch still cancelled that file's, so that both were left out. `of_two_files_each_keeps_the_logs_that_it_stamped_later` failed until that was mended.

@@ -1,7 +1,7 @@
 # N: On a very slow bucket, repeated batches hold up a new file for over 12 s
 
 - **State:** fixed
-- **Test:** `simulation::sickness::refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket`, and `a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one`, which was [replaced](#the-first-test-was-wrong)
+- **Test:** `simulation::sickness::refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket`, and `a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one`, which was [replaced](#the-first-test-was-wrong), and has [its limit back](KT1-three-fault-tests-were-loosened.md)
 
 ## How it showed
 `a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one` gives every request to the bucket a round trip of 0.9 to 1.3 s. An ingester then flushes one batch after another, and must add a file within 12 s.
@@ -74,9 +74,6 @@ It is stricter in four ways: no flush may fail, the bucket must be taken for wri
 | the leader takes twice as long over each write | 1 | the same one fails, and so does the mean, at 4.99 |
 | three times as long | 4 | one fails, and so does the mean, at 5.65 |
 | each refusal is written, as before the fix | 2 | passes narrowly, with a mean of 4.248. `refused_commits_do_not_hold_up_…` fails |
-
-## Still open
-Nothing. A leader still reads the ledger and then looks for the upload, which costs a round trip when the read misses its cache. That was [tried](#tried) side by side.
 
 ## Review
 A second engineer found no way to lose or double a record by it. The refusal acknowledges nothing: the ingester asks about the ids again. The leader finds only ids that are durable, and replies only while it leads.

@@ -19,5 +19,9 @@ For about an hour after that upgrade, a batch asks about twice as many ids, and 
 ## Still open
 What e3ae1b8 would itself have doubled is still doubled: a cut retry of records that it had stored over five minutes before, or at a rate at which it gave them no ids. A store that 62a37f9 has led has lost the old ids already.
 
+For logs without a uid no fix is possible. A piece is known by its neighbours, and a data file does not keep the order in which its rows were sent, or their blocks.
+For spans and uids the ids could be made from the data files, as `stratum recover` does when ids are lost. That would read the whole store before the first write after an upgrade, and was not built.
+Let senders' queues drain before that upgrade.
+
 ## Review
 A second engineer had e3ae1b8 store 3,000 spans and logs, with uids, keys or neither, and killed it. They came again to this build, cut in two unless they had a key, before and after a restart. Each was stored once.

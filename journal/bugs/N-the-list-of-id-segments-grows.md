@@ -1,7 +1,7 @@
 # N: The list of id segments grows with every record that is kept
 
-- **State:** partly fixed
-- **Test:** `the_manifest_grows_far_slower_than_the_ids`, those in `index::tests::lists`, and the simulation's `the_invariants_hold_while_lists_of_ids_are_lost`; open: `known_issue_ids_are_missed_while_a_lost_list_takes_over_20_s_to_make_again`
+- **State:** fixed
+- **Test:** `the_manifest_grows_far_slower_than_the_ids`, those in `index::tests::lists`, and the simulation's `the_invariants_hold_while_lists_of_ids_are_lost`. `no_id_is_missed_however_long_a_lost_list_takes_to_make_again` was expected to fail while writes waited only 20 s
 
 ## How it showed
 By computation: the manifest took 90 bytes for each million ids. At 100,000 records a second for 14 days the leader would rewrite 11 MB every few seconds, and at 1.9M a second the manifest would outgrow it within a day.
@@ -15,15 +15,15 @@ Each level of segments is now a copy-on-write B-tree. Its top is in the manifest
 for each kind, level and height, and archiving waits for merges once level 0 has 256. So what a leader holds, writes with a flush and reads at a takeover grows with the logarithm of the ids. In the test, 3,900 segments under lists of 8
 took at most 50 entries, 6 GETs for a look-up and 12 PUTs for a flush. The sweep and the mender go through the listing 4,096 names at a time.
 
-A list has two copies and is mended as a segment is. If both are lost, or give errors for 4 s, the leader makes it again from the footers of its segments, and writes wait for that for up to 20 s. `stratum recover` lists the segments as before, and folds them into new lists.
+A list has two copies and is mended as a segment is. If both are lost, or give errors for 4 s, the leader makes it again from the footers of its segments, and the writes that it might know get a 503 until then. `stratum recover` lists the segments as before, and folds them into new lists.
 A leader folds the flat manifest of an earlier build in its first step.
 
 ## Cost
 A look-up of an old id reads up to three lists that are not cached, one after the other. Opening and folding lists adds a few PUTs for each hundred segments. If merges fall 256 segments behind, commits are refused until they catch up.
 A store with more than 4,096 objects under `ids/` is listed at a slice a minute, so a missing copy may be noticed hours later. The manifest has one more field, from which the next leader goes on with the listing. Builds up to 62a37f9 cannot lead a store that has lists, and say to upgrade.
 
-## Still open
-If both copies of a list are lost and it takes over 20 s to make again, as in a store of some 100,000 segments, the retries that it knew are stored twice until then. If a segment beneath it is unreadable in both copies too, that can take an hour.
+## Limits
+If a segment is unreadable in both copies too, the list can take an hour to make. Writes then go on after 20 s, as they do when [both copies of ids are lost](N-both-copies-of-ids-are-lost.md).
 No cluster has been run for long enough to have millions of segments. `stratum recover` itself still holds an entry for each segment, as it does for each data file.
 
 ## Review

@@ -18,7 +18,7 @@ A node takes the tag from the reply that gave it the version. At first it [guess
 
 A log of every merge was the other design. It would prove row by row what this can only compare ([RC3](RC3-recover-drops-one-of-two-histories.md#still-open)), but it cannot tell a dead upload from another history's, and so must keep both for the retention.
 
-In the simulation an object of no history must now stay, and a second one that is named as an upload must go after the grace. What a node uploads after sleeping through a recovery may stay too. Three tests that planted a file under an invented name, or one shorter than its entry, now plant what a dead writer would leave.
+In the simulation an object of no history must now stay, and a second one that is named as an upload must go after the grace. Three tests that planted a file under an invented name, or one shorter than its entry, now plant what a dead writer would leave.
 
 ## Review of the changed tests
 A second engineer compared them with the old ones.
@@ -30,7 +30,7 @@ Both versions find the bug in e3ae1b8, and the copy holds on c796b1d and with th
 - That a foreign object stays is a new check. But the second object, which must go after the grace, was planted only if a file was live: in 56 of 75 runs. It is now planted in all.
 - A sleeping node's late upload was excused for the rest of the run, even once a later recovery had listed it. It now stays excused only if that recovery left it out for equal rows, which keeps it by design.
 
-What remains excused is the cost of the fix, and is weaker than before: such an upload need not be collected, and may make a recovery refuse. A refusal that names one is not searched for a second, wrong reason, and no run lasts until a stranger expires.
+That excuse has since gone altogether, since [a node no longer makes such an upload](N-a-sleeper-uploads-after-a-recovery.md). No run lasts until a stranger expires.
 
 ## Review
 A second engineer killed and paused nodes under load, before and after a recovery. All 31 uploads that were left over went after the grace, and none was taken for that of another history. In random histories with older files copied in, no last copy was deleted.

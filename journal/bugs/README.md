@@ -110,7 +110,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-guard-does-not-guard.md) | `FILTER` and `CASE` do not keep a cast from the rows that they rule out | fixed | `sql::scripts::functions` |
 | [N](N-a-half-written-line-is-doubled.md) | `stratum ingest` stores half a line, and later the whole of it | partly fixed | `cli::files::known_issue_half_a_line_whose_writer_cannot_be_seen_is_stored_too` |
 | [N](N-a-killed-recovery-leaves-a-manifest.md) | A recovery that follows a killed one says that two stores were mixed | fixed | `simulation::recoveries::a_recovery_adopts_the_manifest_that_a_killed_one_had_sent` |
-| [N](N-a-leader-that-stays-ahead-rejects-records.md) | A leader whose clock stays ahead rejects records after the bucket's is set right | partly fixed | `known_issue_a_leader_that_stays_ahead_hides_records_after_the_buckets_clock_is_set_right` |
+| [N](N-a-leader-that-stays-ahead-rejects-records.md) | A leader whose clock stays ahead rejects records after the bucket's is set right | fixed | `a_leader_that_stays_ahead_rejects_no_record_after_the_buckets_clock_is_set_right` |
 | [N](N-a-leaderless-node-gives-an-unknown-snapshot.md) | A node without a leader gives a snapshot that the leader calls unknown | fixed | `simulation::sickness::a_node_without_a_leader_gives_no_snapshot_that_the_leader_calls_unknown` |
 | [N](N-a-line-that-the-collector-reads-again.md) | A line that the recommended Collector reads again after a kill is stored twice | partly fixed | `go::collector::known_issue_lines_without_fine_times_that_are_read_again_are_doubled` |
 | [N](N-a-long-phrase-misses-its-rows.md) | A phrase of over 64 bytes can miss the rows that have it | fixed | `search_corners::a_long_phrase_is_found_wherever_it_starts` |
@@ -201,7 +201,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-the-collector-takes-two-files-for-one.md) | The recommended Collector takes files that begin alike for one | partly fixed | `go::collector::known_issue_a_file_that_begins_with_the_16_kib_of_another_is_not_read` |
 | [N](N-the-description-needs-no-key.md) | `/api/v1/openapi.json` needs no key | fixed | `access::keys::every_route_needs_a_key_with_its_scope` |
 | [N](N-the-leader-grows-in-a-soak.md) | The leader's memory does not level off within an hour's soak | partly fixed | `allocator::tests::known_issue_the_room_of_small_blocks_is_not_used_for_larger_ones` |
-| [N](N-the-list-of-id-segments-grows.md) | The list of id segments grows with every record that is kept | partly fixed | `known_issue_ids_are_missed_while_a_lost_list_takes_over_20_s_to_make_again` |
+| [N](N-the-list-of-id-segments-grows.md) | The list of id segments grows with every record that is kept | fixed | `no_id_is_missed_however_long_a_lost_list_takes_to_make_again` |
 | [N](N-too-old-while-the-clock-is-behind.md) | While the bucket's clock is behind, a log that is beyond the retention is stored | fixed | `accidents::clock::a_log_that_is_too_old_is_not_stored_while_the_clock_is_behind` |
 | [N](N-two-tests-fail-by-chance.md) | Two end-to-end tests fail by chance | fixed | `retries::regrouped_and_cut_retries_are_stored_once_on_any_node` |
 | [CL1](CL1-the-wrong-port-says-yes.md) | HTTP to the gRPC port gets a 200 and stores nothing | fixed | `clients::nothing_looks_like_success_unless_it_is` |
@@ -299,8 +299,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-partial-sql-negates-what-it-could-not-read.md) | A partial answer of SQL negates what it could not read | fixed | `sql::a_partial_answer_concludes_nothing_from_rows_that_it_could_not_read` |
 | [N](N-a-sort-of-long-rows-does-not-spill.md) | A sort of long rows does not spill | fixed | `sql::spills::a_sort_of_long_rows_spills` |
 | [N](N-the-collector-reads-a-file-and-its-link.md) | The Collector stores a file's first 16 KiB twice if `app.log` is a link to it | partly fixed | `go::collector::rotation::known_issue_a_short_file_without_times_and_a_link_to_it_are_both_stored` |
-| [RC1](RC1-lost-records-are-acknowledged.md) | After a recovery, missing records that are sent again get a plain 200 and are not stored | partly fixed | `accidents::histories::ids_that_were_copied_later_than_the_files_acknowledge_nothing` |
-| [N](N-the-collector-reads-a-file-and-its-link.md) | The Collector stores a file's first 16 KiB twice if `app.log` is a link to it | open | `go::collector::rotation::known_issue_a_short_file_and_a_link_to_it_are_both_read` |
 | [RC1](RC1-lost-records-are-acknowledged.md) | After a recovery, missing records that are sent again get a plain 200 and are not stored | fixed | `accidents::histories::no_record_is_acknowledged_by_a_file_that_is_lost_or_damaged` |
 | [RC2](RC2-a-second-sync-is-lost.md) | A recovered copy that is synced again is served without the new records, which are then deleted | fixed | `accidents::histories::a_second_sync_into_a_recovered_copy_is_refused_and_then_recovered` |
 | [RC3](RC3-recover-drops-one-of-two-histories.md) | `recover` exits with 0 and drops one of two histories | partly fixed | `accidents::histories::two_histories_that_merged_the_same_records_are_recovered_with_each_once` |
@@ -363,3 +361,10 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-small-uploads-fill-a-shared-link.md) | Uploads of under 256 KiB fill a narrow link, and nearly every write is refused | fixed | `tests::small_uploads_learn_how_long_they_need` |
 | [N](N-reads-never-leave-dead-connections.md) | Reads and large uploads go on picking dead connections | fixed | `transfer::tests::reads_of_data_leave_a_pool_whose_connections_have_all_died` |
 | [N](N-an-emptied-spill-shortens-the-answer.md) | A spill that is emptied or damaged shortens or changes the answer | fixed | `spills::tests::a_spill_that_was_emptied_cut_or_overwritten_is_worth_a_retry` |
+| [N](N-a-gateways-502-doubles-retries.md) | A gateway's 502 counts against stored ids, and retries are doubled | fixed | `only_the_buckets_own_error_counts_against_an_object` |
+| [N](N-stamps-outlast-the-grace.md) | When a clock that was set back is believed, searches miss the logs that were stamped meanwhile | fixed | `accidents::present::no_log_is_missed_in_silence_once_a_clock_that_was_set_back_is_believed` |
+| [N](N-a-sleeper-uploads-after-a-recovery.md) | A node that slept through a recovery uploads a file that is never collected | fixed | `the_invariants_hold_across_recoveries_whatever_else_is_lost` |
+| [N](N-a-failing-endpoint-of-credentials.md) | A failing endpoint of credentials stops a node five minutes early | fixed | `an_endpoint_that_fails_or_hangs_stops_nothing_while_the_credentials_last` |
+| [N](N-compactors-undo-each-others-setbacks.md) | Compactors of different sizes undo each other's setbacks | fixed | `compactors_of_different_sizes_that_fail_in_turn_give_up` |
+| [N](N-a-receipt-has-one-range.md) | A request whose records lie over a retention apart can be doubled in part | open | `known_issue_a_receipt_forgets_a_try_that_lies_beyond_a_record_which_both_refused` |
+| [KT1](KT1-three-fault-tests-were-loosened.md) | Three fault tests were loosened (KT1 to KT3) | partly fixed | `reads_that_are_slower_than_writes_make_no_answer_stale` |

@@ -280,6 +280,7 @@ impl Worker {
         let tenant = &job.inputs[0].object.tenant;
         let put = |output: Output| async move {
             let object = self.catalog.new_object(tenant, output.file.kind)?;
+            self.catalog.check_name(&object).await?;
             self.store.put(&object, output.file.bytes.clone()).await?;
             Ok(output.entry(object))
         };

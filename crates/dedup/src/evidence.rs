@@ -18,7 +18,8 @@
 //! - they have 3 such times that are no multiple of 100 ns, the tick of Windows' clocks.
 //!
 //! No time counts towards that if its block shows a clock that advances by ticks, since all who read
-//! such a clock within one tick get the same nanosecond.
+//! such a clock within one tick get the same nanosecond. Nor does any count for a piece of a block that
+//! shows how its pieces can match by chance.
 //!
 //! A log's time here is its observed time, if it has one.
 
@@ -38,8 +39,11 @@ const MILLISECOND: Nanos = 1_000_000;
 const TICKS: RangeInclusive<Nanos> = 900 * MICROSECOND..=17 * MILLISECOND;
 /// By how much a tick differs from the next. A timer's wake-ups differ by microseconds.
 const TICK_JITTER: Nanos = 20;
-/// In ticks. A longer gap could be whole by chance.
-const SKIPS: RangeInclusive<Nanos> = 2..=16;
+/// A longer gap could be whole by chance.
+const FEW_TICKS: RangeInclusive<Nanos> = 1..=16;
+
+/// A retry overlaps earlier tries at its two ends. Writers that share a clock meet here and there.
+const CERTAIN_PIECES_MAX: usize = 2;
 
 /// What the rule, and a receipt, need to know of a record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,24 +61,32 @@ pub(crate) struct Row {
     pub is_on_a_tick: bool,
 }
 
-/// Whether the times of a block were read from a clock that advances by ticks: they lie whole ticks
-/// apart, and skip a few somewhere. Times that are all one step apart do not show that, even if some
-/// are repeated, since a sender that computes its times has those too.
+/// Whether the times of a block were read from a clock that advances by ticks. No two lie within a tick
+/// of each other, and either two neighbours have the same, or they lie whole ticks apart, and not
+/// always the same few. Times that are merely evenly spaced do not show that, since a sender that computes its
+/// times has those too.
 pub(crate) fn shows_ticks(rows: &[Row]) -> bool {
     let times = rows.iter().map(|row| row.clock).filter(|&time| time != 0);
     let is_within_a_tick = |(a, b): (Nanos, Nanos)| a != b && (a - b).abs() < *TICKS.start();
     if times.clone().tuple_windows().any(is_within_a_tick) {
         return false;
     }
+    if times.clone().tuple_windows().any(|(a, b)| a == b) {
+        return true;
+    }
     let gaps = times.sorted_unstable().tuple_windows().map(|(a, b)| b - a);
     let gaps = gaps.collect_vec();
-    let tick = gaps.iter().copied().filter(|&gap| gap > 0).min();
-    tick.filter(|it| TICKS.contains(it)).is_some_and(|tick| {
+    let Some(least) = gaps.iter().copied().filter(|&gap| gap > 0).min() else {
+        return false;
+    };
+    let ticks = FEW_TICKS.map(|count| least / count);
+    ticks.filter(|it| TICKS.contains(it)).any(|tick| {
         let ticks = |gap: Nanos| gap.saturating_add(tick / 2) / tick;
         let is_whole = |&gap: &Nanos| {
             (gap % tick).min(tick - gap % tick) <= ticks(gap).saturating_mul(TICK_JITTER)
         };
-        gaps.iter().all(is_whole) && gaps.iter().any(|&gap| SKIPS.contains(&ticks(gap)))
+        let counts = gaps.iter().map(|&gap| ticks(gap));
+        gaps.iter().all(is_whole) && !counts.filter(|it| FEW_TICKS.contains(it)).all_equal()
     })
 }
 
@@ -102,6 +114,12 @@ pub(crate) fn is_certain(rows: &[Row]) -> bool {
     rows.iter().any(|row| row.names_itself)
         || has_different_times(fine_rows.clone(), NANOSECOND_TIMES_NEEDED, has_nanoseconds)
         || has_different_times(fine_rows, TIMES_NEEDED, is_fine)
+}
+
+/// Whether a block shows that its `pieces` may equal stored ones by chance, whatever their times. One
+/// that `has_twins` comes from a sender that repeats its logs to the nanosecond.
+pub(crate) fn may_match_by_chance(pieces: usize, has_twins: bool) -> bool {
+    has_twins || pieces > CERTAIN_PIECES_MAX
 }
 
 /// Joins `known_pairs` into runs. Those are the neighbouring rows that are neighbours in a stored

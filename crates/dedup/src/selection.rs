@@ -9,12 +9,12 @@
 
 use std::{ops::Range, sync::Arc};
 
-use ahash::AHashMap;
+use ahash::{AHashMap, AHashSet};
 use stratum_wire::message;
 
 use crate::{
     Id, IdKind, IdSet, Identity, Ids, Item, Part, Receipt, Shape,
-    evidence::{Row, has_identity, runs_of, spare_surplus},
+    evidence::{Row, has_identity, may_match_by_chance, runs_of, spare_surplus},
     legacy,
 };
 
@@ -192,14 +192,24 @@ fn leave_out_pieces(request: &Identity, mut known: Vec<&Part>, fates: &mut [Fate
     let go_together =
         |a: &_, b: &_| group_of_halves(a).is_some_and(|it| group_of_halves(b) == Some(it));
     let mut verdicts = vec![Fate::Kept; rows.len()];
-    for piece in runs.chunk_by(go_together) {
-        let places = piece.iter().cloned().flatten();
-        let evidence = Vec::from_iter(places.clone().map(|at| rows[at]));
-        if !has_identity(&evidence) {
-            continue;
+    let blocks = (request.parts.iter()).filter(|it| matches!(it.shape, Shape::Block { .. }));
+    let block_ends = Vec::from_iter(blocks.map(|it| it.range().end));
+    let block_of = |row: usize| block_ends.partition_point(|&end| end <= row);
+    let with_twins = AHashSet::from_iter(request.twins.iter().map(|it| block_of(it.1 as usize)));
+    for runs in runs.chunk_by(|a, b| block_of(a.start) == block_of(b.start)) {
+        let pieces = runs.chunk_by(go_together);
+        let has_twins = with_twins.contains(&block_of(runs[0].start));
+        let may_be_chance = may_match_by_chance(pieces.clone().count(), has_twins);
+        for piece in pieces {
+            let places = piece.iter().cloned().flatten();
+            let mut evidence = Vec::from_iter(places.clone().map(|at| rows[at]));
+            if !has_identity(&evidence) {
+                continue;
+            }
+            evidence.retain(|row| row.names_itself || !may_be_chance);
+            let fate = request.fate_of_match(&evidence);
+            places.for_each(|at| verdicts[at] = fate);
         }
-        let fate = request.fate_of_match(&evidence);
-        places.for_each(|at| verdicts[at] = fate);
     }
     let mut is_matched = Vec::from_iter(verdicts.iter().map(|it| *it != Fate::Kept));
     spare_surplus(&mut is_matched, &pairs, &request.twins);

@@ -338,6 +338,7 @@ impl Flusher {
     }
 
     async fn upload(&self, object: ObjectName, file: EncodedFile) -> Result<Entry, WriteError> {
+        (self.catalog.check_name(&object).await).map_err(WriteError::unavailable)?;
         let entry = file.entry(object);
         self.store
             .put(&entry.object, file.bytes)

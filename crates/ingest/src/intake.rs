@@ -303,6 +303,7 @@ mod tests {
             oldest_accepted: 70 * DAY,
             oldest_retryable: 70 * DAY,
             oldest_retained: 70 * DAY,
+            oldest_disputed: None,
             newest_accepted: 101 * DAY,
             corroborated: 100 * DAY,
             jumped: 0,

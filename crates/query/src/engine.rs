@@ -469,7 +469,16 @@ impl Engine {
                         .to_owned(),
                 ));
             }
-            consume(batches).await
+            let consumed = consume(batches).await?;
+            // Only now have all its scans told their ranges.
+            if present::may_miss_by_expiry(&self.0.catalog, &session.query) {
+                return Err(QueryError::Invalid(
+                    "the clocks of the leader and the bucket disagree on which records have \
+                     expired, so this answer may lack some: set the clocks right, or give a later range"
+                        .to_owned(),
+                ));
+            }
+            Ok(consumed)
         };
         let terms = Terms {
             options: QueryOptions {
@@ -651,7 +660,9 @@ impl Engine {
                 snapshot: query.snapshot.number(),
                 partial: query.is_partial(),
                 progress: options.watch.is_some().then_some(1.0),
-                stale: self.is_stale(&query) || self.may_miss_by_now(&query),
+                stale: self.is_stale(&query)
+                    || self.may_miss_by_now(&query)
+                    || present::may_miss_by_expiry(catalog, &query),
                 stats: query.stats(started.elapsed()),
             })
         };

@@ -7,10 +7,13 @@
 //! - a range that ends at `now` ends at the later time, if the tenant has records up there;
 //! - any other answer that rests on `now` is marked stale if there are such records, or if no two
 //!   clocks bear `now` out.
+//!
+//! They may disagree on what has expired, too. Any answer that lacks records which only the later
+//! time hides is marked stale.
 
 use stratum_catalog::{Catalog, Snapshot};
 use stratum_model::{Kind, Nanos, SECOND, Signal, Tenant, TimeRange, nanos};
-use stratum_scan::Result;
+use stratum_scan::{Execution, Result};
 use tokio::time::Instant;
 
 /// Clocks that are this near agree.
@@ -56,6 +59,13 @@ impl Reliance {
         let ahead = self.end.and_then(ahead);
         !now.is_known || ahead.is_some_and(|times| has_records(snapshot, tenant, times))
     }
+}
+
+/// Whether the `query` has asked for records that are hidden, and may not have expired.
+pub(crate) fn may_miss_by_expiry(catalog: &Catalog, query: &Execution) -> bool {
+    let clock = catalog.clock().ok();
+    let in_doubt = clock.and_then(|it| it.hidden_in_doubt(&query.snapshot));
+    in_doubt.is_some_and(|times| query.has_passed_over(times))
 }
 
 /// Where a range that ends at `now` ends.

@@ -1,7 +1,7 @@
 //! One running query: the snapshot that it reads, its deadline, and what it has cost.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     fmt,
     sync::{
         Arc,
@@ -16,7 +16,7 @@ use datafusion::execution::{
 };
 use parking_lot::Mutex;
 use stratum_catalog::Snapshot;
-use stratum_model::{ObjectName, Tenant};
+use stratum_model::{Kind, ObjectName, Signal, Tenant, TimeRange};
 use stratum_plan::RegexBudget;
 use stratum_store::{Reads, Store};
 use tokio::time::{Instant, sleep_until};
@@ -92,6 +92,8 @@ pub struct Execution {
     needs_every_row: AtomicBool,
     rows_searched: AtomicU64,
     rows_left: AtomicU64,
+    /// For each signal, the hull of the ranges of those of its scans that reach back to expired times.
+    hidden: Mutex<HashMap<Signal, TimeRange>>,
     /// Cancelled when the bucket first fails to deliver some rows.
     whole: CancellationToken,
     files_read: Mutex<HashSet<ObjectName>>,
@@ -111,6 +113,7 @@ impl Execution {
         let account = resources.scheduler.open_account();
         Self {
             regexes: Arc::default(),
+            hidden: Mutex::default(),
             operators: resources.memory.context(),
             resources,
             tenant,
@@ -128,6 +131,26 @@ impl Execution {
             files_read,
             counters,
         }
+    }
+
+    /// The part of `times` that the snapshot shows. The rest is noted.
+    pub(crate) fn unexpired(&self, signal: Signal, times: TimeRange) -> TimeRange {
+        let first = self.snapshot.expired_before();
+        if times.min < first && !times.is_empty() {
+            let mut hidden = self.hidden.lock();
+            let hull = hidden.entry(signal).or_insert(times);
+            *hull = hull.hull(times);
+        }
+        times.intersection(TimeRange::since(first))
+    }
+
+    /// Whether a scan has asked for any of these hidden `times` at which a file has rows.
+    pub fn has_passed_over(&self, times: TimeRange) -> bool {
+        self.hidden.lock().iter().any(|(&signal, asked)| {
+            let times = times.intersection(*asked);
+            let mut files = (self.snapshot).entries(&self.tenant, signal, Kind::Data, times);
+            !times.is_empty() && files.next().is_some()
+        })
     }
 
     /// The only way to go on without some rows: it marks the answer, or gives the error back.

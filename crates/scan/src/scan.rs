@@ -43,8 +43,7 @@ impl Scan {
     ) -> Result<Self> {
         request.check()?;
         query.count_steps_of(&counters);
-        let unexpired = TimeRange::since(query.snapshot.expired_before());
-        request.times = request.times.intersection(unexpired);
+        request.times = query.unexpired(request.signal, request.times);
         let compiler = &mut Compiler::new(query.regexes.clone());
         let filter = Arc::new(Filter::new(&request, compiler, &query.interrupt)?);
         let batcher = Arc::new(match request.output {

@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 
 use crate::{
     absence::{Check404, CheckHeads},
+    credentials::RenewedAhead,
     date::{LastDate, NoteDate},
     error::{Result, StoreError},
     folder::{Folder, Root},
@@ -103,23 +104,28 @@ impl Backend {
             return Err("it names no bucket".into());
         }
         let prefix = Path::parse(prefix)?;
+        let build = |builder: AmazonS3Builder, max_retries| {
+            let backoff = BackoffConfig {
+                init_backoff: Duration::from_millis(20),
+                ..Default::default()
+            };
+            let retry = RetryConfig {
+                backoff,
+                max_retries,
+                retry_timeout: Duration::from_secs(5),
+            };
+            builder.with_retry(retry).build()
+        };
         let client =
             |builder: AmazonS3Builder, max_retries| -> object_store::Result<Arc<dyn ObjectStore>> {
-                let backoff = BackoffConfig {
-                    init_backoff: Duration::from_millis(20),
-                    ..Default::default()
-                };
-                let retry = RetryConfig {
-                    backoff,
-                    max_retries,
-                    retry_timeout: Duration::from_secs(5),
-                };
-                let objects = PrefixStore::new(builder.with_retry(retry).build()?, prefix.clone());
+                let objects = PrefixStore::new(build(builder, max_retries)?, prefix.clone());
                 Ok(Arc::new(CheckHeads(Arc::new(objects))))
             };
         let builder = verifying_uploads(builder)
             .with_bucket_name(bucket)
             .with_allow_http(true);
+        let credentials = build(builder.clone(), 3)?.credentials().clone();
+        let builder = builder.with_credentials(Arc::new(RenewedAhead::new(credentials)));
         // A connection is served by the runtime that opened it, and a lease must not meet one of a
         // busier runtime.
         let last_date = LastDate::default();
@@ -336,6 +342,27 @@ mod tests {
                     assert_eq!(crate::is_unanswered(&error), !is_absent, "{error}");
                 }
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn only_the_buckets_own_error_counts_against_an_object() {
+        const REPLIES: [(u16, &str, bool); 6] = [
+            (500, "<Error><Code>InternalError</Code></Error>", true),
+            (403, "<Error><Code>AccessDenied</Code></Error>", true),
+            (500, "<html>Internal Server Error</html>", false),
+            (502, "<html>Bad Gateway</html>", false),
+            (504, "<Error><Code>GatewayTimeout</Code></Error>", false),
+            (503, "<Error><Code>SlowDown</Code></Error>", false),
+        ];
+        let backend = served_by(|_, request| {
+            let number: usize = request.strip_prefix("GET /bucket/")?[..1].parse().ok()?;
+            Some((REPLIES[number].0, REPLIES[number].1))
+        });
+        let client = backend.await.control;
+        for (number, (_, _, counts)) in REPLIES.into_iter().enumerate() {
+            let error = client.get(&number.to_string().into()).await.unwrap_err();
+            assert_eq!(crate::is_unanswered(&error), !counts, "{error}");
         }
     }
 

@@ -63,8 +63,16 @@ impl From<object_store::Error> for StoreError {
     }
 }
 
-/// Whether the bucket gave no answer of its own, so that `error` says nothing of any object.
+/// Whether the bucket gave no answer of its own, so that `error` says nothing of any object. Its own
+/// replies have a `<Code>`, and those that only report an outage do not count either.
 pub fn is_unanswered(error: &object_store::Error) -> bool {
+    let cause = error.to_string();
+    if let Some((_, reply)) = cause.split_once("status code: ") {
+        let is_outage = ["408", "502", "503", "504"]
+            .iter()
+            .any(|it| reply.starts_with(it));
+        return is_outage || says_slow_down(&cause) || !reply.contains("<Code>");
+    }
     let error: &(dyn std::error::Error + 'static) = error;
     std::iter::successors(Some(error), |it| it.source())
         .any(|it| it.is::<object_store::client::HttpError>())

@@ -12,6 +12,7 @@ mod backend;
 mod bucket;
 mod budget;
 mod cache;
+mod credentials;
 mod date;
 mod error;
 pub mod faulty;

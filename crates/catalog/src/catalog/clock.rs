@@ -3,10 +3,13 @@
 //! The cluster may have two times and not know which is right: see `state::cluster_clock`. A record
 //! is turned away for good only if it is out of range by both.
 
-use stratum_model::{DAY, Nanos, SECOND, nanos};
+use stratum_model::{DAY, Nanos, SECOND, TimeRange, nanos};
 use tokio::time::Instant;
 
-use crate::{protocol::Heartbeat, state::DISAGREEMENT_MIN};
+use crate::{
+    protocol::Heartbeat,
+    state::{DISAGREEMENT_MIN, Snapshot},
+};
 
 /// While the two times disagree, the true one may be later than either.
 const FUTURE_IN_DOUBT: Nanos = 365 * DAY;
@@ -29,6 +32,9 @@ pub struct Clock {
     /// Records between this and `oldest_accepted` are within the retention, but older than some that
     /// were dropped before it was raised.
     pub oldest_retained: Nanos,
+    /// While clocks disagree on what has expired, the retention's start by the earlier. A snapshot may
+    /// hide records from this time on that have not expired.
+    pub oldest_disputed: Option<Nanos>,
     /// Newer records have a wrong time.
     pub newest_accepted: Nanos,
     /// The last time on which the bucket and a leader agreed, carried on.
@@ -67,14 +73,17 @@ impl Clock {
         let oldest_accepted = oldest_retained.max(heartbeat.expired_before);
         // The outvoting time is wrong if the bucket's clock has been set right and the leader's has not.
         let dissent = heartbeat.outvoting.map(|_| heartbeat.earliest);
+        let oldest_disputed = (heartbeat.disputing.or(dissent))
+            .map(|time| time.saturating_sub(nanos(heartbeat.retention)));
         Self {
             now,
             earliest,
             is_in_doubt,
             oldest_accepted,
             oldest_retained,
-            oldest_retryable: match heartbeat.disputing.or(dissent) {
-                Some(time) => oldest_retained.min(time.saturating_sub(nanos(heartbeat.retention))),
+            oldest_disputed,
+            oldest_retryable: match oldest_disputed {
+                Some(time) => oldest_retained.min(time),
                 None if heartbeat.clock_went_back => oldest_retained,
                 None => oldest_accepted,
             },
@@ -84,6 +93,13 @@ impl Clock {
             stamped_until: heartbeat.stamped_until,
             at,
         }
+    }
+
+    /// The times of the records that `snapshot` hides, though by one of the clocks they have not expired.
+    pub fn hidden_in_doubt(&self, snapshot: &Snapshot) -> Option<TimeRange> {
+        let min = self.oldest_disputed?.max(snapshot.dropped_before());
+        let max = snapshot.expired_before().saturating_sub(1);
+        (min <= max).then_some(TimeRange { min, max })
     }
 
     /// Whether more time has passed between the two than the monotonic clock has counted, as it does

@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
-use stratum_model::{SnapshotNumber, Version};
+use stratum_model::{ObjectName, SnapshotNumber, Version};
 use stratum_net::Peers;
 use stratum_store::Store;
 use tokio::sync::watch;
@@ -25,6 +25,9 @@ use crate::{
 
 /// The longest that one ordinarily takes.
 const TAKEOVER: Duration = Duration::from_secs(6);
+
+/// A node that is in touch hears from the leader several times in that, and a recovery seldom fits in it.
+const SILENCE_BEFORE_UPLOAD_MAX: Duration = Duration::from_secs(8);
 
 /// Enough for damage to be told from an outage.
 const INSPECTIONS_MAX: u32 = 8;
@@ -237,6 +240,22 @@ impl Catalog {
     /// Unlike that of [`Catalog::settings`], it is never one that was changed before this call.
     pub async fn confirmed_retention(&self) -> Result<Duration> {
         Ok(self.heard_afresh(TAKEOVER).await?.heartbeat.retention)
+    }
+
+    /// Call it just before the upload of `object`. Fails if the store has been recovered since that was
+    /// named, as it may have been while this node was paused. No catalog could tell such an upload from a
+    /// lost file that was put back, so it would stay until it expired.
+    pub async fn check_name(&self, object: &ObjectName) -> Result<()> {
+        let mut heard = self.latest()?;
+        while self.link.around.host.age(heard.asked) > SILENCE_BEFORE_UPLOAD_MAX {
+            heard = self.heard_afresh(TAKEOVER).await?;
+        }
+        if heard.heartbeat.version.may_be_recovered_since(object.began) {
+            return Err(CatalogError::unavailable(
+                "the catalog was recovered while a file was being made",
+            ));
+        }
+        Ok(())
     }
 
     async fn heard_afresh(&self, patience: Duration) -> Result<Heard> {

@@ -70,6 +70,8 @@ struct Renewal<'a> {
     lateness: u32,
     next_write: Instant,
     round_trip: Duration,
+    /// Whether no read was answered between the last two writes. The next write may then be all that confirms.
+    relies_on_writes: bool,
     /// The longest round trip of late, and until when it counts.
     slowest: (Duration, Instant),
     /// For the writes up to each serial, the least validity that they or any later one have stated.
@@ -93,6 +95,7 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
         failed_writes: 0,
         lateness: 0,
         round_trip: Duration::ZERO,
+        relies_on_writes: false,
         slowest: (Duration::ZERO, won),
     };
     let (mut requests, mut last_sent, mut is_writing) = (FuturesUnordered::new(), won, false);
@@ -187,7 +190,9 @@ impl Renewal<'_> {
         // The read that is overdue has taken this long already.
         let overdue = (now - self.confirmed).saturating_sub(READ_AFTER);
         self.note_slowness(overdue, now);
-        let needed = (self.slowest.0 + VALIDITY_MARGIN)
+        self.relies_on_writes = now - self.confirmed >= WRITE_PERIOD;
+        let gap = WRITE_PERIOD * self.relies_on_writes.into();
+        let needed = (self.slowest.0.max(gap) + VALIDITY_MARGIN)
             .clamp(VALIDITY_MIN, SPELL_VALIDITY_MAX)
             .max(VALIDITY_MAX.min(self.round_trip + VALIDITY_MARGIN));
         // In tenths of a second, so that there are few of them.
@@ -263,9 +268,13 @@ impl Renewal<'_> {
         let validity = stated.map_or(VALIDITY_MIN, |it| it.1);
         (self.confirmed, self.demands_met) = (asked, demands.max(self.demands_met));
         self.lease.begins.take_if(|_| content.successor.is_none());
+        let silence = match is_write && self.relies_on_writes {
+            true => WRITE_PERIOD + VALIDITY_MARGIN,
+            false => SILENCE_MAX,
+        };
         let confirmation = Confirmation {
             asked,
-            validity: validity.min(VALIDITY_MIN.max(self.round_trip + SILENCE_MAX)),
+            validity: validity.min(VALIDITY_MIN.max(self.round_trip + silence)),
             round_trip: self.round_trip,
             has_begun: self.lease.begins.is_none(),
             demands: self.demands_met,

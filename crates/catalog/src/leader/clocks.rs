@@ -153,6 +153,11 @@ impl Clocks {
         }
     }
 
+    /// For when the cluster's own time, which had reached `time`, has given way to an earlier one.
+    pub fn note_stamps_until(&self, time: Nanos) {
+        *self.stamped_until.lock() = time;
+    }
+
     pub fn stamped_until(&self) -> Nanos {
         *self.stamped_until.lock()
     }

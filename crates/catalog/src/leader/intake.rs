@@ -6,8 +6,9 @@
 //! repeats a stored id it is refused here, and costs no write. If the answer is lost, the next attempt
 //! is decided as though it were the only one.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
+use futures::future::{Either, maybe_done, select};
 use stratum_dedup::{Lookup, NextPack};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
@@ -87,7 +88,8 @@ impl Intake {
     }
 
     /// An error is the ledger's. An `objection` is the reply in place of any outcome. It costs a request
-    /// to the bucket, so it is not awaited if an earlier attempt was decided, or this one adds nothing.
+    /// to the bucket, so it is not awaited if an earlier attempt was decided, or this one adds nothing. It
+    /// begins sooner only if the ledger is slow to tell that.
     pub async fn apply(
         &self,
         operation: Arc<Operation>,
@@ -104,7 +106,13 @@ impl Intake {
             }
         }
         let locked = self.locks.lock(operation.id).await;
-        if let Some(earlier) = self.ledger.get(&rows::outcome_key(operation.id)).await? {
+        let (key, mut objection) = (rows::outcome_key(operation.id), pin!(maybe_done(objection)));
+        // A read that misses the cache takes a round trip, as the objection does.
+        let earlier = match select(self.ledger.get(&key), &mut objection).await {
+            Either::Left((earlier, _)) => earlier,
+            Either::Right(((), read)) => read.await,
+        };
+        if let Some(earlier) = earlier? {
             return Ok(Reply::Outcome(rows::decode(&earlier)?, None));
         }
         let lookup = match &operation.change {
@@ -132,8 +140,11 @@ impl Intake {
             self.garbage.add_refused(upload.collect());
             return Ok(Reply::Outcome(Outcome::AlreadyStored, None));
         }
-        if !is_repeat && let Some(reply) = objection.await {
-            return Ok(reply);
+        if !is_repeat {
+            objection.as_mut().await;
+            if let Some(reply) = objection.take_output().flatten() {
+                return Ok(reply);
+            }
         }
         // If the sequencer has stopped, the sender is dropped unused, which says so.
         self.queue.send(prepared).await.ok();

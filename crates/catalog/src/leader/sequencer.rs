@@ -111,6 +111,7 @@ impl Sequencer {
             collected: self.garbage.collected(),
             is_forced: std::mem::take(&mut self.must_write),
         };
+        let stamped_until = tick.observation.stamped_until;
         transaction.tick_if_due(tick, &self.settings);
         self.has_more_to_expire = transaction.expire(self.has_more_to_expire);
 
@@ -137,6 +138,10 @@ impl Sequencer {
             self.leadership.until_valid().await?;
             self.garbage.add_refused(refused);
             self.copies.supersede_before(state.head());
+            if state.head().clock.stamped_until != stamped_until {
+                self.clocks
+                    .note_stamps_until(state.head().clock.stamped_until);
+            }
             (self.state, self.skip) = (state, None);
             if !group.is_empty() {
                 self.watermark.raise(self.state.version());

@@ -103,10 +103,6 @@ pub(super) async fn compare<'a>(
         let tenants: HashSet<_> = batch.iter().map(|it| &it.entry.object.tenant).collect();
         let mut rivals = plan.ranked.clone();
         rivals.retain(|it| tenants.contains(&it.entry.object.tenant));
-        let mut rivals = ids_of(lineages, &rivals);
-        while let Some(ids) = rivals.try_next().await? {
-            held.add(&ids);
-        }
         let (mut latest, none) = (LatestStamps::of_rows_in(&own), LatestStamps::default());
         if !latest.is_empty() {
             let mut peers = ids_of(lineages, peers);
@@ -114,16 +110,19 @@ pub(super) async fn compare<'a>(
                 latest.add(&ids);
             }
         }
+        // A row of an earlier batch that gave way to one of these must not cancel it in turn.
+        let mut hold = |upload: &Upload, ids: &FileIds| {
+            let is_peer = peer_names.contains(&upload.entry.object);
+            held.add_yielding(ids, if is_peer { &latest } else { &none })
+        };
+        let (mut uploads, mut rivals) = (rivals.iter(), ids_of(lineages, &rivals));
+        while let Some((ids, upload)) = rivals.try_next().await?.zip(uploads.next()) {
+            hold(upload, &ids);
+        }
         for (upload, ids) in batch.iter().zip(&own) {
             let may_repeat_old = floor.is_some_and(|it| ids.asked_after < Some(it));
             let is_doubtful = may_repeat_old && !ids.is_empty();
-            let file = &upload.entry.object;
-            let latest = if peer_names.contains(file) {
-                &latest
-            } else {
-                &none
-            };
-            let mut repeats = held.add_yielding(ids, latest);
+            let (file, mut repeats) = (&upload.entry.object, hold(upload, ids));
             if survey.markers.abandoned.contains(file) && survey.is_sound(file) {
                 for (is_repeat, has_no_id) in repeats.iter_mut().zip(ids.rows_without_ids()) {
                     plan.refused += u64::from(has_no_id);

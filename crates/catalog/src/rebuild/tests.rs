@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use itertools::Itertools;
-use stratum_dedup::{FileIds, IdentityBuilder, Ids, LegacyDigest, Selection};
+use stratum_dedup::{FileIds, Identity, IdentityBuilder, Ids, LegacyDigest, Selection};
 use stratum_model::{
     Entry, Extent, Kind, Lineage, Log, Nanos, ObjectName, Origin, Part, Signal, Tenant, TimeRange,
     Version,
@@ -188,13 +188,21 @@ pub fn flush_with_key(file: &str, key: &[u8], now: Nanos) -> Upload {
 }
 
 fn flush_of_a_log(file: &str, key: Option<&[u8]>, now: Nanos) -> Upload {
+    flush_of(file, &[try_of_a_log(key, now)], now)
+}
+
+fn try_of_a_log(key: Option<&[u8]>, now: Nanos) -> Identity {
     let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, key);
     let (origin, legacy) = (Origin::default(), LegacyDigest::default());
     builder.add_log(&origin, &Log::default(), legacy, now, Ok(()));
-    let identity = builder.finish().unwrap();
-    let selection = Selection::of(&[&identity], &Ids::default());
-    let ids = FileIds::of(&[&identity], &selection, None);
+    builder.finish().unwrap()
+}
+
+fn flush_of(file: &str, requests: &[Identity], now: Nanos) -> Upload {
+    let requests = requests.iter().collect_vec();
+    let ids = FileIds::of(&requests, &Selection::of(&requests, &Ids::default()), None);
     let mut entry = entry(file);
+    Arc::make_mut(&mut entry).rows = requests.len() as u64;
     Arc::make_mut(&mut entry).times = TimeRange::at(now).into();
     let lineage = Lineage {
         ids: stratum_wire::encode(&ids).into(),
@@ -241,8 +249,27 @@ fn the_later_stamp_of_a_log_is_kept_though_its_file_ranks_last() {
     let mut earlier = try_of_a_request("1:a", 10);
     Arc::make_mut(&mut earlier.entry).times = TimeRange { min: 10, max: 30 }.into();
     let survey = survey_of([earlier, try_of_a_request("2:a", 20)]);
-    let kept = &plan_of(None, &survey).files[0].entry;
-    assert!(kept.times.hull().min == 20, "the earlier stamp is kept");
+    let kept = plan_of(None, &survey).files;
+    assert!(kept.iter().map(|it| it.entry.times.hull().min).eq([20]));
+}
+
+/// No order of the files would do. With 40 requests they are compared in different batches.
+#[test]
+fn of_two_files_each_keeps_the_logs_that_it_stamped_later() {
+    for count in [2, 40] {
+        let flush = |file: &str, later: u8| {
+            let try_of = |key: u8| try_of_a_log(Some(&[key]), 10 + Nanos::from(key % 2 == later));
+            flush_of(file, &(0..count).map(try_of).collect_vec(), 10)
+        };
+        let survey = survey_of([flush("1:a", 0), flush("2:a", 1)]);
+        let files = plan_of(None, &survey).files;
+        assert_eq!(files.len(), 2);
+        for file in files {
+            let later = u8::from(file.entry.object.began == Version(2));
+            let is_earlier = (0..count).map(|key| key % 2 != later);
+            assert_eq!(file.repeats, is_earlier.collect_vec());
+        }
+    }
 }
 
 /// The other may have another request's rows, of any time.

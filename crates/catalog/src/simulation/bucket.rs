@@ -120,15 +120,15 @@ impl Bucket for SimulatedBucket {
     async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>> {
         self.universe.check_reachable(path)?;
         let path = path.to_owned();
-        self.request(move |universe| {
-            universe
-                .stored
-                .lock()
-                .control
-                .get(&path)
-                .map(|it| (universe.garble(it.clone()), tag(it)))
-        })
-        .await
+        let read = self.request(move |universe| {
+            let control = &universe.stored.lock().control;
+            (control.get(&path)).map(|it| (universe.garble(it.clone()), tag(it)))
+        });
+        let (read, slow_reads) = (read.await, self.universe.stored.lock().slow_reads);
+        if let Some(delay) = slow_reads {
+            tokio::time::sleep(delay).await;
+        }
+        read
     }
 
     async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>> {

@@ -64,9 +64,9 @@ pub struct Oracle {
     strangers: HashMap<ObjectName, Instant>,
     /// Those that are of no history that the catalog knows. No run lasts until they expire.
     foreign: HashSet<ObjectName>,
-    /// What a node that slept through a recovery has uploaded since, under a name from before it. No
-    /// catalog can tell that from a file that was put back, so it is kept too.
-    pub late: HashSet<ObjectName>,
+    /// What was put back after a recovery had given it up, and then left out for equal rows. Those are no
+    /// proof, so it is kept until it expires.
+    pub put_back: HashSet<ObjectName>,
     /// Whether a node may have heard of versions of a copy of the store.
     pub has_copies: bool,
     pub objects: BTreeMap<ObjectName, Vec<Row>>,
@@ -97,9 +97,6 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn uploaded(&mut self, object: ObjectName, rows: Vec<Row>) {
-        if object.began < self.recovered && !self.is_recovering {
-            self.late.insert(object.clone());
-        }
         assert!(
             self.objects.insert(object, rows).is_none(),
             "a name was used twice"
@@ -546,7 +543,7 @@ impl Oracle {
             .objects
             .keys()
             .filter(|object| !needed.contains(object) && !self.foreign.contains(object))
-            .filter(|object| !self.late.contains(object))
+            .filter(|object| !self.put_back.contains(object))
             .collect();
         assert!(left.is_empty(), "never collected {left:?}");
         let last = self

@@ -243,19 +243,12 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     let mut has_lost_ids = harmed.segments != intact.segments;
     let mut given = &harmed;
     if let Err(refusal) = &outcome {
-        let late = universe.oracle.lock().late.clone();
-        let is_late = late
-            .iter()
-            .any(|it| refusal.to_string().contains(&it.to_string()));
-        assert!(
-            worst != intact || is_late,
-            "only the catalog was lost, but: {refusal}"
-        );
+        assert!(worst != intact, "only the catalog was lost, but: {refusal}");
         assert!(
             worst == Contents::of(universe),
             "a refusal changed the store"
         );
-        if universe.chance(0.3) && !late.iter().any(|it| intact.files.contains_key(it)) {
+        if universe.chance(0.3) {
             universe.note("recovery after a put back");
             given = &intact;
             intact.put(universe);
@@ -286,6 +279,7 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
         "the retention is {retention:?}, and was one of {retentions:?}"
     );
     if put_back_unreadable(universe, &recovery, &intact, backups) {
+        (universe.oracle.lock().put_back).extend(recovery.unreadable);
         recovery = recover(cluster, InDoubt::KeepAll).await.unwrap();
     }
     let stored = universe.stored.lock();
@@ -296,8 +290,7 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     let baseline: Baseline = rows::decode(&stored.ledger[&rows::BASELINE_KEY]).unwrap();
     let mut oracle = universe.oracle.lock();
     oracle.recovered(&head, &recovery, has_lost_ids);
-    // It has seen them all, and so accounts for any but those that it left out for equal rows.
-    (oracle.late).retain(|it| baseline.compared.contains(&it.unique));
+    (oracle.put_back).retain(|it| baseline.compared.contains(&it.unique));
 }
 
 /// Returns whether there were any, which a second recovery must then take in. A recovery must name each

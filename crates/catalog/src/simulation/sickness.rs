@@ -203,7 +203,7 @@ fn a_bucket_that_is_slow_for_all_makes_nobody_sick_and_moves_no_lead() {
 
 #[test]
 fn a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one() {
-    /// For each file of each seed, in round trips, with nothing left out.
+    /// For each file of each seed, in round trips.
     static WAITS: Mutex<Vec<f64>> = Mutex::new(Vec::new());
     check(20, |cluster| async move {
         let round_trip = cluster.universe.millis(900..1300);
@@ -214,7 +214,7 @@ fn a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one() {
             sleep(seconds(30)).await;
             for _ in 0..10 {
                 let began = Instant::now();
-                expect_new_file(&cluster, seconds(12), round_trip).await;
+                expect_new_file(&cluster, seconds(12)).await;
                 let wait = began.elapsed().div_duration_f64(round_trip);
                 WAITS.lock().push(wait);
             }
@@ -228,15 +228,10 @@ fn a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one() {
 }
 
 /// No flush may fail meanwhile, or leave the bucket taken for unwritable, and the lead must stay.
-///
-/// Any number of batches in a row may hold nothing but retries, and each can take a round trip however
-/// quick the catalog is: for its upload, or to store its ids. That one alone is not counted in the
-/// `limit`. The pauses are, so retries cannot put off the end for ever.
-async fn expect_new_file(cluster: &Cluster, limit: Duration, round_trip: Duration) {
+async fn expect_new_file(cluster: &Cluster, limit: Duration) {
     let worker = cluster.member(INGEST).worker;
-    let mut deadline = Instant::now() + limit;
+    let deadline = Instant::now() + limit;
     loop {
-        let began = Instant::now();
         let flush = timeout_at(deadline, worker.ingest()).await;
         let has_added = flush.expect("no file was added in time").unwrap();
         assert_eq!(worker.catalog.check_writable(), Ok(()));
@@ -244,7 +239,6 @@ async fn expect_new_file(cluster: &Cluster, limit: Duration, round_trip: Duratio
         if has_added {
             return;
         }
-        deadline += began.elapsed().min(round_trip);
         sleep(Duration::from_millis(100)).await;
         assert!(Instant::now() < deadline, "no file was added in time");
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use stratum_model::{DAY, HOUR, Nanos, SECOND};
+use stratum_model::{DAY, HOUR, Nanos, SECOND, TimeRange};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -267,13 +267,17 @@ fn a_leader_that_stays_ahead_rejects_no_record_after_the_buckets_clock_is_set_ri
 }
 
 #[test]
-#[should_panic(expected = "current records are hidden")]
-fn known_issue_a_leader_that_stays_ahead_hides_records_after_the_buckets_clock_is_set_right() {
+fn a_leader_that_stays_ahead_knows_which_hidden_records_may_be_current() {
     check_with(with_a_short_grace(), 1, |cluster| async move {
+        let catalog = cluster.member(LEADER).worker.catalog;
+        let in_doubt = async || {
+            let snapshot = catalog.fresh_snapshot().await.unwrap();
+            catalog.clock().unwrap().hidden_in_doubt(&snapshot)
+        };
+        assert_eq!(in_doubt().await, None);
         judge_once_only_the_buckets_clock_is_set_right(cluster.clone(), LEADER).await;
-        let snapshot = cluster.member(LEADER).worker.catalog.fresh_snapshot().await;
-        let is_shown = snapshot.unwrap().expired_before() < cluster.universe.true_time();
-        assert!(is_shown, "current records are hidden");
+        let now = TimeRange::at(cluster.universe.true_time());
+        assert!(in_doubt().await.is_some_and(|times| times.covers(now)));
     });
 }
 

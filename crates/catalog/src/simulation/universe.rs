@@ -75,6 +75,8 @@ pub struct Stored {
     pub refuses_deletes: bool,
     /// How long the reply to a PUT is held back, in milliseconds.
     pub slow_writes: Option<Range<u64>>,
+    /// How much later than others the reply to a read of a control object comes.
+    pub slow_reads: Option<Duration>,
     /// Every look for an upload fails, after this long.
     pub failing_looks: Option<Duration>,
     /// So does every look for a control object, at once.

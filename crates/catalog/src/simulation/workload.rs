@@ -349,6 +349,7 @@ impl Worker {
             footer: Extent::of(0, format!("{rows:?}").as_bytes()),
         };
         self.dawdle().await;
+        self.catalog.check_name(&entry.object).await?;
         let upload = Upload {
             entry: Arc::new(entry.clone()),
             lineage,

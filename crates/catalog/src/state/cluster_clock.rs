@@ -53,7 +53,8 @@ pub struct ClusterClock {
     /// Of the last observation. Zero if there was none.
     last_offset: Nanos,
     jumped: Nanos,
-    /// The time that a folder's clock had reached when it was last set back, if ever.
+    /// The time by which logs were being stamped when that last went back, if ever: because a folder's clock
+    /// was set back, or this one gave way to an earlier time.
     pub stamped_until: Nanos,
 }
 message!(ClusterClock { 1 offset, 2 behind_since, 3 furthest, 4 corroborated, 30 last_offset, 31 jumped, 110 stamped_until });
@@ -107,6 +108,11 @@ impl ClusterClock {
             .saturating_add(grace)
             <= uptime
         {
+            let bucket_time = offset.saturating_add(nanos(uptime));
+            let stamped_by = self.times(bucket_time, uptime).now;
+            if stamped_by > bucket_time {
+                self.stamped_until = stamped_by;
+            }
             (self.offset, self.behind_since) = (Delayed::at(offset), None);
         }
     }

@@ -36,11 +36,16 @@ impl Setbacks {
         }
     }
 
-    fn level(self, entry: &Entry) -> usize {
+    /// The entry's setback, if that binds this compactor.
+    fn of(self, entry: &Entry) -> Option<Setback> {
         let holds = |it: &Setback| {
             self.memory_bytes < it.memory_bytes / 2 * 3 && self.today - it.day < LIFETIME_DAYS
         };
-        let level = entry.setback.filter(holds).map_or(0, |it| it.level.into());
+        entry.setback.filter(holds)
+    }
+
+    fn level(self, entry: &Entry) -> usize {
+        let level = self.of(entry).map_or(0, |it| it.level.into());
         level.min(INPUTS_BY_LEVEL.len() - 1)
     }
 
@@ -91,9 +96,11 @@ impl Setbacks {
                 levels.fold(PAIRS_LEVEL, usize::max) + 1
             }
         };
+        // A larger compactor that has failed on these must stay bound, or it would start afresh for ever.
+        let budgets = (job.inputs.iter()).filter_map(|input| Some(self.of(input)?.memory_bytes));
         Setback {
             level: level.min(last) as u8,
-            memory_bytes: self.memory_bytes,
+            memory_bytes: budgets.fold(self.memory_bytes, u64::max),
             day: self.today,
         }
     }
@@ -130,6 +137,22 @@ mod tests {
         assert_eq!(sizes(Step::First, true).0, [256, 32, 8, 4, 2, 1]);
         assert_eq!(sizes(Step::Settle, true).0, [256, 32, 8, 4, 2]);
         assert_eq!(sizes(Step::First, false).0, [256, 32, 8, 4, 2, 2, 2, 1, 1]);
+    }
+
+    #[test]
+    fn compactors_of_different_sizes_that_fail_in_turn_give_up() {
+        let files = Vec::from_iter((0..256).map(|unique| Arc::new(made_up_file(unique, 1))));
+        let mut all = Job::new(Step::First, &Vec::from_iter(&files));
+        for compactor in [at(100, 0), at(1000, 0)].into_iter().cycle().take(20) {
+            let jobs = compactor.split(all.clone());
+            let Some(job) = jobs.iter().find(|it| it.inputs[0] == all.inputs[0]) else {
+                continue;
+            };
+            let setback = Some(compactor.after(job, true));
+            let failed = all.inputs.iter_mut().filter(|it| job.inputs.contains(it));
+            failed.for_each(|input| Arc::make_mut(input).setback = setback);
+        }
+        assert!(at(1000, 0).is_set_aside(&all.inputs[0]));
     }
 
     #[test]

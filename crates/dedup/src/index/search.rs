@@ -32,7 +32,6 @@ use super::{
     objects::Result,
     reader::{BULK_GETS_IN_FLIGHT_MAX, Reader, lost},
     segment::{Footer, PageEntry, Section, Segment},
-    troubles::LOOK_UP_TIMEOUT,
 };
 use crate::{IdSet, Ids, Item};
 
@@ -112,9 +111,7 @@ impl<'a> Search<'a> {
         let filter = filter.and_then(|key| reader.pages.get::<Filter>(key));
         let passed = filter.map(|filter| self.passed_by(&filter, segment));
         if passed.as_ref().is_some_and(IdSet::is_empty)
-            || reader
-                .troubles
-                .has_failed_for(segment.name, LOOK_UP_TIMEOUT)
+            || reader.troubles.is_passed_over(segment.name)
         {
             return Ok((place, Vec::new(), Vec::new()));
         }

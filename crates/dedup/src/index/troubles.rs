@@ -14,11 +14,10 @@ use tokio::time::Instant;
 
 use super::{SegmentName, Unavailable};
 
-/// After so long a list that gives errors is made again, which leaves time to do that before look-ups
-/// pass over it.
+/// After so long a list that gives errors is made again.
 pub const LIST_TIMEOUT: Duration = Duration::from_secs(4);
 /// For so long a segment that gives errors holds up the writes whose ids it might have.
-pub const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(20);
+const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(20);
 /// For so long it holds up its merge, or the making of its list, which then forgets its ids for good.
 pub const MERGE_TIMEOUT: Duration = Duration::from_hours(1);
 
@@ -49,6 +48,16 @@ impl Troubles {
     pub fn has_failed_for(&self, name: SegmentName, span: Duration) -> bool {
         let failing = self.0.lock().get(&name).copied().flatten();
         failing.is_some_and(|it| it.last - it.first >= span)
+    }
+
+    /// Whether look-ups go on without it. They wait for a list however long that takes to make again,
+    /// unless the making is itself held up by a segment that they would pass over.
+    pub fn is_passed_over(&self, name: SegmentName) -> bool {
+        let is_lasting = |it: &Failing| it.last - it.first >= LOOK_UP_TIMEOUT;
+        let troubles = self.0.lock();
+        let mut lasting = (troubles.iter()).filter(|it| it.1.as_ref().is_some_and(is_lasting));
+        (troubles.get(&name)).is_some_and(|it| it.as_ref().is_some_and(is_lasting))
+            && (!name.is_for_list() || lasting.any(|it| !it.0.is_for_list()))
     }
 
     /// Whether the last read of any segment failed, though the bucket answers.
@@ -91,7 +100,12 @@ impl Troubles {
             return;
         }
         let before = std::mem::replace(&mut failing.last, now);
-        if (before - failing.first < LOOK_UP_TIMEOUT) && (now - failing.first >= LOOK_UP_TIMEOUT) {
+        if before - failing.first >= LOOK_UP_TIMEOUT || now - failing.first < LOOK_UP_TIMEOUT {
+            return;
+        }
+        if name.is_for_list() {
+            tracing::error!(object = %name, %error, "a list of stored ids is still being made again, and the writes that it might know are refused until then");
+        } else {
             tracing::error!(object = %name, %error, "stored ids cannot be read from either copy, so some retries may be stored twice until they can");
             metrics::counter!("stratum_catalog_damaged_id_reads_total").increment(1);
         }

@@ -185,6 +185,73 @@ fn a_match_of_times_that_show_ticks_is_never_silent() {
     check(&[on_a_timer, on_a_timer], &["++++", "----"]);
 }
 
+/// A worker on a timer reads a clock that ticks every 4 ms. No two of its times need be one tick apart.
+#[test]
+fn ticks_are_seen_whatever_the_least_gap() {
+    for period in [6, 10, 14, 30, 61] {
+        let at = |line: Nanos| format!("a@{}", 1_337_421 + line * period / 4 * 4_000_013);
+        let (first, second) = ((0..9).map(at).join(" "), (1..10).map(at).join(" "));
+        check(&[&first, &second], &["+++++++++", "--------+8"]);
+    }
+    let evenly = lines(123_457, 8 * MILLISECOND, 4) + &lines(600 * SECOND, 0, 1);
+    check(&[&evenly, &evenly], &["+++++", "-----"]);
+}
+
+/// Each worker logs several times at every tick, so it skips none. A timer keeps this clock.
+#[test]
+fn a_match_in_a_block_whose_neighbours_share_a_time_is_never_silent() {
+    let at_ticks = |bodies: &str, ticks: Range<Nanos>| {
+        let time = |tick| 317_222_469 + tick * 5 * MILLISECOND + tick * tick * 70_001;
+        let logs = ticks.cartesian_product(bodies.split(' '));
+        (logs.map(|(tick, body)| format!("{body}@{}", time(tick)))).join(" ")
+    };
+    let first = at_ticks("a b", 0..5);
+    check(&[&first, &first], &["++++++++++", "----------10"]);
+    check(
+        &[&first, &at_ticks("a b", 2..6)],
+        &["++++++++++", "------++6"],
+    );
+}
+
+/// Two workers read a clock that a timer keeps, and each logs one line at most of its ticks.
+#[test]
+fn matches_that_are_strewn_over_a_block_are_never_silent() {
+    let skipping = |every: Nanos| {
+        let ticks = (0..60).filter(|tick| tick % every != 0);
+        let time = |tick| 317_222_469 + tick * 5 * MILLISECOND + tick * tick % 17 * 7001;
+        identity(&ticks.map(|tick| format!("a@{}", time(tick))).join(" "))
+    };
+    let second = &store(&mut Ids::default(), &[skipping(7), skipping(11)])[1];
+    let left_out = second.matches('-').count();
+    assert!(
+        left_out > 30 && second.ends_with(&left_out.to_string()),
+        "{second}"
+    );
+
+    let block = |first: Nanos, count| lines(1001 + first, 1, count);
+    check(
+        &[&block(0, 3), &block(6, 3), &block(0, 9)],
+        &["+++", "+++", "---+++---"],
+    );
+    let [a, b, c] = [0, 10, 20].map(|first| block(first, 3));
+    let blocks = [0, 10, 20].map(|first| block(first, 4)).join("|");
+    check(
+        &[&format!("{a}|{b}|{c}"), &blocks],
+        &["+++++++++", "---+---+---+"],
+    );
+}
+
+/// The block `a b c a b c d a` is cut after its third log.
+#[test]
+fn a_match_in_a_piece_that_repeats_its_own_logs_is_never_silent() {
+    let three = "a@1001 b@1002 c@1003 ";
+    let piece = format!("{three} d@1004 a@1001");
+    check(&[three, &piece], &["+++", "---++3"]);
+    check(&[&piece, &piece], &["+++++", "-----"]);
+    let beside = format!("x@7 y@8 x@7 | {three} d@1004");
+    check(&[three, &beside], &["+++", "+++---+"]);
+}
+
 /// Here both workers log once at every tick, so their times are merely evenly spaced.
 #[test]
 #[should_panic(expected = "each line is stored or counted as rejected")]
@@ -326,6 +393,15 @@ fn each_record_is_stored_once_whichever_tries_refuse_it() {
 fn a_record_between_the_rows_of_two_tries_does_not_pass_for_stored() {
     let tries = ["a@1 b@2! c@3!", "!a@1 !b@2 c@3", "!a@1 b@2 c@3"];
     check(&tries, &["+", "+", "+-1"]);
+}
+
+/// A receipt has one range of times. Here the second try's replaces the first's, and the third takes all.
+#[test]
+#[should_panic(expected = "only the middle record is new")]
+fn known_issue_a_receipt_forgets_a_try_that_lies_beyond_a_record_which_both_refused() {
+    let tries = ["a@1 b@2! c@3!", "!a@1 !b@2 c@3", "a@1 b@2 c@3"].map(identity);
+    let marks = store(&mut Ids::default(), &tries);
+    assert!(marks[2].starts_with("-+-"), "only the middle record is new");
 }
 
 #[test]

@@ -163,10 +163,8 @@ async fn lists_that_are_lost_in_both_copies_are_made_again_and_no_id_is_missed_m
         let lost = BTreeSet::from_iter(lists.iter().map(|it| it.name));
         for second in 0.. {
             let found = leader.index.find(&wanted, 0).await;
-            // So many take longer to make again than look-ups wait.
-            let is_excused = gives_errors && lists.len() > 1;
             assert!(
-                is_excused || found.is_err() || found == Ok(wanted.clone()),
+                found.is_err() || found == Ok(wanted.clone()),
                 "{heights:?} {second}"
             );
             leader.archive().await.ok();
@@ -259,8 +257,7 @@ async fn leaders_whose_terms_are_short_sweep_and_mend_the_whole_bucket_between_t
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "stored ids are taken for new")]
-async fn known_issue_ids_are_missed_while_a_lost_list_takes_over_20_s_to_make_again() {
+async fn no_id_is_missed_however_long_a_lost_list_takes_to_make_again() {
     let (mut leader, wanted) = (small_leader(), ids(0..1500));
     leader.fill(0..1500).await;
     let mut lists = leader.entries().await;
@@ -268,11 +265,18 @@ async fn known_issue_ids_are_missed_while_a_lost_list_takes_over_20_s_to_make_ag
     for (bucket, list) in itertools::iproduct!(leader.buckets(), &lists) {
         bucket.objects.lock().remove(&list.name);
     }
-    let leader = leader.restart();
+    let mut leader = leader.restart();
     for _ in 0..600 {
         let found = leader.index.find(&wanted, 0).await;
         let is_right = found.is_err() || found == Ok(wanted.clone());
         assert!(is_right, "stored ids are taken for new");
         tokio::time::advance(Duration::from_secs(1)).await;
+    }
+    for step in 0.. {
+        leader.archive().await.ok();
+        if let Ok(found) = leader.index.find(&wanted, 0).await {
+            return assert_eq!(found, wanted);
+        }
+        assert!(step < 2000, "writes are refused for good");
     }
 }

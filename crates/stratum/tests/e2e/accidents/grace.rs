@@ -21,7 +21,7 @@ async fn put_retention(bed: &Bed, query: &str, body: Value) -> (u16, String) {
     (response.status().as_u16(), response.text().await.unwrap())
 }
 
-async fn set_retention(bed: &Bed, retention: &str) {
+pub(super) async fn set_retention(bed: &Bed, retention: &str) {
     let put = async || put_retention(bed, "", json!({ "retention": retention })).await;
     eventually("the retention is set", put, |(status, _)| *status == 200).await;
 }

@@ -1,12 +1,12 @@
 //! A range that is reckoned from `now` misses no record in silence while clocks disagree.
 
-use serde_json::json;
+use serde_json::{Value, json};
 use stratum_lab::check::Shim;
 use stratum_lab::cluster::{Cluster, Store};
 
-use super::{node_with_grace, stop, until_logged};
-use crate::bed::{BINARY, Bed, node};
-use crate::records::{SECOND, log, logs_of, now};
+use super::{grace::set_retention, node_with_grace, stop, until_logged};
+use crate::bed::{BINARY, Bed, eventually, node};
+use crate::records::{DAY, SECOND, log, logs_of, now};
 use crate::search::{ask, cells};
 
 const RECENT: &str =
@@ -66,6 +66,80 @@ async fn a_step_back_of_a_folders_clock_hides_no_recent_log_in_silence() {
         assert_eq!((json!(answer.rows), answer.stale), (json!([[1]]), true));
     };
     tokio::join!(check(180), check(3600));
+}
+
+/// Until the grace is over, logs are stamped by the time that the clock would have had.
+#[tokio::test]
+async fn no_log_is_missed_in_silence_once_a_clock_that_was_set_back_is_believed() {
+    let (shim, dir) = (Shim::build().unwrap(), tempfile::tempdir().unwrap());
+    let spec = node_with_grace("all", "15s").env("SHIM_FILES", "1");
+    let cluster = Cluster::start(
+        BINARY,
+        Store::folder(dir.path()),
+        [shim.preload(spec, 0).unwrap()],
+    );
+    let cluster = cluster.await.unwrap();
+    shim.shift_clock(0, -1).unwrap();
+    let (fleet, mut stored) = (cluster.fleet("ingest"), 0);
+    let early_stamps = async || {
+        fleet
+            .send(&logs_of("app", [log(0, "stamped")]))
+            .await
+            .unwrap();
+        stored += 1;
+        let request = json!({ "from": "now-3h", "to": "now", "limit": 5000 });
+        let search = cluster.nodes[0].client().post("/api/v1/search");
+        let answer: Value = search
+            .json(&request)
+            .send()
+            .await
+            .unwrap()
+            .json()
+            .await
+            .unwrap();
+        let is_whole = answer["rows"]
+            .as_array()
+            .is_none_or(|it| it.len() >= stored);
+        assert!(is_whole || answer["stale"] == true, "of {stored}: {answer}");
+        let behind = format!(
+            "SELECT count(*) FROM logs WHERE CAST(time AS BIGINT) < {}",
+            now() - 1800 * SECOND
+        );
+        json!(fleet.sql(&behind).await.unwrap().rows)
+    };
+    eventually("logs are stamped by the earlier time", early_stamps, |it| {
+        it[0][0].as_u64() > Some(1)
+    })
+    .await;
+}
+
+/// The same readings would come of a leader that stayed ahead when the bucket's clock was set right.
+#[tokio::test]
+async fn an_answer_is_stale_if_only_one_of_two_clocks_hides_some_of_its_records() {
+    let mut bed = Bed::start([node_with_grace("all", "1h")]).await;
+    let logs = [log(now() - 20 * DAY, "old"), log(now(), "new")];
+    bed.store(&logs_of("app", logs)).await;
+    set_retention(&bed, "10d").await;
+    let all = "SELECT count(*) FROM logs";
+    assert!(!is_stale(&bed, all).await);
+
+    // A running leader may not read the clock for a minute.
+    stop(&mut bed).await;
+    bed.bucket.shift_clock(-15 * 86_400).await.unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    let answer = async || bed.client(0).sql(all).await.unwrap();
+    let answer = eventually("it is stale", answer, |it| it.stale).await;
+    assert_eq!(json!(answer.rows), json!([[1]]));
+    assert!(!is_stale(&bed, "SELECT count(*) FROM spans").await);
+    let since = format!(
+        "{all} WHERE time > to_timestamp({})",
+        (now() - DAY) / SECOND
+    );
+    assert!(!is_stale(&bed, &since).await);
+    assert_eq!(
+        ask(&bed, "", json!({ "from": "2020-01-01T00:00:00Z" })).await["stale"],
+        true
+    );
 }
 
 #[tokio::test]

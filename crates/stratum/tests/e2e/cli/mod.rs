@@ -587,8 +587,8 @@ async fn a_slow_query_shows_how_far_it_has_got_on_a_terminal_alone() {
     }
     crate::progress::store_then_slow(&shell.bed, batches, 1500.0).await;
     let piped = shell.run(&["sql", "SELECT count(body) FROM logs"]).await;
-    // The lease is read as slowly as the files are, so the snapshot may go unconfirmed.
-    let is_notice = |line: &str| line.starts_with("stratum: STALE: ") && line.ends_with("missing");
-    assert!(piped.err.lines().all(is_notice), "{}", piped.err);
-    assert_eq!(piped.out, format!("{}\n", (batches + 1) * 100));
+    assert_eq!(
+        (piped.out, &*piped.err),
+        (format!("{}\n", (batches + 1) * 100), "")
+    );
 }

@@ -34,7 +34,8 @@ async fn cluster_of<const N: usize>(roles: [&'static str; N]) -> Bed {
     Bed::start(roles.map(|roles| node(roles).flag("shuffle-above", 0))).await
 }
 
-async fn with_rows(bed: Bed) -> Bed {
+async fn with_rows() -> Bed {
+    let bed = cluster().await;
     for start in (0..ROWS).step_by(20_000) {
         bed.store(&numbered(now(), start..start + 20_000)).await;
     }
@@ -81,7 +82,7 @@ async fn a_node_that_two_addresses_lead_to_takes_one_part() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_node_reads_a_slice_and_the_answer_says_so() {
-    let bed = with_rows(cluster().await).await;
+    let bed = with_rows().await;
     let before = metric(&bed, ANSWERED).await;
     let grouped = "SELECT count(*), sum(n) FROM (SELECT body, count(*) n FROM logs GROUP BY 1)";
     let answer = bed.client(0).sql(grouped).await.unwrap();
@@ -113,8 +114,7 @@ async fn every_node_reads_a_slice_and_the_answer_says_so() {
 async fn an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses() {
     // Checks the answer, and returns whether a shuffle was seen to fail.
     let harm_one = async |signal: Signal, is_for_node: bool| {
-        // Beside writes a worker has the lowest priority, and the other tests would starve it.
-        let bed = with_rows(cluster_of(["query,catalog", "query", "query", "ingest"]).await).await;
+        let bed = with_rows().await;
         let (slow, victim) = (
             Query {
                 timeout_ms: Some(300_000),
