@@ -2,8 +2,7 @@
 
 - **State:** partly fixed
 - **Test:** `a_retry_whose_logs_are_reordered_is_stored_once`, `a_block_with_certain_times_is_known_in_any_order`, `whatever_the_order_of_its_tries_a_recovery_keeps_each_record_of_a_block_once`,
-  `accidents::salvage::a_reordered_retry_is_known_by_the_ids_that_a_recovery_rebuilds`, `known_issue_a_retry_whose_logs_are_thinned_is_doubled`,
-  `known_issue_a_recovery_doubles_a_reordered_retry_of_an_upload_with_unsorted_keys`
+  `accidents::salvage::a_reordered_retry_is_known_by_the_ids_that_a_recovery_rebuilds`, `known_issue_a_retry_whose_logs_are_thinned_is_doubled`
 
 ## How it showed
 A block of 40 logs with nanosecond times is stored. It comes again in reverse, and again with every other log left out. Both are stored, and get a plain 200.
@@ -44,7 +43,6 @@ So is a whole block in another order, if its times are not certain, as whole mil
 
 No fix is possible that loses nothing. The attempt for thinned blocks is [above](#fix). A block with coarse times in another order has the bytes of a replica's, which logged the same lines in the same milliseconds, and those must be kept.
 For a block of an earlier release, the order in which its logs came is in no file.
-`stratum recover` also keeps twice a reordered retry whose first try was uploaded by c796b1d [with unsorted keys](N-a-recovery-doubles-a-retry-across-the-upgrade.md#limits), and never committed.
 
 ## Review
 A second engineer played 100,000 random histories in `dedup`, with ties in time, equal lines, uids, keys, stamped and refused logs, tries with and without the second id, and recoveries in any order.

@@ -27,3 +27,4 @@ Now each stamped row gives way to the try of it that was stamped last, whichever
 ## Review
 A second engineer read the ranking and ran its tests. It has not been tried with real nodes.
 Another found that a row which gave way to a file of a later batch still cancelled that file's, so that both were left out. `of_two_files_each_keeps_the_logs_that_it_stamped_later` failed until that was mended.
+The simulation then lost an event in two seeds, until rows that gave way in one batch went on doing so in all later ones. So a recovery holds the stamps of all the uploads in question in memory.

@@ -88,7 +88,7 @@ pub(super) async fn compare<'a>(
     dropped_before: Nanos,
 ) -> Result<()> {
     let peer_names: HashSet<_> = peers.iter().map(|it| &it.entry.object).collect();
-    let mut rest = files;
+    let (mut rest, mut latest, none) = (files, LatestStamps::default(), LatestStamps::default());
     while let [first, others @ ..] = rest {
         let mut rows = first.entry.rows;
         let fitting = others.iter().take_while(|it| {
@@ -103,13 +103,14 @@ pub(super) async fn compare<'a>(
         let tenants: HashSet<_> = batch.iter().map(|it| &it.entry.object.tenant).collect();
         let mut rivals = plan.ranked.clone();
         rivals.retain(|it| tenants.contains(&it.entry.object.tenant));
-        let (mut latest, none) = (LatestStamps::of_rows_in(&own), LatestStamps::default());
-        if !latest.is_empty() {
+        let mut stamps = LatestStamps::of_rows_in(&own);
+        if !stamps.is_empty() {
             let mut peers = ids_of(lineages, peers);
             while let Some(ids) = peers.try_next().await? {
-                latest.add(&ids);
+                stamps.add(&ids);
             }
         }
+        latest.take_over(stamps);
         // A row of an earlier batch that gave way to one of these must not cancel it in turn.
         let mut hold = |upload: &Upload, ids: &FileIds| {
             let is_peer = peer_names.contains(&upload.entry.object);

@@ -25,6 +25,12 @@ impl LatestStamps {
         Self(rows.map(|(_, place, _)| (place, Nanos::MIN)).collect())
     }
 
+    /// Also follows the rows of a further `batch`. A row that has given way
+    /// must go on doing so, or the rows that equal it could give way to each other in a circle.
+    pub fn take_over(&mut self, batch: Self) {
+        self.0.extend(batch.0);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

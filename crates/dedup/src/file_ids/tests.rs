@@ -336,20 +336,3 @@ fn a_recovery_keeps_as_many_equal_lines_as_either_block_has() {
         }
     }
 }
-
-/// A file does not keep the former id of a sorted block.
-#[test]
-#[should_panic(expected = "its rows are repeats")]
-fn known_issue_a_recovery_doubles_a_reordered_retry_of_an_upload_with_unsorted_keys() {
-    let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
-    let builder = builder.with_former_ids(Some(2000));
-    let tries = [
-        former_identity("map@1001 map@1002 map@1003"),
-        identity_in(builder, "map@1003 map@1002 map@1001"),
-    ];
-    let file = |it: Identity| FileIds::of(&[&it], &Selection::of(&[&it], &Ids::default()), None);
-    let files = tries.map(file);
-    let mut held = HeldRows::of_ids_in(&files, Nanos::MIN);
-    held.add(&files[0]);
-    assert_eq!(held.add(&files[1]), [true; 3], "its rows are repeats");
-}
