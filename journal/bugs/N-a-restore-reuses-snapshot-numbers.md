@@ -40,7 +40,7 @@ A leader that starts cold skipped one version for each millisecond by which the 
   That state was made by hand, in a stopped store at version 2. With a copy of version 3, nodes of this release and of 3207f60 started. With one of 34,507, both exited with `catalog/ is older than the rest of the store`. The copy could name its predecessor, but 3207f60 would not read that, nor the gap, whose numbers it would answer.
 - **A jump would pass for a recovery.** From the code: `stratum recover` distrusts a checkpoint that is 2²⁹ versions old, which six days off would make it, and ingesters take 2³⁰ for a recovery. A slower rate may be below that of a busy catalog's versions.
 
-## The cure of bare numbers (KI7)
+## The cure of bare numbers
 All three troubles came of making *versions* jump. Versions now follow each other as before, and only the *numbers* that clients see skip (`catalog/src/state/numbering.rs`). The two are different types.
 A leader that was not following another a moment ago numbers its versions from the time in microseconds. The head keeps where each such run begins, back to the read floor.
 A number from before a restart is still answered. One that another history gave lies in a gap, and gets a 410.

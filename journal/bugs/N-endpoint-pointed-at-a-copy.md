@@ -16,7 +16,7 @@ It does not look if the operation has been decided before, or is sure to be refu
 A leader already reads its lease before every ack. If that is older than one that it has seen, it ends its term.
 A replica that lags by under a second may have the latest lease. So beside each write the leader also looks for the previous version's object under `commits/`, and ends its term if that is missing.
 
-An exact copy has all that (KI5). But `aws s3 sync`, `rclone` and their like put each object anew, and the bucket stamps it with that time. So the store has an object that is written once, `probe/anchor`.
+An exact copy has all that. But `aws s3 sync`, `rclone` and their like put each object anew, and the bucket stamps it with that time. So the store has an object that is written once, `probe/anchor`.
 A node that may lead notes its time when it joins, and reads it again before it leads and beside each commit. If the same bytes have another time it acknowledges nothing, and does not lead until it is restarted,
 or the endpoint is pointed back, or it has followed a new leader there (`catalog/src/system/anchor.rs`). This tells *who* has moved, and needs no peer.
 

@@ -19,7 +19,7 @@ The simulation's ingesters recorded the heartbeat's version as that of their que
 The two were always equal before this fix. With it, the simulated one can be the lower, which is the only way for a recovery to doubt such a file as `written without asking`: it weighs only files whose names are at or above the floor. They now record the name's too.
 A first attempt failed 2 of 40 seeds with that doubt. It was not reproduced on this code: 440 seeds passed with the old line, and 240 with the new.
 
-Names cannot show a single commit, or those in flight together (KI4). So a node that leads as it starts now commits each upload that an earlier leader of its history left undecided (`ingest/src/adoption.rs`).
+Names cannot show a single commit, or those in flight together. So a node that leads as it starts now commits each upload that an earlier leader of its history left undecided (`ingest/src/adoption.rs`).
 It takes only a sound flush that has all the rows of its requests, each under the id of a record or a block, none of which is stored. If that was acknowledged, it must be served. If not, its sender was told that it may be stored, and a retry is recognised.
 The commit has the upload's name for its id, so if the ingester is still trying, the two get one outcome.
 
