@@ -4,7 +4,6 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 **Seen, with no test**
 - `recover --keep-all` doubled records, with exit 3, in [4 of 200 random histories](outside-checks.md#random-histories-of-copies-and-recoveries). In each a file was put back after a recovery had given it up. Likely it was a flush, whose ids were forgotten, beside a merged file with its rows.
-- The simulation of recoveries passes its 40 seeds, but about one in 150 of the seeds up to 1,200 stores a record twice after a recovery that had no doubt, as 93 and 153 do. Whether the oracle or the catalog is wrong is not known.
 - After `parse json`, `stats by time` takes the row's time. A sum whose integers overflow while its fractions cancel them is a 400.
 - A pasted line gets a 400 if it has `| limit …` or `| sort …` in it, or is no valid query and has no mark of a log's line: 18 of 10,655 shapes of real lines.
 - In the web UI, a click on an attribute named `host.name` or `service.name` matches the resource's value too, and services that share 255 bytes count as one.

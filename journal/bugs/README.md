@@ -368,3 +368,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-compactors-undo-each-others-setbacks.md) | Compactors of different sizes undo each other's setbacks | fixed | `compactors_of_different_sizes_that_fail_in_turn_give_up` |
 | [N](N-a-receipt-has-one-range.md) | A request whose records lie over a retention apart can be doubled in part | open | `known_issue_a_receipt_forgets_a_try_that_lies_beyond_a_record_which_both_refused` |
 | [KT1](KT1-three-fault-tests-were-loosened.md) | Three fault tests were loosened (KT1 to KT3) | partly fixed | `reads_that_are_slower_than_writes_make_no_answer_stale` |
+| [N](N-a-killed-recovery-costs-ids.md) | A recovery that is killed and run again forgets ids | fixed | `catalog::recovered_ids::tests::the_segments_that_an_attempt_merges_are_left_for_the_next` |

@@ -122,12 +122,13 @@ impl RecoveredIds {
         let memory_bytes = around.config.id_memory_bytes.min(MEMORY_BYTES_MAX);
         let index = Arc::new(IdIndex::new(around.bucket.id_segments(), memory_bytes));
         index.restore(segments);
+        let unique = first_segment_unique(epoch, around.host.random());
+        let mut archiver = Archiver::new(index.clone(), unique);
+        // A second attempt cannot vouch for what this one writes, so it needs what that was merged from.
+        archiver.deletes_nothing = true;
         Self {
             store: around.bucket.id_segments(),
-            archiver: Archiver::new(
-                index.clone(),
-                first_segment_unique(epoch, around.host.random()),
-            ),
+            archiver,
             index,
             version: newest,
             dropped_before,
@@ -248,9 +249,8 @@ mod tests {
         system::{Process, StoreBucket},
     };
 
-    #[tokio::test]
-    async fn few_ids_are_in_memory_however_many_files_there_are() {
-        let around = Surroundings {
+    fn with_little_memory() -> Surroundings {
+        Surroundings {
             host: Arc::new(Process::new(Peers::new(""))),
             bucket: Arc::new(StoreBucket::new(Store::in_memory())),
             replica: Arc::default(),
@@ -260,7 +260,32 @@ mod tests {
             }),
             settings: Default::default(),
             is_new_store: false,
-        };
+        }
+    }
+
+    #[tokio::test]
+    async fn the_segments_that_an_attempt_merges_are_left_for_the_next() {
+        let (around, mut segments) = (with_little_memory(), Manifest::default());
+        let store = around.bucket.id_segments();
+        for (round, keys) in [(0, 1..1000), (1, 1000..9000)] {
+            let flush = |it: Nanos| flush_with_key(&format!("{it}:a"), &it.to_le_bytes(), it);
+            let flushes = keys.map(flush).collect_vec();
+            let flushed = Flushed {
+                committed: flushes.iter().collect(),
+                ..Flushed::default()
+            };
+            let (before, newest) = (store.list().await.unwrap(), Version(round << 32));
+            let mut ids = RecoveredIds::new(&around, segments, (newest, round), Nanos::MIN);
+            ids.add_flushed(&flushed, &InSurvey).await.unwrap();
+            segments = Manifest::clone(&ids.index.manifest());
+            let after = store.list().await.unwrap();
+            assert!(before.iter().all(|it| after.contains(it)));
+        }
+    }
+
+    #[tokio::test]
+    async fn few_ids_are_in_memory_however_many_files_there_are() {
+        let around = with_little_memory();
         let flush = |it: Nanos| flush_with_key(&format!("{it}:a"), &it.to_le_bytes(), it);
         let flushes = (1..=2000).map(flush).collect_vec();
         let flushed = Flushed {

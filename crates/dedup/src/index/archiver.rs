@@ -60,6 +60,8 @@ pub struct Archiver {
     archived_meanwhile: Vec<Segment>,
     /// Awaited just before segments are deleted, for the caller to make sure that it still leads.
     pub before_deleting: Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>,
+    /// Whether it leaves the segments that it no longer lists to a later archiver's sweep.
+    pub deletes_nothing: bool,
 }
 
 impl Archiver {
@@ -72,6 +74,7 @@ impl Archiver {
             mender: Mender::new(&index),
             archived_meanwhile: Vec::new(),
             before_deleting: Box::new(|| Box::pin(async {})),
+            deletes_nothing: false,
             index,
         }
     }
@@ -225,6 +228,9 @@ impl Archiver {
         };
         self.make_durable(manifest).await?;
         self.index.reader.forget(&unlisted);
+        if self.deletes_nothing {
+            return Ok(true);
+        }
 
         let stores = index.reader.stores();
         unlisted.extend(self.orphans(now).await.into_iter().flatten());
