@@ -414,3 +414,5 @@ What each fix costs besides, and the formats and replies that it changes:
 - While clocks disagree on what has expired, answers that reach back to such records are stale, and Flight SQL ends with an error ([a leader that stays ahead](bugs/N-a-leader-that-stays-ahead-rejects-records.md)).
 - Writes that a [lost list of ids](bugs/N-the-list-of-id-segments-grows.md) might know get a 503 until it is made again, where they waited 20 s. So they do while reads of ids get [a gateway's error or a 503](bugs/N-a-gateways-502-doubles-retries.md).
 - An upload after 8 s without a leader's word [first asks one](bugs/N-a-sleeper-uploads-after-a-recovery.md). A takeover from a leader whose reads are slow [takes 0.4 s longer](bugs/KT1-three-fault-tests-were-loosened.md).
+- A sampled `/difference` of logs groups up to about 250,000 rows of each side by their text, and reads up to 40 more samples. A sampled `/suspects` hashes the bodies of its logs outside traces, and counts those by time, and by pattern if many share one ([storms](bugs/N-samples-miss-a-storm-of-equal-lines.md)). Neither was timed.
+- Each difference has a new `term`. A suspect's `query` for logs names their levels, and may be a regular expression ([the evidence](bugs/N-a-suspect-shows-another-error.md)).

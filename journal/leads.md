@@ -6,7 +6,6 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - `recover --keep-all` doubled records, with exit 3, in [4 of 200 random histories](outside-checks.md#random-histories-of-copies-and-recoveries). In each a file was put back after a recovery had given it up. Likely it was a flush, whose ids were forgotten, beside a merged file with its rows.
 - After `parse json`, `stats by time` takes the row's time. A sum whose integers overflow while its fractions cancel them is a 400.
 - A pasted line gets a 400 if it has `| limit …` or `| sort …` in it, or is no valid query and has no mark of a log's line: 18 of 10,655 shapes of real lines.
-- In the web UI, a click on an attribute named `host.name` or `service.name` matches the resource's value too, and services that share 255 bytes count as one.
 - A bare trace id of 16 digits finds nothing in `search`.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.
 - A node on a read-only folder can tell that it is cut off only while the leader commits, so `/ready` may pass for longer than 5 s.

@@ -369,3 +369,9 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-receipt-has-one-range.md) | A request whose records lie over a retention apart can be doubled in part | open | `known_issue_a_receipt_forgets_a_try_that_lies_beyond_a_record_which_both_refused` |
 | [KT1](KT1-three-fault-tests-were-loosened.md) | Three fault tests were loosened (KT1 to KT3) | partly fixed | `reads_that_are_slower_than_writes_make_no_answer_stale` |
 | [N](N-a-killed-recovery-costs-ids.md) | A recovery that is killed and run again forgets ids | fixed | `catalog::recovered_ids::tests::the_segments_that_an_attempt_merges_are_left_for_the_next` |
+| [N](N-a-suspect-shows-another-error.md) | A suspect's search finds another service's error, or only an old one | fixed | `evidence::each_suspects_search_finds_the_errors_that_were_counted` |
+| [N](N-suspects-blame-a-healthy-queue.md) | Suspects blame the consumer of a healthy queue | fixed | `evidence::a_queues_consumer_is_a_suspect_only_once_it_has_stopped` |
+| [N](N-samples-miss-a-storm-of-equal-lines.md) | `/difference` and suspects miss a storm of equal lines | fixed | `evidence::a_storm_of_equal_lines_in_one_second_is_not_left_to_chance` |
+| [N](N-a-differences-click-finds-other-rows.md) | A click on a difference finds other rows than were counted | fixed | `evidence::a_differences_term_finds_the_rows_that_have_its_value` |
+| [N](N-only-matching-ignores-untraced-logs.md) | `only_matching` selects no log outside a trace | fixed | `evidence::only_matching_selects_logs_outside_traces` |
+| [N](N-long-names-of-services-are-confused.md) | A service's whole name finds others that share its first 255 bytes | fixed | `evidence::a_whole_name_finds_one_of_the_services_that_begin_alike` |

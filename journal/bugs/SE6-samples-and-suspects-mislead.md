@@ -11,7 +11,7 @@ Of eight equal hosts with times in whole seconds, one was given 20% against 11%.
 Equal rows are drawn together, yet each counted as separate evidence, and the sample's limit broke ties by chance. A short selection left out only a quarter of itself. Messages were keyed by their start.
 
 ## Fix
-A sample only proposes values; each is then counted in all the rows, and the answer has those shares. The more rows were drawn together, the less it takes to be proposed. Ties are broken by every column, for `/fields` too. The last 15 s are always left out, and a selection within them is a 400. Messages that begin alike still count as one, but the one shown and searched for is the one that changed most.
+A sample only proposes values; each is then counted in all the rows, and the answer has those shares. The more rows were drawn together, the less it takes to be proposed. Ties are broken by every column, for `/fields` too. The last 15 s are always left out, and a selection within them is a 400. Messages that begin alike still count as one, and [the search is for their shared start](N-a-suspect-shows-another-error.md).
 
 The first fix keyed messages by their whole pattern. `real_faults` then counted 5 false alarms where it allows 3, since the ends of long exceptions vary, so that was undone. A new error that only takes the place of an old one with the same first 200 bytes is therefore still no suspect.
 

@@ -117,7 +117,7 @@ test("from a spike to the bad release, a failing trace and its logs, by links th
   await difference.getByTitle("Only service.version:2.4.1").click();
   await expectTotal(page, "150 logs");
   expect(await page.getByRole("combobox").inputValue()).toBe("service:payments");
-  expect(await page.getByRole("group", { name: "Filters" }).innerText()).toBe('service.version:"2.4.1"');
+  expect(await page.getByRole("group", { name: "Filters" }).innerText()).toBe('resource.service.version:"2.4.1"');
 
   await results(page).filter({ hasText: "order 1796" }).click();
   const record = page.getByRole("complementary", { name: "Record" });

@@ -192,7 +192,7 @@ pub fn share_of_traces(signal: Signal, share: f64) -> Predicate {
             Predicate::all([traced.clone(), sampled(&[Fixed::TraceId])]),
             Predicate::all([
                 Predicate::Not(traced.into()),
-                sampled(&[Fixed::Time, Fixed::Host]),
+                sampled(&[Fixed::Time, Fixed::Host, Fixed::Body]),
             ]),
         ]),
     }

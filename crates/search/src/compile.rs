@@ -299,20 +299,33 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
             .ok_or_else(|| wrong("compare with a number, or with a duration such as 200ms")),
         _ if term.form == Form::Regex => Ok(matches(field, Pattern::Regex(term.value.clone()))),
         _ if is_pattern => Ok(matches(field, Pattern::Like(like(term.value.split('*'))))),
-        // A service goes by the start of a long name, which its resource shows whole.
-        Field::Column(Fixed::Service) | Field::Resource("service.name")
-            if term.value.len() > SERVICE_BYTES_MAX =>
-        {
-            let start = &term.value[..term.value.floor_char_boundary(SERVICE_BYTES_MAX)];
-            Ok(Predicate::equals(Fixed::Service, start))
-        }
         _ => {
-            let as_text = in_any_place(field, |place| Predicate::equals(place, &*term.value));
+            let as_text = in_any_place(field, |place| has_value(field, place, &term.value));
             let is_length = quantity::unit_of(field.key()).is_some() || field.key() == "duration";
             let as_length = lasting(field, term).filter(|_| is_length && term.form == Form::Word);
             Ok(Predicate::any([as_text].into_iter().chain(as_length)))
         }
     }
+}
+
+/// The column of services has only the start of a long name, and the resource has it whole.
+fn has_value(field: Field, place: Scalar, value: &str) -> Predicate {
+    let whole_bytes_max = match field {
+        Field::Column(_) => SERVICE_BYTES_MAX,
+        // A longer name can be cut to this very value.
+        _ => SERVICE_BYTES_MAX - char::MAX.len_utf8(),
+    };
+    if !place.is(Fixed::Service) || value.len() <= whole_bytes_max {
+        return Predicate::equals(place, value);
+    }
+    let whole = Scalar::attribute(AttributeMap::Resource, "service.name");
+    Predicate::all([
+        Predicate::equals(
+            place,
+            &value[..value.floor_char_boundary(SERVICE_BYTES_MAX)],
+        ),
+        Predicate::equals(whole, value),
+    ])
 }
 
 /// The names of the levels that a term such as `level>=warn` means.

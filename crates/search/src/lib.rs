@@ -31,7 +31,7 @@ pub use hints::{Guess, Vocabulary};
 pub use mistake::Mistake;
 pub use relation::{Link, Relation, RelationKind, in_traces, in_traces_by_reading, under};
 pub use search::Search;
-pub use spell::{spell_pattern, spell_value};
+pub use spell::{spell_pattern, spell_pattern_start, spell_value};
 pub use stats::{Cell, GROUPS_MAX, Role, Stats, TIME_STEPS_MAX};
 pub use tally::{ByService, Difference, FieldSummary, Tally, ValueCount};
 pub use time::{Steps, ending_early, format_time, is_round, parse_time, round_outward};

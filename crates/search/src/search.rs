@@ -43,6 +43,9 @@ pub struct Search {
 }
 
 impl Search {
+    /// The columns in which repeats of one log are equal.
+    pub const LINE: [Fixed; 4] = [Fixed::Service, Fixed::Host, Fixed::Level, Fixed::Body];
+
     pub fn compile(signal: Signal, text: &str) -> Result<Self> {
         let statement = parse(text)?;
         let pipeline = Pipeline::new(signal, &statement, &[], &[])?;
@@ -369,6 +372,22 @@ impl Search {
         let ties = (1..self.columns().len()).map(SortKey::ascending);
         request
             .ordered_by([SortKey::descending(0)].into_iter().chain(ties))
+            .limited_to(limit)
+    }
+
+    /// The commonest logs, each as its [`Self::LINE`] and a count.
+    pub fn commonest_lines(&self, times: TimeRange, limit: usize) -> ScanRequest {
+        let output = Output::Groups {
+            keys: Self::LINE.map(Scalar::from).into(),
+            measures: vec![Measure::CountRows],
+        };
+        let ties = (0..Self::LINE.len()).map(SortKey::ascending);
+        self.request(times, output)
+            .ordered_by(
+                [SortKey::descending(Self::LINE.len())]
+                    .into_iter()
+                    .chain(ties),
+            )
             .limited_to(limit)
     }
 

@@ -40,3 +40,46 @@ pub fn spell_pattern(pattern: &str, exceptions: &[String]) -> String {
         ),
     }
 }
+
+/// One term for the rows whose pattern begins so.
+pub fn spell_pattern_start(start: &str) -> String {
+    format!("pattern:/^{}/", in_regex(start))
+}
+
+/// One term for the rows whose body is just this. In quotes, it would be a phrase within others too.
+pub(crate) fn spell_body(body: &str) -> String {
+    format!("body:/^{}$/", in_regex(body))
+}
+
+/// Literal between slashes, and on one line.
+fn in_regex(text: &str) -> String {
+    let spell = |it: char| match it {
+        '/' | '"' | '|' => format!(r"\x{:x}", u32::from(it)),
+        '-' | '#' | '&' | '~' | ' ' => it.into(),
+        _ if it.is_control() || it.is_whitespace() => format!(r"\x{{{:x}}}", u32::from(it)),
+        _ => regex::escape(it.encode_utf8(&mut [0; 4])),
+    };
+    text.chars().map(spell).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use stratum_model::Signal;
+    use stratum_plan::{Pattern, Predicate};
+
+    use super::*;
+    use crate::Search;
+
+    proptest! {
+        #[test]
+        fn a_body_reads_back_as_itself_alone(body in r"( AND | OR | \| limit |a:|[ -~]|[\n\t]|\PC){0,12}") {
+            let search = Search::everything(Signal::Logs).filtered(&[spell_body(&body)]).unwrap();
+            let Predicate::Matches(_, Pattern::Regex(regex)) = search.predicate() else {
+                panic!("{}", search.predicate())
+            };
+            let (regex, longer) = (regex::Regex::new(regex).unwrap(), format!("{body}\n"));
+            prop_assert!(regex.is_match(&body) && !regex.is_match(&longer));
+        }
+    }
+}

@@ -16,9 +16,13 @@ use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::Signal;
-use stratum_plan::{AttributeMap, Fixed, Predicate, Scalar};
+use stratum_plan::Predicate;
 
-use crate::field::{Field, Source, spell};
+use crate::{
+    Search,
+    field::{Source, spell},
+    spell::{quote, spell_body, spell_value},
+};
 
 /// A longer value is of no use in a list, or in a query.
 const VALUE_BYTES_MAX: usize = 256;
@@ -34,6 +38,9 @@ const STRAY_MAX: f64 = 3.0;
 
 /// The rows of one large trace share its ids, and are one piece of evidence.
 const TRACES_MIN: usize = 3;
+
+/// In a resource, they repeat a column.
+const COLUMNS_KEYS: [&str; 2] = ["service.name", "host.name"];
 
 /// The values of a sample of rows.
 pub struct Tally<'a> {
@@ -66,9 +73,8 @@ pub struct Difference<'a> {
     pub value: &'a str,
     pub selection: f64,
     pub baseline: f64,
-    /// Passes the rows that have the value.
-    #[serde(skip)]
-    pub test: Predicate,
+    /// For `filters`: it finds exactly the rows that were counted.
+    pub term: String,
     #[serde(skip)]
     is_service: bool,
     #[serde(skip)]
@@ -79,6 +85,12 @@ pub struct Difference<'a> {
 pub type ByService = HashMap<String, [u64; 2]>;
 
 impl Difference<'_> {
+    /// Passes the rows that its term finds.
+    pub fn test(&self, signal: Signal) -> Predicate {
+        let search = Search::everything(signal).filtered(std::slice::from_ref(&self.term));
+        search.map_or(Predicate::FALSE, |it| it.predicate().clone())
+    }
+
     /// The most telling first.
     pub fn order(&self, other: &Self) -> Ordering {
         let by_surprise = other.surprise.total_cmp(&self.surprise);
@@ -131,9 +143,7 @@ impl<'a> Tally<'a> {
     }
 
     pub fn add(&mut self, row: usize, source: Source, key: &'a str, value: &'a str) {
-        let repeats_a_column =
-            source == Source::Resource && matches!(key, "service.name" | "host.name");
-        if !repeats_a_column {
+        if source != Source::Resource || !COLUMNS_KEYS.contains(&key) {
             self.fields
                 .entry((source, key))
                 .or_default()
@@ -202,7 +212,7 @@ impl<'a> Tally<'a> {
                         value,
                         selection,
                         baseline,
-                        test: Predicate::equals(self.as_text(source, key), value),
+                        term: self.term(source, key, value),
                         is_service,
                         surprise: here.surprise(there),
                     };
@@ -215,14 +225,15 @@ impl<'a> Tally<'a> {
         scored
     }
 
-    fn as_text(&self, source: Source, key: &str) -> Scalar {
-        match (source, Field::named(self.signal, key)) {
-            (Source::Resource, _) => Scalar::attribute(AttributeMap::Resource, key),
-            (Source::Column, Field::Column(Fixed::Duration)) => {
-                Scalar::Text(Box::new(Fixed::Duration.into()))
+    fn term(&self, source: Source, key: &str, value: &str) -> String {
+        let name = spell(self.signal, source, key, true);
+        match (source, key) {
+            (Source::Column, "body") => spell_body(value),
+            // Without quotes, `5s` would also find 5000 in `took_ms`.
+            _ if value.starts_with(|it: char| it.is_ascii_digit()) => {
+                format!("{name}:{}", quote(value))
             }
-            (Source::Column, Field::Column(column)) => column.into(),
-            _ => Scalar::attribute(AttributeMap::Attributes, key),
+            _ => format!("{name}:{}", spell_value(value)),
         }
     }
 
@@ -240,7 +251,12 @@ impl<'a> Tally<'a> {
         let is_in_both = [Source::Attributes, Source::Resource]
             .iter()
             .all(|&map| self.fields.contains_key(&(map, key)));
-        spell(self.signal, source, key, is_in_both)
+        spell(
+            self.signal,
+            source,
+            key,
+            is_in_both || COLUMNS_KEYS.contains(&key),
+        )
     }
 }
 
@@ -375,7 +391,7 @@ mod tests {
     #[test]
     fn names_can_be_typed() {
         let mut tally = Tally::new(Signal::Logs, vec![("pay", None)]);
-        ["a b", "level", "plain", "zone"]
+        ["a b", "host.name", "level", "plain", "zone"]
             .into_iter()
             .for_each(|key| tally.add(0, Source::Attributes, key, ""));
         ["host.name", "zone"]
@@ -390,6 +406,7 @@ mod tests {
             names,
             [
                 "\"a b\"",
+                "attributes.host.name",
                 "attributes.level",
                 "plain",
                 "attributes.zone",

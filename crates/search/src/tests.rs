@@ -595,7 +595,7 @@ proptest! {
 fn a_service_is_found_by_the_whole_of_a_long_name() {
     let (name, start) = ("é".repeat(200), "é".repeat(127));
     for field in ["service", "resource.service.name"] {
-        let query = format!("{field}:{name}");
-        check(Logs, &query, &format!("service = '{start}'"));
+        let expected = format!("service = '{start}' AND resource['service.name'] = '{name}'");
+        check(Logs, &format!("{field}:{name}"), &expected);
     }
 }

@@ -88,11 +88,14 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
     let (mut excused, mut stops) = (HashSet::default(), Vec::new());
     for ((&operation, runs), counts) in seen.runs.iter().zip(counts) {
         let selected = runs.iter().filter(|run| run.point.is_selected()).count();
+        let with_calls = runs.iter().filter(|run| run.has_all_calls);
+        let with_calls = with_calls.counts_by(|run| run.point.is_selected());
         // The traces with an error that has been reported.
         let mut explained = HashSet::default();
         for (&event, &times) in &counts {
             let chances = match event {
                 Event::EndedAfter(call) => counts[&Event::Called(call)],
+                Event::Called(_) => [true, false].map(|it| *with_calls.get(&it).unwrap_or(&0)),
                 _ => [selected, runs.len() - selected],
             };
             // Most events end here, before their points are listed.
@@ -242,6 +245,7 @@ fn is_missed(event: Event) -> bool {
 fn points_of(runs: &[Run], event: Event) -> Vec<Point> {
     let could = |run: &&Run| match event {
         Event::EndedAfter(call) => run.span_of(Event::Called(call)).is_some(),
+        Event::Called(_) => run.has_all_calls,
         _ => true,
     };
     let point = |run: &Run| {
@@ -261,7 +265,7 @@ fn change_of<'a>(
     event: Event<'a>,
 ) -> Change<'a> {
     match event {
-        Event::Error(message) => Change::LogsError(seen.messages[message].to_owned()),
+        Event::Error(_) => Change::LogsError(seen.wordings[&(operation, event)].message()),
         Event::ErrorLike(pattern) => Change::LogsError(seen.patterns[pattern].clone()),
         Event::AnyError => Change::LogsErrors,
         Event::Failed => Change::Fails,
@@ -270,6 +274,6 @@ fn change_of<'a>(
         },
         Event::EndedAfter(callee) => Change::EndsAfter(callee),
         Event::Called(callee) => Change::StopsCalling(callee),
-        Event::Logged(message) => Change::StopsLogging(seen.messages[message]),
+        Event::Logged(_) => Change::StopsLogging(seen.wordings[&(operation, event)].message()),
     }
 }

@@ -40,6 +40,27 @@ pub struct Finding<'a> {
     pub example: Span<'a>,
 }
 
+/// Exactly the masked texts that were counted as one message.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Message {
+    /// Those that match a pattern, and none of its exceptions.
+    Like {
+        pattern: String,
+        exceptions: Vec<String>,
+    },
+    /// Those that begin so.
+    Starting(String),
+}
+
+impl Message {
+    /// Its pattern, or its start.
+    pub fn text(&self) -> &str {
+        match self {
+            Self::Like { pattern: text, .. } | Self::Starting(text) => text,
+        }
+    }
+}
+
 /// What an operation does differently.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Change<'a> {
@@ -61,12 +82,12 @@ pub enum Change<'a> {
     Fails,
     /// Its client spans have no server span. The callee is known if it has only ever had one.
     Unanswered { callee: Option<&'a str> },
-    /// It logs this error or warning, which is masked.
-    LogsError(String),
+    /// It logs this error or warning.
+    LogsError(Message),
     /// It logs errors or warnings, of which no one pattern stands out.
     LogsErrors,
-    /// It no longer logs this message, which is masked.
-    StopsLogging(&'a str),
+    /// It no longer logs this message.
+    StopsLogging(Message),
     /// It no longer makes this call.
     StopsCalling(Operation<'a>),
     /// It makes no further call after this one.
@@ -165,14 +186,15 @@ fn duration(nanos: Nanos) -> String {
     }
 }
 
-fn quote(message: &str) -> String {
+fn quote(message: &Message) -> String {
+    let (is_cut, message) = (matches!(message, Message::Starting(_)), message.text());
     let start = String::from_iter(
         message
             .chars()
             .take_while(|&it| it != '\n')
             .take(QUOTE_CHARACTERS_MAX),
     );
-    if start.len() < message.len() {
+    if is_cut || start.len() < message.len() {
         start + "…"
     } else {
         start

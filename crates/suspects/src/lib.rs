@@ -23,13 +23,13 @@ mod shortlist;
 #[cfg(test)]
 mod tests;
 
-pub use finding::{Cause, Change, Finding, Operation, Suspect};
-pub use observe::ERROR_WORDS;
+pub use finding::{Cause, Change, Finding, Message, Operation, Suspect};
+pub use observe::{ERROR_WORDS, MESSAGE_BYTES_MAX, has_error_word};
 pub use shortlist::{Counts, shortlist};
 use stratum_model::{Nanos, TimeRange};
 
 /// Where and when a span or a log line was made.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Origin<'a> {
     pub time: Nanos,
     pub service: &'a str,
@@ -51,13 +51,15 @@ pub struct Span<'a> {
 }
 
 /// What the method needs of a log line.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Line<'a> {
     pub origin: Origin<'a>,
     /// Whether it is a warning or worse. `None` if it has no level, and then its words decide.
     pub is_error: Option<bool>,
     /// Its body, masked by `stratum_patterns`.
     pub pattern: &'a str,
+    /// For a line outside any trace, which [`Focus::selected`] cannot list: whether it counts as listed.
+    pub is_listed: bool,
 }
 
 /// Which of the traces are compared. By default, all.
@@ -83,7 +85,8 @@ pub struct Verdict<'a> {
 /// Compares the traces that start in `selection` with the others.
 ///
 /// `read` are the times from which the spans were taken. A span that ends outside them may lack
-/// some of its children, and is measured only if its shape rules that out.
+/// some of its children, and is measured only if its shape rules that out. One whose children may
+/// come after them, as through a queue, is not judged by its calls.
 pub fn find<'a>(
     spans: &[Span<'a>],
     lines: &[Line<'a>],

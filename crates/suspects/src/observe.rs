@@ -11,12 +11,12 @@ use stratum_model::{Nanos, TimeRange};
 use stratum_patterns::PatternList;
 
 use crate::{
-    Focus, Line, Operation, Origin, Span,
+    Focus, Line, Message, Operation, Origin, Span,
     series::{Period, Point},
 };
 
 /// Messages that agree this far are the same. What follows is often a dump of some object.
-const MESSAGE_BYTES_MAX: usize = 200;
+pub const MESSAGE_BYTES_MAX: usize = 200;
 /// Patterns are found among so many error messages, which takes some tens of milliseconds.
 const GROUPED_MESSAGES_MAX: usize = 5000;
 /// An operation is a client's if this share of its spans have just one child, in another service.
@@ -25,6 +25,16 @@ const CLIENT_SHARE_MIN: f64 = 0.5;
 pub const ERROR_WORDS: [&str; 7] = [
     "WARN", "WARNING", "ERROR", "FATAL", "SEVERE", "CRITICAL", "panic",
 ];
+
+/// Whether a line with this pattern is a warning or worse, if it has no level.
+pub fn has_error_word(pattern: &str) -> bool {
+    let mut words = start_of(pattern).split(|it: char| !it.is_ascii_alphabetic());
+    words.any(|word| ERROR_WORDS.contains(&word))
+}
+
+fn start_of(pattern: &str) -> &str {
+    &pattern[..pattern.floor_char_boundary(MESSAGE_BYTES_MAX)]
+}
 
 /// A size that is measured: a time, or a number of calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -62,6 +72,28 @@ pub(crate) struct Run<'a> {
     pub point: Point,
     /// Each with the first span that did it.
     pub events: Vec<(Event<'a>, usize)>,
+    /// Otherwise it has no events of calls, since some may lie beyond the times that were read.
+    pub has_all_calls: bool,
+    /// The whole pattern of each, and its span.
+    errors: Vec<(&'a str, usize)>,
+}
+
+/// How one operation words a message.
+pub(crate) struct Wording<'a> {
+    first: &'a str,
+    varies: bool,
+}
+
+impl Wording<'_> {
+    pub fn message(&self) -> Message {
+        match self.varies {
+            true => Message::Starting(start_of(self.first).to_owned()),
+            false => Message::Like {
+                pattern: self.first.to_owned(),
+                exceptions: Vec::new(),
+            },
+        }
+    }
 }
 
 impl<'a> Run<'a> {
@@ -78,10 +110,11 @@ pub(crate) struct Observations<'a> {
     /// A trace's spans are in the order in which they finish, by its tree and not by its clocks:
     /// children before their parent. Points refer to them by their places.
     pub spans: Vec<Span<'a>>,
-    /// Masked.
+    /// The first whole pattern of each.
     pub messages: Vec<&'a str>,
+    pub wordings: HashMap<(Operation<'a>, Event<'a>), Wording<'a>>,
     /// Each merges error messages that differ in a word, such as a customer's name.
-    pub patterns: Vec<String>,
+    pub patterns: Vec<Message>,
     /// Of ln(1 + milliseconds) or ln(calls), so that a rise of 1 means the same at any scale.
     pub sizes: BTreeMap<Size<'a>, Vec<Point>>,
     pub runs: BTreeMap<Operation<'a>, Vec<Run<'a>>>,
@@ -113,6 +146,9 @@ pub(crate) fn observe<'a>(
         .selected
         .map(|it| it.iter().copied().map(Some).collect());
     let is_selected = |trace: &Trace| match &ids {
+        Some(_) if trace.spans[0].origin.trace_id.is_none() => {
+            is_within(trace) && trace.lines.iter().any(|it| it.1.is_listed)
+        }
         Some(ids) => ids.contains(&trace.spans[0].origin.trace_id),
         None => is_within(trace),
     };
@@ -136,6 +172,7 @@ pub(crate) fn observe<'a>(
     let mut observer = Observer {
         read,
         parents,
+        lags: lags(&traces),
         ..Observer::default()
     };
     let seen = &mut observer.seen;
@@ -149,11 +186,8 @@ pub(crate) fn observe<'a>(
             index,
             Period::of(side == 1, ranks[side], counts[side]),
         );
-        let weight = [-1.0, 1.0][side] / counts[side] as f64;
-        observer.weigh_wordings(trace, weight);
         ranks[side] += 1;
     }
-    observer.choose_wordings();
     add_broader_errors(&mut observer.seen);
     observer.seen
 }
@@ -161,28 +195,26 @@ pub(crate) fn observe<'a>(
 /// Errors that each have a word of their own are each too rare to stand out.
 fn add_broader_errors(seen: &mut Observations) {
     let message_of = |event: &(Event, usize)| match event.0 {
-        Event::Error(message) => Some((message, event.1)),
+        Event::Error(message) => Some(message),
         _ => None,
     };
     let events = seen.runs.values().flatten().flat_map(|run| &run.events);
-    let errors = events
-        .filter_map(message_of)
-        .map(|it| it.0)
-        .sorted()
-        .dedup()
-        .collect_vec();
+    let errors = events.filter_map(message_of).sorted().dedup().collect_vec();
     let some = errors
         .iter()
         .step_by(errors.len() / GROUPED_MESSAGES_MAX + 1);
     let groups = stratum_patterns::group(&some.map(|&it| seen.messages[it]).collect_vec());
     let merged = groups.into_iter().filter(|it| it.members.len() > 1);
-    seen.patterns = merged.map(|it| it.pattern).collect();
-    let list = PatternList::new(seen.patterns.iter().map(String::as_str));
-    let places: HashMap<_, _> = seen.patterns.iter().map(String::as_str).zip(0..).collect();
+    seen.patterns = Vec::from_iter(merged.map(|it| Message::Like {
+        pattern: it.pattern,
+        exceptions: it.exceptions,
+    }));
+    let list = PatternList::new(seen.patterns.iter().map(Message::text));
+    let places: HashMap<_, _> = seen.patterns.iter().map(Message::text).zip(0..).collect();
     for run in seen.runs.values_mut().flatten() {
-        for (message, span) in run.events.iter().filter_map(message_of).collect_vec() {
+        for (pattern, span) in std::mem::take(&mut run.errors) {
             let like = list
-                .first_match(seen.messages[message])
+                .first_match(pattern)
                 .map(|it| Event::ErrorLike(places[it]));
             run.events.extend(
                 like.into_iter()
@@ -310,6 +342,23 @@ fn callees<'a>(traces: &[Trace<'a>]) -> HashMap<Operation<'a>, Vec<&'a str>> {
         .collect()
 }
 
+/// For each operation, the longest that a call was seen to go on after the span that made it, as
+/// one through a queue does. A call is a child, and its server span if it has one.
+fn lags<'a>(traces: &[Trace<'a>]) -> HashMap<Operation<'a>, Nanos> {
+    let mut lags = HashMap::<Operation, Nanos>::default();
+    for trace in traces {
+        for (span, children) in trace.spans.iter().zip(&trace.children) {
+            let servers = children.iter().filter_map(|&it| trace.server_of(it));
+            let calls = children.iter().map(|&it| &trace.spans[it]).chain(servers);
+            if let Some(last) = calls.map(end).max().filter(|&it| it > end(span)) {
+                let lag = lags.entry(operation(span)).or_default();
+                *lag = last.saturating_sub(end(span)).max(*lag);
+            }
+        }
+    }
+    lags
+}
+
 #[derive(Default)]
 struct Observer<'a, 'r> {
     seen: Observations<'a>,
@@ -317,8 +366,7 @@ struct Observer<'a, 'r> {
     /// The operations of which some span has a child.
     parents: HashSet<Operation<'a>>,
     message_places: HashMap<&'a str, usize>,
-    /// By how much each whole pattern is more common in a selected trace than in another.
-    rises: HashMap<&'a str, (Event<'a>, f64)>,
+    lags: HashMap<Operation<'a>, Nanos>,
 }
 
 impl<'a> Observer<'a, '_> {
@@ -327,7 +375,7 @@ impl<'a> Observer<'a, '_> {
         trace
             .lines
             .iter()
-            .for_each(|(place, line)| logged[*place].push(self.event_of(line)));
+            .for_each(|(place, line)| logged[*place].push((self.event_of(line), line.pattern)));
         let mut sizes = HashMap::<Size, Vec<(f64, usize)>>::default();
         let mut runs = HashMap::<Operation, Run>::default();
         for place in trace.post_order() {
@@ -362,8 +410,16 @@ impl<'a> Observer<'a, '_> {
             let run = runs.entry(operation(span)).or_insert(Run {
                 point,
                 events: Vec::new(),
+                has_all_calls: true,
+                errors: Vec::new(),
             });
             let mut events = self.events_of(trace, place);
+            let lag = self.lags.get(&operation(span)).copied().unwrap_or(0);
+            if !self.was_read(span, lag) {
+                run.has_all_calls = false;
+                // No answer is on its way to a call that failed.
+                events.retain(|&it| span.failed && !is_of_calls(it));
+            }
             events.sort_unstable();
             for (calls, event) in events.iter().dedup_with_count() {
                 if let Event::Called(callee) = *event {
@@ -377,8 +433,17 @@ impl<'a> Observer<'a, '_> {
                         .push(((calls as f64).ln(), at));
                 }
             }
-            let events = events.into_iter().dedup().chain(logged[place].drain(..));
-            run.events.extend(events.map(|event| (event, at)));
+            run.events
+                .extend(events.into_iter().dedup().map(|event| (event, at)));
+            for &(event, first) in &logged[place] {
+                run.events.push((event, at));
+                run.errors
+                    .extend(matches!(event, Event::Error(_)).then_some((first, at)));
+                let wording = self.seen.wordings.entry((operation(span), event));
+                let varies = false;
+                let wording = wording.or_insert(Wording { first, varies });
+                wording.varies |= wording.first != first;
+            }
         }
         for (size, values) in sizes {
             let value = values.iter().map(|it| it.0).sum::<f64>() / values.len() as f64;
@@ -395,6 +460,8 @@ impl<'a> Observer<'a, '_> {
             self.seen.sizes.entry(size).or_default().push(point);
         }
         for (operation, mut run) in runs {
+            run.events
+                .retain(|it| run.has_all_calls || !is_of_calls(it.0));
             run.events.sort();
             run.events.dedup_by_key(|it| it.0);
             self.seen.runs.entry(operation).or_default().push(run);
@@ -406,10 +473,16 @@ impl<'a> Observer<'a, '_> {
     /// that a slow network or a slow database makes long.
     fn has_all_children(&self, trace: &Trace, place: usize) -> bool {
         let span = &trace.spans[place];
-        let covers = |it: &TimeRange| it.contains(span.origin.time) && it.contains(end(span));
-        self.read.iter().any(covers)
+        self.was_read(span, 0)
             || !self.parents.contains(&operation(span))
             || trace.server_of(place).is_some() && self.seen.callees.contains_key(&operation(span))
+    }
+
+    /// Whether the times of the span were read, and as much after it.
+    fn was_read(&self, span: &Span, after: Nanos) -> bool {
+        let times = [span.origin.time, end(span).saturating_add(after)];
+        let covers = |read: &TimeRange| times.iter().all(|&it| read.contains(it));
+        self.read.iter().any(covers)
     }
 
     fn events_of(&self, trace: &Trace<'a>, place: usize) -> Vec<Event<'a>> {
@@ -429,43 +502,22 @@ impl<'a> Observer<'a, '_> {
         events
     }
 
-    fn weigh_wordings(&mut self, trace: &Trace<'a>, weight: f64) {
-        for (_, line) in &trace.lines {
-            let event = self.event_of(line);
-            self.rises.entry(line.pattern).or_insert((event, 0.0)).1 += weight;
-        }
-    }
-
-    /// Patterns that begin alike are counted as one message, and its evidence searches for one of
-    /// them. That must be the one that changed: the error that rose most, or the line that fell most.
-    fn choose_wordings(&mut self) {
-        let changes = self.rises.iter().filter_map(|(&pattern, it)| match *it {
-            (Event::Error(message), rise) => Some((rise, pattern, message)),
-            (Event::Logged(message), rise) => Some((-rise, pattern, message)),
-            _ => None,
-        });
-        let greatest_last = changes.sorted_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(b.1)));
-        for (_, pattern, message) in greatest_last {
-            self.seen.messages[message] = pattern;
-        }
-    }
-
     fn event_of(&mut self, line: &Line<'a>) -> Event<'a> {
-        let key = &line.pattern[..line.pattern.floor_char_boundary(MESSAGE_BYTES_MAX)];
+        let key = start_of(line.pattern);
         let message = *self.message_places.entry(key).or_insert_with(|| {
             self.seen.messages.push(line.pattern);
             self.seen.messages.len() - 1
         });
-        let is_error = line.is_error.unwrap_or_else(|| {
-            let mut words = key.split(|it: char| !it.is_ascii_alphabetic());
-            words.any(|word| ERROR_WORDS.contains(&word))
-        });
-        if is_error {
+        if line.is_error.unwrap_or_else(|| has_error_word(key)) {
             Event::Error(message)
         } else {
             Event::Logged(message)
         }
     }
+}
+
+fn is_of_calls(event: Event) -> bool {
+    matches!(event, Event::Called(_) | Event::EndedAfter(_))
 }
 
 pub(crate) fn operation<'a>(span: &Span<'a>) -> Operation<'a> {

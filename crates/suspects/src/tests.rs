@@ -108,11 +108,13 @@ fn suspects(order: impl Fn(i64, bool) -> Order) -> Vec<String> {
         lines.push(Line {
             origin: pay,
             is_error: Some(it.pay_fails),
+            is_listed: false,
             pattern,
         });
         lines.extend(failed.then_some(Line {
             origin: web,
             is_error: None,
+            is_listed: false,
             pattern: "ERROR lost it",
         }));
     }
@@ -302,6 +304,7 @@ fn logs_alone_are_enough() {
         Line {
             origin,
             is_error: Some(is_error),
+            is_listed: false,
             pattern: if is_error { "disk <*> is full" } else { "ok" },
         }
     };
@@ -389,6 +392,7 @@ fn hundreds_of_new_errors_take_memory_in_proportion_to_the_lines() {
                 ..Origin::default()
             },
             is_error: Some(fails),
+            is_listed: false,
             pattern: if fails {
                 &errors[number as usize / 2 % 100]
             } else {
@@ -420,6 +424,7 @@ fn errors_that_each_have_a_word_of_their_own_are_found() {
                 ..Origin::default()
             },
             is_error: Some(fails(second)),
+            is_listed: false,
             pattern: if fails(second) { message } else { "charged" },
         }));
         let selection = TimeRange {

@@ -141,6 +141,7 @@ impl System {
                 windows[place].lines.push(Line {
                     origin: origin(row, 3, number(&row[4])),
                     is_error: None,
+                    is_listed: false,
                     pattern,
                 });
             }

@@ -79,7 +79,7 @@ export interface Fields extends SearchAnswer {
 }
 
 export interface Differences extends SearchAnswer {
-  differences: { field: string; value: string; selection: number; baseline: number }[];
+  differences: { field: string; value: string; term?: string; selection: number; baseline: number }[];
   selection: { total: number; rows: number };
   baseline: { total: number; rows: number };
   sampled: boolean;

@@ -91,9 +91,10 @@ function Findings({ answer, onNarrow }: { answer: api.Differences; onNarrow(term
     );
   }
   const peak = Math.max(...answer.differences.map(({ selection }) => selection));
-  return answer.differences.map(({ field, value, selection, baseline }) => (
-    <div className="finding" key={term(field, value)}>
-      <button className="quiet grow" title={`Only ${term(field, value)}`} onClick={() => onNarrow(only(field, value))}>
+  // A node of an earlier release spells no term.
+  return answer.differences.map(({ field, value, term: filter = only(field, value), selection, baseline }) => (
+    <div className="finding" key={filter}>
+      <button className="quiet grow" title={`Only ${term(field, value)}`} onClick={() => onNarrow(filter)}>
         <span className="grow">
           <span className="clip muted">{field}</span>
           <span className="clip mono">{value}</span>
@@ -109,7 +110,7 @@ function Findings({ answer, onNarrow }: { answer: api.Differences; onNarrow(term
         className="quiet small on-hover"
         icon="minus"
         label={`Leave out ${term(field, value)}`}
-        onClick={() => onNarrow(opposite(only(field, value)))}
+        onClick={() => onNarrow(opposite(filter))}
       />
     </div>
   ));

@@ -1,7 +1,7 @@
 //! The answers that look at every field, and so at only some of the rows: which fields there are,
 //! and what is different about a stretch of time. Both say when they sampled.
 
-use std::collections::HashMap;
+use std::{cmp::Reverse, collections::HashMap, ops::Range};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, MapArray, RecordBatch},
@@ -12,7 +12,7 @@ use itertools::{Itertools, izip};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use stratum_model::{Nanos, Signal, TimeRange};
-use stratum_plan::Predicate;
+use stratum_plan::{Predicate, Scalar};
 use stratum_search::{
     ByService, Difference, FieldSummary, GROUPS_MAX, Search, Source, Steps, Tally,
 };
@@ -31,6 +31,8 @@ const DIFFERENCE_ROWS: u64 = 5000;
 /// Rows that are drawn lie up to 50 apart. Neighbours share a trace or a host, which would pass for
 /// a difference.
 const SHARE_MIN: f64 = 0.02;
+/// Of each side's commonest logs, so many are looked for in its sample.
+const LINES_CHECKED: usize = 20;
 /// Each slice of a range is one query.
 const SLICES_MAX: usize = 12;
 /// Rows lie by service, so one moment of many busy services takes a read for each. Beyond these, only
@@ -139,11 +141,20 @@ impl Route for Baseline {
         if let Some(services) = &shortlist {
             context.search.keep_services(services);
         }
-        let (selection, selection_total) = draw(&mut context, &[selected]).await?;
+        let mut drawn = draw(&mut context, &[selected]).await?;
         let sides = sides.map(|side| side.intersection(around));
-        let (baseline, baseline_total) = draw(&mut context, &sides).await?;
-        let sizes = [selection.rows, baseline.rows];
-        let sampled = ((sizes[0] + sizes[1]) as u64) < selection_total + baseline_total;
+        let mut usual = draw(&mut context, &sides).await?;
+        let sampled = drawn.is_partial() || usual.is_partial();
+        for side in [&mut drawn, &mut usual] {
+            if signal == Signal::Logs && side.is_partial() {
+                side.add_missed_lines(&mut context).await?;
+            }
+        }
+        let (selection, baseline) = (Sample::of(&drawn.tables)?, Sample::of(&usual.tables)?);
+        let sizes = [
+            selection.rows.min(drawn.total as usize),
+            baseline.rows.min(usual.total as usize),
+        ];
         let together = match sampled {
             true => selection.drawn_together().max(baseline.drawn_together()),
             false => 1.0,
@@ -152,7 +163,7 @@ impl Route for Baseline {
             .tally(signal)
             .differences(&baseline.tally(signal), together);
         if sampled && !differences.is_empty() {
-            let tests = differences.iter().map(|it| it.test.clone());
+            let tests = differences.iter().map(|it| it.test(signal));
             let tests = Vec::from_iter([Predicate::TRUE].into_iter().chain(tests));
             let counts = count_exactly(&mut context, selected, sides, &tests).await?;
             let proposed = differences.into_iter().zip(&counts[1..]);
@@ -162,12 +173,12 @@ impl Route for Baseline {
         context.respond(DifferenceReply {
             differences,
             selection: Coverage {
-                total: selection_total,
-                rows: selection.rows,
+                total: drawn.total,
+                rows: sizes[0],
             },
             baseline: Coverage {
-                total: baseline_total,
-                rows: baseline.rows,
+                total: usual.total,
+                rows: sizes[1],
             },
             sampled,
             shortlist,
@@ -243,9 +254,78 @@ async fn shortlist(
     Ok(Some(listed.map(|it| it.0.clone()).unique().collect()))
 }
 
-/// Rows from each slice of time, in proportion to how many it has, and the number of all rows. Only
-/// the end of a large slice is drawn from, which bounds the rows that are read.
-async fn draw(context: &mut SearchContext, ranges: &[TimeRange]) -> Result<(Sample, u64), Failure> {
+/// Some of the matches of some ranges.
+struct Drawn {
+    tables: Vec<RecordBatch>,
+    /// Of all the matches.
+    total: u64,
+    /// The times whose every row was read for the draw, and the tables that came from each.
+    read: Vec<(TimeRange, Range<usize>)>,
+}
+
+impl Drawn {
+    fn is_partial(&self) -> bool {
+        let rows: usize = self.tables.iter().map(RecordBatch::num_rows).sum();
+        (rows as u64) < self.total
+    }
+
+    /// Equal logs of one time are drawn together or not at all, so a draw can miss a storm of any
+    /// size. This counts the commonest lines exactly, and adds rows of those that have far too few.
+    async fn add_missed_lines(&mut self, context: &mut SearchContext) -> Result<(), Failure> {
+        let count = |times| move |it: &Search| it.commonest_lines(times, LINES_CHECKED);
+        let counts = self.read.iter().map(|it| count(it.0)).collect();
+        let counts = context.scan_all_matches(counts).await?;
+        let share = (DIFFERENCE_ROWS as f64 / self.total as f64).min(1.0);
+        let mut missed = Vec::new();
+        for ((times, tables), counts) in self.read.iter().zip(counts) {
+            let sample = Sample::of(&self.tables[tables.clone()])?;
+            let [a, b, c, d] = Search::LINE.map(|it| sample.column(it.name()));
+            let drawn = izip!(a, b, c, d).map(<[_; 4]>::from).counts();
+            let rows = counts
+                .column(Search::LINE.len())
+                .as_primitive::<Int64Type>();
+            for (row, &rows) in rows.values().iter().enumerate() {
+                let line = std::array::from_fn(|column| text(&counts, column, row));
+                let due = rows as f64 * share;
+                let lacking = due - drawn.get(&line).map_or(0.0, |&it| it as f64);
+                // Rows that are each drawn by themselves are hardly ever so far short.
+                if lacking > 3.0 * due.sqrt() {
+                    missed.push((lacking as usize, *times, is_line(line)));
+                }
+            }
+        }
+        missed.sort_by_key(|it| Reverse(it.0));
+        let requests = missed.into_iter().take(LINES_CHECKED);
+        let requests = requests.map(|(rows, times, is_line)| {
+            move |search: &Search| {
+                let mut request = search.sample(times, 1.0, rows);
+                request.predicate = Predicate::all([request.predicate, is_line.clone()]);
+                request
+            }
+        });
+        let tables = context.first_matches(requests.collect()).await?;
+        self.tables.extend(tables.into_iter().map(|it| it.0));
+        Ok(())
+    }
+}
+
+/// Passes the rows with these values of [`Search::LINE`].
+fn is_line(line: [Option<&str>; 4]) -> Predicate {
+    let columns = Search::LINE.map(Scalar::from).into_iter();
+    Predicate::all(columns.zip(line).map(|(column, value)| match value {
+        Some(value) => Predicate::equals(column, value),
+        None => Predicate::NotTrue(Predicate::Exists(column).into()),
+    }))
+}
+
+pub fn text(table: &RecordBatch, column: usize, row: usize) -> Option<&str> {
+    let texts = table.column(column).as_string_view();
+    texts.is_valid(row).then(|| texts.value(row))
+}
+
+/// Rows from each slice of time, in proportion to how many it has. Only the end of a large slice is
+/// drawn from, which bounds the rows that are read. The ranges are in order.
+async fn draw(context: &mut SearchContext, ranges: &[TimeRange]) -> Result<Drawn, Failure> {
     let mut slices = Vec::new();
     for &times in ranges.iter().filter(|times| !times.is_empty()) {
         let steps = Steps::covering(times, SLICES_MAX);
@@ -256,18 +336,34 @@ async fn draw(context: &mut SearchContext, ranges: &[TimeRange]) -> Result<(Samp
             ));
         }
     }
-    let total = slices.iter().map(|(_, count)| count).sum();
+    let total: u64 = slices.iter().map(|(_, count)| count).sum();
     let share = (DIFFERENCE_ROWS as f64 / total as f64).max(SHARE_MIN);
-    let requests = slices
-        .into_iter()
-        .filter(|it| it.1 > 0)
-        .map(|(times, count)| {
-            let rows = (count * DIFFERENCE_ROWS).div_ceil(total).min(count) as usize;
-            move |search: &Search| search.sample(times, share, rows)
-        });
+    slices.retain(|it| it.1 > 0);
+    let due = |count: u64| (count * DIFFERENCE_ROWS).div_ceil(total).min(count) as usize;
+    let requests = slices.iter().map(|&(times, count)| {
+        let rows = due(count);
+        move |search: &Search| search.sample(times, share, rows)
+    });
     let tables = context.first_matches(requests.collect()).await?;
-    let tables = Vec::from_iter(tables.into_iter().map(|it| it.0));
-    Ok((Sample::of(&tables)?, total))
+    let read = if share > SHARE_MIN {
+        let of_range = |&times: &TimeRange| {
+            let first = slices.partition_point(|it| it.0.min < times.min);
+            (
+                times,
+                first..slices.partition_point(|it| it.0.min <= times.max),
+            )
+        };
+        Vec::from_iter(ranges.iter().map(of_range).filter(|it| !it.1.is_empty()))
+    } else {
+        let short = izip!(0.., &slices, &tables)
+            .filter(|(_, slice, (table, is_cut))| !is_cut && table.num_rows() < due(slice.1));
+        Vec::from_iter(short.map(|(at, slice, _)| (slice.0, at..at + 1)))
+    };
+    Ok(Drawn {
+        tables: tables.into_iter().map(|it| it.0).collect(),
+        total,
+        read,
+    })
 }
 
 /// Rows, as the texts that a [`Tally`] borrows.

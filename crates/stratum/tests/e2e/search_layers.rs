@@ -355,8 +355,7 @@ async fn hosts_that_log_equal_lines_at_whole_seconds_do_not_differ() {
     for first in (180..360).step_by(20) {
         assert_eq!(differences(first).await, json!([]), "{first}");
     }
-    let exact =
-        json!({ "field": "host", "value": "web-3", "selection": 100.0 / 240.0, "baseline": 0.125 });
+    let exact = json!({ "field": "host", "value": "web-3", "term": "host:web-3", "selection": 100.0 / 240.0, "baseline": 0.125 });
     assert_eq!(differences(600).await, json!([exact]));
 }
 

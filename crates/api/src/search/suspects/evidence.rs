@@ -3,8 +3,13 @@
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::Signal;
-use stratum_search::{spell_pattern, spell_value};
-use stratum_suspects::{Cause, Change, Finding, Origin};
+use stratum_patterns::ANY_WORD;
+use stratum_search::{spell_pattern, spell_pattern_start, spell_value};
+use stratum_suspects::{
+    Cause, Change, ERROR_WORDS, Finding, MESSAGE_BYTES_MAX, Message, Origin, has_error_word,
+};
+
+use super::rows::UNNAMED;
 
 #[derive(Serialize, JsonSchema)]
 pub struct Evidence<'t> {
@@ -22,11 +27,11 @@ pub struct Evidence<'t> {
 pub fn evidence<'t>(finding: &Finding<'t>) -> Evidence<'t> {
     let service = format!("service:{}", spell_value(finding.operation.service));
     let spans_of = |it: stratum_suspects::Operation| {
-        format!(
-            "service:{} name:{}",
-            spell_value(it.service),
-            spell_value(it.name)
-        )
+        let name = match it.name {
+            UNNAMED => "-name:*".to_owned(),
+            name => format!("name:{}", spell_value(name)),
+        };
+        format!("service:{} {name}", spell_value(it.service))
     };
     let own_spans = spans_of(finding.operation);
     // The example is the median of the slow spans, so most of those are above half of it.
@@ -34,24 +39,25 @@ pub fn evidence<'t>(finding: &Finding<'t>) -> Evidence<'t> {
         "{own_spans} duration>{}ms",
         finding.example.duration / 2_000_000
     );
-    let logs_of = |pattern: &str| format!("{service} {}", spell_pattern(pattern, &[]));
+    let logs_of = |message: &Message, are_errors| {
+        let texts = match message {
+            Message::Like {
+                pattern,
+                exceptions,
+            } => spell_pattern(pattern, exceptions),
+            Message::Starting(start) => spell_pattern_start(start),
+        };
+        format!("{service} {} {texts}", levels(message.text(), are_errors))
+    };
     let (mut kind, signal, mut query) = match &finding.change {
         Change::SlowCall { .. } => ("slow_call", Signal::Spans, slow),
         Change::SlowWork { .. } => ("slow_operation", Signal::Spans, slow),
         Change::Repeats { callee, .. } => ("repeated_call", Signal::Spans, spans_of(*callee)),
         Change::Fails => ("error", Signal::Spans, format!("{own_spans} status:error")),
-        Change::LogsError(pattern) => ("error", Signal::Logs, logs_of(pattern)),
-        // A line without a level is judged by its words.
-        Change::LogsErrors => {
-            let words = stratum_suspects::ERROR_WORDS.join(" OR ");
-            (
-                "error",
-                Signal::Logs,
-                format!("{service} (level>=warn OR -level:* ({words}))"),
-            )
-        }
+        Change::LogsError(message) => ("error", Signal::Logs, logs_of(message, true)),
+        Change::LogsErrors => ("error", Signal::Logs, format!("{service} {}", any_error())),
         Change::Unanswered { .. } | Change::EndsAfter(_) => ("stopped", Signal::Spans, own_spans),
-        Change::StopsLogging(pattern) => ("stopped", Signal::Logs, logs_of(pattern)),
+        Change::StopsLogging(message) => ("stopped", Signal::Logs, logs_of(message, false)),
         Change::StopsCalling(callee) => ("stopped", Signal::Spans, spans_of(*callee)),
     };
     // What has stopped would not be found on the release or the host that stopped it.
@@ -76,4 +82,22 @@ pub fn evidence<'t>(finding: &Finding<'t>) -> Evidence<'t> {
         trace_id,
         span_id,
     }
+}
+
+/// The term that parts a pattern's errors and warnings from its other lines, and finds either.
+fn levels(pattern: &str, are_errors: bool) -> String {
+    match (has_error_word(pattern), are_errors) {
+        (true, true) => "-level<warn".to_owned(),
+        (true, false) => "level<warn".to_owned(),
+        (false, true) if pattern.contains(ANY_WORD) => any_error(),
+        (false, true) => "level>=warn".to_owned(),
+        (false, false) => "-level>=warn".to_owned(),
+    }
+}
+
+/// A line without a level is judged by the words of its start.
+fn any_error() -> String {
+    let (before, words) = (MESSAGE_BYTES_MAX - 1, ERROR_WORDS.join("|"));
+    let has_word = format!("(?s)^(.{{0,{before}}}[^A-Za-z])?({words})([^A-Za-z]|$)");
+    format!("(level>=warn OR -level:* pattern:/{has_word}/)")
 }

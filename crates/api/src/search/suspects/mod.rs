@@ -139,6 +139,7 @@ impl Route for SuspectsRequest {
             true => (Vec::new(), None),
             false => {
                 let permit = COMPARISONS.acquire().await;
+                sample.count_storms(&mut context).await?;
                 let requests = [Signal::Spans, Signal::Logs].map(|it| sample.request(it));
                 (context.scan_all(requests.into()).await?, Some(permit))
             }
@@ -174,7 +175,7 @@ fn compare<'t>(
         selected: matching.as_deref(),
     };
     let spans: Vec<_> = tables.first().into_iter().flat_map(rows::spans).collect();
-    let lines: Vec<_> = tables.get(1).into_iter().flat_map(rows::lines).collect();
+    let lines = tables.get(1).map_or(Vec::new(), |it| sample.lines(it));
     let verdict = stratum_suspects::find(&spans, &lines, &sample.windows, selected, focus);
     let suspects = verdict.suspects.iter().map(|suspect| SuspectReply {
         service: suspect.service,

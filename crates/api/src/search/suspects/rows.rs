@@ -1,15 +1,23 @@
 //! The columns that a comparison reads, and its rows as `stratum-suspects` takes them.
 
 use arrow::{
-    array::{Array, AsArray, RecordBatch, StringViewArray},
+    array::{Array, AsArray, RecordBatch},
     datatypes::{Int64Type, TimestampNanosecondType},
 };
 use stratum_model::Signal;
-use stratum_plan::{AttributeMap, Extraction, Fixed, Output, Scalar};
+use stratum_plan::{AttributeMap, Extraction, Fixed, Predicate, Scalar};
 use stratum_suspects::{Line, Origin, Span};
 
-/// [`origins`] reads the first columns, and [`spans`] or [`lines`] the rest.
-pub fn output(signal: Signal) -> Output {
+pub use crate::search::samples::text;
+
+/// Stands for the name of a span that has none.
+pub const UNNAMED: &str = "(unnamed)";
+/// The column of logs that says whether they are listed, if any can be.
+const IS_LISTED: usize = 8;
+
+/// [`origins`] reads the first columns, and [`spans`] or [`lines`] the rest. `listed` passes the logs
+/// that are selected though they have no trace.
+pub fn columns(signal: Signal, listed: Option<&Predicate>) -> Vec<Scalar> {
     let mut columns: Vec<Scalar> = [
         Fixed::Time,
         Fixed::Service,
@@ -27,12 +35,9 @@ pub fn output(signal: Signal) -> Output {
             .map(Scalar::from)
             .into(),
     });
-    Output::Rows(columns)
-}
-
-pub fn text(table: &RecordBatch, column: usize, row: usize) -> Option<&str> {
-    let texts: &StringViewArray = table.column(column).as_string_view();
-    texts.is_valid(row).then(|| texts.value(row))
+    let listed = listed.filter(|_| signal == Signal::Logs);
+    columns.extend(listed.map(|it| Scalar::Test(it.clone().into())));
+    columns
 }
 
 fn origins(table: &RecordBatch) -> impl Iterator<Item = (usize, Origin<'_>)> {
@@ -61,16 +66,19 @@ pub fn spans(table: &RecordBatch) -> impl Iterator<Item = Span<'_>> {
     origins(table).map(|(row, origin)| Span {
         origin,
         failed: text(table, 6, row) == Some("ERROR"),
-        name: text(table, 7, row).unwrap_or("(unnamed)"),
+        name: text(table, 7, row).unwrap_or(UNNAMED),
         parent_span_id: text(table, 8, row),
         duration: table.column(9).as_primitive::<Int64Type>().value(row),
     })
 }
 
 pub fn lines(table: &RecordBatch) -> impl Iterator<Item = Line<'_>> {
-    origins(table).map(|(row, origin)| Line {
+    let listed = table.columns().get(IS_LISTED);
+    let listed = listed.and_then(|it| it.as_boolean_opt());
+    origins(table).map(move |(row, origin)| Line {
         origin,
         is_error: text(table, 6, row).map(|level| ["WARN", "ERROR", "FATAL"].contains(&level)),
         pattern: text(table, 7, row).unwrap_or_default(),
+        is_listed: listed.is_some_and(|it| it.is_valid(row) && it.value(row)),
     })
 }

@@ -5,17 +5,22 @@
 //!    counts, and those that the search names.
 //! 3. Keep a few windows of time, and in them a share of the traces (`trace_sample`). Where the
 //!    search names quiet services, a larger share of their traces is added.
+//! 4. Equal logs of one time are drawn together or not at all, so a storm of them could be missed.
+//!    Lines that repeat at one time outside traces are counted exactly, and get their due share.
 
-use std::collections::HashMap;
+use std::{
+    collections::{HashMap, HashSet},
+    iter::repeat_n,
+};
 
 use arrow::{
     array::{Array, AsArray, RecordBatch},
-    datatypes::Int64Type,
+    datatypes::{Int64Type, TimestampNanosecondType},
 };
 use stratum_model::{SECOND, Signal, TimeRange};
-use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest};
+use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
 use stratum_search::{Search, in_traces_by_reading};
-use stratum_suspects::Counts;
+use stratum_suspects::{Counts, Line};
 
 use super::rows::{self, text};
 use crate::{
@@ -32,6 +37,10 @@ const RETURNED_OF_WINDOWS_MAX: f64 = 50e3;
 const SERVICES_MAX: usize = 40;
 /// About as many as the rows allow, at 30 to a trace.
 const LISTED_TRACES_MAX: f64 = 2000.0;
+/// Of the times that most logs share, and of the lines that repeat most at one time.
+const STORMS_MAX: usize = 5000;
+/// A storm is due at least so many rows of the sample.
+const STORM_ROWS_MIN: f64 = 5.0;
 
 /// Which rows to compare.
 #[derive(Default)]
@@ -47,9 +56,14 @@ pub struct Sample {
     pub is_partial: bool,
     /// For both sides, so that a trace that crosses over stays whole.
     share: f64,
-    /// Traces, and logs outside any, that are read beside that share.
+    /// Traces that are read beside that share.
     listed: Vec<String>,
-    untraced: Option<Predicate>,
+    /// Some services, and the larger share that is read of their logs outside any trace.
+    untraced: Option<(Vec<String>, f64)>,
+    /// Passes the logs outside any trace that count as `matching`.
+    matching_lines: Option<Predicate>,
+    /// Lines outside any trace that repeat at one time, each with its count.
+    storms: Option<RecordBatch>,
 }
 
 impl Sample {
@@ -109,11 +123,7 @@ impl Sample {
             let listed = context.scan(a_share_of(request, share)).await?;
             self.listed.extend(ids_in(&listed));
             if signal == Signal::Logs {
-                self.untraced = Some(Predicate::all([
-                    of_services(Some(focus)),
-                    Predicate::Not(Predicate::Exists(Fixed::TraceId.into()).into()),
-                    trace_sample::share_of_traces(signal, share),
-                ]));
+                self.untraced = Some((focus.to_vec(), share.min(1.0)));
             }
         }
         Ok(())
@@ -140,7 +150,56 @@ impl Sample {
         };
         self.matching = Some(ids_in(&context.scan_matches(request).await?));
         self.is_partial |= share < 1.0;
+        let search = &context.search;
+        let is_of_lines = search.signal() == Signal::Logs && search.unresolved().is_none();
+        self.matching_lines = is_of_lines.then(|| search.predicate().clone());
         Ok(())
+    }
+
+    /// The times are counted first, since that is far cheaper, and fine times have no storms.
+    pub async fn count_storms(&mut self, context: &mut SearchContext) -> Result<(), Failure> {
+        let (services, share) = match &self.untraced {
+            Some((focus, share)) => (Some(&focus[..]), *share),
+            None => (self.services.as_deref(), self.share),
+        };
+        if share >= 1.0 {
+            return Ok(());
+        }
+        let (times, among) = self.bounds(services);
+        let mut commonest = async |times, keys: Vec<Scalar>| {
+            let order = [SortKey::descending(keys.len())].into_iter();
+            let order = order.chain((0..keys.len()).map(SortKey::ascending));
+            let measures = vec![Measure::CountRows];
+            let among = Predicate::all([among.clone(), is_untraced()]);
+            let output = Output::Groups { keys, measures };
+            let request = ScanRequest::new(Signal::Logs, times, among, output);
+            let request = request.ordered_by(order).limited_to(STORMS_MAX);
+            let table = context.scan(request).await?;
+            let is_storm = |&rows: &i64| rows as f64 * share >= STORM_ROWS_MIN;
+            Ok::<_, Failure>(table.slice(0, counts_in(&table).partition_point(is_storm)))
+        };
+        let busy = commonest(times, vec![Fixed::Time.into()]).await?;
+        let busy = busy.column(0).as_primitive::<TimestampNanosecondType>();
+        let busy = busy.values().iter().map(|&it| TimeRange::at(it));
+        if let Some(times) = busy.reduce(TimeRange::hull) {
+            let keys = rows::columns(Signal::Logs, self.matching_lines.as_ref());
+            self.storms = Some(commonest(times, keys).await?);
+        }
+        Ok(())
+    }
+
+    /// The lines of `logs`, the answer to [`Self::request`], with each storm at its due share.
+    pub fn lines<'t>(&'t self, logs: &'t RecordBatch) -> Vec<Line<'t>> {
+        let Some(storms) = &self.storms else {
+            return rows::lines(logs).collect();
+        };
+        let share = self.untraced.as_ref().map_or(self.share, |it| it.1);
+        let counted: HashSet<_> = rows::lines(storms).collect();
+        let due = rows::lines(storms).zip(counts_in(storms));
+        let due =
+            due.flat_map(|(line, &rows)| repeat_n(line, (rows as f64 * share).round() as usize));
+        let others = rows::lines(logs).filter(|it| !counted.contains(it));
+        others.chain(due).collect()
     }
 
     pub fn request(&self, signal: Signal) -> ScanRequest {
@@ -150,13 +209,17 @@ impl Sample {
             trace_sample::share_of_traces(signal, self.share),
             in_traces_by_reading(listed.map(String::as_str)),
         ];
-        let untraced = self.untraced.clone().filter(|_| signal == Signal::Logs);
+        let untraced = self.untraced.as_ref().filter(|_| signal == Signal::Logs);
+        let untraced = untraced.map(|(focus, share)| {
+            let drawn = trace_sample::share_of_traces(signal, *share);
+            Predicate::all([of_services(Some(focus)), is_untraced(), drawn])
+        });
         let traces = Predicate::any(traces.into_iter().chain(untraced));
         ScanRequest::new(
             signal,
             times,
             Predicate::all([among, traces]),
-            rows::output(signal),
+            Output::Rows(rows::columns(signal, self.matching_lines.as_ref())),
         )
     }
 
@@ -274,6 +337,10 @@ fn of_services(services: Option<&[String]>) -> Predicate {
     }
 }
 
+fn is_untraced() -> Predicate {
+    Predicate::Not(Predicate::Exists(Fixed::TraceId.into()).into())
+}
+
 fn count() -> Output {
     Output::Groups {
         keys: Vec::new(),
@@ -283,12 +350,12 @@ fn count() -> Output {
 
 /// The sum of a table's last column.
 pub fn count_in(table: &RecordBatch) -> f64 {
+    counts_in(table).iter().sum::<i64>() as f64
+}
+
+fn counts_in(table: &RecordBatch) -> &[i64] {
     let counts = table.column(table.num_columns() - 1);
-    counts
-        .as_primitive::<Int64Type>()
-        .values()
-        .iter()
-        .sum::<i64>() as f64
+    counts.as_primitive::<Int64Type>().values()
 }
 
 /// Asks for the ids of a share of the request's traces.

@@ -1,0 +1,173 @@
+//! What `/suspects` and `/difference` report is there, and the searches that they give find it.
+//!
+//! Each test was seen to fail on the server of commit 79a50df0.
+
+use serde_json::{Value, json};
+
+use crate::bed::Bed;
+use crate::causes::child;
+use crate::records::*;
+use crate::search::{ask, line};
+
+const MS: u64 = SECOND / 1000;
+
+/// A request for these seconds after `start`.
+fn during(start: u64, from: u64, to: u64) -> Value {
+    let [from, to] = [from, to].map(|it| rfc3339(start + it * SECOND));
+    json!({ "from": from, "to": to })
+}
+
+async fn total(bed: &Bed, mut request: Value, key: &str, value: Value) -> Value {
+    request[key] = value;
+    ask(bed, "/histogram", request).await["total"].take()
+}
+
+#[tokio::test]
+async fn each_suspects_search_finds_the_errors_that_were_counted() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    let opening = "the [/] \"servlet\" threw | an exception ".repeat(6);
+    let name = |n: u64| String::from_iter(n.to_string().bytes().map(|it| char::from(it + 55)));
+    for service in ["pay", "cart", "users", "proxy", "plain", "named"] {
+        let log = |n: u64| {
+            let (level, body) = match (service, n >= 3000 && n.is_multiple_of(2)) {
+                ("pay" | "cart", true) => ("error", format!("{opening}: {service} is down")),
+                ("users", true) => ("error", format!("{opening}: {} exists", name(n))),
+                ("users", _) if n % 50 == 1 => ("error", format!("{opening}: no coupon")),
+                ("proxy", fails) => (["info", "error"][usize::from(fails)], "served".into()),
+                ("plain", true) => ("", format!("{0} {0} ERROR {0}{0} {0}", name(n))),
+                ("named", true) => ("error", format!("charge failed for {}", name(n))),
+                _ => ("", "ended with error=nil".into()),
+            };
+            line(start + n * 300 * MS, level, &body, &[])
+        };
+        bed.store(&logs_of(service, (0..4000).map(log))).await;
+    }
+    let (times, mut found) = (during(start, 900, 1200), json!({}));
+    for query in [
+        "service:(pay OR cart OR users)",
+        "service:(proxy OR plain OR named)",
+    ] {
+        let mut request = times.clone();
+        request["query"] = json!(query);
+        for it in ask(&bed, "/suspects", request).await["suspects"]
+            .as_array()
+            .unwrap()
+        {
+            let rows = total(&bed, times.clone(), "query", it["query"].clone()).await;
+            let share = format!("in {}% of its lines", rows.as_u64().unwrap() / 10);
+            assert!(
+                it["reason"].as_str().unwrap().contains(&share),
+                "{rows}: {it}"
+            );
+            found[it["service"].as_str().unwrap()] = rows;
+        }
+    }
+    assert_eq!(
+        found,
+        json!({ "pay": 500, "cart": 500, "users": 520, "proxy": 500, "plain": 500, "named": 500 })
+    );
+}
+
+#[tokio::test]
+async fn a_queues_consumer_is_a_suspect_only_once_it_has_stopped() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    let (mut shop, mut mailer) = (Vec::new(), Vec::new());
+    for n in 0..6000 {
+        let (trace, at) = (u128::from(n) + 1, start + n * 200 * MS);
+        shop.push(child(trace, 1, 0, "order", at, 20 * MS));
+        shop.push(child(trace, 2, 1, "publish", at + MS, 2 * MS));
+        if n < 5000 {
+            mailer.push(child(trace, 3, 2, "send", at + 30 * SECOND, 30 * MS));
+        }
+    }
+    bed.store(&spans_of("shop", shop)).await;
+    bed.store(&spans_of("mailer", mailer)).await;
+    let suspects = async |from, to, end| {
+        let mut request = during(start, from, to);
+        request["around_to"] = json!(rfc3339(start + end * SECOND));
+        ask(&bed, "/suspects", request).await["suspects"].take()
+    };
+    assert_eq!(suspects(400, 520, 520).await, json!([]));
+    assert_eq!(suspects(400, 520, 880).await, json!([]));
+    assert_eq!(suspects(1000, 1120, 1120).await[0]["service"], "mailer");
+}
+
+#[tokio::test]
+async fn a_storm_of_equal_lines_in_one_second_is_not_left_to_chance() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    let served = (0..360_000).map(|n| line(start + n / 3000 * SECOND, "info", "served", &[]));
+    bed.store(&logs_of("web", served)).await;
+    let storm = vec![line(start + 60 * SECOND, "error", "refused", &[]); 180_000];
+    bed.store(&logs_of("web", storm)).await;
+    // The second has over 250,000 matches.
+    for (from, to, percent) in [(50, 70, 75), (40, 80, 60)] {
+        let request = during(start, from, to);
+        let answer = ask(&bed, "/difference", request.clone()).await;
+        let share = &answer["differences"][0]["selection"];
+        assert_eq!(*share, f64::from(percent) / 100.0, "{answer}");
+
+        let answer = ask(&bed, "/suspects", request).await;
+        let reason = format!("web logs “refused” in {percent}% of its lines, against 0% usually.");
+        let found = json!([answer["suspects"][0]["reason"], answer["sampled"]]);
+        assert_eq!(found, json!([reason, true]));
+    }
+}
+
+#[tokio::test]
+async fn a_differences_term_finds_the_rows_that_have_its_value() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    let usual = |n| line(start + n * SECOND, "", "after GET / failed once", &[]);
+    let pairs = [("service.name", "pay"), ("took_ms", "5s"), ("a b", "*")];
+    let new = |n| line(start + 300 * SECOND + n, "warn", "GET / failed", &pairs);
+    bed.store(&logs_of(
+        "pay",
+        (0..700).map(usual).chain((0..100).map(new)),
+    ))
+    .await;
+    let times = during(start, 300, 400);
+    let differences = ask(&bed, "/difference", times.clone()).await["differences"].take();
+    assert_eq!(differences.as_array().unwrap().len(), 5, "{differences}");
+    for it in differences.as_array().unwrap() {
+        let rows = total(&bed, times.clone(), "filters", json!([it["term"]])).await;
+        assert_eq!(rows, 100, "{it}");
+    }
+}
+
+#[tokio::test]
+async fn only_matching_selects_logs_outside_traces() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    let log = |n| match n {
+        300..400 if n % 2 == 0 => line(start + n * SECOND, "error", "refused", &[("zone", "b")]),
+        _ => line(start + n * SECOND, "info", "saved", &[]),
+    };
+    bed.store(&logs_of("cart", (0..700).map(log))).await;
+    let mut request = during(start, 300, 400);
+    (request["query"], request["only_matching"]) = (json!("zone:b"), json!(true));
+    let answer = ask(&bed, "/suspects", request).await;
+    let found = json!([
+        answer["selection"]["traces"],
+        answer["suspects"][0]["service"]
+    ]);
+    assert_eq!(found, json!([50, "cart"]));
+}
+
+#[tokio::test]
+async fn a_whole_name_finds_one_of_the_services_that_begin_alike() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    let shared = "s".repeat(255);
+    for end in ["", "a", "b"] {
+        let logs = logs_of(&format!("{shared}{end}"), [log(start, "served")]);
+        bed.store(&logs).await;
+    }
+    for (field, end, rows) in [
+        ("service", "", 3),
+        ("service", "a", 1),
+        ("service.name", "a", 1),
+        ("resource.service.name", "a", 1),
+        ("resource.service.name", "", 1),
+    ] {
+        let query = json!(format!("{field}:{shared}{end}"));
+        let found = total(&bed, during(start, 0, 1), "query", query).await;
+        assert_eq!(found, rows, "{field} {end}");
+    }
+}
