@@ -4,9 +4,6 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 **Seen, with no test**
 - `recover --keep-all` doubled records, with exit 3, in [4 of 200 random histories](outside-checks.md#random-histories-of-copies-and-recoveries). In each a file was put back after a recovery had given it up. Likely it was a flush, whose ids were forgotten, beside a merged file with its rows.
-- After `parse json`, `stats by time` takes the row's time. A sum whose integers overflow while its fractions cancel them is a 400.
-- A pasted line gets a 400 if it has `| limit …` or `| sort …` in it, or is no valid query and has no mark of a log's line: 18 of 10,655 shapes of real lines.
-- A bare trace id of 16 digits finds nothing in `search`.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.
 - A node on a read-only folder can tell that it is cut off only while the leader commits, so `/ready` may pass for longer than 5 s.
 

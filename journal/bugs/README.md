@@ -375,3 +375,10 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-differences-click-finds-other-rows.md) | A click on a difference finds other rows than were counted | fixed | `evidence::a_differences_term_finds_the_rows_that_have_its_value` |
 | [N](N-only-matching-ignores-untraced-logs.md) | `only_matching` selects no log outside a trace | fixed | `evidence::only_matching_selects_logs_outside_traces` |
 | [N](N-long-names-of-services-are-confused.md) | A service's whole name finds others that share its first 255 bytes | fixed | `evidence::a_whole_name_finds_one_of_the_services_that_begin_alike` |
+| [N](N-a-negated-call-finds-what-it-excludes.md) | `-heartbeat()` finds the rows that it excludes | fixed | `search_readings::a_negation_never_finds_what_it_excludes` |
+| [N](N-parse-misses-keys-and-misreads-values.md) | `parse` misses keys and misreads values | fixed | `search_readings::parse_reaches_keys_that_are_named_like_a_map_or_the_pattern` |
+| [N](N-small-faults-of-searches.md) | Five small faults of searches and of `stratum search` | fixed | `search_readings::a_limit_keeps_the_first_of_tied_groups` |
+| [N](N-a-used-node-refuses-sql.md) | A used, idle node refuses SQL that a fresh one answers | fixed | `tests::reruns::caches_give_way_before_a_statement_is_called_too_large` |
+| [N](N-a-small-used-node-says-try-again.md) | A used, idle node of 512 MiB says "try again" for as long as it is asked | fixed | `cache::tests::a_small_cache_has_few_reads_of_its_disk_under_way` |
+| [N](N-lines-that-look-like-steps.md) | A pasted line with `| limit` in it, or a trace id of 16 digits, finds nothing | fixed | `search_readings::a_line_finds_itself_though_a_part_of_it_begins_like_a_step` |
+| [N](N-jaegers-tag-finds-another-text.md) | Jaeger's tag `1.0` also finds the text `1` | fixed | `jaeger::a_tag_that_reads_as_a_float_finds_no_other_text` |

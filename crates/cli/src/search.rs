@@ -18,6 +18,7 @@ use crate::{
 
 const PAGE_ROWS: usize = 5000;
 const SCREEN_ROWS: usize = 100;
+const TABLE_ROWS: usize = 1000;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -38,6 +39,9 @@ pub struct Args {
     show_sql: bool,
     #[command(flatten)]
     scope: Scope,
+    /// A step chooses the columns.
+    #[arg(skip)]
+    is_tabular: bool,
 }
 
 #[derive(Deserialize)]
@@ -57,7 +61,7 @@ struct Steps {
     ordered: bool,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(mut args: Args) -> Result<()> {
     let client = args.scope.connection.open()?;
     let is_a_glance = match args.follow {
         true => args.scope.since.is_none(),
@@ -75,9 +79,14 @@ pub async fn run(args: Args) -> Result<()> {
         }
         false => Steps::default(),
     };
+    args.is_tabular = steps.tabular;
     if steps.tabular && !args.follow {
-        request["limit"] = json!(args.limit.filter(|&it| it > 0));
-        return table(&client, &args, &request).await;
+        // A step's `limit` says how many rows are wanted, on a terminal too.
+        let limit = args.limit.unwrap_or(match is_a_glance && !steps.ordered {
+            true => TABLE_ROWS,
+            false => 0,
+        });
+        return table(&client, &args, request, limit).await;
     }
     // The steps then say which rows come first, and the order stays as they left it.
     let is_ordered = steps.ordered;
@@ -178,11 +187,14 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn table(client: &Client, args: &Args, request: &Value) -> Result<()> {
-    let answer: sql::Answer = client
+/// Prints all groups, or at most `limit` rows. With 0 it prints all of those too.
+async fn table(client: &Client, args: &Args, mut request: Value, limit: usize) -> Result<()> {
+    let limit = if limit == 0 { usize::MAX } else { limit };
+    request["limit"] = limit.min(TABLE_ROWS).into();
+    let mut answer: sql::Answer = client
         .query(
             "/api/v1/search/table",
-            request,
+            &request,
             *args.scope.timeout,
             |so_far, out| sql::write_table(out, so_far),
         )
@@ -193,10 +205,31 @@ async fn table(client: &Client, args: &Args, request: &Value) -> Result<()> {
     if answer.rows.is_empty() {
         return Err(Failure::NothingFound("nothing matches".into()));
     }
+    // A table has no cursor, so a longer one is read again in pages.
+    let mut count = answer.rows.len();
+    if answer.more && count < limit {
+        (count, answer.rows) = (0, Vec::new());
+        while answer.more && count < limit {
+            request["limit"] = PAGE_ROWS.min(limit - count).into();
+            let page: Page = client
+                .post("/api/v1/search", &request, *args.scope.timeout)
+                .await?;
+            for row in &page.rows {
+                answer.rows.push(sql::cells_of(row)?);
+            }
+            if !output::is_terminal() {
+                let mut out = output::stdout();
+                sql::write_lines(&mut out, &answer, args.scope.json)?;
+                out.flush()?;
+                answer.rows.clear();
+            }
+            (count, answer.more) = (count + page.rows.len(), page.next.is_some());
+            request["cursor"] = json!(page.next);
+        }
+    }
     if answer.more {
         output::warn(format!(
-            "more rows match than these {}: go on with a larger `| limit N`. If the rows are too long for one table, leave out `fields`",
-            answer.rows.len()
+            "more rows match than these {count}: a larger --limit gives more, and 0 gives all"
         ));
     }
     sql::print(&answer, args.scope.json)
@@ -269,6 +302,8 @@ impl Args {
         for row in rows {
             if self.scope.json {
                 writeln!(out, "{}", output::inert_json(row.get()))?;
+            } else if self.is_tabular {
+                writeln!(out, "{}", sql::tab_separated(&sql::cells_of(row)?))?;
             } else {
                 writeln!(
                     out,

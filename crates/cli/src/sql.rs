@@ -1,10 +1,16 @@
 //! `stratum sql`.
 
-use std::io::{self, IsTerminal, Write};
+use std::{
+    fmt,
+    io::{self, IsTerminal, Write},
+};
 
 use console::{Alignment, style};
 use itertools::Itertools;
-use serde::{Deserialize, Serializer};
+use serde::{
+    Deserialize, Deserializer, Serializer,
+    de::{IgnoredAny, MapAccess, Visitor},
+};
 use serde_json::{json, value::RawValue};
 
 use crate::{
@@ -70,29 +76,7 @@ pub fn print(answer: &Answer, as_json: bool) -> Result<()> {
     if !as_json && output::is_terminal() {
         write_table(&mut out, answer)?;
     } else {
-        let keys = distinct(&answer.columns);
-        for row in &answer.rows {
-            if as_json {
-                let mut object = Vec::new();
-                serde_json::Serializer::new(&mut object)
-                    .collect_map(keys.iter().zip(row))
-                    .map_err(io::Error::from)?;
-                write!(
-                    out,
-                    "{}",
-                    output::inert_json(&String::from_utf8_lossy(&object))
-                )?;
-            } else {
-                write!(
-                    out,
-                    "{}",
-                    row.iter()
-                        .map(|cell| text(cell).unwrap_or_default())
-                        .format("\t")
-                )?;
-            }
-            writeln!(out)?;
-        }
+        write_lines(&mut out, answer, as_json)?;
     }
     out.flush()?;
     output::footnote(
@@ -100,6 +84,47 @@ pub fn print(answer: &Answer, as_json: bool) -> Result<()> {
         &answer.stats,
     );
     Ok(())
+}
+
+pub fn write_lines(out: &mut impl Write, answer: &Answer, as_json: bool) -> io::Result<()> {
+    let keys = distinct(&answer.columns);
+    for row in &answer.rows {
+        let line = if as_json {
+            let mut object = Vec::new();
+            serde_json::Serializer::new(&mut object).collect_map(keys.iter().zip(row))?;
+            output::inert_json(&String::from_utf8_lossy(&object)).to_string()
+        } else {
+            tab_separated(row)
+        };
+        writeln!(out, "{line}")?;
+    }
+    Ok(())
+}
+
+pub fn tab_separated(row: &[Box<RawValue>]) -> String {
+    let mut texts = row.iter().map(|cell| text(cell).unwrap_or_default());
+    texts.join("\t")
+}
+
+/// The values of an object's members, in their order. Its keys may repeat.
+pub fn cells_of(object: &RawValue) -> io::Result<Vec<Box<RawValue>>> {
+    struct Cells;
+    impl<'de> Visitor<'de> for Cells {
+        type Value = Vec<Box<RawValue>>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("a row")
+        }
+
+        fn visit_map<M: MapAccess<'de>>(
+            self,
+            mut members: M,
+        ) -> std::result::Result<Self::Value, M::Error> {
+            let next = || members.next_entry::<IgnoredAny, _>().transpose();
+            std::iter::from_fn(next).map_ok(|it| it.1).collect()
+        }
+    }
+    Ok(object.deserialize_map(Cells)?)
 }
 
 /// Of equal keys in an object, readers keep one. So a second `k` becomes `k:1`.

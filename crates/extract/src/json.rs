@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use serde_json::{Deserializer, Value, value::RawValue};
 
+use crate::quoted::unquote;
+
 /// Each level reads the rest of its text again, so this bounds the work.
 const DEPTH_MAX: usize = 16;
 
@@ -49,9 +51,11 @@ fn member(mut value: &RawValue, mut path: &str) -> Option<String> {
     for _ in 0..DEPTH_MAX {
         (value, path) = step(value.get(), path)?;
         if path.is_empty() {
-            let string =
-                || serde_json::from_str(value.get()).unwrap_or_else(|_| value.get().to_owned());
-            return (value.get() != "null").then(string);
+            return match value.get() {
+                "null" => None,
+                string if string.starts_with('"') => unquote(string),
+                other => Some(other.to_owned()),
+            };
         }
     }
     None

@@ -12,6 +12,7 @@ mod json;
 mod logfmt;
 mod number;
 mod pike;
+mod quoted;
 mod regexes;
 
 use std::{borrow::Cow, convert::Infallible, sync::Arc};
@@ -243,6 +244,24 @@ mod tests {
         check("json_field", &["a"], r#"{"a": 1"#, None);
         let second = r#"GET /{id} {} {"b": {"a": 1}} {"c": NaN, "}": {"a": 2}} { "a": 3}"#;
         check("json_field", &["a"], second, Some("3"));
+    }
+
+    #[test]
+    fn each_escape_is_undone_whatever_the_others_are() {
+        let cut = r#"{"m": "\"\ud83d\ude00\/\n\ud83d", "o": {"m": "\ude00\u00e9"}}"#;
+        check("json_field", &["m"], cut, Some("\"😀/\n\u{fffd}"));
+        check("json_field", &["o.m"], cut, Some("\u{fffd}é"));
+        for (value, expected) in [
+            (r#""bad \x00 in \"q\"""#, "bad \0 in \"q\""),
+            (r#""\t\x1b\xc3\xa9\xff\U0001f600\\""#, "\t\x1bé\u{fffd}😀\\"),
+            (r#""\xé \u12""#, r"\xé \u12"),
+            (r#""C:\temp\app""#, r"C:\temp\app"),
+            (r#""D:\x64\bin""#, r"D:\x64\bin"),
+            (r#""cut \"#, r"cut \"),
+        ] {
+            let line = format!("err={value}");
+            check("logfmt_field", &["err"], &line, Some(expected));
+        }
     }
 
     #[test]

@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use crate::quoted::unquote;
+
 /// The first value of `key`. A comma after a value is taken for punctuation. A parameter of a URL
 /// counts only if the line has no such pair of its own, as `GET /a?status=open status=200` has.
 pub(crate) fn field<'t>(text: &'t str, key: &str) -> Option<Cow<'t, str>> {
@@ -18,7 +20,11 @@ pub(crate) fn field<'t>(text: &'t str, key: &str) -> Option<Cow<'t, str>> {
     });
     let value = own.or(in_url)?;
     Some(match value.starts_with('"') {
-        true => serde_json::from_str(value).map_or(value.trim_matches('"').into(), Cow::Owned),
+        // With an unknown escape, as in `"C:\temp\logs"`, its writer escapes nothing.
+        true => {
+            let as_written = value[1..].strip_suffix('"').unwrap_or(&value[1..]);
+            unquote(value).map_or(as_written.into(), Cow::Owned)
+        }
         false => value.trim_end_matches(',').into(),
     })
 }

@@ -16,7 +16,14 @@
 //! whatever else the process holds. It may hold more for as long as there is room. If it must then be
 //! stopped it is [`Stopped::TooLarge`], unless it could still gain by waiting for the other meters.
 
-use std::{cmp::Reverse, fmt, sync::Arc};
+use std::{
+    cmp::Reverse,
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use parking_lot::Mutex;
 
@@ -44,6 +51,7 @@ pub struct Governor {
     limit_bytes: usize,
     resident_bytes: ResidentBytes,
     meters: Mutex<Vec<WeakMeter>>,
+    wants_sweep: AtomicBool,
 }
 
 impl Governor {
@@ -56,6 +64,7 @@ impl Governor {
             limit_bytes,
             resident_bytes: Box::new(resident_bytes),
             meters: Mutex::default(),
+            wants_sweep: AtomicBool::new(false),
         })
     }
 
@@ -103,6 +112,17 @@ impl Governor {
             meters[at].stop(usages[at].verdict(all_bytes, self.assured_bytes()));
         }
         resident_bytes > soft_bytes
+    }
+
+    /// Asks that the allocator give back what has been freed, though this process may have room: another
+    /// that shares its limit has none.
+    pub fn ask_for_sweep(&self) {
+        self.wants_sweep.store(true, Relaxed);
+    }
+
+    /// Whether that has been asked since the last call.
+    pub fn take_wish_for_sweep(&self) -> bool {
+        self.wants_sweep.swap(false, Relaxed)
     }
 
     /// What all its meters hold.

@@ -272,13 +272,7 @@ impl Engine {
 
     /// Makes room for a query, at the price of reading again what the node had kept.
     pub fn empty_caches(&self) {
-        let resources = &self.0.resources;
-        resources.store.empty_memory();
-        resources.footers.empty();
-        resources
-            .aggregate_cache
-            .iter()
-            .for_each(AggregateCache::empty);
+        self.0.resources.empty_caches();
     }
 
     /// Of the memory that its cache of footers takes.

@@ -23,7 +23,7 @@ pub use progress::{Progress, Watch};
 pub use session::{SCAN_ADVICE, Scanner, Table};
 pub use stratum_plan::table::schema as table_schema;
 pub use stratum_scan::{
-    Batches, Coverage, FairPool, FairSemaphore, Holding, Interrupt, Owner, Pick, QueryError, Stats,
-    bytes_of, equal_rows_at_end, passing, row_digest,
+    Batches, Coverage, FairPool, FairSemaphore, Holding, Interrupt, Owner, Pick, QueryError,
+    SUM_OVERFLOW, Stats, bytes_of, equal_rows_at_end, passing, row_digest,
 };
 pub use traces::{Trace, TraceSearch, shown_service};

@@ -160,11 +160,12 @@ fn has_tag((key, value): &(String, String)) -> Predicate {
         ("w3c.tracestate", state) => is(Fixed::TraceState, state),
         _ => None,
     };
-    // JSON spells a float otherwise than a stored text does, as `1e+21` for `1e21` and `2.0` for `2`.
+    // JSON spells a float otherwise than a stored text does, as `1e+21` for `1e21`. No float is shown
+    // as `2.0`, which is therefore another text than `2`.
     let float = value
         .parse()
         .ok()
-        .filter(|_| value.contains("e+") || value.contains("e-") || value.ends_with(".0"));
+        .filter(|_| value.contains("e+") || value.contains("e-") || value == "-0.0");
     let stored = float.map(|it| Value::Double(it).to_text());
     let texts = [value.clone()].into_iter().chain(stored).dedup();
     let of_maps = texts.cartesian_product([AttributeMap::Attributes, AttributeMap::Resource]);

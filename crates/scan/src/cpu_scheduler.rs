@@ -53,7 +53,7 @@ pub struct CpuScheduler {
     front: Arc<Mutex<Queue>>,
     back: Option<(Handle, Arc<Mutex<Queue>>)>,
     arrivals: AtomicU64,
-    governor: Arc<Governor>,
+    pub(crate) governor: Arc<Governor>,
     /// This and the next are for the threads that have stepped aside.
     pub(crate) threads_aside: Arc<Semaphore>,
     pub(crate) turns_aside: Arc<Semaphore>,

@@ -13,6 +13,9 @@ use stratum_store::StoreError;
 
 use crate::memory_pool::{SPILL_BYTES_MAX, TOO_LARGE_ALONE};
 
+/// How the message starts of a sum that does not fit its type, on whichever node it was added up.
+pub const SUM_OVERFLOW: &str = "overflow: a sum is too large";
+
 pub type Result<T, E = QueryError> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

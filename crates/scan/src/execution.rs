@@ -51,6 +51,16 @@ pub struct Resources {
     pub cores: usize,
 }
 
+impl Resources {
+    /// Makes room for a query, at the price of reading again what the node had kept.
+    pub fn empty_caches(&self) {
+        self.store.empty_memory();
+        self.footers.empty();
+        self.aggregate_cache.iter().for_each(AggregateCache::empty);
+        self.scheduler.governor.ask_for_sweep();
+    }
+}
+
 /// What a query has cost.
 #[derive(Clone, Debug, Default)]
 pub struct Stats {

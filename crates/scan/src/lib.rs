@@ -64,7 +64,7 @@ pub use self::{
     batch_size::{bytes_of, slices, unshared},
     counters::Counters,
     cpu_scheduler::{Account, CpuPermit, CpuScheduler},
-    error::{QueryError, Result},
+    error::{QueryError, Result, SUM_OVERFLOW},
     evaluate::passing,
     execution::{Coverage, Execution, Resources, Stats},
     fair_pool::{FairPool, Holding, Owner},

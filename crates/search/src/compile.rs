@@ -11,7 +11,7 @@ use stratum_plan::{
 };
 
 use crate::{
-    field::{Field, Names, text_column},
+    field::{Field, Names, Prefix, text_column},
     mistake::{Mistake, Result},
     pasted,
     quantity::{self, Number},
@@ -114,6 +114,13 @@ pub(crate) fn bare_trace_id(term: &Term) -> Option<TraceId> {
     TraceId::from_hex(&term.value).filter(|_| term.field.is_none() && term.form == Form::Word)
 }
 
+/// Zipkin and Jaeger show a trace id of 64 bits as 16 digits. A span's id looks the same, so it is
+/// only one more place to look.
+fn short_trace_id(term: &Term) -> Option<TraceId> {
+    let is_bare = term.form == Form::Word && term.value.len() == 16;
+    TraceId::from_hex(&is_bare.then(|| format!("{:0>32}", term.value))?)
+}
+
 /// A pattern for `LIKE` that matches `pieces` in order, with any text between them.
 pub(crate) fn like<'a>(pieces: impl IntoIterator<Item = &'a str>) -> String {
     let escaped = |piece: &str| {
@@ -145,7 +152,8 @@ fn free_text(signal: Signal, term: &Term) -> Result<Predicate> {
     if is_only_wildcard(term) {
         return Ok(Predicate::TRUE);
     }
-    let (pattern, trace_id) = (text_pattern(term)?, bare_trace_id(term));
+    let pattern = text_pattern(term)?;
+    let trace_id = bare_trace_id(term).or_else(|| short_trace_id(term));
     let mut texts = vec![Scalar::from(text_column(signal))];
     if signal == Signal::Spans {
         texts.push(Scalar::from(Fixed::Events).extract(Extraction::Exceptions));
@@ -263,6 +271,10 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
         ))),
         Field::Column(Fixed::Body) => Ok(has_text(Fixed::Body.into(), &text_pattern(term)?)),
         Field::Pattern(column) if is_match && !is_pattern => Ok(has_pattern(column, &term.value)),
+        Field::Anywhere(Prefix::None, "pattern", column, _) if is_match && !is_pattern => {
+            let as_key = in_any_place(field, |place| Predicate::equals(place, &*term.value));
+            Ok(Predicate::any([as_key, has_pattern(column, &term.value)]))
+        }
         Field::Masked(column) if is_match && !is_pattern => {
             Ok(is_of_pattern(column.into(), &term.value))
         }

@@ -30,7 +30,15 @@ pub(crate) enum Field<'a> {
     /// One that a `parse` step has named.
     Parsed(&'a str, &'a Scalar),
     /// After `parse json` or `parse logfmt`, a key may also be in the text, in these formats.
-    Anywhere(&'a str, Fixed, &'a [Extraction]),
+    Anywhere(Prefix, &'a str, Fixed, &'a [Extraction]),
+}
+
+/// What is typed before a key to pick a map. In a text it is the start of the key's path.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Prefix {
+    None,
+    Attributes,
+    Resource,
 }
 
 /// The fields that a step can name: the stored ones, and those that earlier steps have parsed.
@@ -81,13 +89,15 @@ impl Names {
 
     pub fn field<'a>(&'a self, name: &'a str) -> Field<'a> {
         let parsed = self.parsed.iter().find(|(parsed, _)| parsed == name);
-        match (parsed, Field::named(self.signal, name)) {
-            (Some((_, value)), _) => Field::Parsed(name, value),
-            (None, Field::Either(key)) if !self.formats.is_empty() => {
-                Field::Anywhere(key, text_column(self.signal), &self.formats)
-            }
-            (None, field) => field,
-        }
+        let (prefix, key) = match (parsed, Field::named(self.signal, name)) {
+            (Some((_, value)), _) => return Field::Parsed(name, value),
+            (None, field) if self.formats.is_empty() => return field,
+            (None, Field::Either(_) | Field::Pattern(_)) => (Prefix::None, name),
+            (None, Field::Attribute(key)) => (Prefix::Attributes, key),
+            (None, Field::Resource(key)) => (Prefix::Resource, key),
+            (None, column) => return column,
+        };
+        Field::Anywhere(prefix, key, text_column(self.signal), &self.formats)
     }
 
     /// From the first place that has it. Here `time` is a name too.
@@ -167,12 +177,18 @@ impl<'a> Field<'a> {
                 .concat(),
             Self::Pattern(column) => vec![Scalar::from(column).extract(Extraction::Pattern)],
             Self::Parsed(_, value) => vec![value.clone()],
-            Self::Anywhere(key, column, formats) => {
+            Self::Anywhere(prefix, key, column, formats) => {
+                let (path, stored) = match prefix {
+                    Prefix::None if key == "pattern" => (key.to_owned(), Self::Pattern(column)),
+                    Prefix::None => (key.to_owned(), Self::Either(key)),
+                    Prefix::Attributes => (format!("attributes.{key}"), Self::Attribute(key)),
+                    Prefix::Resource => (format!("resource.{key}"), Self::Resource(key)),
+                };
                 let in_text = formats
                     .iter()
-                    .filter_map(|format| Extraction::named(format.name(), &[key]));
+                    .filter_map(|format| Extraction::named(format.name(), &[&path]));
                 let in_text = in_text.map(|it| Scalar::from(column).extract(it));
-                in_text.chain(Self::Either(key).places()).collect()
+                in_text.chain(stored.places()).collect()
             }
         }
     }
@@ -187,14 +203,16 @@ impl<'a> Field<'a> {
             Self::Attribute(_) => Some(Field::Attribute(key)),
             Self::Resource(_) => Some(Field::Resource(key)),
             Self::Either(_) => Some(Field::Either(key)),
-            Self::Anywhere(_, column, formats) => Some(Field::Anywhere(key, column, formats)),
+            Self::Anywhere(prefix, _, column, formats) => {
+                Some(Field::Anywhere(prefix, key, column, formats))
+            }
         }
     }
 
     pub fn key(self) -> &'a str {
         match self {
             Self::Column(column) | Self::Pattern(column) | Self::Masked(column) => column.name(),
-            Self::Parsed(key, _) | Self::Anywhere(key, ..) => key,
+            Self::Parsed(key, _) | Self::Anywhere(_, key, ..) => key,
             Self::Attribute(key) | Self::Resource(key) | Self::Either(key) => key,
         }
     }

@@ -20,7 +20,7 @@ use stratum_plan::RegexBudget;
 
 pub(crate) use self::{
     lines::{PROSE_WORDS_MIN, has_clock},
-    steps::first_step,
+    steps::step_starts,
 };
 use crate::{
     compile::compile_regex,
@@ -336,13 +336,7 @@ impl Parser<'_> {
             }
             (Form::Word, String::from_iter(&self.text[start..self.at]))
         };
-        self.terms += 1;
-        if self.terms > TERMS_MAX {
-            return Err(Mistake::new(
-                start..self.at,
-                format!("a query may have {TERMS_MAX} terms; SQL takes more"),
-            ));
-        }
+        self.count_term(start)?;
         let field = scope.field.map(str::to_owned);
         Ok(Query::Term(Term {
             field,
@@ -354,6 +348,17 @@ impl Parser<'_> {
             pasted: None,
             is_tentative: scope.is_tentative,
         }))
+    }
+
+    fn count_term(&mut self, start: usize) -> Result<()> {
+        self.terms += 1;
+        if self.terms > TERMS_MAX {
+            return Err(Mistake::new(
+                start..self.at,
+                format!("a query may have {TERMS_MAX} terms; SQL takes more"),
+            ));
+        }
+        Ok(())
     }
 
     /// A backslash escapes only a quote or a backslash, so `"C:\temp"` means what it seems to.

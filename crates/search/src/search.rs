@@ -47,7 +47,10 @@ impl Search {
     pub const LINE: [Fixed; 4] = [Fixed::Service, Fixed::Host, Fixed::Level, Fixed::Body];
 
     pub fn compile(signal: Signal, text: &str) -> Result<Self> {
-        let statement = parse(text)?;
+        Self::of(signal, text, parse(text)?)
+    }
+
+    pub(crate) fn of(signal: Signal, text: &str, statement: Statement) -> Result<Self> {
         let pipeline = Pipeline::new(signal, &statement, &[], &[])?;
         Ok(Self {
             signal,

@@ -176,21 +176,11 @@ impl Stats {
             [GroupStep::Sort(order), GroupStep::Limit(limit), ..] => (order.clone(), *limit),
             _ => (Vec::new(), usize::MAX),
         };
-        // A scan puts NULL first in a descending order, and texts in the order of their bytes.
-        let is_count = |key: &SortKey| {
-            let measure = key
-                .column
-                .checked_sub(self.keys.len())
-                .map(|it| &self.measures[it]);
-            matches!(
-                measure,
-                Some(Measure::CountRows | Measure::Count(_) | Measure::CountDistinct(_))
-            )
-        };
-        if limit <= GROUPS_MAX && order.iter().all(is_count) {
-            let ties = (0..self.keys.len()).map(SortKey::ascending);
+        if limit <= GROUPS_MAX && order.iter().all(|it| self.is_count(it.column)) {
+            let keys = (0..self.keys.len()).map(SortKey::ascending);
+            let order = order.into_iter().chain(self.default_order()).chain(keys);
             request
-                .ordered_by(order.into_iter().chain(ties))
+                .ordered_by(order.unique_by(|it| it.column))
                 .limited_to(limit)
         } else {
             request.limited_to(GROUPS_MAX + 1)
@@ -236,12 +226,25 @@ impl Stats {
         matches!(self.keys.get(column), Some(Key::Value(value)) if value.is(Fixed::Level))
     }
 
-    /// By time if the groups have one, and the largest first measure first.
+    /// A scan sorts only these as the steps do. It puts NULL first in a descending order, and texts in
+    /// the order of their bytes.
+    fn is_count(&self, column: usize) -> bool {
+        matches!(
+            self.measure_in(column),
+            Some(Measure::CountRows | Measure::Count(_) | Measure::CountDistinct(_))
+        )
+    }
+
+    /// By time if the groups have one, and the largest first measure first. This also breaks the ties
+    /// of a `sort`. One by counts may be left to the scan, so it goes by no other measure.
     fn default_order(&self) -> Vec<SortKey> {
         let time = self.keys.iter().position(|key| matches!(key, Key::Time(_)));
+        let is_by_counts = matches!(self.steps.first(), Some(GroupStep::Sort(order))
+            if order.iter().all(|it| self.is_count(it.column)));
+        let first = Some(self.keys.len()).filter(|&it| !is_by_counts || self.is_count(it));
         time.map(SortKey::ascending)
             .into_iter()
-            .chain([SortKey::descending(self.keys.len())])
+            .chain(first.map(SortKey::descending))
             .collect()
     }
 

@@ -1,17 +1,21 @@
 //! A pasted line that is no valid query, such as one with `ruser= rhost=`, `init()` or `| INFO |`.
 //!
-//! It is found as if it had been typed in quotes. Whether a text is a line is decided on its raw
-//! words, so no mistake of the other reading can get in the way. Filters of columns at its ends, and
-//! steps after it, keep their meaning.
+//! It is found as one text, with the punctuation at its ends. Or else `-WARNING:` would find `WARNING`.
+//! Whether a text is a line is decided on its raw words, so no mistake of the other reading can get in
+//! the way. Filters of columns at its ends, and valid steps after it, keep their meaning.
 
 use stratum_model::Signal;
 
 use crate::{
     Mistake, Search,
     field::is_column,
-    parser::{PROSE_WORDS_MIN, first_step, has_clock},
+    parser::{PROSE_WORDS_MIN, has_clock, parse, step_starts},
     spell::quote,
+    syntax::{Form, Query},
 };
+
+/// Each costs a reading of the rest of the text.
+const FALSE_STEPS_MAX: usize = 4;
 
 /// The search for a text as one line. The text may as well be a query with a slip, and only a row
 /// that has it can tell.
@@ -24,7 +28,10 @@ pub struct WholeLine {
 impl WholeLine {
     /// `None` unless `text` has a mark of a log's line. As a query, it has this `mistake`.
     pub fn of(signal: Signal, text: &str, mistake: &Mistake) -> Option<Self> {
-        let (filter, steps) = text.split_at(first_step(text));
+        // What only begins like a step is more of the line, as in `| ERROR | limit exceeded`.
+        let mut ends = step_starts(text).take(FALSE_STEPS_MAX).chain([text.len()]);
+        let are_steps = |&end: &usize| Search::compile(signal, &text[end..]).is_ok();
+        let (filter, steps) = text.split_at(ends.find(are_steps)?);
         let is_filter = |word: &&str| {
             let name = word.trim_start_matches('-').split_once(':');
             name.is_some_and(|it| is_column(it.0)) && Search::compile(signal, word).is_ok()
@@ -41,7 +48,7 @@ impl WholeLine {
         }
         let is_timed = has_clock(line);
         let is_marked = |word: &str| {
-            word.ends_with([',', ';', ':'])
+            word.ends_with([',', ';', ':', ')', ']', '}'])
                 || word.trim_start_matches('(').contains(['(', '[', '{'])
         };
         let mut words = line.split_whitespace();
@@ -55,11 +62,24 @@ impl WholeLine {
             (false, true) => format!("{line} ({filters}) {steps}"),
             (false, false) => format!("{whole} OR {line} ({filters}) {steps}"),
         };
-        let search = Search::compile(signal, text.trim()).ok()?;
+        let mut statement = parse(text.trim()).ok()?;
+        keep_ends(&mut statement.filter);
+        let search = Search::of(signal, text.trim(), statement).ok()?;
         let mut mistake = mistake.clone();
         if is_timed {
             mistake.message += ". Nor does a row in this range have the whole text as a line";
         }
         Some(Self { search, mistake })
+    }
+}
+
+/// Has each quoted text looked for with the punctuation at its ends.
+fn keep_ends(query: &mut Query) {
+    match query {
+        Query::All(parts) | Query::Any(parts) => parts.iter_mut().for_each(keep_ends),
+        Query::Term(term) if term.field.is_none() && term.form == Form::Quoted => {
+            term.pasted = Some(term.value.clone());
+        }
+        _ => {}
     }
 }

@@ -21,6 +21,7 @@ use foyer::{
     HybridCacheBuilder, HybridCachePolicy, RecoverMode, S3FifoConfig,
 };
 use stratum_model::{Digest, Extent, ObjectName};
+use tokio::sync::Semaphore;
 
 use crate::error::{Result, StoreError};
 
@@ -98,6 +99,7 @@ pub(crate) struct Cache {
     extent_bytes_max: usize,
     bytes: u64,
     inserted_bytes: Arc<AtomicU64>,
+    loads: Arc<Semaphore>,
 }
 
 impl Cache {
@@ -161,6 +163,7 @@ impl Cache {
             extent_bytes_max,
             bytes,
             inserted_bytes: Arc::default(),
+            loads: Semaphore::new(loads_max(memory_bytes)).into(),
         })
     }
 
@@ -183,12 +186,12 @@ impl Cache {
 
     /// Brings an extent from the disk back into memory.
     pub async fn load(&self, key: Key) -> Option<Bytes> {
-        // Not `HybridCache::get`, which would put the bytes into memory before they are verified.
-        let bytes = match tokio::time::timeout(DISK_TIMEOUT, self.entries.storage().load(&key))
-            .await
-            .ok()?
-            .ok()?
-        {
+        let load = async {
+            let _turn = self.loads.acquire().await;
+            // Not `HybridCache::get`, which would put the bytes into memory before they are verified.
+            self.entries.storage().load(&key).await
+        };
+        let bytes = match tokio::time::timeout(DISK_TIMEOUT, load).await.ok()?.ok()? {
             foyer::Load::Entry { value, .. } => value.0,
             foyer::Load::Piece { piece, .. } => piece.value().0.clone(),
             foyer::Load::Throttled | foyer::Load::Miss => return None,
@@ -214,6 +217,12 @@ impl Cache {
     pub fn remove(&self, key: &Key) {
         self.entries.remove(key);
     }
+}
+
+/// How many reads of the disk may be under way, beside a cache of this size in memory. Each has a thread,
+/// which keeps about a mebibyte of stack and of the allocator's pages for as long as queries keep coming.
+fn loads_max(memory_bytes: u64) -> usize {
+    (memory_bytes >> 23).clamp(8, 256) as usize
 }
 
 /// Has its own encoding: foyer's for `Bytes` depends on features that other crates choose.
@@ -317,6 +326,14 @@ mod tests {
         assert!(cache.may_be_on_disk(&key));
         assert_eq!(cache.load(key).await, Some(bytes.clone()));
         assert_eq!(cache.in_memory(&key), Some(bytes));
+    }
+
+    #[tokio::test]
+    async fn a_small_cache_has_few_reads_of_its_disk_under_way() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let cache = overflowing(file.path()).await;
+        let _under_way = cache.loads.try_acquire_many(8).unwrap();
+        assert_eq!(cache.load(extent(3).0).await, None);
     }
 
     #[tokio::test]

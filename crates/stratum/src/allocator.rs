@@ -94,12 +94,16 @@ pub fn keep_under(memory_bytes: u64) -> io::Result<Arc<Governor>> {
         loop {
             let resident_bytes = machine::resident_bytes();
             metrics::gauge!("stratum_resident_bytes").set(resident_bytes.unwrap_or(0) as f64);
-            let wanted =
-                resident_bytes.map_or(Keep::AsUsual, |bytes| Keep::at(bytes, memory_bytes));
+            let is_asked = watched.take_wish_for_sweep();
+            let wanted = match is_asked {
+                true => Keep::Never,
+                false => resident_bytes.map_or(Keep::AsUsual, |it| Keep::at(it, memory_bytes)),
+            };
             let is_held =
                 Instant::now() < held_until && (keep == Keep::Never || wanted == Keep::Long);
             // Pages that were freed before would otherwise wait out the old delay.
-            let must_collect = wanted != keep && (wanted == Keep::Never || keep == Keep::Long);
+            let must_collect =
+                is_asked || wanted != keep && (wanted == Keep::Never || keep == Keep::Long);
             if !is_held {
                 keep = wanted;
                 let (delay, size) = match keep {

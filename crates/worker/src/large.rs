@@ -6,11 +6,12 @@
 //!
 //! | it failed | the next |
 //! |---|---|
+//! | for memory, beside the node's full caches | is the same, once those are emptied |
 //! | for memory | has a plan whose every operator can spill |
 //! | while shuffled | invites the nodes again, and the one after that runs here alone |
 //! | since its worker was killed | is the same, once |
 
-use std::{pin::pin, sync::Arc, task::Poll};
+use std::{pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use futures::poll;
 use stratum_scan::{QueryError, Result};
@@ -25,6 +26,10 @@ use crate::{
 
 /// A table of groups can double before it asks, and be copied as it spills.
 const TIGHT_POOL_DIVISOR: usize = 4;
+/// For the allocator to give back what the caches held.
+const SWEEP_TIME: Duration = Duration::from_millis(250);
+/// An attempt is worth repeating if workers have gained this part of the most that they can have.
+const GAIN_DIVISOR: usize = 16;
 
 /// How a statement is to be run, and what is left to try.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,7 +91,7 @@ impl Driver {
             is_frugal,
             ..Attempt::FIRST
         };
-        let sent = Arc::default();
+        let (sent, mut has_made_room) = (Arc::default(), false);
         loop {
             let mut others = Participants::default();
             let outcome = self.run(&mut attempt, &mut others, &sent).await;
@@ -106,11 +111,30 @@ impl Driver {
                 was_shuffled,
                 "an attempt at large SQL failed"
             );
+            if matches!(stopped, Stopped::OutOfMemory)
+                && !std::mem::replace(&mut has_made_room, true)
+                && self.make_room().await
+                && !self.has_answered
+            {
+                continue;
+            }
             match attempt.after(&stopped, was_shuffled) {
                 Some(next) if !self.has_answered => attempt = next,
                 _ => return Err(self.error_of(stopped, was_shuffled)),
             }
         }
+    }
+
+    /// Empties the node's caches if it leaves workers less than they may have. Says whether that helped.
+    async fn make_room(&mut self) -> bool {
+        let monitor = &self.pool.monitor;
+        let (before, most) = (monitor.budget_bytes(), monitor.budget_bytes_max());
+        if before == most {
+            return false;
+        }
+        self.statement.query.resources.empty_caches();
+        tokio::time::sleep(SWEEP_TIME).await;
+        monitor.budget_bytes() >= before + most / GAIN_DIVISOR
     }
 
     fn error_of(&self, stopped: Stopped, was_shuffled: bool) -> QueryError {

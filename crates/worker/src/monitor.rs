@@ -110,6 +110,11 @@ impl Monitor {
         self.0.budget_bytes_max
     }
 
+    /// What they may have beside the node as it is now.
+    pub fn budget_bytes(&self) -> usize {
+        self.0.budget()
+    }
+
     /// What one more worker could have now: what is unused, or else an equal share.
     pub fn available_bytes(&self) -> usize {
         let (budget, processes) = (self.0.budget(), self.0.processes.lock());

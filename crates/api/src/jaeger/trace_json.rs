@@ -248,7 +248,13 @@ fn tag<'t>(key: &'t str, value: &Value) -> Tag<'t> {
             "int64",
             (number.unsigned_abs() <= JAVASCRIPT_INTEGER_MAX).then(|| json!(number)),
         ),
-        Value::Double(number) => ("float64", number.is_finite().then(|| json!(number))),
+        // Jaeger writes 2.0 as `2`, which is also the text that a search for the tag compares.
+        Value::Double(number) => match value.to_text().parse::<i64>() {
+            Ok(whole) if number.is_sign_negative() == (whole < 0) => {
+                ("float64", Some(json!(whole)))
+            }
+            _ => ("float64", number.is_finite().then(|| json!(number))),
+        },
         Value::Bytes(_) => ("binary", None),
         Value::Empty | Value::Text(_) | Value::Array(_) | Value::Map(_) => ("string", None),
     };

@@ -145,6 +145,11 @@ pub trait Route: Clone + DeserializeOwned + JsonSchema + Send + 'static {
     fn carries_on(&self) -> bool {
         false
     }
+
+    /// The times in which a row can show that a doubtful text is a line.
+    fn times_read(&self, context: &mut SearchContext) -> Result<TimeRange, Failure> {
+        Ok(context.times)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -301,7 +306,8 @@ async fn handle<T: Route>(
         };
         if let Some((line, mistake)) = doubt
             && !request.particulars.carries_on()
-            && !context.has_match(&line).await?
+            && let times = request.particulars.times_read(&mut context)?
+            && !context.has_match(&line, times).await?
         {
             return Ok(point_at(mistake));
         }
@@ -374,13 +380,13 @@ fn ending_now_unless_told(times: TimeRange, now: Now) -> TimeRange {
 
 impl SearchContext {
     /// In the newest snapshot, so that the route is still free to choose its own.
-    async fn has_match(&self, search: &Search) -> Result<bool, Failure> {
+    async fn has_match(&self, search: &Search, times: TimeRange) -> Result<bool, Failure> {
         let options = QueryOptions {
             snapshot: None,
             watch: None,
             ..self.options()
         };
-        let request = search.newest_time(self.times);
+        let request = search.newest_time(times);
         let answer = self.queries.engine.scan(&self.tenant, request, options);
         let batches = answer.await?.value.batches;
         Ok(batches.iter().any(|it| it.num_rows() > 0))

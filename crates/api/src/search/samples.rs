@@ -127,6 +127,11 @@ impl Route for Baseline {
     const EXAMPLE: &str = r#"{"from": "now-5m"}"#;
     const RESOLVES_ITSELF: bool = true;
 
+    fn times_read(&self, context: &mut SearchContext) -> Result<TimeRange, Failure> {
+        context.end_now_unless_told();
+        Ok(self.around(context)?.hull(context.times))
+    }
+
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
         context.end_now_unless_told();
         let (selected, signal) = (context.times, context.search.signal());

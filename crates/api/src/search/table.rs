@@ -13,7 +13,7 @@ use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use stratum_query::{Interrupt, QueryError, SCAN_ADVICE, passing};
+use stratum_query::{Interrupt, QueryError, SCAN_ADVICE, SUM_OVERFLOW, passing};
 use stratum_search::{Cell, GROUPS_MAX, Order, Role, Stats, TIME_STEPS_MAX};
 
 use super::{
@@ -103,8 +103,8 @@ async fn groups(context: &mut SearchContext, stats: &Stats) -> Result<RecordBatc
     let (mut table, mut columns) = scan_groups(context, &stats).await?;
     // Few measures are too large for a float, so only those cost a second scan.
     let again = stats.with_integers(&Vec::from_iter(columns.iter().map(cells)));
-    if let Some(again) = again.filter(|_| !context.is_preview()) {
-        (table, columns) = scan_groups(context, &again).await?;
+    if let Some(mut again) = again.filter(|_| !context.is_preview()) {
+        (table, columns) = scan_integers(context, &mut again).await?;
         stats = again;
         let mut shown = table.columns().to_vec();
         for (place, exact) in stats.exact_columns(&Vec::from_iter(columns.iter().map(cells))) {
@@ -130,6 +130,26 @@ async fn groups(context: &mut SearchContext, stats: &Stats) -> Result<RecordBatc
         &take_record_batch(&table, &rows).map_err(unreadable)?,
         stats.columns(),
     )
+}
+
+/// As [`scan_groups`], but a sum whose integers overflow is left to floats. The first scan cannot tell
+/// of that if a limit dropped the group, or if other numbers cancel the integers.
+async fn scan_integers(
+    context: &mut SearchContext,
+    stats: &mut Stats,
+) -> Result<(RecordBatch, Vec<ArrayRef>), Failure> {
+    let is_overflow = |it: &Failure| it.message.contains(SUM_OVERFLOW);
+    match scan_groups(context, stats).await {
+        Err(failure) if is_overflow(&failure) => {}
+        outcome => return outcome,
+    }
+    for (column, alone) in stats.sums_alone() {
+        match scan_groups(context, &alone).await {
+            Err(failure) if is_overflow(&failure) => stats.keep_rounded(column),
+            outcome => drop(outcome?),
+        }
+    }
+    scan_groups(context, stats).await
 }
 
 /// The scan's answer, and its columns again with times as integers.

@@ -99,6 +99,26 @@ async fn caches_give_way_to_a_query_that_is_alone() {
 }
 
 #[tokio::test]
+async fn caches_give_way_before_a_statement_is_called_too_large() {
+    // The node leaves its workers only the least that they ever have.
+    let workers = stratum_worker::Config {
+        memory_bytes: 0,
+        ..workers()
+    };
+    let node = node_with(Governor::unlimited(), Some(workers)).await;
+    store(&node, &["paid".to_owned()]).await;
+    send(&node, "POST /api/v1/search", &[], "{}").await;
+    let engine = node.query(async |it: crate::Queries| Ok(it.engine)).await;
+    let engine = engine.ok().unwrap();
+    assert!(engine.footer_bytes() > 0);
+    let sql = "SELECT length(string_agg(repeat('x', 1000), ',')) FROM generate_series(1, 1000000)";
+    let request = json!({ "sql": sql }).to_string();
+    let answer = send(&node, "POST /api/v1/sql", &[], request).await.json();
+    assert!(answer["error"].is_string(), "{answer}");
+    assert_eq!(engine.footer_bytes(), 0, "{answer}");
+}
+
+#[tokio::test]
 async fn every_kind_of_answer_is_whole_after_a_second_run() {
     // The node is full at so many looks. A query has one for each 2 MiB that it grows.
     let looks = Arc::new(AtomicUsize::new(0));

@@ -32,7 +32,7 @@ use datafusion::{
 };
 
 use super::float_sums::{self, DistinctFloatSum, FloatSums};
-use crate::QueryError;
+use crate::{QueryError, error::SUM_OVERFLOW};
 
 /// The type of the partial state of a sum of integers.
 pub const WIDE_INTEGER: DataType = DataType::Decimal128(38, 0);
@@ -94,7 +94,7 @@ fn narrow(results: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     };
     let narrowed = cast_with_options(results, step, &strictly).map_err(|_| {
         QueryError::Invalid(format!(
-            "overflow: a sum is too large for {name}. Narrow the query, or in SQL cast what is added to DOUBLE"
+            "{SUM_OVERFLOW} for {name}. Narrow the query, or in SQL cast what is added to DOUBLE"
         ))
     })?;
     Ok(cast(&narrowed, to)?)

@@ -13,7 +13,9 @@
 
 use std::ops::Range;
 
-use super::{Parser, Scope, foreign::refuse_negation_by_mark, is_plain_name};
+use super::{
+    Parser, Scope, ends_word, foreign::refuse_negation_by_mark, is_plain_name, starts_name,
+};
 use crate::{
     field::is_column,
     mistake::Result,
@@ -57,6 +59,9 @@ impl Parser<'_> {
     /// That is the whole of a word such as `add(Cart.java:42)`, or of `{"user": "bob"}`.
     pub(super) fn negated(&mut self, scope: Scope) -> Result<Query> {
         self.skip_spaces();
+        if let Some(call) = self.empty_call(scope)? {
+            return Ok(Query::Not(call.into()));
+        }
         let object_end = self.at + self.object_length().unwrap_or(0);
         let mut parts = vec![self.part(scope)?];
         let may_go_on = self.text[parts[0].at.start] != '('
@@ -69,6 +74,32 @@ impl Parser<'_> {
             self.joined_end = Some(self.at);
         }
         Ok(Query::Not(self.all_of(parts, scope)?.into()))
+    }
+
+    /// A word such as `heartbeat()`, as the text that it is searched for alone.
+    fn empty_call(&mut self, scope: Scope) -> Result<Option<Query>> {
+        let (start, mut rest) = (self.at, Parser { ..*self });
+        let name = rest.take_while(|it| !ends_word(it) && !"=<>*|".contains(it));
+        let is_call = name.starts_with(starts_name)
+            && !name.replace("::", "").contains(':')
+            && rest.take("()")
+            && rest
+                .peek(0)
+                .is_none_or(|it| it.is_whitespace() || it == ')');
+        if !is_call || scope.field.is_some() || self.is_after_stats {
+            return Ok(None);
+        }
+        self.at = rest.at;
+        self.count_term(start)?;
+        Ok(Some(self.as_text(start..self.at)))
+    }
+
+    fn as_text(&self, at: Range<usize>) -> Query {
+        let typed = String::from_iter(&self.text[at.clone()]);
+        Query::Term(Term {
+            pasted: Some(typed.clone()),
+            ..Term::text(typed, at)
+        })
     }
 
     /// Of what is in the braces or square brackets that open here, with those.
@@ -141,13 +172,8 @@ impl Parser<'_> {
     fn or_as_text(&self, parts: &mut Vec<Part>, line: Range<usize>) {
         let at = parts[line.start].at.start..parts[line.end - 1].at.end;
         let as_query = Query::All(parts.drain(line.clone()).map(|it| it.query).collect());
-        let typed = String::from_iter(&self.text[at.clone()]);
-        let as_text = Term {
-            pasted: Some(typed.clone()),
-            ..Term::text(typed, at.clone())
-        };
         let part = Part {
-            query: Query::Any(vec![as_query, Query::Term(as_text)]),
+            query: Query::Any(vec![as_query, self.as_text(at.clone())]),
             at,
             is_joined: false,
         };

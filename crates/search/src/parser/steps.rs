@@ -21,14 +21,13 @@ const KEYWORDS: [&str; 6] = ["parse", "where", "stats", "sort", "limit", "fields
 /// Of the steps of a query, and of the items of one step.
 const ITEMS_MAX: usize = 32;
 
-/// In bytes, where the first `|` is that a step's name follows. The text's end, if there is none.
-pub(crate) fn first_step(text: &str) -> usize {
+/// In bytes, where each `|` is that a step's name follows.
+pub(crate) fn step_starts(text: &str) -> impl Iterator<Item = usize> {
     let starts_step = |at: &usize| {
         let word = text[at + 1..].split_whitespace().next();
         word.is_some_and(|it| KEYWORDS.contains(&it))
     };
-    let mut pipes = text.match_indices('|').map(|it| it.0);
-    pipes.find(starts_step).unwrap_or(text.len())
+    text.match_indices('|').map(|it| it.0).filter(starts_step)
 }
 
 impl Parser<'_> {

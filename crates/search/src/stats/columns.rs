@@ -68,7 +68,7 @@ impl Stats {
         })
     }
 
-    fn measure_in(&self, column: usize) -> Option<&Measure> {
+    pub(super) fn measure_in(&self, column: usize) -> Option<&Measure> {
         self.measures.get(column.checked_sub(self.keys.len())?)
     }
 

@@ -10,7 +10,7 @@ use stratum_plan::{Fixed, Predicate, Scalar};
 use super::{Cell, Stats};
 use crate::{
     compile,
-    field::{Field, Names},
+    field::{Field, Names, Prefix},
     mistake::{Mistake, Result},
     quantity::{self, Number},
     syntax::{Call, Comparison, Form, Name, Query, Step, Term},
@@ -46,7 +46,9 @@ impl TextKey {
         }
         Some(match names.field(name) {
             Field::Column(column) => Self::Column(column),
-            Field::Pattern(column) => Self::Pattern(column),
+            Field::Pattern(column) | Field::Anywhere(Prefix::None, "pattern", column, _) => {
+                Self::Pattern(column)
+            }
             field => Self::Keyed(field.key().to_owned()),
         })
     }

@@ -6,6 +6,8 @@
 //! 1. The first scan has the least and the greatest value of each sum, since large values can cancel.
 //! 2. If a column has a value or a result beyond 2⁵³, a second scan also measures its integers alone.
 //! 3. Each group takes that measure, unless a number that is no integer took part in its result.
+//!
+//! The second scan fails if the integers of any group overflow. That sum then stays a float.
 
 use stratum_plan::{Measure, Scalar};
 
@@ -56,6 +58,27 @@ impl Stats {
             doubled,
             ..self.clone()
         })
+    }
+
+    /// For each sum that is measured as integers: its column, and the step with no other such measure.
+    pub fn sums_alone(&self) -> Vec<(usize, Self)> {
+        let is_sum = |&&column: &&usize| self.measure_in(column).and_then(summed).is_some();
+        let alone = |&column: &usize| {
+            let doubled = vec![column];
+            (
+                column,
+                Self {
+                    doubled,
+                    ..self.clone()
+                },
+            )
+        };
+        self.doubled.iter().filter(is_sum).map(alone).collect()
+    }
+
+    /// Leaves the column to floats.
+    pub fn keep_rounded(&mut self, column: usize) {
+        self.doubled.retain(|&it| it != column);
     }
 
     /// Of the second scan's `columns`, the place and the exact values of each that was in doubt.

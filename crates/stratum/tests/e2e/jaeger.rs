@@ -289,3 +289,16 @@ async fn a_long_service_and_a_float_are_found_as_a_trace_shows_them() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_tag_that_reads_as_a_float_finds_no_other_text() {
+    let bed = Bed::single().await;
+    let spans = [(1, "1"), (2, "1.0")].map(|(trace, version)| Span {
+        attributes: attributes(&[("version", version)]),
+        ..span(trace, 1, "pay", now() - SECOND)
+    });
+    bed.store(&spans_of("shop", spans)).await;
+    let condition = [("tag", "version:1.0".to_owned())];
+    let found = bed.client(0).search_traces(&condition).await.unwrap().body;
+    assert_eq!(found["data"].as_array().unwrap().len(), 1, "{found}");
+}

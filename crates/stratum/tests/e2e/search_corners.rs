@@ -9,7 +9,7 @@ use crate::bed::Bed;
 use crate::records::*;
 use crate::search::{ask, cells, line};
 
-const MINUTE: u64 = 60 * SECOND;
+pub const MINUTE: u64 = 60 * SECOND;
 const BIG: i64 = 1_234_567_890_123_456_700;
 
 /// Each has a body, and at most one attribute.

@@ -84,6 +84,10 @@ impl Route for SuspectsRequest {
     const EXAMPLE: &str = r#"{"from": "now-5m"}"#;
     const RESOLVES_ITSELF: bool = true;
 
+    fn times_read(&self, context: &mut SearchContext) -> Result<TimeRange, Failure> {
+        self.baseline.times_read(context)
+    }
+
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
         context.end_now_unless_told();
         let (selected, around) = (context.times, self.baseline.around(&context)?);

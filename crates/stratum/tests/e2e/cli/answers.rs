@@ -160,8 +160,37 @@ async fn a_table_that_is_cut_says_where_and_what_to_do() {
     let shell = Shell::new().await;
     shell.store_bodies((0..10).map(|it| it.to_string())).await;
     let cut = shell.run(&["search", "| fields body", "-n", "4"]).await;
-    let is_told = cut.err.contains("than these 4") && cut.err.contains("leave out `fields`");
+    let is_told = cut.err.contains("than these 4") && cut.err.contains("a larger --limit");
     assert!(is_told, "{cut:?}");
+}
+
+#[tokio::test]
+async fn fields_are_printed_of_any_number_of_rows_and_of_a_tail() {
+    let shell = Shell::new().await;
+    shell
+        .store_bodies((0..10_500).map(|it| it.to_string()))
+        .await;
+    for (query, flags, count) in [
+        ("| fields body, host, body", &[][..], 10_500),
+        (
+            "| fields body, host, body | limit 10400",
+            &["-n", "0"],
+            10_400,
+        ),
+        ("| fields body, host, body", &["-n", "10100"], 10_100),
+    ] {
+        let printed = shell.piped(&[&["search", query], flags].concat()).await;
+        let first = shell.piped(&["search", query, "-n", "1"]).await;
+        assert!(printed.starts_with(&first), "{first}");
+        let lines = std::collections::HashSet::<&str>::from_iter(printed.lines());
+        assert_eq!([lines.len(), printed.lines().count()], [count; 2]);
+    }
+    let query = "7 | fields body, time";
+    let mut command = shell.command(BINARY, &["search", "-f", query]);
+    let mut follower = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let followed = lines.next_line().await.unwrap().unwrap();
+    assert_eq!(followed + "\n", shell.piped(&["search", query]).await);
 }
 
 #[tokio::test]
