@@ -10,7 +10,8 @@
 //! 3. It runs again from the start, with its claim reserved. The node now stops others first.
 //! 4. If it is stopped again though it is nearly alone, waiting cannot help. The caches give way.
 //!
-//! Work that has offered a frugal way takes that instead, even if it was stopped as too large.
+//! Work that has offered a frugal way takes that instead, even if it was stopped as too large. Other
+//! work that is too large gets one more run without the caches, as it would have had on a fresh node.
 //!
 //! So large queries that do not fit together are answered a few at a time. The client is told to try
 //! again only when the deadline is near.
@@ -69,13 +70,20 @@ impl Reruns {
         let (mut meter, mut claim_bytes, mut pause) = (self.engine.meter(), 0, FIRST_PAUSE);
         let (mut place, mut room) = (None, None);
         let time_left = || deadline.saturating_duration_since(Instant::now());
+        let mut had_caches = self.engine.footer_bytes() > 0;
         loop {
+            let started = Instant::now();
             let outcome = attempt(meter.clone()).await;
             drop(room.take());
-            let may_fit = outcome.as_ref().is_err_and(|failure| {
-                let was = |reason: Stopped| *failure == QueryError::from(reason).into();
-                was(Stopped::Crowded) || was(Stopped::TooLarge) && meter.could_be_frugal()
+            let [is_crowded, is_too_large] = [Stopped::Crowded, Stopped::TooLarge].map(|reason| {
+                (outcome.as_ref()).is_err_and(|it| *it == QueryError::from(reason).into())
             });
+            let may_fit_without_caches = is_too_large
+                && !meter.could_be_frugal()
+                && had_caches
+                && time_left() > 2 * started.elapsed();
+            let may_fit =
+                is_crowded || is_too_large && meter.could_be_frugal() || may_fit_without_caches;
             if !may_fit || time_left() < 4 * pause {
                 return outcome;
             }
@@ -85,8 +93,9 @@ impl Reruns {
             }
             drop(outcome);
             metrics::counter!("stratum_query_reruns_total").increment(1);
-            if meter.reserved_bytes() > 0 && meter.is_alone() {
+            if may_fit_without_caches || meter.reserved_bytes() > 0 && meter.is_alone() {
                 self.engine.empty_caches();
+                had_caches = false;
             }
             let is_frugal = meter.is_frugal() || meter.could_be_frugal();
             claim_bytes = match meter.could_be_frugal() {

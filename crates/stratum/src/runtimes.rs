@@ -1,7 +1,7 @@
 //! The node's threads, kept apart so that no amount of reading can hold up an ack, and no amount of
 //! writing a lease or a commit.
 
-use std::io;
+use std::{io, time::Duration};
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -19,6 +19,10 @@ const NICENESS_BESIDE_WRITES: i32 = 10;
 /// On top of that, which beside writes makes it the lowest priority that there is. Large queries get
 /// an eighth of a core that a small one wants too.
 const NICENESS_OF_LARGE_QUERIES: i32 = 9;
+
+/// How long a thread that has read a file waits for another. It keeps some 2 MiB of the allocator's
+/// pages, so with the usual 10 s a small node would stay full for as long as queries kept coming.
+const READER_IDLE_TIME: Duration = Duration::from_millis(500);
 
 /// For the threads that decode and encode: halfway from the catalog's niceness to that of reads.
 ///
@@ -96,7 +100,9 @@ impl Runtimes {
             ingest: builder("ingest", 1, niceness_of_ingest(machine::niceness())).build()?,
             queries: queries.build()?,
             large_queries: large_queries.transpose()?,
-            transfers: builder("transfer", (cores / 2).max(2), niceness).build()?,
+            transfers: builder("transfer", (cores / 2).max(2), niceness)
+                .thread_keep_alive(READER_IDLE_TIME)
+                .build()?,
         })
     }
 
@@ -123,8 +129,6 @@ impl Runtimes {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::time::sleep;
 
     use super::*;

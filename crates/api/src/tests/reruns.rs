@@ -82,11 +82,22 @@ async fn a_node_that_stays_full_says_to_try_again_before_the_deadline() {
 
 #[tokio::test]
 async fn caches_give_way_to_a_query_that_is_alone() {
+    check_that_caches_give_way(900, 300).await;
+}
+
+#[tokio::test]
+async fn caches_give_way_to_a_query_that_takes_more_than_it_is_assured() {
+    check_that_caches_give_way(400, 450).await;
+}
+
+/// In MiB: the node with its caches, and the query.
+async fn check_that_caches_give_way(cached: usize, query: usize) {
     let engine = Arc::new(std::sync::OnceLock::<stratum_query::Engine>::new());
     let watched = engine.clone();
     let resident = move || {
         let has_cached = watched.get().is_some_and(|it| it.footer_bytes() > 0);
-        Some(if has_cached { 900 << 20 } else { 300 << 20 })
+        let held = Meter::current().map_or(0, |it| it.bytes());
+        Some(held + if has_cached { cached << 20 } else { 300 << 20 })
     };
     let node = node_under(Governor::new(1000 << 20, resident)).await;
     store(&node, &["paid".to_owned()]).await;
@@ -95,7 +106,7 @@ async fn caches_give_way_to_a_query_that_is_alone() {
     let its_own = node.query(async |it: crate::Queries| Ok(it.engine)).await;
     assert!(engine.get_or_init(|| its_own.ok().unwrap()).footer_bytes() > 0);
     tokio::time::pause();
-    assert_eq!(hoard(&node, 300).await, 200);
+    assert_eq!(hoard(&node, query).await, 200);
 }
 
 #[tokio::test]
