@@ -17,3 +17,4 @@ A stretch of other bytes further on is left out, the text around it is stored, a
 
 ## Review
 A second engineer tried 20 odd archives. All valid ones were read, and cut or mixed ones gave 5. EBCDIC, an `ar` archive, and packed bytes that follow 500 lines of text still passed for text then. Now they do not (`only_text_passes`, `ingest::noise::tests::only_the_text_around_other_bytes_passes`).
+A third tried lines in several scripts that quote bytes, and found that [some text was left out too](N-text-is-left-out-as-noise.md).

@@ -18,3 +18,7 @@ Three or more expired dates in order, with words after them, that a program prin
 
 ## Still open
 One or two expired lines, or expired bare Unix times, get the time of the line before, and are counted. The same text is a date or an id that the first program printed, which [LI3](LI3-the-message-gives-the-time.md) must not lose. Files that are named one by one are each read by their own layout.
+
+## Review
+A second engineer found that the narrowed `known_issue_` test loses nothing, since its former lines are now in `a_second_log_in_one_stream_keeps_its_times`.
+In return, three or more expired dates in order that a program prints at the very end of its log are refused, as by c796b1d.

@@ -40,3 +40,7 @@ Found by a reading of the list of leads, by variants of an outside tester's find
 - Lines that c796b1d left out of two machines' files stay missing. Nothing says which file's were stored.
 - Replicas' distinctive text is stored once if they are loaded on their own machines, or in turn from folders such as `ash` and `elm`. A run sees the same after `cp ash/job.log elm/`, which docs/cli.md promises to double nothing. If the text comes at even steps, the command says so and names `--host`.
 - A schedule of fine times of day that begins after hour 0 is the same bytes as Logback's default layout. It fares as [long text](N-equal-openings-of-a-file.md#still-open) does, and its equal in another folder is taken for a copy unless the folders are replicas'. The command says so.
+
+## Review
+A second engineer ran 60 random histories of three replicas, and found that [those first loaded after their rotation were stored once](N-rotated-replicas-are-stored-once.md).
+The changed case in `opening.rs` states the new rule for times of day, which [doubles some copies](N-equal-openings-of-a-file.md#review) that the old one knew.

@@ -22,3 +22,6 @@ The 460 sample logs and 237 layouts, each with mixed levels, with errors only an
 
 ## Cost
 c796b1d read these, and this does not, since the same text has another meaning. `{"level":50,"message":…}` may be a battery's. One message that is repeated with `ERROR` or `level=error` after two words may be a sentence. `/ERROR/` may be a path.
+
+## Review
+A second engineer compared some 30 doubtful lines with c796b1d and 79a50df. [A thread's name or a label could give the level](N-the-second-pass-misreads-lines.md).

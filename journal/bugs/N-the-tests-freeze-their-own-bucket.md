@@ -20,3 +20,7 @@ In the next run of the suite, as busy, the stand-ins hardly waited for the lock,
 
 ## Cost
 None. A parent that is killed in the instant between starting a child and noting its id leaves that child running.
+
+## Review
+A second engineer found the fault tests as strict as before: their arguments and the checker are untouched, and ports are locked across processes. Only the inner run's `1 passed` passes the outer test, so a panic, a crash or a wrong name fails it. A hang still hangs it, now without output.
+With a node paused, `kill -9` of the inner process failed the test, and neither that nor a kill of the outer left a process running. A wrong process could be killed only if its id were used again in the instant between a parent's death and the shell's `kill`. Children stay if that shell is killed before their parent.

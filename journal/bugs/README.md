@@ -382,3 +382,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-small-used-node-says-try-again.md) | A used, idle node of 512 MiB says "try again" for as long as it is asked | fixed | `cache::tests::a_small_cache_has_few_reads_of_its_disk_under_way` |
 | [N](N-lines-that-look-like-steps.md) | A pasted line with `| limit` in it, or a trace id of 16 digits, finds nothing | fixed | `search_readings::a_line_finds_itself_though_a_part_of_it_begins_like_a_step` |
 | [N](N-jaegers-tag-finds-another-text.md) | Jaeger's tag `1.0` also finds the text `1` | fixed | `jaeger::a_tag_that_reads_as_a_float_finds_no_other_text` |
+| [N](N-text-is-left-out-as-noise.md) | `stratum ingest` leaves out lines that quote a few bytes, or follow an archive | partly fixed | `ingest::noise::tests::a_line_in_any_script_or_a_short_one_keeps_the_bytes_that_it_quotes` |
+| [N](N-rotated-replicas-are-stored-once.md) | Replicas that are first loaded after their rotation are stored once | fixed | `ingest::identity::tests::peers::replicas_in_lockstep_may_first_be_loaded_once_they_are_rotated` |
+| [N](N-a-renumbered-file-in-a-mirror-is-doubled.md) | A short file that is renumbered in a mirror without times is stored again | partly fixed | `ingest::identity::tests::peers::a_dated_file_that_is_renumbered_in_a_mirror_may_leave_its_name_to_a_shorter_one` |
+| [N](N-the-second-pass-misreads-lines.md) | A thread's name or a label gives the level, and a number in the message costs the time | fixed | `ingest::reading::tests::messages_that_begin_with_numbers_keep_their_times_before_an_older_generation` |

@@ -31,12 +31,9 @@ pub fn cut(
             Some(due) => (lines.pieces).recv_timeout(due.saturating_duration_since(Instant::now())),
             None => lines.pieces.recv().map_err(RecvTimeoutError::from),
         };
-        let mut sink = |piece: &[u8], is_text| match is_text {
-            true => encoder.push(piece),
-            false => {
-                encoder.skip(piece);
-                noise_bytes += piece.len() as u64;
-            }
+        let mut sink = |piece: &[u8], noise: usize| {
+            encoder.push_from(piece, noise);
+            noise_bytes += noise as u64;
         };
         let pause = next.map(|piece| sieve.push(piece, &mut sink)).err();
         if pause.is_some() {

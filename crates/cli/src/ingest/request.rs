@@ -113,14 +113,16 @@ impl Encoder {
         self.layouts.unread_times
     }
 
-    /// Takes a piece that makes no record, since the uids of later lines cover it.
-    pub fn skip(&mut self, piece: &[u8]) {
-        self.uids.as_mut().map(|uids| uids.next(piece));
+    #[cfg(test)]
+    pub fn push(&mut self, piece: &[u8]) {
+        self.push_from(piece, 0);
     }
 
     /// Adds a line, or a piece of a long one, to the open request. A blank line makes no record.
-    pub fn push(&mut self, piece: &[u8]) {
+    /// The bytes before `start` are left out, though its uid and all later ones cover them.
+    pub fn push_from(&mut self, piece: &[u8], start: usize) {
         let uid = self.uids.as_mut().map(|uids| uids.next(piece));
+        let piece = &piece[start..];
         // The hole that `copytruncate` or a crash leaves is no part of a line.
         let piece = &piece[piece.iter().take_while(|it| **it == 0).count()..];
         if piece.is_empty() {

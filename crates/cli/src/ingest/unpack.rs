@@ -127,8 +127,12 @@ pub fn is_binary(bytes: &[u8]) -> bool {
         .collect_vec();
     // Of random bytes 9% are control characters.
     let is_random = controls.len() * 20 >= bytes.len() && controls.iter().unique().count() >= 4;
-    let is_wide = zeros(bytes) >= 2 && zeros(bytes) * 5 >= bytes.len();
-    is_random || is_wide
+    is_random || is_wide(bytes)
+}
+
+/// As UTF-16 is.
+pub fn is_wide(bytes: &[u8]) -> bool {
+    zeros(bytes) >= 2 && zeros(bytes) * 5 >= bytes.len()
 }
 
 fn check_text(sample: &[u8]) -> io::Result<()> {
@@ -138,7 +142,9 @@ fn check_text(sample: &[u8]) -> io::Result<()> {
     let is_odd = !is_unicode || sample.iter().any(is_control);
     let converter = (CONVERTERS.iter())
         .find(|(at, magic, _)| sample.get(*at..).is_some_and(|it| it.starts_with(magic)))
-        .filter(|it| is_odd || it.1.len() >= 8);
+        .filter(|it| is_odd || it.1.len() >= 8)
+        // Digits may be a postal code, unless a zero ends the name of the first member.
+        .filter(|it| !it.1[0].is_ascii_digit() || sample.contains(&0));
     // Its space is ASCII's `@`, and ASCII's space, digits and line break are control characters in it.
     let is_ebcdic = !is_unicode
         && sample.contains(&b'@')
@@ -246,6 +252,7 @@ mod tests {
         let hole = [0; 100_000];
         check(b"", true);
         check(b"BZh is up\n", true);
+        check(b"07070 M\xfcller\n", true);
         check(b"gr\xfc\xdfe\x1b[0m\x08\x08\x07\r\n", true);
         check(b"\x92\x8d\x81@\x8a\xae\n", true);
         check(&b"8=FIX\x019=5\x0135=0\x01\n".repeat(9), true);

@@ -161,16 +161,30 @@ impl File {
     /// name and their text is distinctive. Replicas that start together do share whole seconds.
     pub fn is_replica_of(&self, note: &Note) -> bool {
         let (new, old) = (&self.seen, &note.file);
-        if new.opening.is_fine
-            || (new.has_fine_time()
-                && new.written == old.written
-                && (new.is_handled || old.is_handled))
-            || names::program(&new.seed) != names::program(&old.seed)
-        {
+        if new.opening.is_fine || names::program(&new.seed) != names::program(&old.seed) {
             return false;
+        }
+        // The 2 of `worker.2.log.1` is the file's own, since rotation added the 1.
+        let own_number = |it: &Sighting| names::inner_counter(&it.seed);
+        let numbers = [new, old].map(|it| own_number(it).or(names::inner_counter(&it.name)));
+        let do_numbers_differ = matches!(numbers, [Some(this), Some(other)] if this != other);
+        if new.has_fine_time() && new.written == old.written && (new.is_handled || old.is_handled) {
+            // Replicas on one machine do write in one tick of its clock, and are then rotated alike.
+            let [this, other] = [new, old].map(|it| (it.is_handled, it.is_copy_with_time()));
+            let are_numbered =
+                do_numbers_differ || names::are_folders_of_replicas(&new.folder, &old.folder);
+            if this != other || !are_numbered {
+                return false;
+            }
         }
         if new.folder != old.folder {
             return new.opening.is_steady && is_on_another_machine(new, note);
+        }
+        if new.opening.is_steady
+            && do_numbers_differ
+            && own_number(new).or(own_number(old)).is_some()
+        {
+            return true;
         }
         // `worker.2.log`. Rotation moves its text on, or else leaves it in `worker.log` too.
         let [this, other] = [new, old].map(|it| names::inner_counter(&it.name));
@@ -293,10 +307,9 @@ fn by_date(file: &File, note: &Note, files: &[File]) -> bool {
     let has_other_text = |name: &str| {
         let is_there = |it: &&File| it.seen.name == name && it.seen.folder == new.folder;
         new.lies_beside(name)
-            && !files
-                .iter()
-                .find(is_there)
-                .is_some_and(|it| it.agrees_with(old))
+            && !files.iter().find(is_there).is_some_and(|it| {
+                it.seen.opening.is_compatible(&old.opening) && it.agrees_with(old)
+            })
     };
     let originals = [new, old].map(|it| names::without_backup_suffix(&it.name));
     new.seed == old.seed

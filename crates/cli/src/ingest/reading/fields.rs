@@ -142,8 +142,8 @@ impl<'t> Fields<'t> {
             }
             None => {
                 let word = &text[..text.find([' ', '\t', '|']).unwrap_or(text.len())];
-                // A comma may part pairs, but not those within a URL.
-                let query = word.find('?').unwrap_or(word.len());
+                // A comma may part pairs, but not those within a URL or a value, as in `tags=a=1,b=2`.
+                let query = word.find(['?', '=']).unwrap_or(word.len());
                 let mut commas =
                     (word.match_indices([',', ';']).map(|it| it.0)).take_while(|at| *at < query);
                 let end = commas.find(|at| after_key(&word[at + 1..]).starts_with('='));

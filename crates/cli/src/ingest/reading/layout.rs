@@ -288,7 +288,11 @@ impl Layouts {
                 (tally.lines * 2 >= self.lines && (fits || !self.has_shown_any))
                     || (is_appended && tally.lines >= APPENDED_LINES)
             }
-            false if tally.may_be_listed(&offer) => fits,
+            // If the next time is earlier than the last, an older generation follows, and these end the newer.
+            false if tally.may_be_listed(&offer) => {
+                let is_onward = self.last_time.is_some_and(|last| time >= last);
+                fits || (is_onward && next_time.is_some() && !is_resumed)
+            }
             false if tally.is_shown && tally.proved_by_level * 2 < tally.lines && !is_resumed => {
                 // The lines with levels are the exceptions, as in a script's log.
                 if tally.began_with_level == Some(false) {

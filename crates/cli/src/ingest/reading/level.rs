@@ -298,7 +298,8 @@ impl Place<'_> {
         let next = words.next().unwrap_or_default();
         let is_before_logger = next.trim_end_matches('.').contains(['.', '[']);
         // Logback's and Log4j's `[thread] LEVEL logger - message`.
-        let is_before_dash = matches!(words.next(), Some("-" | "--"));
+        let is_before_dash =
+            matches!(self.field, Field::Token(..)) && matches!(words.next(), Some("-" | "--"));
         let is_set_off = matches!(self.field, Field::Group(_) | Field::Token(_, End::Column));
         let is_plain = matches!(self.field, Field::Group(_)) || is_capitals(self.text());
         let is_unusual = is_a_name(first) && first != "TRACE";

@@ -209,6 +209,18 @@ fn a_listing_in_the_layout_of_a_file_without_levels_is_known_by_its_column_of_si
     );
 }
 
+#[test]
+fn messages_that_begin_with_numbers_keep_their_times_before_an_older_generation() {
+    check(
+        &[
+            ("2026-12-28 03:00:00", "2026-12-28 04:00:00 started"),
+            ("2026-12-30 03:00:00", "2026-12-30 04:00:00 6 jobs are done"),
+            ("2026-12-20 03:00:00", "2026-12-20 04:00:00 started"),
+        ],
+        0,
+    );
+}
+
 /// The same text is a log whose clock was wrong for a moment.
 #[test]
 #[should_panic(expected = "it has the time of the line before")]

@@ -114,6 +114,82 @@ fn replicas_in_lockstep_keep_their_lines_through_growth_and_rotation() {
 }
 
 #[test]
+fn replicas_in_lockstep_may_first_be_loaded_once_they_are_rotated() {
+    for ((names, suffix), is_one_tick) in [
+        ["worker.1.log", "worker.2.log"],
+        ["web-1/job.log", "web-2/job.log"],
+    ]
+    .into_iter()
+    .cartesian_product([".1", ".1.gz", "-20270105"])
+    .cartesian_product([false, true])
+    {
+        let (mut disk, rotated) = (Disk::new(), names.map(|it| [it, suffix].concat()));
+        for name in names {
+            tick();
+            disk.append(name, text(0..100, timed));
+        }
+        let written = disk.path(names[1]).metadata().unwrap().modified().unwrap();
+        if is_one_tick {
+            let first = fs::File::open(disk.path(names[0])).unwrap();
+            first.set_modified(written).unwrap();
+        }
+        tick();
+        for (name, rotated) in names.iter().zip(&rotated) {
+            match names::is_packed(rotated) {
+                true => disk.pack(name, rotated, true),
+                false => disk.rename(name, rotated),
+            }
+        }
+        for _ in 0..2 {
+            assert_eq!(disk.load(&rotated), 200, "{rotated:?} {is_one_tick}");
+        }
+    }
+}
+
+#[test]
+fn a_copy_with_its_time_in_a_replicas_folder_is_the_same_file() {
+    let mut disk = Disk::new();
+    disk.append("web-1/job.log", text(0..100, timed));
+    tick();
+    disk.copy("web-1/job.log", "web-2/job.log", true);
+    assert_eq!(disk.load(&["web-1/job.log", "web-2/job.log"]), 100);
+}
+
+#[test]
+fn a_dated_file_that_is_renumbered_in_a_mirror_may_leave_its_name_to_a_shorter_one() {
+    let mut disk = Disk::new();
+    disk.load_each(&["app.log.1"], &text(0..20, timed));
+    for (name, lines) in [("app.log.1", 20..30), ("app.log.2", 0..20)] {
+        tick();
+        fs::write(disk.path(name), text(lines, timed)).unwrap();
+    }
+    assert_eq!(disk.load(&["app.log.1", "app.log.2"]), 30);
+}
+
+/// A run sees the same if a second worker has written the first one's lines and more.
+#[test]
+#[should_panic(expected = "it is stored once")]
+fn known_issue_a_short_dated_file_whose_old_name_stays_in_a_mirror_without_times_is_stored_again() {
+    let mut disk = Disk::new();
+    disk.load_each(&["app.log"], &text(0..20, timed));
+    let stored = disk.load_each(&["app-2027-01-04-1.log"], &text(0..30, timed));
+    assert_eq!(stored, 30, "it is stored once");
+}
+
+/// A run sees the same if two machines follow one schedule.
+#[test]
+#[should_panic(expected = "the copy is known")]
+fn known_issue_a_copy_of_times_of_day_that_is_named_with_its_original_is_stored_again() {
+    let (mut disk, line) = (Disk::new(), |n| format!("08:00:00.{n:03}001 {n}"));
+    for (name, lines) in [("job.log", 400), ("backup/job.log", 300)] {
+        tick();
+        disk.append(name, text(0..lines, line));
+    }
+    let stored = disk.load(&["job.log", "backup/job.log"]);
+    assert_eq!(stored, 400, "the copy is known");
+}
+
+#[test]
 fn a_backup_is_no_replica() {
     let uneven = text(0..100, |n| timed(n * n % 3001));
     for (names, text) in [
