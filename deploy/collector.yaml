@@ -35,7 +35,7 @@ receivers:
     # With the rotated files, which have what was written since the last poll: those with a counter or a date after
     # `.log`, and no suffix of a compressor. Rotate with `delaycompress`.
     include: ["/var/log/apps/*.log", "/var/log/apps/*.log.[0-9]", "/var/log/apps/*.log[._-]*[0-9][0-9]"]
-    # Name here any link to such a file, unless the file's name has a date and its lines begin with times.
+    # It is best to name here any link to such a file, and to set STRATUM_HAS_LINKS=false.
     exclude: []
     start_at: beginning
     # `copytruncate` can cut off what was written since the last poll. Each saves every file's fingerprint.
@@ -57,8 +57,9 @@ receivers:
       service.name: files
     # For transform/files, which takes them off again.
     include_file_path: true
-    include_file_path_resolved: true
     include_file_record_offset: true
+    # Only where it is needed: with it, a file that is renamed just as a poll opens it is read again from its start.
+    include_file_path_resolved: ${env:STRATUM_HAS_LINKS:-false}
     retry_on_failure:
       enabled: true
       max_elapsed_time: 0
@@ -127,7 +128,7 @@ processors:
           - set(log.cache["stated"][log.cache["line"]["time"]], true) where log.cache["line"]["time"] != nil
       # A young file that has a link beside it, as cronolog keeps, is read under both names, and again from its start.
       # A name with a date is not reused by rotation, so there a line is known by its place and the last line that stated a time.
-      # logrotate's `.log-20270104` is left out: its lines may have been read under the former name.
+      # That needs STRATUM_HAS_LINKS. logrotate's `.log-20270104` is left out: its lines may have been read under the former name.
       - shared_cache: true
         conditions: ['log.attributes["log.file.record_offset"] < 1000000 and "${env:HOSTNAME:-}" != "" and IsMatch(log.attributes["log.file.path_resolved"], "2\\d{3}-?\\d\\d-?\\d\\d[^/]*$$") and not IsMatch(log.attributes["log.file.path_resolved"], "\\.log-[^/]*$$")']
         statements:

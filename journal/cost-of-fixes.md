@@ -421,3 +421,4 @@ What each fix costs besides, and the formats and replies that it changes:
 - Jaeger's API writes a whole float as `2`, and the tag `2.0` no longer finds it ([tags](bugs/N-jaegers-tag-finds-another-text.md)). `search` with `fields` prints every match in a pipe, where it stopped at 1,000. Groups that tie in a sort by counts are no longer ordered by a first measure that is no count ([small faults](bugs/N-small-faults-of-searches.md)).
 - A mistaken search with a word that ends in a bracket, or with four words up to the end of a mistaken step, costs one scan before its 400 ([lines](bugs/N-lines-that-look-like-steps.md)).
 - [Rotated replicas](bugs/N-rotated-replicas-are-stored-once.md): two copies of a timer's text in folders such as `bundle-1` and `bundle-2` are both stored, though both have the file's time.
+- The Collector keeps a file with a link beside it once only if `collector.sh` saw the link as it started, or `STRATUM_HAS_LINKS=true` ([N](bugs/N-resolving-links-doubles-rotated-files.md)).

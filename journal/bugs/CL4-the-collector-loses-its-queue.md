@@ -28,3 +28,4 @@ What was tried or weighed: fewer requests in flight only narrow the gap, since e
 
 ## Review
 A second engineer upgraded from c796b1d's settings with a backlog, from gRPC and from HTTP, and went on through outages, rotations and eight kills or stops. All 198,000 records were there once.
+A third sent the script 300 signals at random moments of its starts, and filled queues on a full disk. Batches were all kept, but [single spans were not](N-small-requests-outgrow-the-collectors-reserve.md), and [the script had two faults](N-the-collectors-script-miscounts-and-misses-a-stop.md).

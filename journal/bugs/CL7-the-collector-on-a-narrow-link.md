@@ -18,7 +18,8 @@ The case was run again, and holds. With requests five times as large, a limit of
 See [CL4](CL4-the-collector-loses-its-queue.md). An export that keeps arriving can hold its memory for an hour, unless another tenant needs it. A stop of the Collector waits for what is in flight.
 
 ## Still open
-A link of under 140 kbit/s, or one that cannot carry what is in flight in an hour, may still never drain. The Collector has no setting that sends fewer requests when they time out. Lower `num_consumers` there.
+Each queue has a connection of its own. A link of under 140 kbit/s for each that has a backlog, or one that cannot carry what is in flight in an hour, may still never drain. The Collector has no setting that sends fewer requests when they time out. Lower `num_consumers` there.
 
 ## Review
 A second engineer only read the settings.
+A third drained 7.7 MB of spans over 160 kbit/s with no byte wasted. With logs and spans over 200 to 250 kbit/s, bodies were cut off and sent again. A silent or trickling body got its 503 after 60 s, and a node stopped in 5 s with one still arriving.

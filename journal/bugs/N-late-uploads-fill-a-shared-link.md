@@ -20,3 +20,6 @@ An upload on a dead connection is repeated after 1.1 s, not 0.75 s. After anothe
 
 ## Limits
 An upload is still bounded by a least rate of 20 kB a second, and not by silence, since the HTTP client does not show how much of it has left. So one whose connection dies in that state waits for as long as it would take at that rate.
+
+## Review
+A second engineer silenced the bucket for 14 s under uploads of 60 and 600 kB, and left every old connection dead. Acks were back within 5.2 s, as on 79a50df.

@@ -22,3 +22,7 @@ A node that may not write to its folder can make no challenge, and tells only wh
 ## Evidence
 
 With real nodes the three cases took 9.1 s, 10.3 s and over 20 s before, and under 5 s after. The simulated test failed on two earlier forms of this fix, and neither test was run on the old code.
+
+## Review
+
+A second engineer overloaded three nodes on one core for 50 s, so that they refused six writes in seven. None failed `/ready`.

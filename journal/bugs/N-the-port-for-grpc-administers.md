@@ -15,3 +15,6 @@ On that port a request without a key may only read and write, as with OTLP and F
 
 ## Cost
 None.
+
+## Review
+A second engineer read the policy of each route, and tried the retention and `/metrics` on that port. Both got a 403.

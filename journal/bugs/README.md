@@ -386,3 +386,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-rotated-replicas-are-stored-once.md) | Replicas that are first loaded after their rotation are stored once | fixed | `ingest::identity::tests::peers::replicas_in_lockstep_may_first_be_loaded_once_they_are_rotated` |
 | [N](N-a-renumbered-file-in-a-mirror-is-doubled.md) | A short file that is renumbered in a mirror without times is stored again | partly fixed | `ingest::identity::tests::peers::a_dated_file_that_is_renumbered_in_a_mirror_may_leave_its_name_to_a_shorter_one` |
 | [N](N-the-second-pass-misreads-lines.md) | A thread's name or a label gives the level, and a number in the message costs the time | fixed | `ingest::reading::tests::messages_that_begin_with_numbers_keep_their_times_before_an_older_generation` |
+| [N](N-resolving-links-doubles-rotated-files.md) | The Collector stores rotated files twice if it resolves links | partly fixed | `go::collector::rotation::a_file_that_is_renamed_as_it_is_opened_keeps_its_position` |
+| [N](N-small-requests-outgrow-the-collectors-reserve.md) | Small requests outgrow the room that the Collector's script reserves | open | `go::collector::outages::known_issue_requests_of_one_span_outgrow_the_room_that_the_script_reserves` |
+| [N](N-the-collectors-script-miscounts-and-misses-a-stop.md) | The Collector's script miscounts a queue that has grown, and can miss a SIGINT | fixed | `go::collector::outages::the_script_takes_half_of_the_free_room_though_one_queue_has_grown` |

@@ -15,6 +15,7 @@ use tokio::net::{TcpListener, TcpStream};
 use super::Collector;
 use crate::balancer::Balancer;
 use crate::bed::{Bed, eventually, node};
+use crate::go::repository;
 use crate::records::{attributes, log, logs_of, now, resource_spans, span, spans_of};
 
 /// A port that no program may listen on without privileges.
@@ -200,6 +201,46 @@ async fn the_script_starts_nothing_without_that_room() {
     collector.end().await;
     let output = collector.output();
     assert!(output.ends_with("lower STRATUM_QUEUE_BYTES\n"), "{output}");
+}
+
+/// The MiB that the script gives each queue, on a made-up disk where one queue's file has so many.
+fn default_queue_mib(grown_mib: u64, free_mib: u64) -> u64 {
+    let disk = format!(
+        r#"stat() {{ case "$*" in *system*) echo {free_mib};; *grpc__logs) echo {grown_mib};; *) echo 0;; esac; echo '<<20'; }}
+        fallocate() {{ :; }}
+        OTELCOL=true; source "$0""#
+    );
+    let collector = Collector::new("otlp_grpc");
+    let (script, config) = ("deploy/collector.sh", collector.folder().join("0.yaml"));
+    let mut bash = Command::new("bash");
+    bash.args(["-c", &disk, script]).arg(config);
+    let said = bash.current_dir(repository()).output().unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
+    let bytes = said.split(['=', ' ']).nth(2).unwrap();
+    bytes.parse::<u64>().expect(&said) >> 20
+}
+
+/// A queue's file never shrinks, and its surplus is of no use to the others.
+#[test]
+fn the_script_takes_half_of_the_free_room_though_one_queue_has_grown() {
+    assert_eq!(default_queue_mib(0, 100_000), 4096);
+    assert_eq!(default_queue_mib(0, 10_000), 512);
+    assert_eq!(default_queue_mib(12_000, 10_000), 640);
+    assert_eq!(default_queue_mib(1900, 1000), 128);
+}
+
+/// The queue counts no headers, but stores them. So a full disk can still make its writes fail.
+#[tokio::test]
+#[should_panic(expected = "the queue stays within its room")]
+async fn known_issue_requests_of_one_span_outgrow_the_room_that_the_script_reserves() {
+    let bytes = 32 << 10;
+    let collector = listening(Collector::through_script(bytes), NOWHERE).await;
+    while collector.queued().await < Some(bytes - 1000) {
+        queue_spans(&collector, 1, 10).await;
+    }
+    let queue = collector.folder().join("state/exporter_otlp_grpc__traces");
+    let taken = queue.metadata().unwrap().blocks() * 512;
+    assert!(taken <= 3 * bytes, "the queue stays within its room");
 }
 
 /// What a start logs before it deletes the requests that were in flight, and once it has written them

@@ -1,6 +1,8 @@
 //! The recommended Collector, while its files are written in pieces, rotated and moved.
 
 use std::fs;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::symlink;
 use std::time::Duration;
 
 use serde_json::json;
@@ -137,7 +139,8 @@ async fn known_issue_a_shorter_file_that_follows_one_with_the_same_16_kib_is_ski
 
 /// As with cronolog, `app.log` is a link to the file of the day. Each line comes in a poll of its own.
 async fn assert_a_linked_file_is_stored_once(collector: Collector, name: &str, lines: &[&str]) {
-    std::os::unix::fs::symlink(name, collector.folder().join("app.log")).unwrap();
+    fs::write(collector.folder().join(name), "").unwrap();
+    symlink(name, collector.folder().join("app.log")).unwrap();
     let mut tail = Tail::start(collector).await;
     for line in lines {
         tail.collector.append("app", &format!("{line}\n"));
@@ -159,14 +162,86 @@ async fn lines_with_times_are_stored_once_though_their_file_has_a_link() {
         "10.0.0.1 - - [04/Jan/2027:07:00:01 +0000] \"GET /\" 200",
         "Jan  4 07:00:02 failed\n\tat main\n\tat main",
     ];
-    let check =
-        |name| assert_a_linked_file_is_stored_once(Collector::new("otlp_grpc"), name, &lines);
+    let check = |name| assert_a_linked_file_is_stored_once(through_script(), name, &lines);
     tokio::join!(check("app.log.20270104"), check("app-2027-01-04.log"));
+}
+
+/// As if the link had been made after the script looked.
+#[tokio::test]
+#[should_panic(expected = "each line is stored once")]
+async fn known_issue_a_link_that_the_script_has_not_seen_doubles_lines_with_times() {
+    let lines = ["2027-01-04 07:00:00 up", "2027-01-04 07:00:01 up"];
+    let collector = Collector::new("otlp_grpc");
+    assert_a_linked_file_is_stored_once(collector, "app.log.20270104", &lines).await;
+}
+
+fn through_script() -> Collector {
+    Collector::through_script(1 << 20)
+}
+
+/// As on a machine where the script has found a link.
+fn resolving_links() -> Collector {
+    let mut collector = Collector::new("otlp_grpc");
+    let resolving = json!({ "include_file_path_resolved": true });
+    collector.set(json!({ "receivers": { "file_log": resolving } }));
+    collector
+}
+
+/// For an instant of its rotation, a file is open but its name leads nowhere. A link to the descriptor
+/// of a deleted file makes that instant last.
+async fn assert_a_file_that_is_renamed_as_it_is_opened_is_read_once(collector: Collector) {
+    collector.append("app", "up\n");
+    let mut tail = Tail::start(collector).await;
+    tail.settle().await;
+    let [app, kept] = ["app.log", "kept"].map(|it| tail.collector.folder().join(it));
+    fs::hard_link(&app, kept).unwrap();
+    let file = fs::File::open(&app).unwrap();
+    tail.collector.remove("app");
+    let descriptor = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
+    symlink(descriptor, app).unwrap();
+    tail.settle().await;
+    tail.collector.remove("app");
+    tail.rename("kept", "app.log.1");
+    assert_eq!(tail.stored().await, ["app.log: up"], "it is stored once");
+}
+
+#[tokio::test]
+async fn a_file_that_is_renamed_as_it_is_opened_keeps_its_position() {
+    assert_a_file_that_is_renamed_as_it_is_opened_is_read_once(through_script()).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is stored once")]
+async fn known_issue_beside_links_a_file_that_is_renamed_as_it_is_opened_is_read_again() {
+    assert_a_file_that_is_renamed_as_it_is_opened_is_read_once(resolving_links()).await;
+}
+
+async fn assert_fine_times_outlast_a_rotation_to_a_dated_name(collector: Collector) {
+    let lines = (1..=3).map(|it| format!("2027-01-04T07:00:00.00000{it}Z up\n"));
+    collector.append("app", &String::from_iter(lines));
+    let mut tail = Tail::start(collector).await;
+    tail.settle().await;
+    tail.collector.terminate().await;
+    tail.collector.forget_positions();
+    tail.rename("app.log", "app.log.2027-01-04");
+    tail.start_collector();
+    assert_eq!(tail.stored().await.len(), 3, "each line is stored once");
+}
+
+#[tokio::test]
+async fn lines_with_fine_times_that_are_read_again_under_a_dated_name_are_stored_once() {
+    assert_fine_times_outlast_a_rotation_to_a_dated_name(through_script()).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "each line is stored once")]
+async fn known_issue_beside_links_lines_that_are_read_again_under_a_dated_name_are_doubled() {
+    assert_fine_times_outlast_a_rotation_to_a_dated_name(resolving_links()).await;
 }
 
 #[tokio::test]
 async fn a_dated_file_that_is_overwritten_keeps_the_lines_that_it_repeats() {
-    let mut tail = Tail::recommended().await;
+    let mut tail = Tail::start(resolving_links()).await;
     for start in ["07:00:00", "07:00:01"] {
         let text = format!("Jan  4 {start} job\nok\n");
         fs::write(tail.collector.folder().join("job-2027-01-04.log"), text).unwrap();
@@ -186,8 +261,7 @@ async fn a_file_whose_link_is_excluded_is_read_once() {
 #[tokio::test]
 #[should_panic(expected = "each line is stored once")]
 async fn known_issue_a_short_file_without_times_and_a_link_to_it_are_both_stored() {
-    let collector = Collector::new("otlp_grpc");
-    assert_a_linked_file_is_stored_once(collector, "app.log.20270104", &["1", "2"]).await;
+    assert_a_linked_file_is_stored_once(through_script(), "app.log.20270104", &["1", "2"]).await;
 }
 
 /// What was written since the last poll is all that `copytruncate` can cut off.
