@@ -58,3 +58,6 @@ The review found two holes in the first attempt, by reading. It went by the epoc
 Either could have put a version from before a restore into a name in the restored store, which would then refuse to start. Hence the two conditions above.
 
 Another engineer read the two conditions in `Contact::version`, and the change to the simulation, and found no fault. A simulated ingester now records its question by the version in its file's name, as a real one does, and the check that uses it is unchanged.
+
+Since a starting leader commits undecided uploads, `compaction::a_file_that_was_uploaded_but_never_committed_is_deleted` found its unacknowledged batch stored, which is allowed. It now kills only the ingester, with the same batch and checks.
+`so_is_one_without_an_identity_if_the_leader_dies_too` kills the leader as well, as the old test did.

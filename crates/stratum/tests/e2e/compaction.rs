@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use futures::future::join_all;
 use serde_json::json;
-use stratum_lab::client::{Query, Status};
+use stratum_lab::client::{Export, Query, Status};
 use stratum_lab::s3::{Family, Faults};
 
 use crate::bed::{Bed, eventually, forgetful_node, node, status_of};
@@ -158,7 +158,21 @@ async fn an_expired_snapshot_is_a_410() {
 
 #[tokio::test]
 async fn a_file_that_was_uploaded_but_never_committed_is_deleted() {
-    let mut bed = Bed::start([forgetful_node("all")]).await;
+    let roles = ["ingest,query", "catalog,compact"];
+    let bed = Bed::start(roles.map(forgetful_node)).await;
+    check_orphan_is_deleted(bed, numbered(now(), BATCH..2 * BATCH)).await;
+}
+
+/// The next leader would commit one whose retry can be recognised. A lone log's cannot.
+#[tokio::test]
+async fn so_is_one_without_an_identity_if_the_leader_dies_too() {
+    let bed = Bed::start([forgetful_node("all")]).await;
+    let whole_second = now() / 1_000_000_000 * 1_000_000_000;
+    check_orphan_is_deleted(bed, numbered(whole_second - BATCH, BATCH..BATCH + 1)).await;
+}
+
+/// The first node is killed between the upload of `export` and its commit.
+async fn check_orphan_is_deleted(mut bed: Bed, export: Export) {
     store_batch(&bed, 0).await;
     let committed = bed.objects(&[Family::Data]).await;
 
@@ -168,7 +182,7 @@ async fn a_file_that_was_uploaded_but_never_committed_is_deleted() {
         ..Faults::default()
     };
     bed.bucket.set_faults(&lost_replies).await.unwrap();
-    let (client, export) = (bed.client(0).clone(), numbered(now(), BATCH..2 * BATCH));
+    let client = bed.client(0).clone();
     let unacked = tokio::spawn(async move { client.send(&export).await });
     eventually(
         "it is uploaded",
@@ -182,7 +196,7 @@ async fn a_file_that_was_uploaded_but_never_committed_is_deleted() {
         .into_iter()
         .filter(|file| !committed.contains(file))
         .collect();
-    bed.cluster.kill_all();
+    bed.cluster.nodes[0].kill();
     assert!(unacked.await.unwrap().is_err());
 
     bed.bucket.set_faults(&Faults::default()).await.unwrap();
