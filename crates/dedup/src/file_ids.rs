@@ -286,7 +286,7 @@ impl FileIds {
     pub fn to_ids_beside(&self, stored: &Ids) -> Ids {
         Ids::from_fn(|wanted| {
             let parts = self.requests.iter().flat_map(|request| {
-                let parts = request.ids.0.iter().filter(move |part| part.kind == wanted);
+                let parts = request.strong_ids().filter(move |part| part.kind == wanted);
                 parts.map(move |part| (request, part))
             });
             // The file may have several tries itself. Each widens the receipt, as in its commit.

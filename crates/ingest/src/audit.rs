@@ -46,9 +46,36 @@ const VERDICTS_MAX: usize = 8192;
 /// Where the rows must be for which those of one request may be left out.
 pub(crate) struct Claim {
     signal: Signal,
-    times_by_service: BTreeMap<String, TimeRanges>,
+    times_by_service: BTreeMap<String, Times>,
     /// Those at which they may be under another service. Only the presence of such files is checked.
-    times_of_any_service: TimeRanges,
+    times_of_any_service: Times,
+}
+
+/// Ranges in order, with gaps between them. Unlike [`TimeRanges`] it keeps every gap, or a few rows that
+/// lie days apart would have all that is stored between them read.
+struct Times(Vec<TimeRange>);
+
+impl Times {
+    fn of(mut ranges: Vec<TimeRange>) -> Self {
+        ranges.sort_unstable_by_key(|it| it.min);
+        ranges.dedup_by(|next, last| {
+            let joins = next.min <= last.max;
+            if joins {
+                *last = last.hull(*next);
+            }
+            joins
+        });
+        Self(ranges)
+    }
+
+    fn overlaps(&self, range: TimeRange) -> bool {
+        let first = self.0.partition_point(|it| it.max < range.min);
+        self.0.get(first).is_some_and(|it| it.overlaps(range))
+    }
+
+    fn meet(&self, others: &TimeRanges) -> bool {
+        others.ranges().iter().any(|it| self.overlaps(*it))
+    }
 }
 
 impl Claim {
@@ -66,21 +93,21 @@ impl Claim {
                 add(&mut of_any, it.times);
             }
         });
-        let covered = |(name, times): (&str, _)| (name.to_owned(), TimeRanges::covering(times));
+        let sorted = |(name, times): (&str, _)| (name.to_owned(), Times::of(times));
         (!by_service.is_empty()).then(|| Self {
             signal: request.signal,
-            times_by_service: by_service.into_iter().map(covered).collect(),
-            times_of_any_service: TimeRanges::covering(of_any),
+            times_by_service: by_service.into_iter().map(sorted).collect(),
+            times_of_any_service: Times::of(of_any),
         })
     }
 
     fn may_rest_on(&self, file: &Entry) -> bool {
-        meet(&self.times_of_any_service, &file.times) || self.has_service_in(file)
+        self.times_of_any_service.meet(&file.times) || self.has_service_in(file)
     }
 
     fn has_service_in(&self, file: &Entry) -> bool {
         let mut services = self.times_by_service.iter();
-        services.any(|(name, times)| file.services.may_contain(name) && meet(times, &file.times))
+        services.any(|(name, times)| file.services.may_contain(name) && times.meet(&file.times))
     }
 
     fn groups_in<'a>(&'a self, footer: &'a Footer) -> impl Iterator<Item = usize> + 'a {
@@ -100,13 +127,9 @@ fn add(ranges: &mut Vec<TimeRange>, times: TimeRange) {
     }
 }
 
-fn meet(these: &TimeRanges, those: &TimeRanges) -> bool {
-    these.ranges().iter().any(|it| those.overlaps(*it))
-}
-
 fn sought(tenant: &Tenant, claims: &[Claim]) -> Sought {
     let all = || claims.iter().flat_map(|it| &it.times_by_service);
-    let of_any_service = |it: &Claim| !it.times_of_any_service.ranges().is_empty();
+    let of_any_service = |it: &Claim| !it.times_of_any_service.0.is_empty();
     let services = match claims.iter().any(of_any_service) {
         true => BTreeSet::new(),
         false => all().map(|(name, _)| name.clone()).collect(),
@@ -114,7 +137,7 @@ fn sought(tenant: &Tenant, claims: &[Claim]) -> Sought {
     Sought {
         tenant: tenant.clone(),
         signal: claims[0].signal,
-        times: TimeRanges::covering(all().flat_map(|(_, times)| times.ranges()).copied()),
+        times: TimeRanges::covering(all().flat_map(|(_, times)| &times.0).copied()),
         services: services.into_iter().collect(),
     }
 }

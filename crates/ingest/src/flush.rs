@@ -33,7 +33,7 @@ use stratum_memory::job::Pool;
 use stratum_model::{Entry, Kind, Lineage, ObjectName, Tenant};
 use stratum_store::Store;
 use stratum_telemetry::span;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{Instrument, Span};
 
 use crate::{
@@ -53,6 +53,8 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(4);
 /// Before asking again, when nothing else could be done. A commit takes about as long.
 const ASK_PAUSE: Duration = Duration::from_millis(80);
+/// How long requests that repeat nothing wait for the audit of others, so as to share a file with them.
+const AUDIT_WAIT_MAX: Duration = Duration::from_millis(500);
 const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen behind");
 /// What encoding may take: this for the open row group, and the next for the file and its copy.
 const ENCODER_BYTES: u64 = 96 << 20;
@@ -181,14 +183,17 @@ impl Flusher {
             .extend(Some(waiting).filter(|waiting| !waiting.is_empty()));
         let tenant = &object.tenant.clone();
         let answer_retries = async {
-            for member in self.audit(tenant, &known, retries).await {
+            let (with_claims, claims, mut passed) = split_by_claim(retries, &known);
+            let verdicts = self.auditor.check(tenant, &claims).await;
+            passed.extend(refuse_unsound(with_claims, verdicts));
+            for member in passed {
                 let ack = Ack::for_retry(&known, &member.request).expect("it has a receipt");
                 count_duplicates(member.request.identity.row_count());
                 member.answer(Ok(ack));
             }
         };
         let store_new = async {
-            let members = self.audit(tenant, &known, new).await;
+            let members = self.audit(tenant, &known, new, flush).await;
             if !members.is_empty() {
                 let selection = select(&members, &known.stored);
                 self.store(object, flush, members, selection).await;
@@ -199,21 +204,24 @@ impl Flusher {
         futures::join!(answer_retries, store_new);
     }
 
-    /// Refuses the members whose stored rows may be lost, and returns the others.
-    async fn audit(&self, tenant: &Tenant, known: &Known, members: Vec<Member>) -> Vec<Member> {
-        let (mut claims, mut has_claim) = (Vec::new(), Vec::new());
-        for member in &members {
-            let claim = Claim::of(&member.request, known);
-            has_claim.push(claim.is_some());
-            claims.extend(claim);
-        }
-        let mut verdicts = self.auditor.check(tenant, &claims).await.into_iter();
-        let mut passed = Vec::new();
-        for (member, has_claim) in members.into_iter().zip(has_claim) {
-            match has_claim.then(|| verdicts.next()).flatten() {
-                Some(Err(error)) => refuse(vec![member], error),
-                Some(Ok(())) | None => passed.push(member),
-            }
+    /// Refuses the members whose stored rows may be lost, and returns the others. If that takes long,
+    /// those that repeat nothing go on alone.
+    async fn audit(
+        &self,
+        tenant: &Tenant,
+        known: &Known,
+        members: Vec<Member>,
+        flush: &mut Flush,
+    ) -> Vec<Member> {
+        let (with_claims, claims, mut passed) = split_by_claim(members, known);
+        let check = self.auditor.check(tenant, &claims);
+        let verdicts = match passed.is_empty() {
+            true => Ok(check.await),
+            false => timeout(AUDIT_WAIT_MAX, check).await,
+        };
+        match verdicts {
+            Ok(verdicts) => passed.extend(refuse_unsound(with_claims, verdicts)),
+            Err(_) => flush.groups.insert(0, with_claims),
         }
         passed
     }
@@ -398,6 +406,33 @@ fn encode_metered(
         ))
     };
     encoded.map_err(too_large)?.map_err(WriteError::unavailable)
+}
+
+/// The members that repeat stored rows, the claim of each, and the other members.
+fn split_by_claim(members: Vec<Member>, known: &Known) -> (Vec<Member>, Vec<Claim>, Vec<Member>) {
+    let (mut with_claims, mut claims, mut others) = (Vec::new(), Vec::new(), Vec::new());
+    for member in members {
+        match Claim::of(&member.request, known) {
+            Some(claim) => {
+                with_claims.push(member);
+                claims.push(claim);
+            }
+            None => others.push(member),
+        }
+    }
+    (with_claims, claims, others)
+}
+
+/// Returns the others.
+fn refuse_unsound(members: Vec<Member>, verdicts: Vec<Result<(), WriteError>>) -> Vec<Member> {
+    let mut passed = Vec::new();
+    for (member, verdict) in members.into_iter().zip(verdicts) {
+        match verdict {
+            Ok(()) => passed.push(member),
+            Err(error) => refuse(vec![member], error),
+        }
+    }
+    passed
 }
 
 fn discard(flush: &mut Flush, file: ObjectName) {

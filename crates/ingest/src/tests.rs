@@ -253,6 +253,60 @@ async fn a_regrouped_or_cut_retry_is_known_hours_later() {
     assert_eq!(cluster.stored().await, (2, 5));
 }
 
+#[tokio::test(start_paused = true)]
+async fn new_records_do_not_wait_for_a_file_that_another_request_repeats() {
+    let cluster = Cluster::new().await;
+    let (ingester, now) = (cluster.ingester(Duration::from_millis(20)), cluster.now);
+    write_blocks(&ingester, &["a"], now).await;
+    let file = cluster.flusher().store.list(Kind::Data).next().await;
+    let path = file.unwrap().unwrap().to_string().leak();
+    cluster.bucket.fail_under(Some((path, Fault::Hang)));
+    let unrelated = async {
+        let began = Instant::now();
+        write_blocks(&ingester, &["c"], now).await;
+        assert!(began.elapsed() < Duration::from_secs(2), "it has waited");
+        cluster.bucket.fail_under(None);
+    };
+    tokio::join!(write_blocks(&ingester, &["a", "b"], now), unrelated);
+    assert_eq!(cluster.stored().await.1, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_reads_nothing_that_lies_between_its_rows() {
+    let cluster = Cluster::new().await;
+    let (ingester, store) = (cluster.ingester(Duration::ZERO), cluster.flusher().store);
+    let days_ago = |days| cluster.now - days * DAY;
+    let between = [1, 3, 5, 7, 9].map(days_ago);
+    for time in between {
+        write(&ingester, "between", &[time]).await.unwrap();
+    }
+    let others: Vec<_> = store.list(Kind::Data).map(Result::unwrap).collect().await;
+    let sparse = [4, 10, 0, 8, 2, 6].map(days_ago);
+    write(&ingester, "sparse", &sparse).await.unwrap();
+    store.delete(&others).await.unwrap();
+    write(&ingester, "sparse", &sparse).await.unwrap();
+    for time in between {
+        write(&ingester, "between", &[time]).await.unwrap_err();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no try gets through")]
+async fn known_issue_a_retry_whose_files_take_too_long_to_read_is_never_acknowledged() {
+    let cluster = Cluster::new().await;
+    let (ingester, times) = (cluster.ingester(Duration::ZERO), [cluster.now]);
+    for number in 0..200 {
+        write(&ingester, &number.to_string(), &times).await.unwrap();
+    }
+    cluster.bucket.limit_rate(Some(8.0));
+    for _ in 0..10 {
+        if write(&ingester, "0", &times).await.is_ok() {
+            return;
+        }
+    }
+    panic!("no try gets through");
+}
+
 #[tokio::test]
 async fn equal_events_are_acknowledged_no_more_often_than_they_are_stored() {
     let cluster = Cluster::new().await;

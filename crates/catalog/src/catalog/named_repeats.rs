@@ -3,6 +3,9 @@
 //! A recovery in doubt may keep an upload that was never committed, beside a merged file that has its
 //! retry. That file has no ids. But those of records that name themselves follow from its rows, so they
 //! can be compared even if the two tries were stamped or changed differently.
+//!
+//! A merged file that is older than the upload cannot have its retry: the leader knew that file's ids when
+//! it was asked about the upload's. Its records of the same names had expired, or came under a key.
 
 use std::sync::Arc;
 
@@ -42,7 +45,10 @@ pub(super) async fn named_repeats(
         for file in merged {
             let may_share = |&at: &usize| {
                 let upload = &batch[at].entry;
+                let was_known =
+                    ids[at].asked_after.is_some() && file.object.began < upload.object.began;
                 (&upload.object.tenant, upload.signal) == (&file.object.tenant, file.signal)
+                    && !was_known
                     && (is_timeless[at] || may_share_rows(upload, file))
             };
             let candidates = Vec::from_iter((0..batch.len()).filter(may_share));

@@ -46,7 +46,7 @@ use crate::{
     provenance::{self, Baseline, Epoch, Provenance, Vouched},
     rebuild::{Checkpoint, Doubt, Flushed, Lineages, Markers, Upload, rebuild, rebuild_strangers},
     settings::Settings,
-    state::{Head, Position, Record, State, Timeline, microseconds},
+    state::{Head, Position, READING_LAG_MAX, Record, State, Timeline, microseconds},
     system::{ClusterManifest, Process, StoreBucket},
     world::{Batch, Bucket, Condition, Ledger},
 };
@@ -523,8 +523,14 @@ impl<'a> Rebuilt<'a> {
             Nanos::MIN,
             &settings,
         );
+        let mut clock = state.head().clock.clone();
+        let stamps = remains.last_commit.copies.iter().map(|it| it.stamped_until);
+        // Otherwise no clock has gone back.
+        let stamps = stamps.filter(|it| it.saturating_sub(now) > READING_LAG_MAX);
+        clock.stamped_until = stamps.max().unwrap_or_default();
         state.seal(Arc::new(Head {
             version,
+            clock,
             next_entry: live.len() as u64,
             retention,
             timeline,

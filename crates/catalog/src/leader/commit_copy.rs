@@ -89,8 +89,10 @@ pub struct CommitCopy {
     /// Those that wrote the latest versions since `checkpoint`. Of a recovery: those whose ids it
     /// vouches for. Format 3 has none.
     pub epochs: Vec<Epoch>,
+    /// Logs may have been stamped up to this time. Format 3 says 0.
+    pub stamped_until: Nanos,
 }
-message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs });
+message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until });
 
 impl CommitCopy {
     /// With no operations or files.
@@ -110,6 +112,7 @@ impl CommitCopy {
             unreadable: Vec::new(),
             is_of_recovery: false,
             epochs: Vec::new(),
+            stamped_until: head.clock.latest_stamp(head.uptime),
         }
     }
 }

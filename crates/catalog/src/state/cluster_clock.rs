@@ -133,6 +133,12 @@ impl ClusterClock {
         self.last_offset.saturating_add(nanos(uptime))
     }
 
+    /// No log had been stamped by a later time at `uptime`.
+    pub fn latest_stamp(&self, uptime: Duration) -> Nanos {
+        let now = self.times(self.last_observed(uptime), uptime).now;
+        now.max(self.stamped_until)
+    }
+
     /// The time to expire rows by, given the bucket's.
     pub fn time_for_expiry(&mut self, bucket_time: Nanos, uptime: Duration) -> Nanos {
         let time = self.time(uptime).min(bucket_time);

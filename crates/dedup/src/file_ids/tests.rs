@@ -71,6 +71,20 @@ fn a_repeat_is_known_across_an_upgrade_though_its_keys_are_unsorted() {
     }
 }
 
+/// A leader that commits the file for a dead ingester has no others, and nodes of c796b1d may be running.
+#[test]
+fn a_file_gives_all_the_ids_of_its_commit_the_former_ones_too() {
+    let text = "x@1000 | map@1001 map@1002 a@1003 b@1004 map@1005";
+    let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+    let requests = [&identity_in(builder.with_former_ids(Some(2000)), text)];
+    let selection = Selection::of(&requests, &Ids::default());
+    let file = stratum_wire::encode(&FileIds::of(&requests, &selection, None));
+    let ids = stratum_wire::decode::<FileIds>(&file).unwrap().to_ids();
+    let former_request = former_identity(text).request.unwrap();
+    assert!(ids[IdKind::Request].contains(former_request));
+    assert_eq!(ids, *selection.ids);
+}
+
 #[test]
 fn a_shuffled_repeat_is_known_across_an_upgrade() {
     let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);

@@ -4,6 +4,7 @@
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use serde_json::{Value, json};
 use stratum_lab::client::Export;
+use stratum_model::{ObjectName, Version};
 
 use super::salvage::{census, holding, recover, recover_in_doubt, run, without};
 use super::{Objects, copy_of, node_with_grace, put_all, stop, store_batch, until_logged};
@@ -21,7 +22,7 @@ async fn settle(bed: &Bed) {
         let status = bed.client(0).status().await.unwrap();
         let (files, checkpoints) = (copy_of(bed, "data/").await, copy_of(bed, "spare/").await);
         let is_merged = |(path, bytes): (&String, &Vec<u8>)| {
-            let name = stratum_model::ObjectName::parse(path).unwrap();
+            let name = ObjectName::parse(path).unwrap();
             let file = stratum_format::describe(&name, &bytes.clone().into());
             !file.unwrap().lineage.inputs.is_empty()
         };
@@ -138,7 +139,7 @@ async fn the_records_of_a_lost_file_are_stored_when_they_are_sent_again() {
     let store = going_on(&Objects::new(), "all", story).await;
     let mut file = only(&store, &["data/"]);
     file.retain(|path, bytes| {
-        let name = stratum_model::ObjectName::parse(path).unwrap();
+        let name = ObjectName::parse(path).unwrap();
         stratum_format::describe(&name, &bytes.clone().into())
             .unwrap()
             .entry
@@ -280,6 +281,46 @@ async fn a_flush_from_before_a_recovery_in_doubt_is_not_doubled_by_a_backup() {
     assert_eq!(bed.count("logs").await, 21);
 }
 
+/// Ten spans are stored under a key and merged, and then stored without one. Returns how many are
+/// recovered from `data/` alone, once the name of the last flush has been `changed`.
+async fn recovered_namesakes(changed: fn(&mut ObjectName)) -> u64 {
+    let [_, spans] = named(1, now());
+    let merged = going_on(&Objects::new(), "all", async |bed| {
+        bed.store(&spans.clone().with_key("first")).await;
+        settle(bed).await;
+    })
+    .await;
+    let both = going_on(&merged, UNMERGING, async |bed| {
+        bed.store(&spans).await;
+        assert_eq!(bed.count("spans").await, 20);
+    })
+    .await;
+    let renamed = only(&both, &["data/"]).into_iter().map(|(path, bytes)| {
+        let mut name = ObjectName::parse(&path).unwrap();
+        if !merged.contains_key(&path) {
+            changed(&mut name);
+        }
+        (name.to_string(), bytes)
+    });
+    let mut bed = holding(&renamed.collect()).await;
+    recover_in_doubt(&bed, "commits/").await;
+    bed.cluster.start_stopped().await.unwrap();
+    bed.count("spans").await
+}
+
+#[tokio::test]
+async fn a_flush_gives_no_record_up_to_a_namesake_in_an_older_merged_file() {
+    assert_eq!(recovered_namesakes(|_| {}).await, 20);
+}
+
+/// As if the merge had begun after the flush, and left it for later.
+#[tokio::test]
+#[should_panic(expected = "the flush gives way")]
+async fn known_issue_a_flush_gives_way_to_namesakes_that_came_under_a_key() {
+    let spans = recovered_namesakes(|name| name.began = Version(1)).await;
+    assert!(spans == 20, "the flush gives way");
+}
+
 #[tokio::test]
 async fn a_command_leaves_the_format_of_an_older_store_alone() {
     let sample = crate::operation::samples::store_of_e3ae1b8();
@@ -307,7 +348,7 @@ async fn a_backup_that_missed_a_merge_between_two_others_has_each_record_once() 
     }
     stop(&mut bed).await;
     let describe = |(path, bytes): (String, Vec<u8>)| {
-        let name = stratum_model::ObjectName::parse(&path).unwrap();
+        let name = ObjectName::parse(&path).unwrap();
         stratum_format::describe(&name, &bytes.into()).unwrap()
     };
     let files = Vec::from_iter(copy_of(&bed, "data/").await.into_iter().map(describe));

@@ -68,6 +68,20 @@ async fn a_step_back_of_a_folders_clock_hides_no_recent_log_in_silence() {
     tokio::join!(check(180), check(3600));
 }
 
+#[tokio::test]
+async fn a_recovery_remembers_that_logs_were_stamped_by_a_later_clock() {
+    let shim = Shim::build().unwrap();
+    let mut bed = Bed::start([shim.preload(node("all"), 0).unwrap()]).await;
+    bed.store(&logs_of("app", [log(0, "stamped")])).await;
+    stop(&mut bed).await;
+    bed.bucket.shift_clock(-3600).await.unwrap();
+    shim.shift_clock(0, -1).unwrap();
+    super::salvage::recover(&bed).await;
+    bed.cluster.start_stopped().await.unwrap();
+    let answer = ask(&bed, "", json!({ "from": "now-3h", "to": "now" })).await;
+    assert_eq!(cells(&answer, "/body"), ["stamped"]);
+}
+
 /// Until the grace is over, logs are stamped by the time that the clock would have had.
 #[tokio::test]
 async fn no_log_is_missed_in_silence_once_a_clock_that_was_set_back_is_believed() {
