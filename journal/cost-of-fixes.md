@@ -422,3 +422,4 @@ What each fix costs besides, and the formats and replies that it changes:
 - A mistaken search with a word that ends in a bracket, or with four words up to the end of a mistaken step, costs one scan before its 400 ([lines](bugs/N-lines-that-look-like-steps.md)).
 - [Rotated replicas](bugs/N-rotated-replicas-are-stored-once.md): two copies of a timer's text in folders such as `bundle-1` and `bundle-2` are both stored, though both have the file's time.
 - The Collector keeps a file with a link beside it once only if `collector.sh` saw the link as it started, or `STRATUM_HAS_LINKS=true` ([N](bugs/N-resolving-links-doubles-rotated-files.md)).
+- A commit's copy gains about 10 bytes ([stamps](bugs/N-recover-forgets-how-far-logs-were-stamped.md)). A batch whose retries take over half a second to check is [stored as two files](bugs/N-new-writes-wait-for-anothers-retry.md).

@@ -8,7 +8,11 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - A node on a read-only folder can tell that it is cut off only while the leader commits, so `/ready` may pass for longer than 5 s.
 
 **From reading**
+- If a node of c796b1d takes the lead after a newer one has skipped snapshots' numbers, those fall back, and a tail that has a high one gets a 400.
+- A recovery that falls back on a damaged file's inputs forgets the ids of its times, though no record is missing.
+- A backup on top of the last one has two identities once a recovery has lost `cluster/` and `catalog/`. It is refused until its `catalog/` is moved away, and then had every record once.
 - Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.
 
 **Tests that are still looser than they once were**
+- The salvage simulation judges a store that had unreadable files [only after a second recovery](bugs/N-a-lost-files-records-count-twice.md#review).
 - The test of shuffles [allows four rounds](bugs/KT1-three-fault-tests-were-loosened.md#still-open) since 428b58e.

@@ -17,3 +17,7 @@ The simulation put such files back after a recovery, and then checked that no ev
 
 ## Cost
 A file that is put back is read only after another recovery. The sound row groups of a damaged file are no longer served. Counts are scans until that signal has been derived again.
+
+## Review
+A second engineer had every data file given up, put them back under a running node, sent some records again, waited past the grace and recovered again. None was deleted or doubled by that.
+The two tests of `histories` that changed are stricter. The salvage simulation now judges such a store only after a second recovery, which is looser: that one could mend what the first had left out.

@@ -59,3 +59,6 @@ A third engineer read that memory of epochs, and found no fault: it is cleared u
 The checker then [broke `HonestCause`](../lab-runs.md#the-last-fixes) in seeds 64002 and 64014. A deposed leader that was cut off got a tail's cursor from its successor, asked once, and gave a 503 at once.
 It now waits for a leader as any read does that cannot be stale. That test was not run without the fix.
 A fourth engineer read the change, and saw that a node might drop its history while it waited, and so pass the new history's cursor with rows from the old. The leader is now asked about both revisions. That race has no test.
+
+A further engineer followed a tail through kills of the only leader, and passed snapshots between old and new nodes in rolling upgrades of three. No row was skipped or repeated, and no number was refused.
+Two copies that were recovered in the same second got one version, but the numbers that their nodes gave out were 246,000 apart, by the random skip.

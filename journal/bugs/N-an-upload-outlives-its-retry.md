@@ -37,7 +37,7 @@ For a merge those are all. For a flush they are the rows under an id in a segmen
 They are what that sweep would write, from the same durable state, so they put no more at risk.
 The first test has both cases, and with 646a48f finds 2 logs for 1, and 200 for 100. The simulation of recoveries lost no event on 600 new seeds (70000 to 70599), though it never harms `unlisted/`, and its equal rows are always one record.
 
-**Spans and logs with a uid** need no marker. A recovery in doubt works out their ids from the rows of the merged files that it keeps, and an upload in question gives up each record of such a name (`catalog/named_repeats.rs`).
+**Spans and logs with a uid** need no marker. A recovery in doubt works out their ids from the rows of the merged files that it keeps, and an upload in question gives up each record of such a name, [unless that file is the older](N-recover-drops-namesakes.md) (`catalog/named_repeats.rs`).
 That holds whatever else is lost, and however the tries were stamped. It reads those merged files once more. A request with a key has other ids, and is left to the rules above.
 
 The markers were at first under `data/`, where they misled whatever takes each object there for a data file.

@@ -61,3 +61,5 @@ Another engineer read the two conditions in `Contact::version`, and the change t
 
 Since a starting leader commits undecided uploads, `compaction::a_file_that_was_uploaded_but_never_committed_is_deleted` found its unacknowledged batch stored, which is allowed. It now kills only the ingester, with the same batch and checks.
 `so_is_one_without_an_identity_if_the_leader_dies_too` kills the leader as well, as the old test did.
+A further engineer tried the adoption with old and new ingesters, eleven kinds of logs, and kills under load. It [doubled a retry that an old node took](N-an-adopted-upload-doubles-an-old-nodes-retry.md), and nothing else.
+`check_uploaded_twice` only hides its upload from the adoption, and is as strict as before. The known issue's test does not wait for an adoption, so it would not notice a cure that runs in the background.

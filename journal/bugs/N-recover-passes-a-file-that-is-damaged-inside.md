@@ -15,3 +15,6 @@ It reads every file that the checkpoint lists, and treats a damaged one as lost.
 
 ## Cost
 The plain loss of a catalog now costs a download of the store while every node is stopped. `--recent-only` spares that, and says that it has not looked. Even then a damaged file's records [are not acknowledged](RC1-lost-records-are-acknowledged.md#before-a-recovery).
+
+## Review
+A second engineer flipped a bit in a merged file. A plain recovery refused, and `--keep-all` fell back on its inputs and had every record once. Logs without a uid were doubled when they were then sent again, since the ids of those times are forgotten, as the command says.

@@ -25,7 +25,7 @@ A recovery [lists such a file no longer](N-a-lost-files-records-count-twice.md).
 ## Cost
 The ack of a retry takes one more call to the leader, a HEAD and a GET for each such file, and a read of those row groups, at most once a minute on each node. A file of up to 256 KiB takes one GET in all.
 At first the three requests went one after the other, and `sickness::a_bucket_whose_reads_take_four_seconds_still_takes_writes` never had its retry acknowledged. The look fails while data files cannot be read.
-New records cost nothing, and do not wait for the retries in their batch unless they share a request with stored ones.
+New records cost nothing, and wait [at most half a second](N-new-writes-wait-for-anothers-retry.md) for the retries in their batch, unless they share a request with stored ones.
 
 ## Limits
 A disk can spoil bytes within a minute of a look. A log that was stamped on arrival, and is known only by its pair with a neighbour, is sought at that neighbour's time.
@@ -40,3 +40,5 @@ Five were doubled by a recovery that exited with 3. When every request was sent 
 ## Review
 A second engineer ran 126 random recoveries on real nodes, on S3 and a folder, and sent again spans, logs of six kinds and loaded files. None lost a record or acknowledged one falsely.
 Aimed cases found [a later request's id](N-a-later-request-vouches-for-a-lost-record.md), and the runs [ids forgotten in silence](N-recover-forgets-ids-in-silence.md).
+
+A third engineer tried the look before an ack on files of c796b1d, under throttling, and through kills under load. It named no sound file as lost. But [new records waited for it](N-new-writes-wait-for-anothers-retry.md), and [it read too much](N-a-sparse-retry-reads-too-much.md).

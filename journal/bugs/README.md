@@ -389,3 +389,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-resolving-links-doubles-rotated-files.md) | The Collector stores rotated files twice if it resolves links | partly fixed | `go::collector::rotation::a_file_that_is_renamed_as_it_is_opened_keeps_its_position` |
 | [N](N-small-requests-outgrow-the-collectors-reserve.md) | Small requests outgrow the room that the Collector's script reserves | open | `go::collector::outages::known_issue_requests_of_one_span_outgrow_the_room_that_the_script_reserves` |
 | [N](N-the-collectors-script-miscounts-and-misses-a-stop.md) | The Collector's script miscounts a queue that has grown, and can miss a SIGINT | fixed | `go::collector::outages::the_script_takes_half_of_the_free_room_though_one_queue_has_grown` |
+| [N](N-recover-drops-namesakes.md) | `recover --keep-all` drops records whose names a merged file has | partly fixed | `accidents::histories::a_flush_gives_no_record_up_to_a_namesake_in_an_older_merged_file` |
+| [N](N-an-adopted-upload-doubles-an-old-nodes-retry.md) | In an upgrade, an adopted upload doubles a retry that an old node takes | fixed | `file_ids::tests::a_file_gives_all_the_ids_of_its_commit_the_former_ones_too` |
+| [N](N-recover-forgets-how-far-logs-were-stamped.md) | After a recovery, a search up to `now` misses logs that a later clock stamped | fixed | `accidents::present::a_recovery_remembers_that_logs_were_stamped_by_a_later_clock` |
+| [N](N-a-sparse-retry-reads-too-much.md) | A retry whose rows lie days apart reads all that is stored between them | partly fixed | `tests::a_retry_reads_nothing_that_lies_between_its_rows` |
+| [N](N-new-writes-wait-for-anothers-retry.md) | New records wait for the files that another request repeats | fixed | `tests::new_records_do_not_wait_for_a_file_that_another_request_repeats` |
