@@ -396,8 +396,8 @@ What each fix costs besides, and the formats and replies that it changes:
 - [CL4](bugs/CL4-the-collector-loses-its-queue.md), [CL7](bugs/CL7-the-collector-on-a-narrow-link.md): `deploy/collector.sh` reserves up to 37 GiB of the disk. The Collector waits an hour for an ack while its connection is alive, and a node as long for a body that keeps arriving over a busy connection, where both waited 60 s.
 - Without keys, `/metrics` and a change of the retention get a 403 on the port of `--grpc` ([N](bugs/N-the-port-for-grpc-administers.md)). An overloaded node whose leader is silent for 3 s fails `/ready` then, and not after 6 s.
 - After an upload of data has been cut off at 4.5 s, none is cut off while the bucket answers, until one has ended. One that meets a dead connection then waits 50 s for each MB ([N](bugs/N-late-uploads-fill-a-shared-link.md)).
-- In SQL, shifts, `to_hex`, powers of decimals and lists of lists [give PostgreSQL's answer or a 400](bugs/N-four-types-differ-from-postgresql.md), so `1 << 40` needs a cast. [Syntax, types and comparisons that are not listed](bugs/N-syntax-and-types-are-misread.md) are refused, `0x10` is a number, and any number that is cast to a timestamp counts seconds.
-- SQL's [variances and correlations add up exactly](bugs/N-statistics-differ-between-runs.md), which takes more time and memory, and changes their states in a shuffle. The rows below [a sorted `unnest`](bugs/N-distinct-on-ignores-a-subquerys-order.md) are numbered. Neither was timed.
+- In SQL, shifts, `to_hex`, powers of decimals and lists of lists [give PostgreSQL's answer or a 400](bugs/N-four-types-differ-from-postgresql.md), so `1 << 40` needs a cast. A power of a column [is still the nearest float](bugs/N-widths-and-powers-go-too-far.md). [Syntax, types and comparisons that are not listed](bugs/N-syntax-and-types-are-misread.md) are refused, `0x10` is a number, and any number that is cast to a timestamp counts seconds.
+- SQL's [variances and correlations add up exactly](bugs/N-statistics-differ-between-runs.md), which takes two to eight times as long and more memory, and changes their states in a shuffle. The rows below [a sorted `unnest`](bugs/N-distinct-on-ignores-a-subquerys-order.md) are numbered. That was not timed.
 - **The ack of a retry reads the bucket:** a call to the leader, a HEAD and a GET for each live file of its times and services, and their row groups at most once a minute. It gets a 503 while one of those is lost, damaged or unreadable ([RC1](bugs/RC1-lost-records-are-acknowledged.md#cost)). The heartbeat and the calls have new fields.
 - **A plain `stratum recover` downloads every live data file,** unless it is given the new `--recent-only` ([damage inside one](bugs/N-recover-passes-a-file-that-is-damaged-inside.md)). In doubt it reads merged files once more ([an old upload](bugs/N-an-upload-outlives-its-retry.md)).
 - **Snapshots' numbers skip to 16 digits** whenever a leader starts without having followed another. Nodes of c796b1d then refuse them. The head has a new field, and the 410 has other words ([KI7](bugs/N-a-restore-reuses-snapshot-numbers.md)).

@@ -395,6 +395,15 @@ The earlier runs stand as they were judged. That check names the first five dele
 
 In seed 52115 the recorder itself waited for all nodes to be ready while another fault had paused one. It now waits before the next fault may strike. The set `usual` has none of these changes.
 
+**The outside sweep of SQL against PostgreSQL** was run with two exemptions changed, which a second engineer checked. Both are right by [the interface](../docs/interface.md), and nothing else in it changed.
+
+- `concat` and `concat_ws` of a boolean are now exempt beside a list or bytes too. That is **looser than the original,** since it would pass any wrong answer to those forms.
+  So the 62 statements that it newly excuses were compared again, with `true` and `false` read as `t` and `f`, and so were the 669 that the original excuses. All agreed.
+- `'' -> text[]` is exempt. PostgreSQL reads that literal as an `hstore`, which only the sweep's set-up has. The three statements that it excuses give NULL here, as the interface says of what is not JSON.
+
+On the code of cd24b4b3 that sweep held: of 230,073 statements that were compared, none differed but in documented ways.
+The outside sweep of random statements against DuckDB ran unchanged on the same build, with seed 771501: 4,980 were right, 20 skipped, and none wrong or refused.
+
 ## The bugs' own cases
 Each of 99 scripts from an outside review shows one bug on e3ae1b8. On a398b6d 97 held, and two did not start for want of a program. On 85d7cb6 all 99 held, unchanged, in one run.
 

@@ -28,7 +28,7 @@ The lists are checked after coercion. So `left(12345, 2)`, which PostgreSQL refu
 | A cast of a single value to a list, and of an integer to bytes or to a time of day | It wrapped the value, or gave its bits |
 | `ifnull(n, 'text')` of a number and a text that is none | It is `coalesce` now |
 | `count(DISTINCT *)`, and `max(*)` and its like | The star was the constant 1 |
-| `1 << 40`, a power of a decimal beyond 15 digits, `unnest` and a lone subscript of a list of lists | [They differed from PostgreSQL](bugs/N-four-types-differ-from-postgresql.md) |
+| `1 << 40`, an exact power of a decimal beyond 15 digits, `unnest` and a lone subscript of a list of lists | [They differed from PostgreSQL](bugs/N-four-types-differ-from-postgresql.md) |
 | A date compared with a number, `BIGINT UNSIGNED`, a negative scale, casts of a struct's fields that Arrow gets wrong, and sizes, types and names that were ignored | [They were misread](bugs/N-syntax-and-types-are-misread.md) |
 | `INT2 UNSIGNED`, `INT4 UNSIGNED`, `CHAR(n OCTETS)`, and a parameter such as `$1` in a part that is never run | They are rare, and have no reference |
 
@@ -90,3 +90,6 @@ A second engineer judged them. Those with `needs_frugal_plan()`, `overflow.slt` 
   It now names the three refusals that its cases meet, all from the table above, and for `from_unixtime` and a list as text it asks DataFusion alone for their equivalents. That showed that `NULL @> list` had been refused by mistake.
   On new seeds it reports other corrections of the dialect as differences, such as a time as text.
 - `sql_that_multiplies_as_it_is_planned_ends_alone` made its huge NULL by `BIGINT[1000000000]`, whose size is now ignored as in PostgreSQL. It makes the same type by `arrow_cast`.
+
+A third engineer judged those two. The hostile case is as strict: it makes the same type, and must end as too large. `fuzz_sql` is as strict as at c796b1d, but for the three refusals that it names:
+its two restated forms must still equal what DataFusion alone answers, in rows and types.

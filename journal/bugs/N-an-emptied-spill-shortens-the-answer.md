@@ -15,3 +15,6 @@ The node and the workers keep a checksum of each 128 KiB of a spill in memory, a
 
 ## Cost
 Spilled bytes are hashed as they are written and as they are read. That was not timed.
+
+## Review
+A second engineer emptied, cut, overwrote, lengthened and deleted the spills of a sort and of a `WITH` query that is read twice, on two nodes. Each of ten runs gave the right answer or a 503.

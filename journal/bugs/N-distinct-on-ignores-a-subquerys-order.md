@@ -15,3 +15,6 @@ The subquery's keys break the ties of `DISTINCT ON`, and the items' places break
 
 ## Cost
 The rows below a sorted `unnest` are always numbered.
+
+## Review
+A second engineer tried some 45 statements with `WITH`, limits, unions, joins and correlated subqueries. The only differences from PostgreSQL in order were ties of `DISTINCT ON`, where its own sort is not stable and picks any row.

@@ -23,11 +23,15 @@ DataFusion makes every integer literal a `BIGINT`, gives both sides of a shift o
 An integer's width shows only in a shift and in `to_hex`. Their operand is followed to its source, and gets the width that it has in PostgreSQL (`sql::dialect::widths`). Where that is in doubt, a row is refused if the two widths give different results.
 A literal that is shifted counts as in doubt: PostgreSQL makes 256 of `1 << 40`, which nobody means.
 
-A power of a decimal is worked out in 256 bits where it fits, and rounded once. It is refused if a float would lose digits before the point (`powers`).
+A power of a decimal is worked out in 256 bits where it fits, and rounded once. It is refused if a float would lose digits before the point, [where those are asked for](N-widths-and-powers-go-too-far.md) (`powers`).
 
 Lists of lists are compared by their innermost items (`dimensions`). `unnest` and a lone subscript of one are refused, since PostgreSQL and DuckDB mean different things by them.
 
 The sweep no longer exempts any of these. The four tests that were expected to fail wanted PostgreSQL's answers, and three of their statements now expect a refusal.
 
 ## Cost
-Those refusals. `power(duration_ns::numeric, 2)` is among them from about 95 ms on. A power is still a `DOUBLE`, so it has about 16 significant digits where PostgreSQL has 16 places.
+Those refusals. A power is still a `DOUBLE`, so it has about 16 significant digits where PostgreSQL has 16 places.
+
+## Review
+A second engineer fuzzed shifts and powers against PostgreSQL, and found [a wrong width and needless refusals](N-widths-and-powers-go-too-far.md).
+The changed tests are as strict against wrong answers. They no longer ask for PostgreSQL's answer to three statements, but for a refusal in given words.

@@ -1,7 +1,7 @@
 # N: A few valid statements fail in DataFusion's words
 
 - **State:** partly fixed
-- **Test:** `sql::scripts::outer_items`, `sql::scripts::rollup_keys`, `sql::scripts::joins`, `sql::scripts::keys`, `sql::scripts::rollup_parentheses`, `sql::scripts::guarded_subquery`, `sql::scripts::sorted_aggregate`, `sql::scripts::set_types`; open: `sql::scripts::known_issue_unnest_beside_distinct_on_fails_unnamed`
+- **Test:** `sql::scripts::outer_items`, `sql::scripts::rollup_keys`, `sql::scripts::joins`, `sql::scripts::keys`, `sql::scripts::rollup_parentheses`, `sql::scripts::guarded_subquery`, `sql::scripts::sorted_aggregate`, `sql::scripts::set_types`; open: `sql::scripts::known_issue_unnest_beside_distinct_on_fails_unnamed`, `…known_issue_a_test_with_a_subquery_guards_nothing_within_a_correlated_one`, `…known_issue_aggregates_that_differ_in_a_constants_type_fail_unnamed`
 
 ## How it showed
 Of 50,200 random queries, 7 got a 400 that does not name the construct. Statements written by hand found more.
@@ -57,6 +57,7 @@ Each is a 400.
 |---|---|
 | Within another correlated subquery or a recursion, a test of `CASE` that has a subquery or `random()` does not guard a correlated subquery. The error is "Divide by zero", or that of the cast | Divide by `nullif(k, 0)`, or use `TRY_CAST` |
 | `unnest` among the outputs of `DISTINCT ON` | Put `unnest` in a query around it |
+| Two aggregates that differ only in the type of a constant, as `max(k + 2::int), max(k + 2)` | Write the constant alike in both |
 | Seed 31011061 of `differential.py`: in the plan for little memory, the input of a merge join is not sorted as DataFusion's check requires. It is refused by name | Read fewer rows, so that the usual plan fits |
 
 About one in 1,000 statements of `postgres_names.py` used to fail with a "Schema error", and not all were traced. Of 4,000 from seed 41,000,000 none does, but nor does any with 3207f60.
@@ -75,3 +76,4 @@ Of 600 random statements with nested `CASE`s and subqueries, none that 3207f60 a
 A seventh read those changes, and put 106 hand-written statements to real nodes of this build and of 3207f60, and to PostgreSQL 15: `CASE`s with subqueries, set operations of logs and spans, `round` and casts.
 96 agree with PostgreSQL, of which 3207f60 had 50 right. The other ten are answered as by 3207f60: five round a half away from zero, one divides a sum of `BIGINT`s, and PostgreSQL refuses four.
 Of 2,000 from `postgres_random.py`, from seed 41,000,000, 1,891 agree, PostgreSQL refuses 104, five are refused by name, and none is wrong.
+A fifth put 1,030 random `CASE`s with subqueries and divisions to PostgreSQL. None got a wrong answer. One was refused as too deep, and eight got "Divide by zero". The three of those that were read have a division that no `CASE` guards, and that PostgreSQL happens to skip.

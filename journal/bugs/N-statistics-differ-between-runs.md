@@ -14,4 +14,7 @@ Each update of a mean rounds. Distinct values were added in the order of a hash 
 The state of a statistic is the exact sums of its values and of their products, and nothing is rounded before their subtraction (`sql::dialect::statistics`). Distinct floats get the exact sum that others have (`scan::aggregate::float_sums`).
 
 ## Cost
-A row takes two to five exact additions, and `stddev` and `var` have a state of their own for each group. That was not timed. Values beyond about 10¹⁵⁰ are refused as an overflow.
+A row takes two to five exact additions, so `stddev` takes about three times as long as on c796b1d, and about eight times in a sliding window (one run each, on a very busy machine). Values beyond about 10¹⁵⁰ are refused as an overflow.
+
+## Review
+A second engineer put statistics under groups, `CUBE`, filters and sliding windows to PostgreSQL, and all agreed. But [`stddev` of many groups ran out of time](N-stddev-of-many-groups-is-slow.md).

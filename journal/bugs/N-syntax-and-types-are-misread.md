@@ -24,3 +24,7 @@ Each has [a closed list](../sql-lists.md) now, and each line of those has a refe
 
 ## Cost
 The refusals above.
+
+## Review
+A second engineer ran the SQL of 740 random searches, and 4,321 statements that Ibis wrote in three dialects. Only the changes above, shifts and powers showed.
+One that c796b1d answered usefully is now an overflow: `CAST(avg(CAST(time AS BIGINT)) AS TIMESTAMP)`. `to_timestamp(avg(extract(epoch FROM time)))` gives the mean time.

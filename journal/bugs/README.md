@@ -394,3 +394,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-recover-forgets-how-far-logs-were-stamped.md) | After a recovery, a search up to `now` misses logs that a later clock stamped | fixed | `accidents::present::a_recovery_remembers_that_logs_were_stamped_by_a_later_clock` |
 | [N](N-a-sparse-retry-reads-too-much.md) | A retry whose rows lie days apart reads all that is stored between them | partly fixed | `tests::a_retry_reads_nothing_that_lies_between_its_rows` |
 | [N](N-new-writes-wait-for-anothers-retry.md) | New records wait for the files that another request repeats | fixed | `tests::new_records_do_not_wait_for_a_file_that_another_request_repeats` |
+| [N](N-widths-and-powers-go-too-far.md) | A join's key is shifted at the wrong width, and everyday powers are refused | partly fixed | `sql::scripts::known_issue_to_hex_of_a_case_is_too_wide` |
+| [N](N-stddev-of-many-groups-is-slow.md) | `stddev` of millions of groups runs out of time | fixed | `dialect::statistics::tests::one_accumulator_serves_all_groups` |
+| [N](N-expressions-called-alike-are-confused.md) | In `unnest` and in a sort key, an expression is taken for another that is called alike | fixed | `sql::scripts::parentheses` |

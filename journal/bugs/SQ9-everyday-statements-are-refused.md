@@ -21,3 +21,4 @@ None.
 
 ## Review
 A second engineer put 15 statements and the catalog's calls to ADBC's Flight SQL driver, and each answer had its announced schema. `FROM unnest(a_struct) AS e`, which c796b1d answered and PostgreSQL lacks, needed a name for each column. That is answered again, and so is `arrow_cast` of a sum of differences of times (`sql::scripts::unlisted`).
+A third fuzzed pairs of expressions that differ only in parentheses, and found [two places where one was taken for the other](N-expressions-called-alike-are-confused.md).

@@ -43,6 +43,7 @@ pub async fn plan(state: &SessionState, sql: &str) -> Result<LogicalPlan> {
     }
     let mut statement = parsed(sql)?;
     dialect::check_clauses(query_of(&mut statement)?, state)?;
+    dialect::check_sorted_subqueries(query_of(&mut statement)?)?;
     let mut planned = as_planned(state, statement, Guess::Never).await;
     let mut remedies = Vec::new();
     for (symptoms, remedy) in REMEDIES {
@@ -118,6 +119,7 @@ async fn as_planned(
 ) -> Result<(LogicalPlan, u32)> {
     let tables = dialect::Tables::of(&statement, state).await?;
     let query = query_of(&mut statement)?;
+    dialect::tell_twins_apart(query);
     let in_doubt = dialect::resolve_names(query, &tables, guess)?;
     dialect::restate(query);
     let plan = state.statement_to_plan(statement).await?;

@@ -5,10 +5,9 @@
 //! that is written is therefore wrapped in a function whose name shows the type. The simplifier
 //! takes it off again, and keeps the name.
 //!
-//! Names also leave out parentheses, so `sum((a + 1) * 2)` is called as `sum(a + 1 * 2)` is. A statement
-//! that fails for that is planned again, with the same function around each operand that has them.
+//! Names also leave out parentheses, for which `parentheses` uses the same function.
 
-use std::{ops::ControlFlow, sync::LazyLock};
+use std::sync::LazyLock;
 
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::{
@@ -18,32 +17,9 @@ use datafusion::{
         TryCast, Volatility,
         simplify::{ExprSimplifyResult, SimplifyContext},
     },
-    sql::sqlparser::ast::{self, Statement, visit_expressions_mut},
 };
 
-use super::syntax::{call, take, within_parentheses};
-
 pub(super) const NAMED_CAST: &str = "named_cast";
-
-pub(crate) fn name_parentheses(statement: &mut Statement) {
-    use ast::Expr::{BinaryOp, IsNotNull, IsNull, Nested, UnaryOp};
-    let _ = visit_expressions_mut(statement, |expr| {
-        let operands = match expr {
-            BinaryOp { left, right, .. } => vec![left, right],
-            UnaryOp { expr, .. } | IsNull(expr) | IsNotNull(expr) => vec![expr],
-            _ => Vec::new(),
-        };
-        for operand in operands.into_iter().filter(|it| matches!(***it, Nested(_))) {
-            if matches!(
-                within_parentheses(operand),
-                BinaryOp { .. } | UnaryOp { .. }
-            ) {
-                **operand = call(NAMED_CAST, [take(operand)]);
-            }
-        }
-        ControlFlow::<()>::Continue(())
-    });
-}
 
 /// Once the names are fixed, the corrections must see the operands again.
 pub(super) fn drop_parentheses(expr: Expr, _: &DFSchema) -> Result<Transformed<Expr>> {

@@ -154,7 +154,7 @@ pub(super) fn is_subquery(expr: &Expr) -> bool {
     )
 }
 
-fn has_subquery(expr: &Expr) -> bool {
+pub(super) fn has_subquery(expr: &Expr) -> bool {
     matches!(expr.exists(|it| Ok(is_subquery(it))), Ok(true))
 }
 

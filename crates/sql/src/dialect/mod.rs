@@ -28,6 +28,7 @@
 //! | `dimensions` | nests lists, where PostgreSQL has arrays of several dimensions | they go by their innermost items, or are refused |
 //! | `adapted`, `unions` | has no type for `coalesce(time, '2026-08-01')`, and makes a date a time without a zone | PostgreSQL's types |
 //! | `map_keys` | drops a projection as it moves `attributes['k']` past it | we move the look-up ourselves |
+//! | `parentheses` | takes `(a + 1) * 2` for `a + 1 * 2`, which it calls alike | their names show the parentheses |
 //! | `outputs` | refuses two outputs that it would call alike | they are called after their text |
 //! | `cast_names` | takes a cast for its operand, since they have one name | the name shows the cast |
 //! | `dependencies` | believes a key unique after its rows were repeated | it is made to forget that |
@@ -90,6 +91,7 @@ mod ordered_input;
 mod outputs;
 mod overflow;
 mod padding;
+mod parentheses;
 mod percentiles;
 mod powers;
 mod recursion;
@@ -122,7 +124,6 @@ use datafusion::{
 use stratum_scan::QueryError;
 
 pub(super) use self::{
-    cast_names::name_parentheses,
     clauses::check_clauses,
     equivalences::ForgetExec,
     function::Function,
@@ -133,6 +134,7 @@ pub(super) use self::{
     operators::Operators,
     ordered_input::check_keys_past_unnest,
     outputs::{name_by_text, name_function_tables},
+    parentheses::{check_sorted_subqueries, name_parentheses, tell_twins_apart},
     percentiles::ExactPercentile,
     relations::Relations,
     replay::{Replay, ReplayExec},
@@ -241,6 +243,7 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         padding::IF_TRIMMED,
         padding::PADDED,
         powers::DECIMAL_POWER,
+        powers::WHOLE_POWER,
         regexes::MATCH,
         regexes::REPLACE,
         rows::ALL_FIELDS,

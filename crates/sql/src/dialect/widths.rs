@@ -15,7 +15,10 @@ use datafusion::{
         Column, Result, ScalarValue,
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
-    logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, cast, lit, utils::merge_schema},
+    logical_expr::{
+        Expr, ExprSchemable, Join, LogicalPlan, Operator, cast, lit,
+        utils::{merge_schema, split_conjunction},
+    },
 };
 use stratum_model::Signal;
 
@@ -103,8 +106,9 @@ impl Search {
                 return self.width_of_output(rows, at);
             }
             // The dialect has made that cast, of a count.
-            Expr::Cast(it) if type_of(&it.expr)?.is_unsigned_integer() => return None,
+            Expr::Cast(it) if type_of(&it.expr)?.is_unsigned_integer() => vec![&it.expr],
             Expr::Cast(_) | Expr::TryCast(_) => return bits_of(&type_of(expr)?),
+            Expr::ScalarSubquery(it) => return self.width_of_output(&it.subquery, 0),
             Expr::Alias(it) => vec![&it.expr],
             Expr::Negative(it) => vec![it],
             Expr::BinaryExpr(it) if is_shift(expr) => vec![&it.left],
@@ -121,14 +125,26 @@ impl Search {
             {
                 it.args.iter().collect()
             }
-            Expr::AggregateFunction(it) => match it.func.name() {
-                "count" | "sum" => return Some(64),
-                "bit_and" | "bit_or" | "max" | "min" => it.params.args.iter().collect(),
-                _ => return None,
-            },
+            Expr::ScalarFunction(it) if it.name() == "nullif" => vec![it.args.first()?],
+            Expr::AggregateFunction(it) => {
+                return self.width_over_rows(it.func.name(), &it.params.args, plan);
+            }
+            Expr::WindowFunction(it) => {
+                return self.width_over_rows(it.fun.name(), &it.params.args, plan);
+            }
             _ => return bits_of(&type_of(expr)?).filter(|it| *it < 64),
         };
         widest(parts.into_iter().map(|it| self.width(it, plan)))
+    }
+
+    /// That of an aggregate or of a window function.
+    fn width_over_rows(&mut self, name: &str, args: &[Expr], plan: &LogicalPlan) -> Option<i64> {
+        match (name, args) {
+            ("count" | "dense_rank" | "rank" | "row_number" | "sum", _) => Some(64),
+            ("bit_and" | "bit_or" | "first_value" | "last_value" | "max" | "min", [value])
+            | ("lag" | "lead", [value] | [value, _]) => self.width(value, plan),
+            _ => None,
+        }
     }
 
     fn width_of_output(&mut self, rows: &LogicalPlan, at: usize) -> Option<i64> {
@@ -142,12 +158,26 @@ impl Search {
             LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => {
                 widest(rows.inputs().iter().map(|it| self.width_of_output(it, at)))
             }
-            LogicalPlan::Values(it) => widest(it.values.iter().map(|it| self.width(&it[at], rows))),
+            LogicalPlan::Values(it) => widest(it.values.iter().map(|row| match &row[at] {
+                // That is the planner's, since a cast that is written lies in a `NAMED_CAST`.
+                Expr::Cast(it) => self.width(&it.expr, rows),
+                other => self.width(other, rows),
+            })),
             LogicalPlan::Projection(it) => self.width(&it.expr[at], rows),
             LogicalPlan::Aggregate(it)
                 if !matches!(it.group_expr[..], [Expr::GroupingSet(_), ..]) =>
             {
                 self.width(it.group_expr.iter().chain(&it.aggr_expr).nth(at)?, rows)
+            }
+            LogicalPlan::Window(it) if at >= it.input.schema().fields().len() => {
+                self.width(&it.window_expr[at - it.input.schema().fields().len()], rows)
+            }
+            // The key of `USING`, `EXCEPT` or `INTERSECT` is as wide as its wider side, and that of `ON` is not.
+            LogicalPlan::Join(join) => {
+                let column = Column::from(rows.schema().qualified_field(at)).into();
+                let own = self.width(&column, rows)?;
+                let is_no_wider = |it| self.width(it, rows).is_some_and(|it| it <= own);
+                (own == 64 || equated(&column, join).all(is_no_wider)).then_some(own)
             }
             LogicalPlan::RecursiveQuery(_) | LogicalPlan::Unnest(_) => None,
             _ => self.width(
@@ -158,14 +188,27 @@ impl Search {
     }
 }
 
+/// The columns that a join's condition equates with this one.
+fn equated<'a>(column: &'a Expr, join: &'a Join) -> impl Iterator<Item = &'a Expr> {
+    let tests = join.filter.iter().flat_map(split_conjunction);
+    let pairs = tests.filter_map(|test| match test {
+        Expr::BinaryExpr(it) if it.op == Operator::Eq => Some((&*it.left, &*it.right)),
+        _ => None,
+    });
+    (pairs.chain(join.on.iter().map(|it| (&it.0, &it.1))))
+        .flat_map(|(left, right)| [(left, right), (right, left)])
+        .filter(move |(one, other)| *one == column && matches!(other, Expr::Column(_)))
+        .map(|(_, other)| other)
+}
+
 fn bits_of(data_type: &DataType) -> Option<i64> {
     let bytes = data_type.primitive_width()?;
     data_type.is_signed_integer().then_some(8 * bytes as i64)
 }
 
 fn widest(widths: impl Iterator<Item = Option<i64>>) -> Option<i64> {
-    let known: Option<Vec<_>> = widths.collect();
-    known?.into_iter().max()
+    // Only the widest of all settles a doubt.
+    widths.max_by_key(|it| it.unwrap_or(63))?
 }
 
 /// These take a value, a count and a width. The count of a narrow value is taken modulo 32.
