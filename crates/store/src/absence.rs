@@ -3,12 +3,15 @@
 //! A gateway that has no route to the bucket may answer every request with a 404. So a 404 counts only
 //! if it says `NoSuchKey`, and is otherwise an outage. The reply to a HEAD says nothing, so a GET must
 //! bear it out.
+//!
+//! A gateway may also show a page of its own, with a 200. That would pass for a damaged object, or for an
+//! empty listing, so it is an outage too.
 
 use std::{fmt, sync::Arc};
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
-use http::{Method, StatusCode};
+use http::{Method, StatusCode, header::CONTENT_TYPE};
 use object_store::{
     ClientOptions, CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload,
     ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
@@ -18,11 +21,14 @@ use object_store::{
     path::Path,
 };
 
-use crate::error::{NO_BUCKET, without_echo};
+use crate::{
+    error::{NO_BUCKET, without_echo},
+    foreign::lists,
+};
 
 const QUOTED_CHARS_MAX: usize = 300;
 
-/// Turns every 404 that is not about an object into an error of the connection.
+/// Turns every 404 that is not about an object, and every page, into an error of the connection.
 #[derive(Debug)]
 pub(crate) struct Check404<T>(pub T);
 
@@ -36,7 +42,11 @@ impl<T: HttpConnector> HttpConnector for Check404<T> {
 impl HttpService for Check404<HttpClient> {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_head = request.method() == Method::HEAD;
+        let (is_read, is_listing) = (is_head || request.method() == Method::GET, lists(&request));
         let response = self.0.execute(request).await?;
+        if is_read && response.status().is_success() {
+            return unless_a_page(response, is_listing).await;
+        }
         if is_head || response.status() != StatusCode::NOT_FOUND {
             return Ok(response);
         }
@@ -54,6 +64,25 @@ impl HttpService for Check404<HttpClient> {
         let error = format!("a 404 that does not say NoSuchKey, as from a gateway: {text}");
         Err(HttpError::new_boxed(kind, error.into()))
     }
+}
+
+/// No object of a store is HTML. But some buckets give their listings that type, so those are judged by
+/// their text.
+async fn unless_a_page(reply: HttpResponse, is_listing: bool) -> Result<HttpResponse, HttpError> {
+    let (parts, mut body) = reply.into_parts();
+    let is_page = if is_listing {
+        let bytes = body.bytes().await?;
+        body = bytes.clone().into();
+        let text = String::from_utf8_lossy(&bytes);
+        !text.contains("<ListBucket") && !text.contains("<IsTruncated")
+    } else {
+        (parts.headers.get(CONTENT_TYPE)).is_some_and(|it| it.as_bytes().starts_with(b"text/html"))
+    };
+    if is_page {
+        let error = "a page came in place of the bucket's reply, as from a gateway";
+        return Err(HttpError::new_boxed(HttpErrorKind::Request, error.into()));
+    }
+    Ok(HttpResponse::from_parts(parts, body))
 }
 
 /// Follows a HEAD that gets a 404 with a GET.

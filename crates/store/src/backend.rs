@@ -308,13 +308,18 @@ mod tests {
             while let Ok(length @ 1..) = connection.read(&mut bytes).await {
                 let request = String::from_utf8_lossy(&bytes[..length]);
                 if let Some((status, body)) = reply(number, &request) {
+                    let kind = match body.starts_with("<html") {
+                        true => "text/html",
+                        false => "application/xml",
+                    };
                     let body = if request.starts_with("HEAD") {
                         ""
                     } else {
                         body
                     };
                     let length = body.len();
-                    let head = format!("etag: \"1\"\r\ncontent-length: {length}");
+                    let head =
+                        format!("etag: \"1\"\r\ncontent-type: {kind}\r\ncontent-length: {length}");
                     let reply = format!("HTTP/1.1 {status} X\r\n{head}\r\n\r\n{body}");
                     connection.write_all(reply.as_bytes()).await.ok();
                 }
@@ -341,6 +346,22 @@ mod tests {
                     assert_eq!(says_absent, is_absent, "{error}");
                     assert_eq!(crate::is_unanswered(&error), !is_absent, "{error}");
                 }
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_gateways_page_is_neither_an_object_nor_a_listing() {
+        let gateway = served_by(|_, _| Some((200, "<html><body>Back soon</body></html>"))).await;
+        let path = Path::from("object");
+        for client in [gateway.data, gateway.control] {
+            let errors = [
+                client.get(&path).await.unwrap_err(),
+                client.head(&path).await.unwrap_err(),
+                client.list_with_delimiter(None).await.unwrap_err(),
+            ];
+            for error in errors {
+                assert!(crate::is_unanswered(&error), "{error}");
             }
         }
     }

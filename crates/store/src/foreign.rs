@@ -23,8 +23,7 @@ impl<T: HttpConnector> HttpConnector for SkipForeignKeys<T> {
 #[async_trait]
 impl HttpService for SkipForeignKeys<HttpClient> {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let query = request.uri().query().unwrap_or_default();
-        let is_listing = query.split('&').any(|it| it == "list-type=2");
+        let is_listing = lists(&request);
         let response = self.0.execute(request).await?;
         if !is_listing || !response.status().is_success() {
             return Ok(response);
@@ -33,6 +32,11 @@ impl HttpService for SkipForeignKeys<HttpClient> {
         let page = without_foreign_keys(&String::from_utf8_lossy(&body.bytes().await?));
         Ok(HttpResponse::from_parts(parts, page.into()))
     }
+}
+
+pub(crate) fn lists(request: &HttpRequest) -> bool {
+    let query = request.uri().query().unwrap_or_default();
+    query.split('&').any(|it| it == "list-type=2")
 }
 
 fn without_foreign_keys(page: &str) -> String {

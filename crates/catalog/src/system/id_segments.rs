@@ -72,6 +72,14 @@ impl SegmentStore for IdSegments {
         }
     }
 
+    async fn check_no_stand_in(&self) -> Result<(), Unavailable> {
+        match self.store.get(&self.path(SegmentName::default())).await {
+            Err(Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(unavailable(error)),
+            Ok(_) => Err(Unavailable::unanswered("a gateway answers in its place")),
+        }
+    }
+
     async fn list(&self) -> Result<Vec<(SegmentName, u64)>, Unavailable> {
         let objects = self.store.list(Some(&self.folder.into()));
         let names = objects.try_filter_map(|object| {

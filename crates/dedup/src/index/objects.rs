@@ -92,6 +92,11 @@ pub trait SegmentStore: Send + Sync {
     async fn put(&self, name: SegmentName, bytes: Bytes) -> Result<()>;
     /// `None` if there is no such object, and fewer bytes if it ends early.
     async fn get(&self, name: SegmentName, range: Range<u64>) -> Result<Option<Bytes>>;
+    /// Fails if something else, such as a gateway, may be answering reads in the store's place. The
+    /// bytes of those then say nothing of any object.
+    async fn check_no_stand_in(&self) -> Result<()> {
+        Ok(())
+    }
     /// Each with its length in bytes.
     async fn list(&self) -> Result<Vec<(SegmentName, u64)>>;
     /// The first `limit` of those whose paths sort after that of `after`, in that order.

@@ -8,6 +8,7 @@
 //! An error proves no damage, so it fails the look-up. But if a section gives only errors for long,
 //! while the bucket answers other reads, its segment is passed over until it can be read again.
 //! Only the bucket's own errors count towards that: a timeout or a broken connection never does.
+//! Nor are wrong bytes damage if a gateway gives them.
 
 use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
@@ -242,6 +243,10 @@ impl Reader {
                     Err(error) => failure = Some(Unavailable(format!("{name}: {error}"))),
                 }
             }
+            if failure.is_none() && silence.is_none() {
+                let check = within(TIMEOUT * attempt, self.store.check_no_stand_in());
+                silence = check.await.err();
+            }
             // After each attempt, since the caller may not wait for the last.
             if let Some(error) = failure.as_ref().or(silence.as_ref()) {
                 let bucket_answers = silence.is_none() && self.does_bucket_answer().await;
@@ -253,7 +258,7 @@ impl Reader {
 
     pub async fn does_bucket_answer(&self) -> bool {
         let no_segment = self.get(&*self.store, SegmentName::default(), 0..1, 1);
-        no_segment.await.is_ok()
+        no_segment.await == Ok(None)
     }
 
     /// The whole object, if `store` has it and every checksum in it holds.

@@ -222,7 +222,7 @@ pub(super) async fn describe(
     for (store, bytes) in [copies, copies].concat() {
         match try_to_describe(store, name, bytes).await {
             Ok(Some(segment)) => return Ok(Some(segment)),
-            Ok(None) => {}
+            Ok(None) => outcome = outcome.and(store.check_no_stand_in().await.map(|()| None)),
             Err(error) => outcome = Err(error),
         }
     }

@@ -1,5 +1,6 @@
 //! The index over a bucket in memory, with the test standing in for the ledger.
 
+mod gateways;
 mod lists;
 
 use std::{collections::BTreeMap, ops::Range};
@@ -24,6 +25,8 @@ struct Bucket {
     gets_open: Mutex<usize>,
     most_gets_open: Mutex<usize>,
     is_down: Mutex<bool>,
+    /// A gateway answers every GET with it.
+    page: Mutex<Option<Bytes>>,
     /// For the bytes of an object that is there.
     transfer_time: Mutex<Duration>,
     /// Reads of these fail until they are written again.
@@ -84,8 +87,12 @@ impl SegmentStore for Bucket {
         if *self.is_down.lock() || self.unreadable.lock().contains(&name) {
             Err(Unavailable("down".into()))
         } else {
-            Ok(bytes)
+            Ok(self.page.lock().clone().or(bytes))
         }
+    }
+
+    async fn check_no_stand_in(&self) -> Result<()> {
+        (self.page.lock().as_ref()).map_or(Ok(()), |_| Err(Unavailable::unanswered("a page")))
     }
 
     async fn list(&self) -> Result<Vec<(SegmentName, u64)>> {
