@@ -423,3 +423,4 @@ What each fix costs besides, and the formats and replies that it changes:
 - [Rotated replicas](bugs/N-rotated-replicas-are-stored-once.md): two copies of a timer's text in folders such as `bundle-1` and `bundle-2` are both stored, though both have the file's time.
 - The Collector keeps a file with a link beside it once only if `collector.sh` saw the link as it started, or `STRATUM_HAS_LINKS=true` ([N](bugs/N-resolving-links-doubles-rotated-files.md)).
 - A commit's copy gains about 10 bytes ([stamps](bugs/N-recover-forgets-how-far-logs-were-stamped.md)). A batch whose retries take over half a second to check is [stored as two files](bugs/N-new-writes-wait-for-anothers-retry.md).
+- A read that gets HTML is taken for [a gateway's page](bugs/N-a-maintenance-page-doubles-retries.md), and ids that seem damaged cost up to three more GETs.

@@ -397,3 +397,5 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-widths-and-powers-go-too-far.md) | A join's key is shifted at the wrong width, and everyday powers are refused | partly fixed | `sql::scripts::known_issue_to_hex_of_a_case_is_too_wide` |
 | [N](N-stddev-of-many-groups-is-slow.md) | `stddev` of millions of groups runs out of time | fixed | `dialect::statistics::tests::one_accumulator_serves_all_groups` |
 | [N](N-expressions-called-alike-are-confused.md) | In `unnest` and in a sort key, an expression is taken for another that is called alike | fixed | `sql::scripts::parentheses` |
+| [N](N-a-maintenance-page-doubles-retries.md) | A gateway's page passes for damaged ids, and retries are doubled | fixed | `a_gateways_page_never_passes_for_damaged_ids` |
+| [N](N-a-trace-lacks-disputed-records.md) | A search for a trace's id lacks records whose expiry is disputed, and is not stale | fixed | `accidents::present::an_answer_is_stale_if_only_one_of_two_clocks_hides_some_of_its_records` |

@@ -257,7 +257,10 @@ async fn handle<T: Route>(
         // current retention, so a snapshot says how far back the rows go.
         let (from, stale) = if search.trace_id().is_some() && request.from.is_none() {
             let snapshot = (catalog.snapshot(request.snapshot).await).map_err(QueryError::from)?;
-            (snapshot.expired_before(), snapshot.is_stale())
+            // It asks for those whose expiry is disputed too, so that the answer is stale if there are any.
+            let in_doubt = (catalog.clock().ok()).and_then(|it| it.hidden_in_doubt(&snapshot));
+            let from = in_doubt.map_or(snapshot.expired_before(), |times| times.min);
+            (from, snapshot.is_stale())
         } else {
             (end - HOUR, false)
         };
