@@ -26,3 +26,6 @@ and the tests no longer [freeze their own bucket](N-the-tests-freeze-their-own-b
 ## Still open
 That test still plays another round if its statement was passed on and no shuffle failed. With one round it would fail on a right answer, as [was shown on real nodes](N-a-test-of-shuffles-misses-its-worker.md#when-the-statement-is-passed-on).
 Each round is checked in full, and one must pass every old assertion.
+
+## Review
+A second engineer held up every read of three real nodes by 1.5 s, for up to 12 s at a time. No write was refused, and none of 54 answers was stale.

@@ -38,3 +38,4 @@ And three readings of a clock that a timer keeps are three times that a fine clo
 ## Review
 A second engineer checked the argument, and it holds: the bytes are the same, and a retry may come through any Collector and any node, so its connection tells nothing.
 A real timer's jitter would tell it from `CLOCK_REALTIME_COARSE`, but not from a clock that a timer caches, so no test of the spacing cures the class.
+Another sent whole and cut retries with fine times to real nodes under faults, after the last three rules were added. Each got a plain 200, and was stored once.

@@ -15,3 +15,6 @@ Requests take the credentials that the client last gave, for up to 280 s, while 
 
 ## Cost
 None.
+
+## Review
+A second engineer had the endpoint of two real nodes fail, and then hang, for 35 s each. Every write got a 200. With credentials that last 20 s, writes got a 503 once they had expired, and resumed with the endpoint.

@@ -15,3 +15,6 @@ A reply counts only if it has S3's `<Code>`, and is no 408, 429, 502, 503 or 504
 
 ## Cost
 If a store answers reads of one segment with a 503 for ever, writes whose ids it might hold are refused for ever.
+
+## Review
+A second engineer gave three real nodes 502s under whole and cut retries, with kills, pauses and an upgrade from c796b1d. Each record was stored once. [A page with a 200](N-a-maintenance-page-doubles-retries.md) still doubled them.

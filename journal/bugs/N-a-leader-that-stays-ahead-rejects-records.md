@@ -31,3 +31,4 @@ With only the bucket behind, or an ingester too, those logs were stored, and wer
 
 ## Review of the last fix
 A second engineer found that the two changed tests no longer asked for any rejection. They now also demand it for a log that is too old by the bucket's clock as well, and the one on real nodes counts what was stored.
+Another set the bucket's clock back under a real node. Searches, histograms, fields, patterns and Jaeger's traces were stale, but [not a search for a trace's id](N-a-trace-lacks-disputed-records.md).

@@ -18,4 +18,4 @@ A read that gets HTML, or a listing that is none, is an outage (`store/src/absen
 One more GET after each attempt that finds ids lost or damaged. An object that was copied into a store with the type `text/html` cannot be read.
 
 ## Limits
-While a page of another type is shown, the lease and data files are still reported as damaged, and a node that starts then may exit. Records are neither lost nor doubled by that.
+While a page of another type is shown, the lease and data files are still reported as damaged, and a node that starts then may exit. In runs under such a page, no record was lost or doubled.

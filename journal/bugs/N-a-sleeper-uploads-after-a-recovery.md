@@ -18,7 +18,12 @@ After such a silence an upload waits for a leader, for up to 6 s, and otherwise 
 
 ## Review
 The simulation has since learnt to put a damaged file back and recover again. If that recovery leaves the file out for equal rows, it stays until it expires, as [RC2](RC2-a-second-sync-is-lost.md) intends.
-The oracle did not know that, and failed about one seed in 150, with this fix or without it. It now excuses just those files. No second engineer has checked that.
+The oracle did not know that, and failed about one seed in 150, with this fix or without it. It now excuses just those files.
+
+A second engineer read that excuse, `put_back`, and found that it can hide no loss or double. Only the check that garbage is collected consults it, and the checks of every acknowledged event after a recovery are unchanged.
+It covers only files that the simulation itself put back, and only while the baseline lists them as compared. So it is narrower than the excuse that it replaced, and weaker than c796b1d's check by just those files. Nothing demands that they stay.
+
+On real nodes an ingester was paused through six recoveries, under retried logs without a time. Each log was stored once. What was left in the bucket was not checked.
 
 ## Limits
 A node that is paused in the middle of its PUT, or frozen with all its clocks, can still leave such a file. It only takes room. To delete it would be to delete a file that was put back, whose name is the same.

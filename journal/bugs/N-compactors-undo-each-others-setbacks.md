@@ -15,3 +15,6 @@ A setback keeps the largest budget that has failed on its inputs (`compact/src/p
 
 ## Cost
 Once a large compactor has failed on a file, a small one's later failures bind it too, for a week.
+
+## Review
+A second engineer read the change, and found no fault. It was not tried on real nodes.

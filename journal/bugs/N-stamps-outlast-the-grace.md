@@ -15,3 +15,6 @@ It remembers the time that it gives up, too (`ClusterClock::observe`). So a rang
 
 ## Cost
 None.
+
+## Review
+A second engineer read the change, and found no fault. It was not tried on real nodes again.

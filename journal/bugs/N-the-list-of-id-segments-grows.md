@@ -31,3 +31,4 @@ Three bugs were found and fixed, and a second engineer saw a test in `index::tes
 An unreadable list was made again only once look-ups had begun to pass over it. And each leader began the sweep anew, so short terms never reached the end of `ids/`.
 With real nodes, a leader of 62a37f9 stored 7.8 million logs in 200 segments. This build took over, read that manifest and wrote a list. 62a37f9 then refused to lead, and said to upgrade. Both copies of the list were deleted, and it was made again. Cut retries were known before and after.
 In a store without lists, nodes of both builds ran side by side, and the lead went from old to new and back and forth again. Of a million spans and logs, all sent again whole or cut, each was stored once.
+The longer wait was only read. Any segment that is passed over ends it, even one that is not beneath the list.

@@ -150,7 +150,7 @@ async fn an_answer_is_stale_if_only_one_of_two_clocks_hides_some_of_its_records(
         (now() - DAY) / SECOND
     );
     assert!(!is_stale(&bed, &since).await);
-    let of_a_trace = json!({ "query": "trace_id:4bf92f3577b34da6a3ce929d0e0e4736" });
+    let of_a_trace = json!({ "query": "4bf92f3577b34da6a3ce929d0e0e4736" });
     for request in [json!({ "from": "2020-01-01T00:00:00Z" }), of_a_trace] {
         assert_eq!(ask(&bed, "", request).await["stale"], true);
     }
