@@ -1,6 +1,6 @@
 # What the bug fixes cost
 
-[One table](#every-cost-and-change) has every cost in speed, space and availability, and each format and reply that changed. The measurements come first.
+Two tables have every cost in speed, space and availability, and each format and reply that changed: one [since commit c796b1d](#every-cost-and-change-since-c796b1d), and one [up to it](#every-cost-and-change). The measurements come before each.
 
 Commit 5ad1ec0 has nearly all the fixes of [the bugs](bugs/) that were found since e3ae1b8. **They make writes dearer, and queries a little slower.** A live record takes 24% more CPU, the median ack is
 about a quarter later, and the nodes send a quarter to a third more PUTs. The median everyday query takes 30 to 40 ms longer. `stratum ingest` takes 85% longer. No checked answer was wrong, and none was stale.
@@ -235,7 +235,7 @@ In those three, every query that failed had run out of its 15 s. Why the two oth
 
 ## Every cost and change
 
-Each bug's file has the rest.
+These are of the fixes up to c796b1d. Each bug's file has the rest.
 
 | what changed | bugs |
 |---|---|
@@ -337,90 +337,82 @@ Not timed: later commits, sums of floats, `/difference`, `/suspects`, `/api/depe
 | `dense`: ack p99, ms | 634 (578–670) | 674 (624–707) | +6% |
 | `thin`, in SQL: worst everyday p99, ms | 527 (516–582) | 532 (507–547) | |
 
-What each fix costs besides, and the formats and replies that it changes:
+### Every cost and change since c796b1d
 
-- An export under overload or at a tenant's limit gets a 503, where it got a 429. In `stratum_request_seconds` it is a 503 too ([CL2](bugs/CL2-older-sdks-drop-a-batch-on-429.md)).
-- Both ports answer every route. A request to a gRPC path that is not gRPC gets a 415, and an ack over HTTP has the header `Stratum-Ack`. `stratum ingest` refuses to load through a Collector, and asks a node of an earlier release for `/ready` after each export ([CL1](bugs/CL1-the-wrong-port-says-yes.md)).
-- A request with a bad value beside readable records gets a 200 with `partial_success`, where it got a 400, and in JSON is read several times. A lone `"doubleValue": null` is stored as NaN, so a retry of such a log across the upgrade can be doubled ([CL8](bugs/CL8-one-bad-value-costs-the-batch.md)).
-- A node whose `/ready` is being polled takes 8 s longer to stop, and has 7 s for its last flushes in place of 15 ([AC1](bugs/AC1-a-rolling-restart-drops-batches.md)).
-- If no node can reach a leader that keeps its lease, all but that one fail `/ready` within 5 s. On a folder, any node that has lost a running leader writes `cluster/challenge`. An `--advertise` without a port stops the start ([AC2](bugs/AC2-a-cut-off-node-stays-ready.md)).
-- A worker spells out dictionaries before it sends an answer. A view of lists comes as a list, and a dense union is a 400. So is a query's body of over 20,000 JSON values. Each piece of a reply costs an allocation and a deadline ([AC4](bugs/AC4-requests-and-replies-pass-the-memory.md)).
-- On a full port with keys, a tenant's busy connections beyond its share are closed, where newcomers used to wait. A slow upload can get a 503 for the sake of another tenant ([AC5](bugs/AC5-one-tenant-takes-every-connection.md)).
-- A file of keys that takes over 1.5 s to write in place can be taken up half written ([AC6](bugs/AC6-keys-are-taken-up-late.md)).
-- `stratum_request_seconds` has the status 499 and the route `unknown`, and times a streamed reply to its end. `StratumDataDropped` fires for a single export or record ([AC7](bugs/AC7-the-alerts-miss-their-cases.md)).
-- [CL3](bugs/CL3-the-collector-drops-large-batches.md) to [CL7](bugs/CL7-the-collector-on-a-narrow-link.md): `deploy/collector.yaml` sends only over gRPC. Programs' requests drain at 162 a second where it was 837, at acks of 0.15 s. It misses a file that equals its rotated predecessor. An upgrade needs four steps.
-- [SE1](bugs/SE1-find-the-cause-drops-logs.md), [SE2](bugs/SE2-dependencies-miss-bursts.md), [SE6](bugs/SE6-samples-and-suspects-mislead.md): `/suspects`, `/api/dependencies` and `/difference` make more scans. `/difference` gives exact shares. `/suspects` refuses a selection within the last 15 s.
-- [SE3](bugs/SE3-where-after-stats.md), [SE4](bugs/SE4-joined-text-reads-differently.md), [SE7](bugs/SE7-a-partial-answer-negates.md): a term that is a mistake before `stats` is one after it. A pattern's `query` may have its term first. A search that negates a relation ignores `allow_partial`.
-- [SE10](bugs/SE10-commands-leave-things-unsaid.md): `/api/v1/status` gains `stale`.
-- [SE8](bugs/SE8-sums-are-not-exact.md): sums of floats are exact, and slower. During an upgrade from c796b1d, old and new nodes do not help with each other's scans or shuffles. A table's column that mixes large integers and fractions has the type `decimal`.
-- [The image](bugs/N-the-image-keeps-records-in-the-container.md) does not start without `STRATUM_STORE`.
-- Keys of maps are sorted before they are hashed. In an upgraded or recovered store, logs from before two days after that are hashed twice and have up to twice the ids. The catalog's head and the heartbeat gain a field ([WR1](bugs/WR1-keys-in-another-order.md)).
-- Neighbouring logs over a minute apart have two more ids ([WR12](bugs/WR12-a-cut-retry-and-the-horizon.md)). A file's lineage lists equal lines, and a cut piece that begins and ends with one has it doubled ([equal lines](bugs/N-one-stored-line-cancels-two.md)).
-- A retry of a block whose times show a clock's ticks is counted in `partial_success` ([a cached clock](bugs/N-a-cached-clock-passes-for-certain.md)).
-- While the bucket's clock is behind, a request with a record that is beyond the retention by no more than that gets a 503 from every node ([a leader that stays ahead](bugs/N-a-leader-that-stays-ahead-rejects-records.md)).
-- A HEAD of an absent object takes two requests, and a bucket must say `NoSuchKey` ([WR4](bugs/WR4-a-gateways-404.md)). A slow upload or request of the catalog is sent twice ([WR6](bugs/WR6-dead-connections-stop-acks.md)).
-  Writes are refused for as long as the reads of their ids time out ([WR2](bugs/WR2-a-narrow-link-doubles-retries.md)).
-- A folder refuses writes once less than a twentieth of its disk, or 256 MiB, is free ([WR9](bugs/WR9-a-full-disk-frees-nothing.md)). Its clock's last step back is a new field of the head and the heartbeat ([WR10](bugs/WR10-a-folders-clock-steps-back.md)).
-- `partial_success` has a new reason, for records that are older than some that were dropped ([WR8](bugs/WR8-a-longer-retention.md)).
-- After a stall, a flush with a log without an identity waits up to 200 ms ([WR7](bugs/WR7-a-paused-ingester-commits.md)). A stale answer waits up to 100 ms for peers, with a new call that earlier releases refuse ([a freeze](bugs/N-a-clock-set-back-at-a-freeze.md)).
-- A store leaves `.stratum-owner` in each directory that it links to, and one whose link leads into another store is refused ([a linked folder](bugs/N-a-copy-shares-a-linked-folder.md)).
-- Commits wait behind a large one for as long as its upload takes ([a large commit](bugs/N-a-large-commit-ends-the-term.md)). The heartbeat says whether a slow leader still commits ([slow PUTs](bugs/N-slow-puts-refuse-every-write.md)).
-- **SQL's optimiser runs only listed rules** ([SQ1](bugs/SQ1-a-subquery-beside-attributes-is-dropped.md)). A repeated expression is worked out each time, a top ten of groups holds all the groups, and a `LIMIT` does not stop a window or a `DISTINCT` early. An order is asked for again wherever it is needed, which can cost a second sort ([SQ2](bugs/SQ2-a-top-n-or-an-offset-takes-other-rows.md), [SQ10](bugs/SQ10-a-window-drops-a-subquerys-order.md)).
-- **Some SQL answers have another form.** A list as text is `{a,b}`, and bytes as text are `\x61`. A sum or an average of differences of times is an interval. `round` of an integer is a float or a decimal. The column of `generate_series(…) AS n` is `n`. [Casts that are not listed](bugs/SQ3-lists-get-arrows-casts.md) are refused, and so are [functions](sql-lists.md).
-- A statement whose worker is killed for its memory by both plans is [tried a third time](bugs/SQ12-a-distinct-count-does-not-spill.md) before it is refused.
-- A node that has connections open takes up to 250 ms longer to stop ([AC1](bugs/AC1-a-rolling-restart-drops-batches.md)). `--retention 0`, `--query-timeout-max 0` and `--idle-timeout 0` stop its start ([zero](bugs/N-settings-of-zero.md)).
-- [SE9](bugs/SE9-a-used-idle-node-says-try-again.md): a lone query that is stopped twice for want of memory empties the node's caches.
-- [A pasted line that is no valid query](bugs/N-a-slip-beside-a-time-of-day.md) takes one more scan, and gets a 400 if no row in the range has it.
-- [UI1](bugs/UI1-charts-draw-what-is-not-there.md) to [UI3](bugs/UI3-values-are-shown-wrongly.md): searches take `filters` and `qualify_parsed`, and give `stats.now`. `/table` gains `roles`, `step_ms` and `all_groups`, and both it and SQL `units`. An SQL chart over time has dots where it had lines. A click no longer edits the search's text. During an upgrade, the web UI refuses an old node's answer to a search with filters.
-- [UI4](bugs/UI4-the-range-shown-is-not-the-one-counted.md), [UI6](bugs/UI6-around-it-shows-other-lines.md): Services reads the rows at the edges of a typed range. "Around it" takes up to four requests in three rounds, where it took two at once.
-- **`stratum ingest` reads lines otherwise,** and rows that are stored keep their reading. A level in the message is none ([LI1](bugs/LI1-a-name-is-taken-for-the-level.md)). JSON lines take the command about a third more processor time, and keep more attributes, and their own spelling in `severity_text` ([LI2](bugs/LI2-a-programs-field-beats-its-loggers.md)). Whole Unix seconds from before the retention are stored at their arrival, with a notice, and the reply to an export has the header `Stratum-Age-Max` ([LI3](bugs/LI3-the-message-gives-the-time.md)).
-- [A colon before a step](bugs/N-a-step-changes-a-line-that-ends-in-a-colon.md): `ERROR: | stats count()`, or `ERROR:` and a space, is read as `ERROR:` alone is, and so is a 400 if no row has that text.
-- [FI1](bugs/FI1-equal-lines-of-different-files.md) to [FI3](bugs/FI3-a-mirrored-or-copied-file-is-stored-again.md): `stratum ingest` sends files to the new `/v1/lines`, so nodes are upgraded first, and it takes [about twice the CPU](file-identity.md#cost) there and in the command. Its uids and its notes, now in `files/`, are new. Text that could recur is doubled where it used to be lost: a short file that has grown, if there are no notes; one of under 256 different lines that is touched; one without times that is copied to another folder. Notes that cannot be updated end the run with 5.
-- [FI4](bugs/FI4-what-is-not-text-is-stored.md), [FI7](bugs/FI7-half-a-line-of-a-file-with-a-counter.md), [FI8](bugs/FI8-a-load-gives-up-under-a-write-limit.md): a packed file is unpacked once more, to check it. A rotated file that ends within a line can wait as a live one does. A node that is overloaded when a load starts is waited for.
-- SQL with an outer join, `EXCEPT` or a negated subquery is [never partial](bugs/N-partial-sql-negates-what-it-could-not-read.md): it fails while a file that it needs is unreadable.
-- The store's format is 4. A node with the `catalog` role raises it when it starts, and no earlier release starts on it from then on ([RC13](bugs/RC13-an-old-node-leads-an-upgraded-store.md)).
-- A data file of another history takes room until its rows must have expired, not for the grace. So does an upload that an overlooked node makes after a recovery. While one is there, `stratum recover` needs `--keep-all` once. Names of files have 40 random bits, not 64. The ledger and each checkpoint keep up to 1,024 epochs, not 64, and after a recovery up to 10 bytes for each file that it saw. A commit's copy gains about 25 bytes ([RC2](bugs/RC2-a-second-sync-is-lost.md)).
-- A recovery that forgets ids writes again the segments from the oldest lost row on, and reads every data file of those times, or all if it cannot tell which. Logs without a uid, and requests with a key, are then doubled more often if they are sent again ([RC1](bugs/RC1-lost-records-are-acknowledged.md)).
-- After a recovery, snapshots' numbers have 16 digits. A recovery within a second of the last waits for up to 3 s ([RC8](bugs/RC8-snapshot-numbers-repeat-after-recover.md)).
-- While a live file is missing or cut short, replaced files of its times are not deleted ([RC5](bugs/RC5-the-inputs-of-a-missing-file-are-deleted.md)).
-- A folder `stratum-scratch-…` that an earlier release left behind, or that a node made again after it was deleted, is not removed ([RC6](bugs/RC6-a-store-named-like-a-scratch-folder.md)).
-- A cursor of commit e3ae1b8 gets a 410, not a 400 ([RC14](bugs/RC14-old-indexes-and-cursors-after-an-upgrade.md)).
-- A compactor also reads back the lineage of each file that it writes ([a flipped bit](bugs/N-recover-drops-a-file-that-verify-passes.md)).
-- [Replicas and later generations](bugs/N-ingest-takes-peers-for-copies.md#a-second-pass): `stratum ingest` stores again a copy without its exact time, if its text could be a timer's and its name or folder a replica's. Times of day without a date no longer rule out a second file, so such logs are doubled in more of the cases that logs without times are. A stretch of bytes that are no text is left out, with exit 5, where it was stored ([FI4](bugs/FI4-what-is-not-text-is-stored.md)).
-- [Peers and copies](bugs/N-ingest-takes-peers-for-copies.md): `stratum ingest` stores again a copy with times in whole seconds that lies beside its file under a name that no rotation gives, and, without notes, a file that was rotated to a date with a two-digit year. If c796b1d loaded a file and its copy without the time in another folder, what both gain before they are distinctive is stored twice.
-- A flushed file keeps its logs' former ids ([an upgrade](bugs/N-a-recovery-doubles-a-retry-across-the-upgrade.md)). An upload of data is no longer sent twice at once, and is repeated later after another was cut off ([a shared link](bugs/N-late-uploads-fill-a-shared-link.md)).
-- The leader's reply to an applied operation has a new field, the epoch of its version ([a wrong tag](bugs/N-a-name-gets-the-last-leaders-tag.md)).
-- In SQL, a name that starts with `#` [needs quotes](bugs/N-a-hash-sign-starts-an-alias.md). Over Flight SQL, a sum or an average of differences of times is Arrow's interval and not its duration ([SQ7](bugs/SQ7-results-have-other-types.md)).
-- `stratum recover --keep-all` always downloads every live data file ([damage inside one](bugs/N-recover-passes-a-file-that-is-damaged-inside.md)).
-- If a lost data file's times have loaded lines, or logs with a uid and no time, a recovery forgets the older ids of all times, and reads every data file for those of spans and uids ([a later request](bugs/N-a-later-request-vouches-for-a-lost-record.md)).
-- [CL4](bugs/CL4-the-collector-loses-its-queue.md), [CL7](bugs/CL7-the-collector-on-a-narrow-link.md): `deploy/collector.sh` reserves up to 37 GiB of the disk. The Collector waits an hour for an ack while its connection is alive, and a node as long for a body that keeps arriving over a busy connection, where both waited 60 s.
-- Without keys, `/metrics` and a change of the retention get a 403 on the port of `--grpc` ([N](bugs/N-the-port-for-grpc-administers.md)). An overloaded node whose leader is silent for 3 s fails `/ready` then, and not after 6 s.
-- After an upload of data has been cut off at 4.5 s, none is cut off while the bucket answers, until one has ended. One that meets a dead connection then waits 50 s for each MB ([N](bugs/N-late-uploads-fill-a-shared-link.md)).
-- In SQL, shifts, `to_hex`, powers of decimals and lists of lists [give PostgreSQL's answer or a 400](bugs/N-four-types-differ-from-postgresql.md), so `1 << 40` needs a cast. A power of a column [is still the nearest float](bugs/N-widths-and-powers-go-too-far.md). [Syntax, types and comparisons that are not listed](bugs/N-syntax-and-types-are-misread.md) are refused, `0x10` is a number, and any number that is cast to a timestamp counts seconds.
-- SQL's [variances and correlations add up exactly](bugs/N-statistics-differ-between-runs.md), which takes two to eight times as long and more memory, and changes their states in a shuffle. The rows below [a sorted `unnest`](bugs/N-distinct-on-ignores-a-subquerys-order.md) are numbered. That was not timed.
-- **The ack of a retry reads the bucket:** a call to the leader, a HEAD and a GET for each live file of its times and services, and their row groups at most once a minute. It gets a 503 while one of those is lost, damaged or unreadable ([RC1](bugs/RC1-lost-records-are-acknowledged.md#cost)). The heartbeat and the calls have new fields.
-- **A plain `stratum recover` downloads every live data file,** unless it is given the new `--recent-only` ([damage inside one](bugs/N-recover-passes-a-file-that-is-damaged-inside.md)). In doubt it reads merged files once more ([an old upload](bugs/N-an-upload-outlives-its-retry.md)).
-- **Snapshots' numbers skip to 16 digits** whenever a leader starts without having followed another. Nodes of c796b1d then refuse them. The head has a new field, and the 410 has other words ([KI7](bugs/N-a-restore-reuses-snapshot-numbers.md)).
-- Each version with a commit takes one more GET, of the new object `probe/anchor`: $8 to $16 a month under steady load (computed). A node does not lead a copy of the bucket that it began with ([KI5](bugs/N-endpoint-pointed-at-a-copy.md)).
-- A leader that has just started lists the bucket once more, and commits the undecided uploads whose records all have an identity ([KI4](bugs/N-file-names-lag-behind-commits.md)).
-- A store with a linked directory is refused once its own folder has another inode, until `.stratum-owner` is deleted ([a linked folder](bugs/N-a-copy-shares-a-linked-folder.md)).
-- **`recover --keep-all` lists a missing or damaged file no longer,** and its tenant's signal is derived again. A copy that is put back needs another recovery ([counted twice](bugs/N-a-lost-files-records-count-twice.md)).
-- `stratum retention` and `verify --repair` need a running leader on a store of an older format ([the format](bugs/N-a-command-raises-the-format.md)). Epochs, members and a recovery's baseline have new fields ([older nodes](bugs/N-an-old-ingesters-upload-is-a-stranger.md)).
-- After restores of backups that were made under load, 14,715 of about 111,000 logs without a uid were doubled when every request was sent again, where c796b1d doubled 120 and lost far more ([the runs](outside-checks.md#random-histories-of-copies-and-recoveries)).
-- A merged file names its ancestors, in up to 20 KiB, and a merge reads its inputs' lineages ([N](bugs/N-a-backup-misses-a-merge.md)).
-- The Collector polls its files five times a second again: 300 idle ones take 21% of a core, where those of c796b1d took 14% ([N](bugs/N-the-collector-and-a-writer-that-does-not-append.md)).
-- [Spills have checksums](bugs/N-an-emptied-spill-shortens-the-answer.md), so their bytes are hashed twice. That was not timed.
-- More true retries are counted in `partial_success`: those of a block whose times [show a cached clock](bugs/N-a-cached-clock-passes-for-certain.md), and cut ones that [hold a log twice](bugs/N-one-stored-line-cancels-two.md) or match in over two places.
-- While clocks disagree on what has expired, answers that reach back to such records are stale, and Flight SQL ends with an error ([a leader that stays ahead](bugs/N-a-leader-that-stays-ahead-rejects-records.md)).
-- Writes that a [lost list of ids](bugs/N-the-list-of-id-segments-grows.md) might know get a 503 until it is made again, where they waited 20 s. So they do while reads of ids get [a gateway's error or a 503](bugs/N-a-gateways-502-doubles-retries.md).
-- An upload after 8 s without a leader's word [first asks one](bugs/N-a-sleeper-uploads-after-a-recovery.md). A takeover from a leader whose reads are slow [takes 0.4 s longer](bugs/KT1-three-fault-tests-were-loosened.md).
-- A sampled `/difference` of logs groups up to about 250,000 rows of each side by their text, and reads up to 40 more samples. A sampled `/suspects` hashes the bodies of its logs outside traces, and counts those by time, and by pattern if many share one ([storms](bugs/N-samples-miss-a-storm-of-equal-lines.md)). Neither was timed.
-- Each difference has a new `term`. A suspect's `query` for logs names their levels, and may be a regular expression ([the evidence](bugs/N-a-suspect-shows-another-error.md)).
-- **A statement that fails for memory on a node with full caches empties them,** waits 250 ms, and may run once more ([used nodes](bugs/N-a-used-node-refuses-sql.md)). Reads of the cache's disk queue beyond 8 to 256 at once, and go to the bucket after 250 ms as before ([small nodes](bugs/N-a-small-used-node-says-try-again.md)).
-- **A statement that fails for memory on a node with full caches empties them,** waits 250 ms, and may run once more ([used nodes](bugs/N-a-used-node-refuses-sql.md)). Reads of the cache's disk queue beyond 8 to 256 at once, and go to the bucket after 250 ms as before. A query that is too large for a used node empties its caches, and runs twice before its 400 ([small nodes](bugs/N-a-small-used-node-says-try-again.md)).
-- Jaeger's API writes a whole float as `2`, and the tag `2.0` no longer finds it ([tags](bugs/N-jaegers-tag-finds-another-text.md)). `search` with `fields` prints every match in a pipe, where it stopped at 1,000. Groups that tie in a sort by counts are no longer ordered by a first measure that is no count ([small faults](bugs/N-small-faults-of-searches.md)).
-- A mistaken search with a word that ends in a bracket, or with four words up to the end of a mistaken step, costs one scan before its 400 ([lines](bugs/N-lines-that-look-like-steps.md)).
-- [Rotated replicas](bugs/N-rotated-replicas-are-stored-once.md): two copies of a timer's text in folders such as `bundle-1` and `bundle-2` are both stored, though both have the file's time.
-- The Collector keeps a file with a link beside it once only if `collector.sh` saw the link as it started, or `STRATUM_HAS_LINKS=true` ([N](bugs/N-resolving-links-doubles-rotated-files.md)).
-- A commit's copy gains about 10 bytes ([stamps](bugs/N-recover-forgets-how-far-logs-were-stamped.md)). A batch whose retries take over half a second to check is [stored as two files](bugs/N-new-writes-wait-for-anothers-retry.md).
-- A read that gets HTML is taken for [a gateway's page](bugs/N-a-maintenance-page-doubles-retries.md), and ids that seem damaged cost up to three more GETs.
+Each bug's file has the rest. The first two rows are from the runs above. Most of the others were not timed.
+
+| what changed | bugs |
+|---|---|
+| **Speed, space and money** | |
+| **`stratum ingest` takes twice as long,** and about twice the CPU in the command and on the node. JSON lines take the command about a third more. A packed file is unpacked once more, to check it | [identity](file-identity.md#cost), [LI2](bugs/LI2-a-programs-field-beats-its-loggers.md), [FI4](bugs/FI4-what-is-not-text-is-stored.md) |
+| A live record takes about 6% more CPU, and the largest node 6% more memory | mostly [WR1](bugs/WR1-keys-in-another-order.md) |
+| The keys of maps are sorted before they are hashed. In an upgraded or recovered store, logs from before two days after that are hashed twice, and have up to twice the ids. Neighbouring logs over a minute apart have two more ids | [WR1](bugs/WR1-keys-in-another-order.md), [WR12](bugs/WR12-a-cut-retry-and-the-horizon.md) |
+| **The ack of a retry reads the bucket:** a call to the leader, a HEAD and a GET for each live file of its times and services, and their row groups at most once a minute | [RC1](bugs/RC1-lost-records-are-acknowledged.md) |
+| A batch whose retries take over half a second to check is stored as two files. A read that gets HTML is taken for a gateway's page, and ids that seem damaged cost up to three more GETs | [RC1](bugs/RC1-lost-records-are-acknowledged.md), [N](bugs/N-new-writes-wait-for-anothers-retry.md), [N](bugs/N-a-maintenance-page-doubles-retries.md) |
+| Each version with a commit takes one more GET: $8 to $16 a month under steady load (computed). A leader that has just started lists the bucket once more. A HEAD of an absent object takes two requests | [N](bugs/N-endpoint-pointed-at-a-copy.md), [N](bugs/N-file-names-lag-behind-commits.md), [WR4](bugs/WR4-a-gateways-404.md) |
+| A slow request of the catalog is sent twice. Commits wait behind a large one for as long as its upload takes. An upload of data is not sent twice at once. After one was cut off at 4.5 s none is, while the bucket answers and until one has ended, so one that meets a dead connection then waits 50 s for each MB | [WR6](bugs/WR6-dead-connections-stop-acks.md), [N](bugs/N-a-large-commit-ends-the-term.md), [N](bugs/N-late-uploads-fill-a-shared-link.md) |
+| After a stall, a flush with a log without an identity waits up to 200 ms. A stale answer waits up to 100 ms for peers | [WR7](bugs/WR7-a-paused-ingester-commits.md), [N](bugs/N-a-clock-set-back-at-a-freeze.md) |
+| An upload after 8 s without a leader's word first asks one. A takeover from a leader whose reads are slow takes 0.4 s longer | [N](bugs/N-a-sleeper-uploads-after-a-recovery.md), [KT1](bugs/KT1-three-fault-tests-were-loosened.md) |
+| A merge reads its inputs' lineages, and reads back that of each file that it writes | [N](bugs/N-a-backup-misses-a-merge.md), [N](bugs/N-recover-drops-a-file-that-verify-passes.md) |
+| A data file of another history takes room until its rows must have expired, not for the grace. So does an upload that an overlooked node makes after a recovery. While a live file is missing or cut short, replaced files of its times are not deleted | [RC2](bugs/RC2-a-second-sync-is-lost.md), [RC5](bugs/RC5-the-inputs-of-a-missing-file-are-deleted.md) |
+| **A plain `stratum recover` downloads every live data file,** unless it is given the new `--recent-only`. In doubt it reads merged files once more. One within a second of the last waits for up to 3 s | [N](bugs/N-recover-passes-a-file-that-is-damaged-inside.md), [N](bugs/N-an-upload-outlives-its-retry.md), [RC8](bugs/RC8-snapshot-numbers-repeat-after-recover.md) |
+| A recovery that forgets ids writes again the segments from the oldest lost row on, and reads every data file of those times. It does so for all times if it cannot tell which, or if they have loaded lines, or logs with a uid and no time | [RC1](bugs/RC1-lost-records-are-acknowledged.md), [N](bugs/N-a-later-request-vouches-for-a-lost-record.md) |
+| **SQL's optimiser runs only listed rules.** A repeated expression is worked out each time, a top ten of groups holds all the groups, and a `LIMIT` does not stop a window or a `DISTINCT` early. An order can cost a second sort, and the rows below a sorted `unnest` are numbered | [SQ1](bugs/SQ1-a-subquery-beside-attributes-is-dropped.md), [SQ2](bugs/SQ2-a-top-n-or-an-offset-takes-other-rows.md), [SQ10](bugs/SQ10-a-window-drops-a-subquerys-order.md), [N](bugs/N-distinct-on-ignores-a-subquerys-order.md) |
+| Sums of floats, variances and correlations add up exactly, which takes more time and memory: for the last two, two to eight times as long. Spills have checksums, so their bytes are hashed twice | [SE8](bugs/SE8-sums-are-not-exact.md), [N](bugs/N-statistics-differ-between-runs.md), [N](bugs/N-an-emptied-spill-shortens-the-answer.md) |
+| A statement whose worker is killed for its memory by both plans is tried a third time. A lone query that is stopped twice for memory empties the node's caches. A worker spells out dictionaries, and each piece of a reply costs an allocation and a deadline | [SQ12](bugs/SQ12-a-distinct-count-does-not-spill.md), [SE9](bugs/SE9-a-used-idle-node-says-try-again.md), [AC4](bugs/AC4-requests-and-replies-pass-the-memory.md) |
+| **A statement that fails for memory on a node with full caches empties them,** waits 250 ms, and may run once more. A query that is too large for a used node empties its caches, and runs twice before its 400. Reads of the cache's disk queue beyond 8 to 256 at once, and go to the bucket after 250 ms as before | [N](bugs/N-a-used-node-refuses-sql.md), [N](bugs/N-a-small-used-node-says-try-again.md) |
+| `/suspects`, `/api/dependencies` and `/difference` make more scans, and a pasted line that is no valid query one more. In the web UI, Services reads the rows at the edges of a typed range, and "Around it" takes up to four requests in three rounds, where it took two at once | [SE1](bugs/SE1-find-the-cause-drops-logs.md), [SE2](bugs/SE2-dependencies-miss-bursts.md), [SE6](bugs/SE6-samples-and-suspects-mislead.md), [N](bugs/N-a-slip-beside-a-time-of-day.md), [UI4](bugs/UI4-the-range-shown-is-not-the-one-counted.md), [UI6](bugs/UI6-around-it-shows-other-lines.md) |
+| A sampled `/difference` of logs groups up to about 250,000 rows of each side by their text, and reads up to 40 more samples. A sampled `/suspects` hashes the bodies of its logs outside traces, and counts those by time, and by pattern if many share one | [N](bugs/N-samples-miss-a-storm-of-equal-lines.md) |
+| A mistaken search with a word that ends in a bracket, or with four words up to the end of a mistaken step, costs one scan before its 400 | [N](bugs/N-lines-that-look-like-steps.md) |
+| The Collector drains programs' requests at 162 a second, where it was 837, at acks of 0.15 s. To watch 300 idle files takes 21% of a core, where it took 14%. `deploy/collector.sh` reserves up to 37 GiB of the disk | [CL3](bugs/CL3-the-collector-drops-large-batches.md), [CL4](bugs/CL4-the-collector-loses-its-queue.md), [CL7](bugs/CL7-the-collector-on-a-narrow-link.md), [N](bugs/N-the-collector-and-a-writer-that-does-not-append.md) |
+| **Availability** | |
+| A retry gets a 503 while a live file of its times and services is lost, damaged or unreadable. Writes are refused for as long as the reads of their ids time out. A bucket must say `NoSuchKey` for an absent object | [RC1](bugs/RC1-lost-records-are-acknowledged.md), [WR2](bugs/WR2-a-narrow-link-doubles-retries.md), [WR4](bugs/WR4-a-gateways-404.md) |
+| Writes that a lost list of ids might know get a 503 until it is made again, where they waited 20 s. So they do while reads of ids get a gateway's error or a 503 | [N](bugs/N-the-list-of-id-segments-grows.md), [N](bugs/N-a-gateways-502-doubles-retries.md) |
+| While the bucket's clock is behind, a request with a record that is beyond the retention by no more than that gets a 503 from every node. While clocks disagree on what has expired, answers that reach back to such records are stale, and Flight SQL ends with an error | [N](bugs/N-a-leader-that-stays-ahead-rejects-records.md) |
+| A folder refuses writes once less than a twentieth of its disk, or 256 MiB, is free | [WR9](bugs/WR9-a-full-disk-frees-nothing.md) |
+| A node whose `/ready` is being polled takes 8 s longer to stop, and has 7 s for its last flushes in place of 15. One with open connections takes up to 250 ms longer | [AC1](bugs/AC1-a-rolling-restart-drops-batches.md) |
+| If no node can reach a leader that keeps its lease, all but that one fail `/ready` within 5 s. An overloaded node whose leader is silent for 3 s fails it then, and not after 6 s | [AC2](bugs/AC2-a-cut-off-node-stays-ready.md) |
+| On a full port with keys, a tenant's busy connections beyond its share are closed, where newcomers used to wait. A slow upload can get a 503 for the sake of another tenant. A file of keys that takes over 1.5 s to write in place can be taken up half written | [AC5](bugs/AC5-one-tenant-takes-every-connection.md), [AC6](bugs/AC6-keys-are-taken-up-late.md) |
+| The Collector waits an hour for an ack while its connection is alive, and a node as long for a body that keeps arriving over a busy connection, where both waited 60 s | [CL7](bugs/CL7-the-collector-on-a-narrow-link.md) |
+| A node does not start with an `--advertise` without a port, or with a `--retention`, `--query-timeout-max` or `--idle-timeout` of 0. The image does not start without `STRATUM_STORE` | [AC2](bugs/AC2-a-cut-off-node-stays-ready.md), [N](bugs/N-settings-of-zero.md), [N](bugs/N-the-image-keeps-records-in-the-container.md) |
+| A node does not lead a copy of the bucket that it began with. A store whose link leads into another store is refused. So is one with a linked directory once its own folder has another inode, until `.stratum-owner` is deleted | [N](bugs/N-endpoint-pointed-at-a-copy.md), [N](bugs/N-a-copy-shares-a-linked-folder.md) |
+| `stratum recover` needs `--keep-all` once while a data file of another history is there. `stratum retention` and `verify --repair` need a running leader on a store of an older format | [RC2](bugs/RC2-a-second-sync-is-lost.md), [N](bugs/N-a-command-raises-the-format.md) |
+| SQL with an outer join, `EXCEPT` or a negated subquery, and a search that negates a relation, are never partial: they fail while a file that they need is unreadable | [N](bugs/N-partial-sql-negates-what-it-could-not-read.md), [SE7](bugs/SE7-a-partial-answer-negates.md) |
+| A folder `stratum-scratch-…` that an earlier release left behind, or that a node made again after it was deleted, is not removed | [RC6](bugs/RC6-a-store-named-like-a-scratch-folder.md) |
+| **Records that are now doubled or left out,** most of them in place of a loss | |
+| After a recovery that forgets ids, logs without a uid and requests with a key are doubled more often if they are sent again. After restores of backups that were made under load, 14,715 of about 111,000 such logs were, where c796b1d doubled 120 and lost far more | [RC1](bugs/RC1-lost-records-are-acknowledged.md), [the runs](outside-checks.md#random-histories-of-copies-and-recoveries) |
+| **`recover --keep-all` lists a missing or damaged file no longer,** and its tenant's signal is derived again. A copy that is put back needs another recovery | [N](bugs/N-a-lost-files-records-count-twice.md) |
+| A leader that has just started commits the undecided uploads whose records all have an identity | [N](bugs/N-file-names-lag-behind-commits.md) |
+| A cut piece that begins and ends with one line has that line doubled. A lone `"doubleValue": null` is stored as NaN, so a retry of such a log across the upgrade can be doubled | [N](bugs/N-one-stored-line-cancels-two.md), [CL8](bugs/CL8-one-bad-value-costs-the-batch.md) |
+| `stratum ingest` doubles text that could recur: a short file that has grown, if there are no notes; one of under 256 different lines that is touched; one without times that is copied to another folder. Times of day without a date count for less than they did | [FI1](bugs/FI1-equal-lines-of-different-files.md), [FI3](bugs/FI3-a-mirrored-or-copied-file-is-stored-again.md), [N](bugs/N-ingest-takes-peers-for-copies.md) |
+| It also stores again a copy without its exact time, if its text could be a timer's and its name or folder a replica's; a copy in whole seconds that lies beside its file under a name that no rotation gives; and, without notes, a file that was rotated to a date with a two-digit year. If c796b1d loaded a file and its copy without the time in another folder, what both gain before they are distinctive is stored twice | [N](bugs/N-ingest-takes-peers-for-copies.md) |
+| It stores both of two copies of a timer's text in folders such as `bundle-1` and `bundle-2`, though both have the file's time | [N](bugs/N-rotated-replicas-are-stored-once.md) |
+| `stratum ingest` leaves out a stretch of bytes that are no text, with exit code 5, where it stored them. The Collector misses a file that equals its rotated predecessor | [FI4](bugs/FI4-what-is-not-text-is-stored.md), [CL5](bugs/CL5-the-collector-cuts-and-misses-lines.md) |
+| The Collector keeps a file with a link beside it once only if `collector.sh` saw the link as it started, or with `STRATUM_HAS_LINKS=true` | [N](bugs/N-resolving-links-doubles-rotated-files.md) |
+| **Formats and protocols** | |
+| **The store's format is 4, and there is no way back.** A node with the `catalog` role raises it when it starts, and no earlier release starts on it from then on | [RC13](bugs/RC13-an-old-node-leads-an-upgraded-store.md) |
+| **Snapshots' numbers skip to 16 digits** after a recovery, and whenever a leader starts without having followed another. Nodes of c796b1d then refuse them | [RC8](bugs/RC8-snapshot-numbers-repeat-after-recover.md), [N](bugs/N-a-restore-reuses-snapshot-numbers.md) |
+| Names of files have 40 random bits, not 64. The ledger and each checkpoint keep up to 1,024 epochs, not 64, and after a recovery up to 10 bytes for each file that it saw. A commit's copy gains about 35 bytes | [RC2](bugs/RC2-a-second-sync-is-lost.md), [N](bugs/N-recover-forgets-how-far-logs-were-stamped.md) |
+| A flushed file's lineage lists its equal lines and its logs' former ids. A merged file's names its ancestors, in up to 20 KiB | [N](bugs/N-one-stored-line-cancels-two.md), [N](bugs/N-a-recovery-doubles-a-retry-across-the-upgrade.md), [N](bugs/N-a-backup-misses-a-merge.md) |
+| The bucket has `probe/anchor`. A folder has `cluster/challenge`, which any node writes that has lost a running leader, and `.stratum-owner` in each directory that it links to | [N](bugs/N-endpoint-pointed-at-a-copy.md), [AC2](bugs/AC2-a-cut-off-node-stays-ready.md), [N](bugs/N-a-copy-shares-a-linked-folder.md) |
+| The catalog's head, its epochs and members, a recovery's baseline, the heartbeat and the calls to the leader gain fields. A stale answer makes a new call to peers, which earlier releases refuse | [WR1](bugs/WR1-keys-in-another-order.md), [WR10](bugs/WR10-a-folders-clock-steps-back.md), [RC1](bugs/RC1-lost-records-are-acknowledged.md), [N](bugs/N-slow-puts-refuse-every-write.md), [N](bugs/N-a-name-gets-the-last-leaders-tag.md), [N](bugs/N-an-old-ingesters-upload-is-a-stranger.md), [N](bugs/N-a-clock-set-back-at-a-freeze.md) |
+| The partial states of sums and statistics have changed, so old and new nodes do not help with each other's scans or shuffles. The web UI refuses an old node's answer to a search with filters | [SE8](bugs/SE8-sums-are-not-exact.md), [N](bugs/N-statistics-differ-between-runs.md), [UI2](bugs/UI2-a-click-finds-other-rows.md) |
+| `stratum ingest` sends files to the new `/v1/lines`, so nodes are upgraded first. Its uids and its notes, now in `files/`, are new | [FI1](bugs/FI1-equal-lines-of-different-files.md), [FI2](bugs/FI2-a-rotated-file-is-stored-again.md), [FI3](bugs/FI3-a-mirrored-or-copied-file-is-stored-again.md) |
+| `deploy/collector.yaml` sends only over gRPC, and its upgrade takes [four steps](../docs/collector.md#upgrading) | [CL4](bugs/CL4-the-collector-loses-its-queue.md), [CL5](bugs/CL5-the-collector-cuts-and-misses-lines.md), [CL6](bugs/CL6-the-collector-doubles-lines.md) |
+| **Replies** | |
+| **An export under overload or at a tenant's limit gets a 503,** where it got a 429 | [CL2](bugs/CL2-older-sdks-drop-a-batch-on-429.md) |
+| An export with a bad value beside readable records gets a 200 with `partial_success`, where it got a 400, and in JSON is read several times. `partial_success` has a new reason, for records that are older than some that were dropped | [CL8](bugs/CL8-one-bad-value-costs-the-batch.md), [WR8](bugs/WR8-a-longer-retention.md) |
+| More true retries are counted in `partial_success`: those of a block whose times show a cached clock, and cut ones that hold a log twice or match in over two places | [N](bugs/N-a-cached-clock-passes-for-certain.md), [N](bugs/N-one-stored-line-cancels-two.md) |
+| An ack over HTTP has the header `Stratum-Ack`, and the reply to an export `Stratum-Age-Max` | [CL1](bugs/CL1-the-wrong-port-says-yes.md), [LI3](bugs/LI3-the-message-gives-the-time.md) |
+| Both ports answer every route. A request to a gRPC path that is not gRPC gets a 415. Without keys, `/metrics` and a change of the retention get a 403 on the port of `--grpc` | [CL1](bugs/CL1-the-wrong-port-says-yes.md), [N](bugs/N-the-port-for-grpc-administers.md) |
+| A query's body of over 20,000 JSON values is a 400. No route takes a tenth as many. A cursor of commit e3ae1b8 gets a 410, not a 400, and the 410 has other words | [AC4](bugs/AC4-requests-and-replies-pass-the-memory.md), [RC14](bugs/RC14-old-indexes-and-cursors-after-an-upgrade.md), [N](bugs/N-a-restore-reuses-snapshot-numbers.md) |
+| **SQL refuses what is not on its lists** of functions, casts, syntax, types and comparisons. Shifts, `to_hex`, powers of decimals and lists of lists give PostgreSQL's answer or a 400, so `1 << 40` needs a cast. A power of a column is still the nearest float. A name that starts with `#` needs quotes, and a dense union is a 400 | [the lists](sql-lists.md), [SQ3](bugs/SQ3-lists-get-arrows-casts.md), [N](bugs/N-syntax-and-types-are-misread.md), [N](bugs/N-four-types-differ-from-postgresql.md), [N](bugs/N-a-hash-sign-starts-an-alias.md), [N](bugs/N-widths-and-powers-go-too-far.md), [AC4](bugs/AC4-requests-and-replies-pass-the-memory.md) |
+| **Some SQL answers have another form.** A list as text is `{a,b}`, bytes as text are `\x61`, and a view of lists is a list. A sum or an average of differences of times is an interval, over Flight SQL too. `round` of an integer is a float or a decimal. The column of `generate_series(…) AS n` is `n`. `0x10` is a number, and any number that is cast to a timestamp counts seconds | [SQ3](bugs/SQ3-lists-get-arrows-casts.md), [SQ7](bugs/SQ7-results-have-other-types.md), [AC4](bugs/AC4-requests-and-replies-pass-the-memory.md), [N](bugs/N-syntax-and-types-are-misread.md) |
+| A term that is a mistake before `stats` is one after it. A pasted line that is no valid query is a 400 only if no row in the range has it. `ERROR: \| stats count()`, or `ERROR:` and a space, is read as `ERROR:` alone is. A pattern's `query` may have its term first | [SE3](bugs/SE3-where-after-stats.md), [N](bugs/N-a-slip-beside-a-time-of-day.md), [N](bugs/N-a-step-changes-a-line-that-ends-in-a-colon.md), [SE4](bugs/SE4-joined-text-reads-differently.md) |
+| `/difference` gives exact shares. `/suspects` refuses a selection within the last 15 s. A table's column that mixes large integers and fractions has the type `decimal` | [SE6](bugs/SE6-samples-and-suspects-mislead.md), [SE8](bugs/SE8-sums-are-not-exact.md) |
+| Each difference has a new `term`. A suspect's `query` for logs names their levels, and may be a regular expression | [N](bugs/N-a-suspect-shows-another-error.md) |
+| Jaeger's API writes a whole float as `2`, and the tag `2.0` no longer finds it. `search` with `fields` prints every match in a pipe, where it stopped at 1,000. Groups that tie in a sort by counts are no longer ordered by a first measure that is no count | [N](bugs/N-jaegers-tag-finds-another-text.md), [N](bugs/N-small-faults-of-searches.md) |
+| Searches take `filters` and `qualify_parsed`, and give `stats.now`. `/table` gains `roles`, `step_ms` and `all_groups`, and both it and SQL `units`. `/api/v1/status` gains `stale`. In the web UI an SQL chart over time has dots where it had lines, and a click no longer edits the search's text | [UI1](bugs/UI1-charts-draw-what-is-not-there.md), [UI2](bugs/UI2-a-click-finds-other-rows.md), [UI3](bugs/UI3-values-are-shown-wrongly.md), [SE10](bugs/SE10-commands-leave-things-unsaid.md) |
+| `stratum_request_seconds` has the status 499 and the route `unknown`, and times a streamed reply to its end. `StratumDataDropped` fires for a single export or record | [AC7](bugs/AC7-the-alerts-miss-their-cases.md) |
+| **`stratum ingest` reads lines otherwise,** and rows that are stored keep their reading. A level in the message is none. JSON lines keep more attributes, and their own spelling in `severity_text`. Whole Unix seconds from before the retention are stored at their arrival, with a notice | [LI1](bugs/LI1-a-name-is-taken-for-the-level.md), [LI2](bugs/LI2-a-programs-field-beats-its-loggers.md), [LI3](bugs/LI3-the-message-gives-the-time.md) |
+| `stratum ingest` refuses to load through a Collector, and asks a node of an earlier release for `/ready` after each export. It waits for a node that is overloaded when a load starts, and for a rotated file that ends within a line. Notes that cannot be updated end the run with 5 | [CL1](bugs/CL1-the-wrong-port-says-yes.md), [FI8](bugs/FI8-a-load-gives-up-under-a-write-limit.md), [FI7](bugs/FI7-half-a-line-of-a-file-with-a-counter.md), [FI1](bugs/FI1-equal-lines-of-different-files.md) |
