@@ -1,7 +1,7 @@
 # N: In an upgrade, an adopted upload doubles a retry that an old node takes
 
 - **State:** fixed
-- **Found by:** a tester of the fix of KI4, on real processes
+- **Found by:** a tester of [an earlier fix](N-file-names-lag-behind-commits.md), on real processes
 - **Test:** `file_ids::tests::a_file_gives_all_the_ids_of_its_commit_the_former_ones_too`. The case that showed the bug had 40 logs for 20 without the fix, and 20 with it.
 
 ## How it showed

@@ -1,7 +1,7 @@
 # N: `recover --keep-all` drops records whose names a merged file has
 
 - **State:** partly fixed
-- **Found by:** a tester of the fix of KI9, on real processes. 79a50df0 does not have it
+- **Found by:** a tester of [an earlier fix](N-an-upload-outlives-its-retry.md), on real processes. 79a50df0 does not have it
 - **Test:** `accidents::histories::a_flush_gives_no_record_up_to_a_namesake_in_an_older_merged_file`; open: `known_issue_a_flush_gives_way_to_namesakes_that_came_under_a_key`. The case that showed the bug lost 5 of 5 logs without the fix, in both forms, and none with it.
 
 ## How it showed

@@ -380,7 +380,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-small-faults-of-searches.md) | Five small faults of searches and of `stratum search` | fixed | `search_readings::a_limit_keeps_the_first_of_tied_groups` |
 | [N](N-a-used-node-refuses-sql.md) | A used, idle node refuses SQL that a fresh one answers | fixed | `tests::reruns::caches_give_way_before_a_statement_is_called_too_large` |
 | [N](N-a-small-used-node-says-try-again.md) | A used, idle node of 512 MiB says "try again" for as long as it is asked | fixed | `cache::tests::a_small_cache_has_few_reads_of_its_disk_under_way` |
-| [N](N-lines-that-look-like-steps.md) | A pasted line with `| limit` in it, or a trace id of 16 digits, finds nothing | fixed | `search_readings::a_line_finds_itself_though_a_part_of_it_begins_like_a_step` |
+| [N](N-lines-that-look-like-steps.md) | A pasted line with `\| limit` in it, or a trace id of 16 digits, finds nothing | fixed | `search_readings::a_line_finds_itself_though_a_part_of_it_begins_like_a_step` |
 | [N](N-jaegers-tag-finds-another-text.md) | Jaeger's tag `1.0` also finds the text `1` | fixed | `jaeger::a_tag_that_reads_as_a_float_finds_no_other_text` |
 | [N](N-text-is-left-out-as-noise.md) | `stratum ingest` leaves out lines that quote a few bytes, or follow an archive | partly fixed | `ingest::noise::tests::a_line_in_any_script_or_a_short_one_keeps_the_bytes_that_it_quotes` |
 | [N](N-rotated-replicas-are-stored-once.md) | Replicas that are first loaded after their rotation are stored once | fixed | `ingest::identity::tests::peers::replicas_in_lockstep_may_first_be_loaded_once_they_are_rotated` |
