@@ -318,6 +318,16 @@ The recorder calls its runs vacuous for "floods told 429". That is only because 
 In a run with just the fault `overload`, seed 1, the flood made 8,823 tries. Of those, 1,355 were acknowledged, 4,832 got a 503 with `Retry-After`, and 2,636 got `UNAVAILABLE`. Every refusal said `overloaded`, and none went unanswered.
 So the overload was reached, and its refusals were judged under R1 and B7, which held. Only the known gaps G1 and G3 broke.
 
+## Runs on 7a4e4d6 and ccc364a
+| set | outcome |
+| --- | --- |
+| the 99 cases of the earlier bugs, on 7a4e4d6 | 98 held. `half-written-files-stay-in-a-folder` again showed nothing, and its corrected copy held |
+| the 143 cases of the bugs found in c796b1d, on ccc364a | 140 held. The same three **broke**, all in the Collector. The two of CL4 start it directly, and hold through `deploy/collector.sh` |
+| the recorder, seed 70105, on ccc364a | 20,309,887 records acknowledged, through 52 faults and 17 changes of leader. Only G1 and G3 broke. Vacuous for "floods told 429" |
+| the simulation of recoveries, seeds 0 to 7,999 | held, after [one fix](bugs/N-a-killed-recovery-costs-ids.md) |
+| the tests, on 7a4e4d6 | One **failed**: it expected [an upload that a new leader now commits](bugs/N-file-names-lag-behind-commits.md) to be deleted. No second engineer has checked its replacement |
+| the fault tests, beside compilers at a load of 110 to 160 | The accidents **broke** twice, and seeds 1 and 2 once before the rig was mended. In the run that was examined, the last audit's SQL got about 0.1 s of processor in its 5 s on every node |
+
 ## Random histories of copies and recoveries
 
 A store takes writes while it is synced, folder by folder in a random order, into a second one, up to four times. In between, the second may be recovered, served and written to, and lose a file that comes back later.

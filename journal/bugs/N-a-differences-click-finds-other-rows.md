@@ -12,3 +12,6 @@ The server counted by equality, and the web UI spelt a filter of its own. `body:
 
 ## Fix
 Each difference has a `term`, which the server spells and the web UI sends. The exact counts are made by compiling that term.
+
+## Review
+A second engineer tried 1,476 random terms and their negations, which were exact. The tests that changed are as strict as before.

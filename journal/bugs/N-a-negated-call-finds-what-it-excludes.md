@@ -14,3 +14,6 @@ Neither was a valid query, so [SE11](SE11-lines-that-cannot-be-pasted.md)'s fix 
 Such a line keeps its ends, both to show that it is a line and to find its rows. `-word()` is the negation of `word()`.
 
 The query that `/patterns` offers under such a line has the line in quotes. It can find more rows than were counted, if a pattern masks the line's first or last mark.
+
+## Review
+A second engineer tried about 45 forms. None found what it excludes.

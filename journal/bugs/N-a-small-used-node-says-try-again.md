@@ -12,3 +12,6 @@ Each read of the cache's disk takes a thread, and nothing bounded them. The node
 
 ## Fix
 The reads under way are bounded by the size of the cache's memory, from 8 to 256, and an idle reader's thread ends after half a second. With the bound alone one query got a 400 instead: it took more than it is assured, and such a query never had the caches emptied. It now runs once more without them.
+
+## Review
+A second engineer put four minutes of mixed load on a node of 512 MiB. It then gave the same statuses as a fresh one.

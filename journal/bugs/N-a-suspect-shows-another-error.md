@@ -12,3 +12,6 @@ Messages are counted by their first 200 bytes, but the search was for one whole 
 
 ## Fix
 No wording is chosen. A finding carries what was counted: the whole pattern if its operation has only one, and else the shared start. The search says just that, with the levels. So it includes an old error that begins alike, as the reported shares do. A search cannot name a log's operation, so it covers the whole service.
+
+## Review
+A second engineer tried 191 random messages and 150 real ones. Each search found the rows that were counted.

@@ -12,3 +12,6 @@ A trace showed the float 1 as `1.0`, and it is stored as `1`. [So that it could 
 
 ## Fix
 A whole float is shown as Jaeger shows it, `1`, and `1.0` is looked for only as it is. A tag with a signed exponent, such as `1e+21`, still finds the stored spelling of that number too.
+
+## Review
+A second engineer tried twelve floats. Each was found as the API shows it.

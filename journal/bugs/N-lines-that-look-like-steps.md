@@ -14,3 +14,6 @@ A line ended at the first `|` that a step's name followed. A closing bracket was
 A line ends where valid steps begin, and a word that ends in a bracket is a mark. A word of 16 hexadecimal digits is also looked for as a trace id, within the range, since it may be a span's.
 
 Up to three words with no mark still get their 400 at once. Or else every slip would cost a scan.
+
+## Review
+A second engineer pasted 4,126 real lines and as many fragments. None got worse, and 97 now work.

@@ -12,3 +12,6 @@ The selection was a list of trace ids.
 
 ## Fix
 Each log is also tested against the search as it is read. That is left out if the search has a relation with no rare side.
+
+## Review
+A second engineer tried ten shapes of query, and sampled storms, which held.

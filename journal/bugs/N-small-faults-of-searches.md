@@ -24,3 +24,6 @@
 3. The baseline is asked too.
 4. A longer table is read in pages. The warning of a cut table now names `--limit`, and its test expects that in place of "leave out `fields`".
 5. It prints tab-separated lines.
+
+## Review
+A second engineer tried 400 limits among ties, and pages of 25,000 rows, which held.

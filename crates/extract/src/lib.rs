@@ -265,6 +265,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "x86")]
+    fn known_issue_a_path_whose_backslashes_all_look_like_escapes_is_garbled() {
+        let line = r#"path="D:\x86\bin""#;
+        check("logfmt_field", &["path"], line, Some(r"D:\x86\bin"));
+    }
+
+    #[test]
     fn logfmt() {
         let line = r#"at 12:00 msg="a \"b\" took=1" subtook=2 took=3ms, empty= last=é"#;
         check("logfmt_field", &["msg"], line, Some(r#"a "b" took=1"#));

@@ -345,18 +345,25 @@ fn callees<'a>(traces: &[Trace<'a>]) -> HashMap<Operation<'a>, Vec<&'a str>> {
 /// For each operation, the longest that a call was seen to go on after the span that made it, as
 /// one through a queue does. A call is a child, and its server span if it has one.
 fn lags<'a>(traces: &[Trace<'a>]) -> HashMap<Operation<'a>, Nanos> {
-    let mut lags = HashMap::<Operation, Nanos>::default();
+    let mut lags = HashMap::<Operation, Vec<Nanos>>::default();
     for trace in traces {
         for (span, children) in trace.spans.iter().zip(&trace.children) {
             let servers = children.iter().filter_map(|&it| trace.server_of(it));
             let calls = children.iter().map(|&it| &trace.spans[it]).chain(servers);
-            if let Some(last) = calls.map(end).max().filter(|&it| it > end(span)) {
-                let lag = lags.entry(operation(span)).or_default();
-                *lag = last.saturating_sub(end(span)).max(*lag);
+            if let Some(last) = calls.map(end).max() {
+                let lag = last.saturating_sub(end(span));
+                lags.entry(operation(span)).or_default().push(lag);
             }
         }
     }
-    lags
+    let usual = lags.into_iter().map(|(it, lags)| (it, longest_usual(lags)));
+    usual.filter(|it| it.1 > 0).collect()
+}
+
+/// The 99th percentile. By the longest, one redelivery would excuse every missing call.
+fn longest_usual(mut lags: Vec<Nanos>) -> Nanos {
+    let at = lags.len() * 99 / 100;
+    *lags.select_nth_unstable(at).1
 }
 
 #[derive(Default)]
@@ -529,4 +536,17 @@ pub(crate) fn operation<'a>(span: &Span<'a>) -> Operation<'a> {
 
 fn end(span: &Span) -> Nanos {
     span.origin.time.saturating_add(span.duration.max(0))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn one_late_call_is_no_usual_lag() {
+        let lags = |late| {
+            (0..1000)
+                .map(|it| if it < late { 150 } else { 0 })
+                .collect()
+        };
+        assert_eq!([1, 50].map(|it| super::longest_usual(lags(it))), [0, 150]);
+    }
 }

@@ -152,7 +152,8 @@ impl Route for Baseline {
         let sampled = drawn.is_partial() || usual.is_partial();
         for side in [&mut drawn, &mut usual] {
             if signal == Signal::Logs && side.is_partial() {
-                side.add_missed_lines(&mut context).await?;
+                let added = side.add_missed_lines(&mut context).await;
+                added.or_else(Failure::unless_too_large)?;
             }
         }
         let (selection, baseline) = (Sample::of(&drawn.tables)?, Sample::of(&usual.tables)?);

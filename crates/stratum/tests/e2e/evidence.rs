@@ -1,6 +1,6 @@
 //! What `/suspects` and `/difference` report is there, and the searches that they give find it.
 //!
-//! Each test was seen to fail on the server of commit 79a50df0.
+//! Each test of a fix was seen to fail on the server of commit 79a50df0.
 
 use serde_json::{Value, json};
 
@@ -170,4 +170,18 @@ async fn a_whole_name_finds_one_of_the_services_that_begin_alike() {
         let found = total(&bed, during(start, 0, 1), "query", query).await;
         assert_eq!(found, rows, "{field} {end}");
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "it finds no row")]
+async fn known_issue_a_listed_value_of_a_long_service_name_finds_nothing() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    let log = line(start + SECOND, "info", "served", &[]);
+    bed.store(&logs_of(&"s".repeat(300), [log])).await;
+    let mut request = during(start, 0, 10);
+    request["field"] = json!("resource.service.name");
+    let value = ask(&bed, "/values", request).await["values"][0]["value"].take();
+    let query = json!(format!("resource.service.name:{value}"));
+    let rows = total(&bed, during(start, 0, 10), "query", query).await;
+    assert!(rows == 1, "it finds no row");
 }
