@@ -2,6 +2,8 @@
 //!
 //! Wire formats end here. Each failure becomes a status in one place, `failure`, and each request
 //! gets its tenant in one place, `access`.
+// Proving that a search's future is `Send` takes about the default depth.
+#![recursion_limit = "256"]
 
 mod access;
 mod admin;
