@@ -324,6 +324,8 @@ So the overload was reached, and its refusals were judged under R1 and B7, which
 | the 99 cases of the earlier bugs, on 7a4e4d6 | 98 held. `half-written-files-stay-in-a-folder` again showed nothing, and its corrected copy held |
 | the 143 cases of the bugs found in c796b1d, on ccc364a | 140 held. The same three **broke**, all in the Collector. The two of CL4 start it directly, and hold through `deploy/collector.sh` |
 | the recorder, seed 70105, on ccc364a | 20,309,887 records acknowledged, through 52 faults and 17 changes of leader. Only G1 and G3 broke. Vacuous for "floods told 429" |
+| the sweep of faults, seed 70106, on a6fa8e3 | held: 72,799 records, 21 faults |
+| the sweep of restores, seed 70106, on a6fa8e3 | Nothing was lost, doubled by a restore or falsely acknowledged. It **broke** in 6 of 13 restores, when every request was sent again: 26,315 records were then there twice. Forgotten ids are the likely cause, which was not traced |
 | the simulation of recoveries, seeds 0 to 7,999 | held, after [one fix](bugs/N-a-killed-recovery-costs-ids.md) |
 | the tests, on 7a4e4d6 | One **failed**: it expected [an upload that a new leader now commits](bugs/N-file-names-lag-behind-commits.md) to be deleted. No second engineer has checked its replacement |
 | the fault tests, beside compilers at a load of 110 to 160 | The accidents **broke** twice, and seeds 1 and 2 once before the rig was mended. In the run that was examined, the last audit's SQL got about 0.1 s of processor in its 5 s on every node |

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester of [the fix that added them](N-samples-miss-a-storm-of-equal-lines.md)
-- **Test:** none in the suite. The tester's two cases were run again
+- **Test:** none in the suite. Of the tester's two cases, that of suspects now holds
 
 ## How it showed
 On a node of 1 GiB, `/difference` gave a final 400 for logs with distinct bodies of 1 KB. So did suspects on 2 GiB, for a million varied lines at whole seconds. Both had been answered before.
@@ -11,7 +11,8 @@ On a node of 1 GiB, `/difference` gave a final 400 for logs with distinct bodies
 The counts group every row of a side by its body or pattern, and their failure failed the request, though they only refine its sample.
 
 ## Fix
-If they are too large, the request goes on without them.
+Their own failure for size no longer fails the request.
 
 ## Still open
-They still take that memory first, and a storm can then be missed. To count by time first would spare most of it.
+`/difference` still gives its 400 in the tester's case, at a peak of 995 MiB. Which later step fails is not known. To count by time first, and to skip the counts where no time has many rows, has not been tried.
+Where a request does go on without the counts, a storm can be missed.
