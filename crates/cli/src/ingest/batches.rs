@@ -54,6 +54,9 @@ pub fn cut(
     }
     lines.finish()?;
     match noise_bytes {
+        0 if sieve.has_kept_other_bytes => Err(io::Error::other(
+            "a long stretch of it is no text, and is stored with its bytes escaped",
+        )),
         0 => Ok(()),
         bytes => Err(io::Error::other(format!(
             "its text is stored, but not {} that are no text. If those are archives, name each file \

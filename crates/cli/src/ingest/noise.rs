@@ -1,14 +1,15 @@
-//! Finds the stretches of a text that are no text, such as the archive in `cat app.log app.log.2.gz`.
+//! Finds the archives within a text, as in `cat app.log app.log.2.gz`.
 //!
-//! A stretch runs from a line with a control character to the last such line before text resumes. It
-//! is left out if its bytes as a whole are no text, but for any text with which its lines end. A line
-//! that begins as text is always one, so a log keeps whatever bytes it quotes.
+//! An archive begins where a line begins with its signature, and runs to the last line with a control
+//! character before text resumes. It is left out, but for any text with which its lines end.
+//!
+//! Invariant: nothing is left out without such a signature. A log keeps whatever bytes it quotes.
 
-use std::mem;
+use std::fmt::Write;
 
 use super::{
     source::without_break,
-    unpack::{is_binary, is_control, is_packed, is_wide},
+    unpack::{has_signature, is_control},
 };
 
 /// A line begins as text if so many characters in a row are printable, among its first [`START_BYTES`].
@@ -17,68 +18,80 @@ const PRINTABLE_CHARACTERS: usize = 16;
 const START_BYTES: usize = 48;
 /// As few have so many bytes, all of printable characters.
 const PRINTABLE_LINE_BYTES: usize = 10;
-/// A shorter stretch is likelier a short line that quotes some bytes than an archive.
-const STRETCH_BYTES_MIN: usize = 64;
+/// Or begin with so many letters and a space.
+const WORD_LETTERS: usize = 3;
 /// Random bytes as seldom go on for so long without a control character.
 const CLEAN_BYTES: usize = 160;
-/// So much of a stretch is enough to judge it.
-const SAMPLE_BYTES: usize = 4096;
+/// An archive may seem to be text for a line or two, but not for so long. Nor does a line quote so much.
+const STRETCH_BYTES: usize = 4096;
 
-/// Takes a piece, and how many of its first bytes are no text.
+/// Takes a piece, and how many of its first bytes are of an archive.
 pub trait Sink: FnMut(&[u8], usize) {}
 impl<F: FnMut(&[u8], usize)> Sink for F {}
 
 /// It passes on every piece, in order.
 #[derive(Default)]
 pub struct Sieve {
-    /// Up to the last piece with a control character.
-    stretch: Vec<Vec<u8>>,
-    /// The pieces since, which are of the stretch only if it goes on.
+    /// After so many more bytes of text, the last archive has ended for certain.
+    archive_reach: usize,
+    /// Its latest piece.
+    last: Option<Vec<u8>>,
+    /// The pieces since, which are of the archive only if it goes on.
     clean: Vec<Vec<u8>>,
-    /// The start of this stretch was no text.
-    is_noise: bool,
     /// The last piece was text, and did not end its line.
     is_within_text: bool,
+    /// Of the pieces with control characters that were kept since the last line of text.
+    odd_bytes: usize,
+    /// A long stretch was kept that is no text.
+    pub has_kept_other_bytes: bool,
 }
 
 impl Sieve {
     pub fn push(&mut self, piece: Vec<u8>, sink: &mut impl Sink) {
-        let bytes = |pieces: &[Vec<u8>]| pieces.iter().map(Vec::len).sum::<usize>();
         // The hole that `copytruncate` or a crash leaves is no part of a line.
         let line = &piece[piece.iter().take_while(|it| **it == 0).count()..];
-        let is_text = self.is_within_text || begins_as_text(without_break(line));
-        self.is_within_text = is_text && !piece.ends_with(b"\n");
-        if is_text || !line.iter().any(is_control) {
-            self.clean.push(piece);
-            let is_idle = self.stretch.is_empty() && !self.is_noise;
-            if is_text || is_idle || bytes(&self.clean) >= CLEAN_BYTES {
-                self.flush(sink);
-            }
+        if !self.is_within_text && has_signature(line) {
+            self.flush(sink);
+            self.archive_reach = STRETCH_BYTES;
+            self.last = Some(piece);
             return;
         }
-        self.stretch.append(&mut self.clean);
-        self.stretch.push(piece);
-        if self.is_noise || bytes(&self.stretch) >= SAMPLE_BYTES {
-            self.judge(sink);
+        let is_text = self.is_within_text || begins_as_text(without_break(line));
+        let is_odd = !is_text && line.iter().any(is_control);
+        self.is_within_text = is_text && !piece.ends_with(b"\n");
+        if is_odd && self.archive_reach > 0 {
+            let earlier = self.last.replace(piece).into_iter();
+            for piece in earlier.chain(self.clean.drain(..)) {
+                sink(&piece, start_of_text(&piece, PRINTABLE_CHARACTERS));
+            }
+            self.archive_reach = STRETCH_BYTES;
+            return;
+        }
+        if is_text {
+            self.odd_bytes = 0;
+        } else if is_odd && str::from_utf8(line).is_err() {
+            self.odd_bytes += line.len();
+            self.has_kept_other_bytes |= self.odd_bytes >= STRETCH_BYTES;
+        }
+        self.archive_reach = self.archive_reach.saturating_sub(piece.len());
+        self.clean.push(piece);
+        let clean_bytes: usize = self.clean.iter().map(Vec::len).sum();
+        if is_text || self.last.is_none() || clean_bytes >= CLEAN_BYTES {
+            self.flush(sink);
         }
     }
 
     /// At the end of the text, or when a pipe pauses.
     pub fn flush(&mut self, sink: &mut impl Sink) {
-        self.judge(sink);
-        self.is_noise = false;
-        self.clean.drain(..).for_each(|it| sink(&it, 0));
-    }
-
-    fn judge(&mut self, sink: &mut impl Sink) {
-        let stretch = mem::take(&mut self.stretch);
-        self.is_noise |= !stretch.is_empty() && is_no_text(&stretch.concat());
-        for piece in &stretch {
-            match self.is_noise {
-                true => sink(piece, start_of_text(piece)),
-                false => sink(piece, 0),
-            }
+        if let Some(piece) = self.last.take() {
+            // An archive ends with no line break, so the first line of the next file is joined to it.
+            let characters_min = match piece.ends_with(b"\n") {
+                true => 1,
+                false => PRINTABLE_CHARACTERS,
+            };
+            sink(&piece, start_of_text(&piece, characters_min));
         }
+        self.clean.drain(..).for_each(|it| sink(&it, 0));
     }
 }
 
@@ -86,28 +99,56 @@ fn is_unprintable(character: char) -> bool {
     character.is_control() && !matches!(character, '\t' | '\x1b')
 }
 
-fn is_long_run(run: &str) -> bool {
-    run.chars().nth(PRINTABLE_CHARACTERS - 1).is_some()
+fn has_characters(run: &str, count: usize) -> bool {
+    run.chars().nth(count - 1).is_some()
 }
 
-fn begins_as_text(line: &[u8]) -> bool {
+/// As `recv: ` does.
+fn begins_with_word(line: &[u8]) -> bool {
+    let letters = line.iter().take_while(|it| it.is_ascii_alphabetic());
+    let (word, rest) = line.split_at(letters.count());
+    word.len() >= WORD_LETTERS && matches!(rest, [b' ', ..] | [b':', b' ', ..])
+}
+
+pub fn begins_as_text(line: &[u8]) -> bool {
     let start = &line[..line.len().min(START_BYTES)];
     let mut runs = (start.utf8_chunks()).flat_map(|it| it.valid().split(is_unprintable));
-    runs.any(|it| is_long_run(it) || it.len() >= line.len().max(PRINTABLE_LINE_BYTES))
+    let is_telling = |run: &str| {
+        has_characters(run, PRINTABLE_CHARACTERS)
+            || run.len() >= line.len().max(PRINTABLE_LINE_BYTES)
+    };
+    begins_with_word(line) || runs.any(is_telling)
 }
 
-/// An archive is no UTF-8, as text with many kinds of control characters is.
-fn is_no_text(stretch: &[u8]) -> bool {
-    let may_be_packed = stretch.len() >= STRETCH_BYTES_MIN || is_packed(stretch);
-    is_wide(stretch) || (may_be_packed && str::from_utf8(stretch).is_err() && is_binary(stretch))
+/// Whether its very first bytes are text, in one line or in several.
+pub fn opens_as_text(bytes: &[u8]) -> bool {
+    let valid = bytes.utf8_chunks().next().map_or("", |it| it.valid());
+    let mut runs = valid.split(|it| is_unprintable(it) && !matches!(it, '\r' | '\n'));
+    begins_with_word(bytes)
+        || (runs.next()).is_some_and(|it| has_characters(it, PRINTABLE_CHARACTERS))
 }
 
-/// An archive ends with no line break, so the first line of the next file is joined to it.
-fn start_of_text(piece: &[u8]) -> usize {
+/// Of the printable characters with which it ends, if there are so many.
+fn start_of_text(piece: &[u8], characters_min: usize) -> usize {
     let line = without_break(piece);
     let last = (line.utf8_chunks().last()).filter(|it| it.invalid().is_empty());
     let run = last.and_then(|it| it.valid().rsplit(is_unprintable).next());
-    (run.filter(|it| is_long_run(it))).map_or(piece.len(), |it| line.len() - it.len())
+    (run.filter(|it| has_characters(it, characters_min)))
+        .map_or(piece.len(), |it| line.len() - it.len())
+}
+
+/// If the line quotes binary data: with `\xNN` for each byte that is no UTF-8.
+pub fn escaped(line: &[u8]) -> Option<String> {
+    (str::from_utf8(line).is_err() && line.iter().any(is_control)).then(|| {
+        let mut text = String::new();
+        for chunk in line.utf8_chunks() {
+            text += chunk.valid();
+            for byte in chunk.invalid() {
+                write!(text, "\\x{byte:02x}").expect("a string takes any text");
+            }
+        }
+        text
+    })
 }
 
 #[cfg(test)]
@@ -136,11 +177,15 @@ mod tests {
         bytes
     }
 
+    fn archive(length: usize) -> Vec<u8> {
+        [b"\x1f\x8b\x08", &random(length)[..], b"\0"].concat()
+    }
+
     #[test]
-    fn only_the_text_around_other_bytes_passes() {
-        let random = random(300_000);
+    fn only_the_text_around_an_archive_passes() {
+        let xz = [b"\xfd7zXZ\0", &random(100)[..]].concat();
         let wide = b"\xff\xfeu\0p\0\r\0\n\0o\0k\0";
-        for noise in [&random[..], &random[..100], wide] {
+        for noise in [&archive(300_000)[..], &xz, wide, b"d\0o\0w\0n\0\n\0"] {
             let bytes = [b"ok\n", noise, b"\x01\nok\nthe job has ended\n"].concat();
             assert_eq!(text_in(&bytes), b"ok\nok\nthe job has ended\n");
         }
@@ -148,30 +193,35 @@ mod tests {
 
     #[test]
     fn a_line_that_is_joined_to_an_archive_or_lies_between_two_is_kept() {
-        let tiny = [b"\x1f\x8b", &GREETING.repeat(4)[..]].concat();
-        for archive in [&random(9000)[..], &tiny] {
-            let (first, short) = (&b"the next file begins\n"[..], "连接已关闭\n".as_bytes());
-            let bytes = [archive, b"\0", first, short, archive].concat();
-            assert_eq!(text_in(&bytes), [first, short].concat());
+        let quoting = [b"ok\nrecv: ", &GREETING.repeat(9)[..], b"\n"].concat();
+        let foreign = "the next file begins\n连接已关闭\n".as_bytes();
+        for archive in [archive(9000), archive(40)] {
+            for text in [foreign, b"ok\nok\n", &quoting] {
+                assert_eq!(text_in(&[&archive, text, &archive].concat()), text);
+            }
         }
     }
 
     #[test]
-    fn a_line_in_any_script_or_a_short_one_keeps_the_bytes_that_it_quotes() {
-        for line in [
-            ["[04:00:00] ошибка: ".as_bytes(), &GREETING.repeat(9), b"\n"].concat(),
-            [b"recv: ", GREETING, b"\n"].concat(),
-        ] {
-            assert_eq!(text_in(&line), line);
+    fn any_line_keeps_the_bytes_that_it_quotes() {
+        for start in ["[04:00:00] ошибка: ", "recv: ", "< ", ""] {
+            for bytes in [GREETING.repeat(9), random(9000), b"\0\x01".repeat(99)] {
+                let line = [start.as_bytes(), &bytes, b"\n"].concat();
+                assert!(text_in(&line) == line, "{start}");
+            }
         }
+        let line = [b"< ", &archive(100)[..], b"\n"].concat();
+        assert_eq!(text_in(&line), line);
+        assert_eq!(escaped(b"\x16\xfc\xc3\xbc").unwrap(), "\x16\\xfcü");
     }
 
-    /// The same bytes are a file without a last line break, and an archive.
+    /// The same bytes could be the archive's last.
     #[test]
     #[should_panic(expected = "the line is stored")]
-    fn known_issue_a_line_that_quotes_many_bytes_after_a_few_characters_is_left_out() {
-        let line = [b"recv: ", &GREETING.repeat(9)[..], b"\n"].concat();
-        assert!(text_in(&line) == line, "the line is stored");
+    fn known_issue_a_line_of_bytes_without_a_word_is_left_out_just_after_an_archive() {
+        let line = [b"ok\n< ", &GREETING.repeat(9)[..], b"\n"].concat();
+        let stored = text_in(&[archive(100), line.clone()].concat());
+        assert!(stored == line, "the line is stored");
     }
 
     #[test]

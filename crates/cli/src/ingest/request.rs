@@ -15,6 +15,7 @@ use stratum_model::Nanos;
 
 use super::{
     identity::{Uid, Uids},
+    noise,
     reading::{
         Calendar, header,
         json::{Content, Objects},
@@ -133,7 +134,9 @@ impl Encoder {
         if line.is_empty() || (line.trim_ascii().is_empty() && !goes_on) {
             return;
         }
-        let (text, calendar) = (String::from_utf8_lossy(line), self.calendar);
+        let escaped = noise::escaped(line).filter(|it| it.len() < RECORD_BYTES_MAX);
+        let text = escaped.map_or_else(|| String::from_utf8_lossy(line), Into::into);
+        let calendar = self.calendar;
         // Neither a byte order mark nor a return to the margin is part of a header.
         let start = text.trim_start_matches(['\u{feff}', '\r']);
         let object = (!goes_on).then(|| self.objects.read(start, calendar));

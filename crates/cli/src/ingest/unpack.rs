@@ -6,6 +6,8 @@ use std::io::{self, BufRead, BufReader, Cursor, ErrorKind, Read};
 use flate2::bufread::GzDecoder;
 use itertools::Itertools;
 
+use super::noise::{begins_as_text, opens_as_text};
+
 pub const BUFFER_BYTES: usize = 64 << 10;
 /// A rotation that matches its own archives packs them again each time.
 const LAYERS_MAX: usize = 16;
@@ -15,7 +17,7 @@ const HEADER_BYTES: usize = 512;
 const WINDOW_LOG_MAX: u32 = 31;
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
 /// Where what is not text has which signature, and what makes text of it.
-const CONVERTERS: [(usize, &[u8], &str); 11] = [
+const CONVERTERS: [(usize, &[u8], &str); 13] = [
     (0, b"\xfd7zXZ\0", "xzcat"),
     (0, b"]\0\0", "lzcat"),
     (0, b"BZh", "bzcat"),
@@ -30,6 +32,8 @@ const CONVERTERS: [(usize, &[u8], &str); 11] = [
     (0, b"\xfe\xff", "iconv -f UTF-16 -t UTF-8"),
     (0, b"!<arch>\n", "ar p"),
     (0, b"07070", "cpio -i --to-stdout -F"),
+    (0, b"%PDF-", "CONVERTER"),
+    (0, b"SQLite format 3\0", "CONVERTER"),
     (257, b"ustar", "tar -xOf"),
 ];
 
@@ -37,6 +41,24 @@ type Stream = Box<dyn BufRead>;
 
 pub fn is_packed(start: &[u8]) -> bool {
     start.starts_with(GZIP_MAGIC) || is_zstd(start)
+}
+
+/// Whether a line within a text is the start of an archive, or of UTF-16. Neither text nor the bytes that
+/// it quotes begin so by chance.
+pub fn has_signature(line: &[u8]) -> bool {
+    let is_wide = |text: &[u8], characters| {
+        let pairs = text.as_chunks().0.get(..characters);
+        pairs.is_some_and(|it| it.iter().all(|it| matches!(it, [b' '..=b'~', 0])))
+    };
+    match line {
+        [0x1f, 0x8b, 8, ..]
+        | [0xfd, b'7', b'z', b'X', b'Z', 0, ..]
+        | [0x04, 0x22, 0x4d, 0x18, ..]
+        | [b'P', b'K', 3, 4, ..] => true,
+        [b'B', b'Z', b'h', _, rest @ ..] => rest.starts_with(b"1AY&SY"),
+        [0xff, 0xfe, text @ ..] | [0xfe, 0xff, 0, text @ ..] => is_wide(text, 1),
+        _ => is_zstd(line) || is_wide(line, 4),
+    }
 }
 
 /// An ordinary frame, or a skippable one (RFC 8878, 3.1.2).
@@ -118,7 +140,7 @@ fn zeros(bytes: &[u8]) -> usize {
 
 /// Text in any encoding that extends ASCII has few control characters, or few kinds of them, such as
 /// a separator of fields.
-pub fn is_binary(bytes: &[u8]) -> bool {
+fn is_binary(bytes: &[u8]) -> bool {
     let controls = bytes
         .iter()
         .copied()
@@ -131,7 +153,7 @@ pub fn is_binary(bytes: &[u8]) -> bool {
 }
 
 /// As UTF-16 is.
-pub fn is_wide(bytes: &[u8]) -> bool {
+fn is_wide(bytes: &[u8]) -> bool {
     zeros(bytes) >= 2 && zeros(bytes) * 5 >= bytes.len()
 }
 
@@ -153,7 +175,13 @@ fn check_text(sample: &[u8]) -> io::Result<()> {
             .any(|it| matches!(it, b' ' | b'\n' | b'0'..=b'9'));
     let has_binary_header = zeros(&first_line[..first_line.len().min(HEADER_BYTES)]) >= 6;
     let has_signature = converter.is_some_and(|it| it.0 == 0);
-    if !(is_binary(sample) || is_ebcdic || has_binary_header || has_signature) {
+    // Whatever bytes such a log goes on to quote are for `noise` to judge.
+    let lines = sample.split_inclusive(|it| *it == b'\n').collect_vec();
+    let text_lines = lines.iter().filter(|it| begins_as_text(it)).count();
+    let is_log = opens_as_text(sample) || (text_lines > 1 && text_lines * 2 > lines.len());
+    if (is_log && converter.is_none())
+        || !(is_binary(sample) || is_ebcdic || has_binary_header || has_signature)
+    {
         return Ok(());
     }
     let command = match converter {
@@ -261,6 +289,13 @@ mod tests {
         let mut random = [0; 4000];
         blake3::Hasher::new().finalize_xof().fill(&mut random);
         check(&random, false);
+        for start in ["recv: ", "2027-01-01 04:00:00 ", "up\nup\nup\nup\nup\nup\n"] {
+            check(&[start.as_bytes(), &random].concat(), true);
+        }
+        check(b"started: java\0-a\0-b\0-c\0-d\0-e\0-f\nup\n", true);
+        let framed = |length| [b"\x01\0\0\0\0\0\0", &[length][..], b"no route to the bank\n"].concat();
+        check(&[21, 22, 23, 24].map(framed).concat(), true);
+        check(&[b"SQLite format 3\0", &random[..]].concat(), false);
         check(&[&hole[..], &random].concat(), false);
         check(b"\xa4\x97@\x81\x87\x81\x89\x95%", false);
         check(b"!<arch>\napp.log/ 0 0 0 644 3 `\nup\n", false);

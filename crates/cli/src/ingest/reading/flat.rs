@@ -17,6 +17,8 @@ fn scalar(json: &str) -> Value {
     let parsed = (!json.starts_with(['[', '{'])).then(|| serde_json::from_str(json).ok());
     match parsed.flatten() {
         Some(Value::Number(number)) if number.to_string() != json => json.into(),
+        // A node shows `2.0` as `2`, and has its own way with exponents.
+        Some(Value::Number(_)) if json.ends_with(".0") || json.contains('e') => json.into(),
         Some(value) => value,
         None => json.into(),
     }

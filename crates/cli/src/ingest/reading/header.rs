@@ -17,7 +17,7 @@ use super::{
 };
 
 /// A clock that begins further in is probably what the line is about.
-const UNREAD_BYTES: usize = 80;
+const UNREAD_BYTES: usize = 128;
 
 /// What is put before a line, or before its time, and is no field of the kinds that `Fields` knows.
 static PREFIX: LazyLock<Regex> = LazyLock::new(|| {
@@ -89,9 +89,8 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
         });
     }
     let time = header.time();
-    let start = &line.as_bytes()[..line.len().min(UNREAD_BYTES)];
     Offer {
-        seems_timed: time.is_none() && !is_indented && LOOKS_LIKE_A_TIME.is_match(start),
+        seems_timed: time.is_none() && !is_indented && looks_timed(line),
         time,
         levels: header.levels,
         loose_level: (!is_indented && !header.is_level_sure())
@@ -100,6 +99,10 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
         prefers_second_level: header.prefers_second_level,
         is_indented,
     }
+}
+
+pub fn looks_timed(text: &str) -> bool {
+    LOOKS_LIKE_A_TIME.is_match(&text.as_bytes()[..text.len().min(UNREAD_BYTES)])
 }
 
 /// Of what follows a time: a comma, or a number such as a file's size.
@@ -127,6 +130,8 @@ struct Header {
     prefers_second_level: bool,
     /// The first level as it is written, if it may be a name.
     doubtful_level: Option<String>,
+    /// It may be the label of an alert.
+    is_level_a_label: bool,
     /// No other can follow.
     has_level: bool,
     /// Since the time: the words that may be of a sentence, and whether any token may be.
@@ -293,8 +298,15 @@ impl Header {
             _ => Needs::Nothing,
         });
         match &self.doubtful_level {
+            Some(_) if self.is_level_a_label => {
+                if matches!(place.field, Field::Pair(..)) || !level::is_capitals(place.text()) {
+                    return false;
+                }
+                self.prefers_second_level = true;
+            }
             Some(first) => self.prefers_second_level = place.outranks(first),
-            None if place.may_be_a_name() => {
+            None if place.may_be_a_name() || place.may_be_a_label() => {
+                self.is_level_a_label = place.may_be_a_label();
                 self.doubtful_level = Some(place.text().to_owned());
                 self.offer(level, needs);
                 return true;

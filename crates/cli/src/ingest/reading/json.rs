@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 
 use serde_json::Value;
-use stratum_model::{Level, Nanos, SpanId, TraceId};
+use stratum_model::{Level, Nanos, SECOND, SpanId, TraceId};
 
 use super::{
     fields::without_colours,
@@ -36,7 +36,7 @@ type Logger = &'static [(&'static str, Role)];
 
 /// Each with its members in the order in which it writes them. The first wins a tie.
 #[rustfmt::skip]
-const LOGGERS: [Logger; 21] = [
+const LOGGERS: [Logger; 24] = [
     // zap, slog, zerolog and logrus
     &[("level", LEVEL), ("ts", Time), ("caller", Sign), ("msg", Message)],
     &[("time", Time), ("level", LEVEL), ("msg", Message)],
@@ -64,11 +64,23 @@ const LOGGERS: [Logger; 21] = [
     &[("log", Message), ("stream", Sign), ("time", Time)],
     &[("__REALTIME_TIMESTAMP", Time), ("PRIORITY", LEVEL), ("_HOSTNAME", Host), ("MESSAGE", Message)],
     &[("version", Sign), ("host", Host), ("short_message", Message), ("timestamp", Time), ("level", LEVEL)],
+    // zap in development, loguru and Envoy
+    &[("L", LEVEL), ("T", Time), ("C", Sign), ("M", Message)],
+    &[("record.level.name", LEVEL), ("record.message", Message), ("record.time.timestamp", Time)],
+    &[("start_time", Time), ("response_flags", Sign), ("upstream_host", Sign)],
 ];
 
 // The usual names, with those first that a program is least likely to use for something else.
 const TIMES: &str = "@timestamp @t asctime timeMillis instant.epochSecond __REALTIME_TIMESTAMP \
-    t.$date time timestamp ts Timestamp datetime date";
+    t.$date time timestamp ts Timestamp datetime timestamp.seconds time_iso8601 time_local \
+    requestReceivedTimestamp Time date t";
+/// Some loggers write the nanoseconds of a time in a member of their own.
+const NANOSECONDS: [(&str, &str); 2] = [
+    ("instant.epochSecond", "instant.nanoOfSecond"),
+    ("timestamp.seconds", "timestamp.nanos"),
+];
+/// A longer value may mention a time, but is none.
+const TIME_BYTES_MAX: usize = 48;
 const LEVELS: &str = "level severity log.level levelname level_name lvl severity_text @l @level \
     Level LogLevel log_level loglevel";
 const MESSAGES: &str = "message msg body log event @m @message RenderedMessage Message";
@@ -119,7 +131,7 @@ impl Objects {
             own.chain(usual.split(' '))
         };
         let time = find(&flat, names(Time, TIMES), |name, value| {
-            Some((name, stamp(value, calendar)?))
+            Some((name, with_nanoseconds(stamp(value, calendar)?, name, &flat)))
         });
         // A number may measure anything, so words beat it, unless the line is plainly pino's or bunyan's.
         let in_words = || {
@@ -150,7 +162,7 @@ impl Objects {
 
         let mut offer = Offer {
             time: time.and_then(|(_, (name, stamp))| time_offer(name, stamp, level.is_some())),
-            seems_timed: TIMES.split(' ').any(|name| flat.get(name).is_some()),
+            seems_timed: time.is_some() || seems_timed(&flat, calendar),
             ..Offer::default()
         };
         offer.levels[0] = offered.map(|(_, (level, needs))| LevelOffer {
@@ -272,9 +284,37 @@ fn stamp(value: &Value, calendar: Calendar) -> Option<Stamp> {
     stamp.time.map(|_| Stamp { is_exact, ..stamp })
 }
 
+fn with_nanoseconds(stamp: Stamp, name: &str, flat: &Flat) -> Stamp {
+    let member = NANOSECONDS.iter().find(|it| it.0 == name);
+    let nanos = member.and_then(|it| flat.get(it.1)?.1.as_i64());
+    match nanos.filter(|it| (0..SECOND).contains(it)) {
+        Some(nanos) => Stamp {
+            time: stamp.time.map(|it| it.saturating_add(nanos)),
+            is_exact: false,
+            ..stamp
+        },
+        None => stamp,
+    }
+}
+
+/// Under whatever name. A number could be anything, unless its name speaks of a time.
+fn seems_timed(flat: &Flat, calendar: Calendar) -> bool {
+    flat.0.iter().any(|(name, value)| {
+        let text = value.as_str().filter(|it| it.len() <= TIME_BYTES_MAX);
+        let speaks_of_time = || {
+            let name = name.to_lowercase();
+            ["time", "date", "created"].iter().any(|it| name.contains(it))
+        };
+        (name != "t" && TIMES.split(' ').any(|it| it == name))
+            || text.is_some_and(header::looks_timed)
+            || (speaks_of_time() && stamp(value, calendar).is_some())
+    })
+}
+
 fn time_offer(name: &'static str, stamp: Stamp, has_level: bool) -> Option<TimeOffer> {
     // These may as well be a birthday and a duration.
-    let is_weak = name == "date" || (name == "time" && stamp.form == UNIX && stamp.bytes == 10);
+    let is_weak = name == "date"
+        || (["time", "Time", "t"].contains(&name) && stamp.form == UNIX && stamp.bytes == 10);
     Some(TimeOffer {
         time: stamp.time?,
         time_without_offset: None,

@@ -31,6 +31,10 @@ const SHOWN_LINES: u32 = 512;
 const APPENDED_LINES: u32 = 3;
 /// Threads leave a log's lines out of order by no more.
 const DISORDER_MAX: Nanos = 60 * SECOND;
+/// Zones differ by multiples of this.
+const ZONE_STEP: Nanos = 900 * SECOND;
+/// A program in another zone is so near to its neighbours, once that is allowed for.
+const ZONE_ERROR_MAX: Nanos = 2 * SECOND;
 
 /// What one line says, as far as it alone can tell.
 #[derive(Debug, Default)]
@@ -266,13 +270,19 @@ impl Layouts {
             return Some(time);
         }
         let is_guess = self.is_guess(&offer);
-        // Programs that share a file may be in different zones.
-        let slack = if is_guess { 0 } else { DAY };
+        // The next line with a level takes up where the last left off.
+        let gap = (self.last_time.zip(next_time)).filter(|(last, next)| next >= last);
+        let is_resumed = gap.is_some();
+        // Another program's lines may be late, or in another zone. But so may a date that a message quotes.
+        let is_a_log = !tally.is_shown && tally.lines >= APPENDED_LINES && tally.is_like_a_log();
+        let slack = match gap {
+            _ if is_guess => 0,
+            Some((last, next)) if !is_a_log && !is_in_other_zone(time, last, next) => DISORDER_MAX,
+            _ => DAY,
+        };
         let is_between = self.last_time.is_none_or(|last| time >= last - slack)
             && next_time.is_none_or(|next| time - slack <= next);
         let fits = is_between || next_time.is_some_and(|next| (time - next).abs() <= slack);
-        // The next line with a level takes up where the last left off.
-        let is_resumed = (self.last_time.zip(next_time)).is_some_and(|(last, next)| next >= last);
         // Another log has begun, as in `cat a.log b.log`.
         let is_appended = self.last_time.is_some() && !is_resumed && tally.is_like_a_log();
         let is_own = match is_guess {
@@ -342,6 +352,12 @@ impl Layouts {
         let loose = offer.loose_level.filter(|it| tally.shows(it));
         offered.map(|it| it.level).or(loose.map(|it| it.level))
     }
+}
+
+/// Whether some zone puts `time` between two lines that are too close for that to be chance.
+fn is_in_other_zone(time: Nanos, last: Nanos, next: Nanos) -> bool {
+    let (from, to) = (last - ZONE_ERROR_MAX, next + ZONE_ERROR_MAX);
+    next - last <= DISORDER_MAX && (time - from).rem_euclid(ZONE_STEP) <= to - from
 }
 
 fn bit_of(level: Level) -> u8 {

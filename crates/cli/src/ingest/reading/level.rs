@@ -291,6 +291,11 @@ impl Place<'_> {
         }
     }
 
+    /// As in `{severity=critical} INFO`.
+    pub fn may_be_a_label(&self) -> bool {
+        matches!(self.field, Field::Pair("severity", value) if !is_capitals(value))
+    }
+
     /// Whether this is likelier to be the level than `first`, which came before it. It is in
     /// `[error] INFO shop.Cart`, but not in `[info] ERROR count is 0`.
     pub fn outranks(&self, first: &str) -> bool {

@@ -210,6 +210,32 @@ fn a_listing_in_the_layout_of_a_file_without_levels_is_known_by_its_column_of_si
 }
 
 #[test]
+fn a_date_that_a_message_quotes_moves_no_line() {
+    for quoted in [
+        "Date: Thu, 31 Dec 2026 18:00:10 GMT",
+        "timestamp: 2027-01-01T22:10:00Z",
+        "2027-01-01 01:20:00 order A is unpaid",
+    ] {
+        check(
+            &[
+                ("03:00:00 INFO", "2027-01-01 04:00:00,123 INFO got:"),
+                ("03:00:00", quoted),
+                ("03:00:00", "and more"),
+                ("03:00:01 INFO", "2027-01-01 04:00:01,123 INFO up"),
+            ],
+            1,
+        );
+    }
+}
+
+#[test]
+fn a_whole_float_keeps_its_digits() {
+    let (logs, _) = load(&[r#"{"a":2.0,"b":1e+16,"c":1e-7}"#]);
+    let values = logs[0].0.attributes.iter().map(|it| text(&it.value));
+    assert_eq!(values.collect_vec(), ["2.0", "1e+16", "1e-7"]);
+}
+
+#[test]
 fn messages_that_begin_with_numbers_keep_their_times_before_an_older_generation() {
     check(
         &[
