@@ -11,6 +11,7 @@
 //! can be mended without storing any file again.
 
 mod batches;
+mod blocks;
 mod identity;
 mod members;
 mod noise;

@@ -22,6 +22,7 @@ use std::{
 use indicatif::ProgressBar;
 
 use super::{
+    blocks,
     unpack::{self, BUFFER_BYTES},
     writers,
 };
@@ -85,6 +86,10 @@ impl Source {
 
     pub fn is_packed(&self) -> bool {
         unpack::is_packed(&self.start)
+    }
+
+    pub fn first_block(&self) -> Option<u64> {
+        blocks::first_block(&self.file)
     }
 
     pub fn pieces(&self) -> io::Result<Pieces> {

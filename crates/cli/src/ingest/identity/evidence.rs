@@ -1,22 +1,28 @@
 //! What shows that a file is the one of a note, or a copy of it. Without any of this, it is new.
 //!
+//! 1. An inode that was not emptied has the same file.
+//! 2. Text that could not recur is the same events, wherever it lies. A date cannot recur with one
+//!    writer, so it is the same events unless the files could be two workers' or two machines'.
+//! 3. A time of last write that a copy has kept is that file's.
+//! 4. A file that has left its place has one successor.
+//! 5. Long text is presumed to be a copy, unless the files show another generation or machine.
+//!
 //! Every function here is asked only about a note whose hashed lines the file does not contradict.
 
-use std::{cmp::Ordering, fs::Metadata, os::unix::fs::MetadataExt, path::Path};
+use std::{os::unix::fs::MetadataExt, path::Path};
 
 use super::{
     File, Owner, names,
-    notes::{self, Note, Sighting},
-    opening::Opening,
+    notes::{Note, Sighting},
 };
-use crate::ingest::source::Source;
 
-const SECOND: u64 = 1_000_000_000;
+/// ext4 gives a file of fewer blocks the next free ones, and a larger one those that it has just freed.
+const SMALL_BLOCKS: u64 = 15;
 
 /// From the strongest to the weakest.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Evidence {
-    /// It has that inode, and is unchanged, or was renamed and has grown.
+    /// It has that inode, and is unchanged or only touched, or was renamed and has grown.
     Inode,
     /// They share text that could not recur.
     Text,
@@ -46,72 +52,6 @@ impl Evidence {
             Self::Succession => by_succession(file, note, files),
             Self::Length => by_length(file, note, files),
         }
-    }
-}
-
-impl Sighting {
-    /// Inodes are used again, so their births must agree too.
-    pub fn has_inode_of(&self, other: &Self) -> bool {
-        (self.inode, self.born) == (other.inode, other.born)
-            && (self.born.is_some() || self.folder == other.folder)
-    }
-
-    pub fn has_path_of(&self, other: &Self) -> bool {
-        self.name == other.name && self.folder == other.folder
-    }
-
-    pub fn is_unchanged_from(&self, other: &Self) -> bool {
-        self.compare_writes(other).is_eq() && self.opening.digest == other.opening.digest
-    }
-
-    pub fn is_named_as_copy_of(&self, other: &Self) -> bool {
-        names::is_copy_of(&self.name, &other.name)
-    }
-
-    fn lies_beside(&self, name: &str) -> bool {
-        Path::new(&self.folder).join(name).exists()
-    }
-
-    /// Whether its path still has its text. Then no rotation has moved that to another name.
-    fn keeps_its_text(&self) -> bool {
-        let opening = || Opening::of(&Source::open(&self.path())?);
-        self.current().is_some_and(|it| it.is_file())
-            && opening()
-                .is_ok_and(|it| it.bytes >= self.opening.bytes && it.is_compatible(&self.opening))
-    }
-
-    /// Whether its path still has its inode, as after a rotation that copies.
-    fn is_in_place(&self) -> bool {
-        let identity = |it: Metadata| (it.ino(), it.created().ok().map(notes::nanos));
-        self.current().map(identity) == Some((self.inode, self.born))
-    }
-
-    /// Whether it was renamed or deleted. In a mirror each fetch may do that, so it shows nothing.
-    fn is_gone(&self) -> bool {
-        (!self.is_copy_with_time() || names::is_packed(&self.name)) && !self.is_in_place()
-    }
-
-    /// Whether a program made it after the last write to `other`.
-    fn is_begun_after(&self, other: &Self) -> bool {
-        let written = other.written + if other.has_fine_time() { 0 } else { SECOND };
-        self.born.is_some_and(|it| it > written) && !self.is_copy_with_time()
-    }
-
-    fn has_fine_time(&self) -> bool {
-        !self.written.is_multiple_of(SECOND)
-    }
-
-    /// In whole seconds, if a copy has kept no more.
-    fn compare_writes(&self, other: &Self) -> Ordering {
-        match self.has_fine_time() && other.has_fine_time() {
-            true => self.written.cmp(&other.written),
-            false => (self.written / SECOND).cmp(&(other.written / SECOND)),
-        }
-    }
-
-    /// A file that is younger than its last write was given that time by whatever copied it.
-    fn is_copy_with_time(&self) -> bool {
-        self.born.is_some_and(|born| born > self.written)
     }
 }
 
@@ -157,17 +97,42 @@ impl File {
         self.begins_with(other) || self.is_start_of(other)
     }
 
+    /// Whether only its times have changed. `touch` sets that of the last read too, and no write does.
+    fn is_touched(&self, old: &Sighting) -> bool {
+        let (new, now) = (&self.seen, &self.source.metadata);
+        let has_one_time = (now.atime(), now.atime_nsec()) == (now.mtime(), now.mtime_nsec());
+        new.block.is_some_and(|it| Some(it) == old.block)
+            && now.len() <= SMALL_BLOCKS * now.blksize()
+            && new.opening.digest == old.opening.digest
+            && (has_one_time || !self.may_be_live())
+    }
+
+    /// Whether rotation could have put it into its folder, as logrotate's `olddir` does, which has no
+    /// live file of its own.
+    fn may_have_been_put_away(&self, old: &Sighting) -> bool {
+        let new = &self.seen;
+        let (folder, home) = (Path::new(&new.folder), Path::new(&old.folder));
+        // Rotation renames a file, or gives its copy a time, or leaves the original in its place.
+        let may_have_moved = || old.has_left() && (new.is_handled || old.current().is_some());
+        let is_near =
+            || folder.starts_with(home.parent().filter(|_| may_have_moved()).unwrap_or(home));
+        folder == home || (is_near() && !new.lies_beside(&old.name))
+    }
+
     /// Whether it may be another replica's file than the noted one, though both have one program's
     /// name and their text is distinctive. Replicas that start together do share whole seconds.
     pub fn is_replica_of(&self, note: &Note) -> bool {
         let (new, old) = (&self.seen, &note.file);
-        if new.opening.is_fine || names::program(&new.seed) != names::program(&old.seed) {
+        if new.opening.is_unique() || names::program(&new.seed) != names::program(&old.seed) {
             return false;
         }
-        // The 2 of `worker.2.log.1` is the file's own, since rotation added the 1.
-        let own_number = |it: &Sighting| names::inner_counter(&it.seed);
-        let numbers = [new, old].map(|it| own_number(it).or(names::inner_counter(&it.name)));
-        let do_numbers_differ = matches!(numbers, [Some(this), Some(other)] if this != other);
+        // The 2 of `worker.2.log.1` or `worker.2.1.log` is the file's own, since rotation added the 1.
+        let has_own_number = |it: &Sighting| names::inner_counter(&it.seed).is_some();
+        let [these, others] = [new, old].map(|it| match has_own_number(it) {
+            true => names::inner_counters(&it.seed),
+            false => names::inner_counters(&it.name),
+        });
+        let do_numbers_differ = std::iter::zip(these, others).any(|(this, other)| this != other);
         if new.has_fine_time() && new.written == old.written && (new.is_handled || old.is_handled) {
             // Replicas on one machine do write in one tick of its clock, and are then rotated alike.
             let [this, other] = [new, old].map(|it| (it.is_handled, it.is_copy_with_time()));
@@ -177,12 +142,15 @@ impl File {
                 return false;
             }
         }
+        if new.grew_beside(old) {
+            return true;
+        }
         if new.folder != old.folder {
             return new.opening.is_steady && is_on_another_machine(new, note);
         }
-        if new.opening.is_steady
+        if (new.opening.is_steady || !new.opening.is_distinctive)
             && do_numbers_differ
-            && own_number(new).or(own_number(old)).is_some()
+            && (has_own_number(new) || has_own_number(old))
         {
             return true;
         }
@@ -233,6 +201,11 @@ impl File {
     }
 }
 
+/// Whether the noted text has so many `lines` of a file that agrees with it.
+fn reaches(old: &Sighting, lines: Option<u64>) -> bool {
+    lines.is_some_and(|it| it <= old.opening.lines)
+}
+
 fn one_adds_to_other(this: &Sighting, other: &Sighting) -> bool {
     names::adds_to(&this.name, &other.name) || names::adds_to(&other.name, &this.name)
 }
@@ -247,63 +220,87 @@ fn by_inode(file: &File, note: &Note) -> bool {
     let (new, old) = (&file.seen, &note.file);
     let has_grown = new.opening.bytes > old.opening.bytes || old.opening.is_distinctive;
     let is_renamed = || !new.has_path_of(old) && note.is_free() && has_grown;
-    new.has_inode_of(old) && (new.is_unchanged_from(old) || (is_renamed() && file.begins_with(old)))
+    let is_same = new.is_unchanged_from(old) || (note.is_free() && file.is_touched(old));
+    (new.has_inode_of(old) && is_same) || (new.continues(old) && is_renamed() && file.begins_with(old))
 }
 
 fn by_text(file: &File, note: &Note, owner: &Owner) -> bool {
     let (new, old) = (&file.seen, &note.file);
     let is_distinctive = new.opening.is_distinctive && new.opening.bytes <= old.opening.bytes;
-    if !is_distinctive || !file.agrees_with(old) || file.is_replica_of(note) {
+    let could_recur = !is_distinctive && !reaches(old, new.opening.unique_lines);
+    if could_recur || !file.agrees_with(old) || file.is_replica_of(note) {
         return false;
     }
     let [program, seen, labelled] =
         [&new.seed, &old.seed, &note.label.name].map(|it| names::program(it));
     let is_one_service = owner.service_of(&program) == owner.service_of(&labelled);
     // Workers that start together do write the same lines in the same seconds.
-    let may_be_peers = || !new.opening.is_fine && new.folder == old.folder && old.keeps_its_text();
+    let may_be_peers = || !new.opening.is_unique() && new.folder == old.folder && old.keeps_its_text();
     program == seen
         || (!names::differ_in_numbers(&program, &labelled)
             && (is_one_service || one_adds_to_other(new, old))
             && !may_be_peers())
 }
 
-/// One writer does not state the same date and second again in its next file. But two workers in one
-/// folder do, and their names may differ only as those of two generations do.
+/// One writer does not state the same date and second again in its next file.
 fn by_date(file: &File, note: &Note, files: &[File]) -> bool {
+    reaches(&note.file, file.seen.opening.dated_lines)
+        && file.agrees_with(&note.file)
+        && !may_repeat_its_date(file, note)
+        && has_one_writer(file, note, files)
+        && !file.is_replica_of(note)
+}
+
+/// The date may be in a banner, or of a clock that starts anew with its machine. Or one path may have
+/// had the files of two machines.
+fn may_repeat_its_date(file: &File, note: &Note) -> bool {
     let (new, old) = (&file.seen, &note.file);
-    let shares_date = (new.opening.dated_lines).is_some_and(|it| it <= old.opening.lines);
-    if !shares_date || new.folder != old.folder || !file.agrees_with(old) {
-        return false;
-    }
-    // The date may be in a banner, or of a clock that starts anew with its machine.
+    let has_history = reaches(old, new.opening.history_lines);
     let is_before = |rotated: &Sighting, live: &Sighting| {
+        // As after `sed -i.bak`, or `zcat`.
+        let is_made_from_it = rotated.is_named_as_copy_of(live) && has_history;
         names::adds_to(&rotated.name, &live.name)
             && live.is_begun_after(rotated)
-            && !live.is_handled
+            && !(live.is_handled || is_made_from_it)
     };
     let is_unchanged = new.is_unchanged_from(old);
     let is_other_generation = is_before(old, new)
         || (is_before(new, old) && old.name == old.seed)
         || (note.is_taken && !is_unchanged && old.is_gone());
-    // Fetched with its time, one file would have the same.
+    // Fetched with its time, one file would have the same, unless it was touched much later.
     let is_other_fetch = [new, old]
         .iter()
         .all(|it| it.is_copy_with_time() && it.name == it.seed)
         && new.opening.digest == old.opening.digest
-        && !is_unchanged;
-    if is_other_generation || is_other_fetch {
-        return false;
+        && !is_unchanged
+        && (!has_history || new.may_have_ended_with(old));
+    is_other_generation || is_other_fetch
+}
+
+/// The names of two workers may differ only as those of two generations do. But a worker's name stays
+/// with its text.
+fn has_one_writer(file: &File, note: &Note, files: &[File]) -> bool {
+    let (new, old) = (&file.seen, &note.file);
+    if new.folder != old.folder {
+        return new.name != old.name
+            && !names::are_folders_of_replicas(&new.folder, &old.folder)
+            && file.may_be_rotated_from(old)
+            && file.may_have_been_put_away(old)
+            && !old.keeps_its_text();
     }
     if new.name == old.name || one_adds_to_other(new, old) {
         let is_program = |name: &String| names::program(name) == names::program(&new.seed);
-        let has_suffix = new.name.starts_with(&old.name) || old.name.starts_with(&new.name);
-        return (has_suffix || !(note.may_be_a_peer_of(new) || old.keeps_its_text()))
+        let is_rotation = |longer: &Sighting, shorter: &Sighting| {
+            longer.name.starts_with(&shorter.name)
+                || (new.seed == old.seed && names::adds_date(&longer.name, &shorter.name))
+        };
+        let has_moved = || !(note.may_be_a_peer_of(new) || old.keeps_its_text());
+        return (is_rotation(new, old) || is_rotation(old, new) || has_moved())
             && (is_program(&old.seed) || is_program(&note.label.name));
     }
     let [this, other] = [new, old].map(|it| names::without_copy_suffixes(&it.name));
     let are_two_rotations = [this, other].iter().all(|it| it.starts_with(&new.seed))
         && !names::differ_in_numbers(this, other);
-    // A worker's name stays with its text.
     let has_other_text = |name: &str| {
         let is_there = |it: &&File| it.seen.name == name && it.seen.folder == new.folder;
         new.lies_beside(name)
@@ -375,6 +372,13 @@ fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
     {
         return false;
     }
+    // No program writes to a rotated name, so what appears there beside its archive was unpacked.
+    let is_unpacked = old.is_named_as_copy_of(new)
+        && new.folder == old.folder
+        && new.opening.bytes == old.opening.bytes;
+    if is_unpacked && !file.may_be_live() && !old.has_left() {
+        return true;
+    }
     // Only in a mirror does a file stay behind beside its successor, unless that is its backup.
     let is_backup = (new.is_named_as_copy_of(old) || file.source.is_packed())
         && new.opening.bytes == old.opening.bytes;
@@ -387,9 +391,16 @@ fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
         // No other generation gets a name with a date.
         let is_dated = names::adds_date(&new.name, &new.seed);
         let is_mirror = || new.is_copy_with_time() && (is_dated || file.may_be_live());
+        // A copy that was loaded before this file was emptied has stored the noted lines once more.
+        let has_stood_in = |it: &File| {
+            it.seen.opening.digest == old.opening.digest
+                && (it.seen.folder == old.folder && names::adds_to(&it.seen.name, &old.name))
+                && it.seen.written >= old.written
+        };
+        let is_made_up_for = || new.has_inode_of(old) && files.iter().any(has_stood_in);
         note.is_free()
             && new.opening.bytes > old.opening.bytes
-            && (new.has_inode_of(old) || is_mirror())
+            && (new.continues(old) || is_mirror() || is_made_up_for())
     } else if new.has_inode_of(old)
         || new.name == old.name
         || !file.may_be_rotated_from(old)
@@ -397,13 +408,7 @@ fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
     {
         false
     } else {
-        // As logrotate's `olddir` is, which has no live file of its own.
-        let (folder, home) = (Path::new(&new.folder), Path::new(&old.folder));
-        // Rotation renames a file, or gives its copy a time, or leaves the original in its place.
-        let may_have_moved = || old.has_left() && (new.is_handled || old.current().is_some());
-        let is_near =
-            || folder.starts_with(home.parent().filter(|_| may_have_moved()).unwrap_or(home));
-        folder == home || (is_near() && !new.lies_beside(&old.name))
+        file.may_have_been_put_away(old)
     };
     // Renumbering keeps the order of generations, so no later one can have overtaken the noted one.
     let has_overtaken = |name: &str| {
@@ -439,8 +444,8 @@ fn was_emptied(shorter: &Sighting, longer: &Sighting, file: &File, files: &[File
 fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
     let (new, old) = (&file.seen, &note.file);
     // The note of an earlier loader does not say whether it is long.
-    let is_long = (new.opening.long.as_ref()).is_some_and(|it| it.0 <= old.opening.lines);
-    if !is_long || !file.agrees_with(old) {
+    let long_lines = new.opening.long.as_ref().map(|it| it.0);
+    if !reaches(old, new.opening.clock_lines.or(long_lines)) || !file.agrees_with(old) {
         return false;
     }
     let has_all = file.begins_with(old);
@@ -450,7 +455,7 @@ fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
         return has_moved
             || (new.opening.has_clock
                 && new.seed == old.seed
-                && !is_on_another_machine(new, note));
+                && !names::are_folders_of_replicas(&new.folder, &old.folder));
     }
     // The shorter was copied from a file that was there before it, and has gone on growing.
     let is_snapshot = |shorter: &Sighting, longer: &Sighting| {

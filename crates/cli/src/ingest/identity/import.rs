@@ -29,6 +29,9 @@ pub struct Former {
     marks: Vec<Mark>,
     /// Commit 646a48f may have stored the lines up to this time, as it misread them.
     pub misread_until: Option<Nanos>,
+    /// It was taken for a file in another replica's folder, so only that one's lines were stored.
+    #[serde(default)]
+    pub is_replicas: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -123,11 +126,15 @@ impl OldNote {
         let whole_lines = self.lines.saturating_sub(self.is_open.into());
         self.sightings.iter().map(move |seen| {
             // They took equal files of several machines for one, whose further lines must all be kept.
-            let is_same = |it: &&OldSighting| {
+            let is_replica = |it: &OldSighting| names::are_folders_of_replicas(&it.folder, &seen.folder);
+            let is_original = |it: &OldSighting| it.born.is_some_and(|born| born <= it.written);
+            let is_same = |it: &OldSighting| {
+                let has_time = it.written == seen.written && !it.written.is_multiple_of(SECOND as u64);
                 it.folder == seen.folder
-                    || (it.written == seen.written && !it.written.is_multiple_of(SECOND as u64))
+                    || (has_time && !(is_replica(it) && is_original(it) && is_original(seen)))
             };
-            let first = self.sightings.iter().find(is_same).unwrap_or(seen);
+            let first = self.sightings.iter().find(|it| is_same(it)).unwrap_or(seen);
+            let mut earlier = self.sightings.iter().take_while(|it| !is_same(it));
             let seed = names::original_name(&seen.name);
             let marks = self.beside.iter().chain(&self.shared).chain(&self.marks);
             let label = Label {
@@ -141,6 +148,7 @@ impl OldNote {
                     lines: self.lines,
                     marks: marks.cloned().collect(),
                     misread_until: self.misread_until,
+                    is_replicas: earlier.any(is_replica),
                 }),
             };
             // They noted the name of a link, and the inode that it led to.
@@ -153,6 +161,7 @@ impl OldNote {
                 inode: seen.inode.unwrap_or(0),
                 born: seen.born,
                 written: seen.written,
+                block: None,
                 existed: seen.written.min(seen.born.unwrap_or(u64::MAX)),
                 is_handled: false,
                 opening: Opening {

@@ -84,10 +84,11 @@ pub fn assign(files: &mut [File], notes: &mut Notes, owner: &Owner) {
     for at in 0..this.files.len() {
         let (candidates, seen) = (this.candidates(at), &mut this.files[at].seen);
         let earlier = candidates.iter().map(|it| &this.notes.all[*it].file);
-        let existed = earlier
-            .filter(|it| it.has_inode_of(seen))
-            .map(|it| it.existed);
-        seen.existed = existed.fold(seen.existed, u64::min);
+        let same_inode = earlier.filter(|it| it.has_inode_of(seen)).collect_vec();
+        if !same_inode.is_empty() {
+            let stages = same_inode.iter().filter(|it| !seen.is_rewrite_of(it));
+            seen.existed = stages.map(|it| it.existed).fold(seen.written, u64::min);
+        }
         let at_path = this.notes.positions_at(&seen.path());
         let newest = (at_path.iter().map(|it| &this.notes.all[*it])).find(|it| it.until.is_none());
         this.files[at].before = newest.map(|it| it.file.clone());
@@ -184,6 +185,12 @@ impl Labelling<'_> {
         {
             label.lines = u64::MAX;
         }
+        // An earlier loader left out this replica's lines, so they are stored now.
+        let could_recur = !new.opening.is_unique() && (new.opening.is_steady || !new.opening.is_distinctive);
+        let was_left_out = (label.former.take_if(|it| it.is_replicas && could_recur)).is_some();
+        if was_left_out && new.opening.is_distinctive {
+            label.lines = u64::MAX;
+        }
         let note = &mut self.notes.all[best];
         let old = &note.file;
         let heritage = Heritage {
@@ -199,7 +206,8 @@ impl Labelling<'_> {
         let shared = new.opening.lines.min(old.opening.lines);
         let is_presumed = evidence == Evidence::Length
             || (evidence == Evidence::Text && new.opening.is_steady && new.folder != old.folder);
-        let doubt = is_presumed.then_some(Doubt::TakenForCopy(shared));
+        let doubt = (was_left_out.then_some(Doubt::TakenForNew(shared)))
+            .or(is_presumed.then_some(Doubt::TakenForCopy(shared)));
         self.give(at, label, heritage, doubt);
     }
 

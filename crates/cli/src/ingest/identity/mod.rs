@@ -18,6 +18,7 @@ mod labels;
 mod names;
 mod notes;
 mod opening;
+mod sighting;
 mod uid;
 
 use std::{
@@ -242,6 +243,7 @@ impl File {
             inode: metadata.ino(),
             born,
             written,
+            block: source.first_block(),
             existed: born.map_or(written, |it| it.min(written)),
             is_handled: (metadata.ctime(), metadata.ctime_nsec())
                 > (metadata.mtime(), metadata.mtime_nsec()),

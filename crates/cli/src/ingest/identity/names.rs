@@ -177,6 +177,14 @@ pub fn inner_counter(name: &str) -> Option<u32> {
     (!end.is_empty() && without_copy_suffixes(name) == name).then_some(counter)
 }
 
+/// All those before the extension: the 2 and the 1 of `worker.2.1.log`.
+pub fn inner_counters(name: &str) -> Vec<u32> {
+    let (Some(last), Some(shorter)) = (inner_counter(name), without_counter(name)) else {
+        return Vec::new();
+    };
+    [inner_counters(&shorter), vec![last]].concat()
+}
+
 /// As `web-1` and `web-2` are, or two addresses. Those of backups have dates, or counters after dots.
 pub fn are_folders_of_replicas(this: &str, other: &str) -> bool {
     let is_name = |it: &str| it.contains(char::is_alphabetic) || it.parse::<IpAddr>().is_ok();

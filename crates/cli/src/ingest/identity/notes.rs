@@ -37,7 +37,10 @@ pub struct Sighting {
     pub inode: u64,
     pub born: Option<u64>,
     pub written: u64,
-    /// The earliest time at which this inode is known to have been there.
+    /// Where it began on its disk, if that could be told.
+    #[serde(default)]
+    pub block: Option<u64>,
+    /// The earliest time since which this inode has been there, and is not known to have been emptied.
     pub existed: u64,
     /// Otherwise it was never renamed nor given a time, and so is an original.
     #[serde(default)]

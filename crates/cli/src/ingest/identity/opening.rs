@@ -9,8 +9,10 @@
 //! date may be a stopwatch's or a schedule's, so it makes no text distinctive. But [`CLOCK_TIMES`] fine
 //! ones make it long, unless they began near zero, as a stopwatch's do.
 //!
-//! Invariant: where these points lie depends on the text alone, and never changes, since the uids
+//! Invariant: where these two points lie depends on the text alone, and never changes, since the uids
 //! depend on them. So this has its own notion of a time, and does not use the parser's.
+//!
+//! The other measures of an opening are only evidence between a file and a note, and may change.
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
@@ -32,7 +34,12 @@ const STEADY_STEPS_MAX: usize = 4;
 const CLOCK_TIMES: usize = 16;
 /// A fine time of day has so many significant decimals.
 const FINE_DIGITS: usize = 3;
+/// Times of day that begin earlier make no text long, since they may be a stopwatch's.
+const HOUR_SECONDS: u64 = 3600;
+/// But a stopwatch seldom shows nothing for so long, and a daily log does begin in hour 0.
+const STOPWATCH_SECONDS: u64 = 60;
 const DAY_SECONDS: u64 = 86_400;
+const LEVELS: [&str; 5] = ["DEBUG", "INFO", "WARN", "ERROR", "TRACE"];
 const LONG_LINES: usize = 256;
 /// So many first lines are hashed one by one, however short the opening is.
 pub const HASHED_LINES_MIN: usize = 256;
@@ -80,6 +87,15 @@ pub struct Opening {
     pub long: Option<(u64, String)>,
     /// How many lines it takes to have one with a date and a time.
     pub dated_lines: Option<u64>,
+    /// To have two different events with those, which no banner has.
+    #[serde(skip)]
+    pub history_lines: Option<u64>,
+    /// To have its clock.
+    #[serde(skip)]
+    pub clock_lines: Option<u64>,
+    /// To have fractions of a second that could not recur, though they do not make it distinctive.
+    #[serde(skip)]
+    pub unique_lines: Option<u64>,
 }
 
 /// A line's own time.
@@ -149,18 +165,27 @@ struct Variety {
     lines_since: u64,
     last_number: Option<u64>,
     clock_times: HashSet<String>,
-    is_stopwatch: Option<bool>,
+    first_time_of_day: Option<u64>,
+    /// In milliseconds, from each time of day to the next. A timer's are of a few kinds.
+    clock_steps: HashSet<u64>,
+    last_clock: Option<u64>,
+    clock_fractions: HashSet<String>,
+    /// The digits of `04:00:00,123,INFO`, which could be a column.
+    millis: BTreeSet<u64>,
 }
 
 impl Variety {
     /// Returns whether it is a date and a time.
     fn add(&mut self, time: &Time) -> bool {
         if !time.has_date {
-            let is_stopwatch = *self.is_stopwatch.get_or_insert(time.seconds < 3600);
-            if !is_stopwatch && time.fraction.len() >= FINE_DIGITS && !self.has_clock() {
-                self.clock_times.insert(time.text.to_owned());
-            }
+            self.add_time_of_day(time);
             return false;
+        }
+        if let Some((digits, rest)) = (time.rest[1].strip_prefix(',')).and_then(|it| it.split_once(','))
+            && digits.len() == FINE_DIGITS
+            && LEVELS.iter().any(|it| rest.starts_with(it))
+        {
+            self.millis.extend(digits.parse::<u64>());
         }
         if time.is_bare_number {
             let last = self.last_number.replace(time.seconds);
@@ -183,8 +208,38 @@ impl Variety {
         true
     }
 
+    fn add_time_of_day(&mut self, time: &Time) {
+        let first = *self.first_time_of_day.get_or_insert(time.seconds);
+        if self.clock_fractions.len() < FRACTIONS && !time.fraction.is_empty() {
+            self.clock_fractions.insert(time.fraction.to_owned());
+        }
+        if first < STOPWATCH_SECONDS || time.fraction.len() < FINE_DIGITS {
+            return;
+        }
+        if self.clock_times.len() < CLOCK_TIMES {
+            self.clock_times.insert(time.text.to_owned());
+        }
+        let clock = time.seconds * 1000 + time.fraction[..FINE_DIGITS].parse().unwrap_or(0);
+        let last = self.last_clock.replace(clock);
+        if !self.is_unique() {
+            self.clock_steps.extend(last.map(|it| it.abs_diff(clock)));
+        }
+    }
+
     fn has_clock(&self) -> bool {
-        self.clock_times.len() == CLOCK_TIMES
+        let is_varied = self.clock_fractions.len() == FRACTIONS;
+        self.clock_times.len() >= if is_varied { FRACTIONS / 2 } else { CLOCK_TIMES }
+    }
+
+    fn is_long_by_clock(&self) -> bool {
+        self.clock_times.len() == CLOCK_TIMES && self.first_time_of_day >= Some(HOUR_SECONDS)
+    }
+
+    fn is_unique(&self) -> bool {
+        // A column that counts has no gaps.
+        let span = (self.millis.last().zip(self.millis.first())).map_or(0, |(to, from)| to - from);
+        let has_millis = self.millis.len() >= FRACTIONS && span > 2 * self.millis.len() as u64;
+        has_millis || self.clock_steps.len() >= FRACTIONS
     }
 }
 
@@ -262,10 +317,14 @@ impl Opening {
                         && !this.is_fine
                         && variety.steps.len() <= STEADY_STEPS_MAX;
                 }
+                let lines = Some(this.lines);
+                this.history_lines = (this.history_lines).or(lines.filter(|_| variety.times.len() > 1));
+                this.unique_lines = (this.unique_lines).or(lines.filter(|_| variety.is_unique()));
                 if this.long.is_none() {
                     different.insert(hash_of(line));
                     this.has_clock = variety.has_clock();
-                    if this.has_clock || different.len() == LONG_LINES {
+                    this.clock_lines = this.clock_lines.or(lines.filter(|_| this.has_clock));
+                    if variety.is_long_by_clock() || different.len() == LONG_LINES {
                         this.long = Some((this.lines, digest(&hasher)));
                     }
                 }
@@ -274,6 +333,11 @@ impl Opening {
         })?;
         (this.bytes, this.digest) = (hasher.count(), digest(&hasher));
         Ok(this)
+    }
+
+    /// Whether not even programs in lockstep could share it.
+    pub fn is_unique(&self) -> bool {
+        self.is_fine || self.unique_lines.is_some()
     }
 
     pub fn first_hash(&self) -> Option<u32> {

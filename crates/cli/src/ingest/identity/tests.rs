@@ -1,9 +1,11 @@
 //! Histories of real files. A set of uids stands for the node.
 
+mod copies;
 mod peers;
+mod rewrites;
 mod sweep;
 
-use std::{collections::HashMap, io::Write, thread, time::Duration};
+use std::{collections::HashMap, io::Write, thread, time::{Duration, SystemTime}};
 
 use opentelemetry_proto::tonic::{common::v1::any_value::Value, logs::v1::LogRecord};
 use prost::Message;
@@ -65,6 +67,18 @@ impl Disk {
             .append(true)
             .open(self.path(name));
         file.unwrap().write_all(text.as_ref()).unwrap();
+    }
+
+    /// Without truncating it, so that no file system gives it other blocks but one that always does.
+    fn write_over(&self, name: &str, text: &str) {
+        self.append(name, "");
+        let file = fs::File::options().write(true).open(self.path(name));
+        file.unwrap().write_all(text.as_bytes()).unwrap();
+    }
+
+    fn set_written(&self, name: &str, written: SystemTime) {
+        let file = fs::File::open(self.path(name)).unwrap();
+        file.set_modified(written).unwrap();
     }
 
     fn rename(&self, old: &str, new: &str) {
@@ -382,11 +396,7 @@ fn without_notes_a_long_file_may_grow_and_be_copied() {
 fn zeros_that_a_program_allocates_ahead_are_no_text() {
     let mut disk = Disk::new();
     for lines in [1, 2] {
-        fs::write(
-            disk.path("app.log"),
-            format!("{:\0<100}", text(0..lines, untimed)),
-        )
-        .unwrap();
+        disk.write_over("app.log", &format!("{:\0<100}", text(0..lines, untimed)));
         assert_eq!(disk.load(&["app.log"]), lines as usize);
     }
 }
@@ -418,7 +428,8 @@ fn known_issue_a_long_file_that_is_overwritten_with_equal_text_is_taken_for_a_co
     assert_eq!(disk.stored.len(), 512, "both nights are stored");
 }
 
-/// A run sees the same after logrotate's `copy`, if the file has gone on growing.
+/// As if its blocks were used again. A run sees the same after logrotate's `copy`, if the file has gone
+/// on growing.
 #[test]
 #[should_panic(expected = "both generations are stored")]
 fn known_issue_a_truncated_file_that_gets_its_long_text_again_and_more_seems_to_have_grown() {
@@ -428,7 +439,7 @@ fn known_issue_a_truncated_file_that_gets_its_long_text_again_and_more_seems_to_
     tick();
     disk.copy("job.log", "job.log.1", false);
     tick();
-    fs::write(disk.path("job.log"), text(0..257, untimed)).unwrap();
+    disk.write_over("job.log", &text(0..257, untimed));
     let stored = disk.load(&["job.log", "job.log.1"]);
     assert_eq!(stored, 513, "both generations are stored");
 }

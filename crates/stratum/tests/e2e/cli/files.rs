@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
 use chrono::{DateTime, Datelike, TimeDelta, Utc};
@@ -17,8 +16,7 @@ const BY_SERVICE: &str = "SELECT service, count(*) FROM logs GROUP BY 1 ORDER BY
 
 /// Eight of these could not recur by chance.
 fn fine_lines_of(numbers: std::ops::Range<u64>) -> String {
-    static NOW: LazyLock<String> = LazyLock::new(|| Utc::now().format("%F %T").to_string());
-    String::from_iter(numbers.map(|it| format!("{}.{it:03}001 {it}\n", *NOW)))
+    String::from_iter(numbers.map(|it| format!("08:00:00.{:03} {it}\n", it + 1)))
 }
 
 impl Shell {

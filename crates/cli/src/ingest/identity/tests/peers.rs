@@ -4,7 +4,7 @@ use super::*;
 
 impl Disk {
     /// Writes and loads each in turn. Returns how many lines are stored in all.
-    fn load_each(&mut self, names: &[&str], text: &str) -> usize {
+    pub(super) fn load_each(&mut self, names: &[&str], text: &str) -> usize {
         for name in names {
             tick();
             self.append(name, text);
@@ -22,6 +22,10 @@ impl Disk {
             seen.unwrap().seen
         });
         let mut note = serde_json::to_value(&sightings[0].opening).unwrap();
+        // Its notes went on past the line that makes a text distinctive.
+        note["lines"] = text.lines().count().into();
+        note["bytes"] = text.len().into();
+        note["digest"] = blake3::hash(text.as_bytes()).to_hex()[..32].into();
         note["sightings"] = serde_json::to_value(&sightings[..]).unwrap();
         let folder = uid::hasher_of(["job.log", "job", ""]).finalize().to_hex();
         let shard = format!("state/openings/{}/0", &folder[..32]);
@@ -147,6 +151,39 @@ fn replicas_in_lockstep_may_first_be_loaded_once_they_are_rotated() {
 }
 
 #[test]
+fn replicas_may_be_rotated_to_a_counter_before_the_extension() {
+    for (ending, lines) in ["", ".gz"].into_iter().cartesian_product([5, 100]) {
+        for is_loaded_before in [false, true] {
+            let mut disk = Disk::new();
+            let live = [1, 2, 3].map(|n| format!("worker.{n}.log"));
+            let rotated = [1, 2, 3].map(|n| format!("worker.{n}.1.log{ending}"));
+            for name in &live {
+                tick();
+                disk.append(name, text(0..lines, timed));
+            }
+            is_loaded_before.then(|| disk.load(&live));
+            for (name, rotated) in live.iter().zip(&rotated) {
+                disk.pack(name, rotated, true);
+            }
+            assert_eq!(disk.load(&rotated), 3 * lines as usize, "{rotated:?}");
+        }
+    }
+}
+
+#[test]
+fn files_that_were_made_together_and_grew_side_by_side_are_replicas_in_any_folders() {
+    let uneven = text(0..100, |n| timed(n * n % 3001));
+    for text in [text(0..100, timed), uneven].iter().filter(|_| knows_births()) {
+        let (mut disk, names) = (Disk::new(), ["ash/job.log", "elm/job.log"]);
+        names.iter().for_each(|it| disk.append(it, text));
+        for (count, name) in [100, 200].into_iter().zip(names) {
+            disk.set_written(name, SystemTime::now() + Duration::from_secs(100));
+            assert_eq!(disk.load(&[name]), count);
+        }
+    }
+}
+
+#[test]
 fn a_copy_with_its_time_in_a_replicas_folder_is_the_same_file() {
     let mut disk = Disk::new();
     disk.append("web-1/job.log", text(0..100, timed));
@@ -164,29 +201,6 @@ fn a_dated_file_that_is_renumbered_in_a_mirror_may_leave_its_name_to_a_shorter_o
         fs::write(disk.path(name), text(lines, timed)).unwrap();
     }
     assert_eq!(disk.load(&["app.log.1", "app.log.2"]), 30);
-}
-
-/// A run sees the same if a second worker has written the first one's lines and more.
-#[test]
-#[should_panic(expected = "it is stored once")]
-fn known_issue_a_short_dated_file_whose_old_name_stays_in_a_mirror_without_times_is_stored_again() {
-    let mut disk = Disk::new();
-    disk.load_each(&["app.log"], &text(0..20, timed));
-    let stored = disk.load_each(&["app-2027-01-04-1.log"], &text(0..30, timed));
-    assert_eq!(stored, 30, "it is stored once");
-}
-
-/// A run sees the same if two machines follow one schedule.
-#[test]
-#[should_panic(expected = "the copy is known")]
-fn known_issue_a_copy_of_times_of_day_that_is_named_with_its_original_is_stored_again() {
-    let (mut disk, line) = (Disk::new(), |n| format!("08:00:00.{n:03}001 {n}"));
-    for (name, lines) in [("job.log", 400), ("backup/job.log", 300)] {
-        tick();
-        disk.append(name, text(0..lines, line));
-    }
-    let stored = disk.load(&["job.log", "backup/job.log"]);
-    assert_eq!(stored, 400, "the copy is known");
 }
 
 #[test]
@@ -232,7 +246,7 @@ fn the_age_of_a_file_in_a_mirror_shows_no_snapshot() {
     assert_eq!(disk.load(&["job.log", "job.log.1"]), 700);
 }
 
-fn knows_births() -> bool {
+pub(super) fn knows_births() -> bool {
     let probe = TempDir::new().unwrap();
     probe.path().metadata().unwrap().created().is_ok()
 }
@@ -352,6 +366,34 @@ fn files_that_an_earlier_loader_took_for_one_keep_their_further_lines() {
     let (mut disk, names) = (Disk::new(), ["web-1/job.log", "web-2/job.log"]);
     disk.write_and_note_formerly(names, &text(0..2, timed));
     assert_eq!(disk.load_each(&names, &text(2..4, timed)), 8);
+}
+
+#[test]
+fn only_one_replica_is_looked_up_where_an_earlier_loader_stored_only_one() {
+    let fine = text(0..9, |n| format!("2027-01-01 04:00:00.{n}01 up"));
+    for (names, text, former_ids) in [
+        (["web-1/job.log", "web-2/job.log"], text(0..9, timed), 9),
+        (["web-1/job.log", "web-2/job.log"], text(0..99, timed), 99),
+        (["web-1/job.log", "web-2/job.log"], fine, 18),
+        (["logs/job.log", "backup/job.log"], text(0..9, timed), 18),
+    ] {
+        let mut disk = Disk::new();
+        disk.write_and_note_formerly(names, &text);
+        disk.load(&names);
+        assert_eq!(disk.former_ids, former_ids, "{names:?}");
+    }
+}
+
+#[test]
+fn workers_that_an_earlier_loader_took_for_one_keep_their_further_lines() {
+    let (mut disk, names) = (Disk::new(), ["job.1.log", "job.2.log"]);
+    disk.append(names[0], text(0..256, timed));
+    disk.write_and_note_formerly([names[1]], &text(0..256, timed));
+    for name in names {
+        tick();
+        disk.append(name, text(256..300, timed));
+    }
+    assert_eq!(disk.load(&names), 600);
 }
 
 #[test]
