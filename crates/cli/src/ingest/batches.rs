@@ -1,4 +1,4 @@
-//! Cuts lines into requests. Where it cuts has no bearing on what is stored.
+//! Cuts lines into requests. Where it cuts a file has no bearing on what is stored.
 
 use std::{
     io,
@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{noise::Sieve, request::Encoder, source::Lines};
+use super::{noise::Sieve, reading::layout::Sequel, request::Encoder, source::Lines};
 use crate::output::counted;
 
 const RECORDS_MAX: u64 = 20_000;
@@ -40,10 +40,13 @@ pub fn cut(
             sieve.flush(&mut sink);
         }
         let is_full = encoder.records() >= RECORDS_MAX || encoder.bytes() >= BYTES_MAX;
-        if let records @ 1.. = encoder.records()
-            && (is_full || pause.is_some())
-        {
-            send(encoder.take_request(), records)?;
+        if encoder.records() > 0 && (is_full || pause.is_some()) {
+            let (request, records) = encoder.take_request(match pause {
+                None => Sequel::Lines,
+                Some(RecvTimeoutError::Timeout) => Sequel::Pause,
+                Some(RecvTimeoutError::Disconnected) => Sequel::End,
+            });
+            send(request, records)?;
             due = None;
         }
         match pause {

@@ -7,7 +7,7 @@
 //! A named file can be loaded again. A second run sends everything again, and the server knows each
 //! line by a uid that `identity` makes from the text alone.
 //!
-//! Invariant: nothing in `identity` depends on how `request` and `reading` read a line. So those
+//! Invariant: no uid that `identity` gives a noted file depends on how `request` and `reading` read a line. So those
 //! can be mended without storing any file again.
 
 mod batches;

@@ -19,7 +19,7 @@ use super::{
     reading::{
         Calendar, header,
         json::{Content, Objects},
-        layout::{Layouts, Offer},
+        layout::{Layouts, Offer, Sequel},
         order::Order,
     },
     source::without_break,
@@ -158,14 +158,27 @@ impl Encoder {
         self.ahead.bytes += line.bytes();
         self.ahead.offers.push(offer);
         self.ahead.lines.push(Line { uid, ..line });
-        if self.ahead.lines.len() >= AHEAD_LINES || self.ahead.bytes >= AHEAD_BYTES {
-            self.settle();
+        if self.ahead.bytes >= AHEAD_BYTES {
+            // Long lines may fill the room before a listing has ended.
+            self.settle(Sequel::Lines);
+            if self.ahead.bytes >= AHEAD_BYTES {
+                self.settle(Sequel::End);
+            }
+        } else if self.ahead.lines.len() >= self.layouts.waiting_lines + AHEAD_LINES {
+            self.settle(Sequel::Lines);
         }
     }
 
-    fn settle(&mut self) {
-        let Ahead { offers, lines, .. } = mem::take(&mut self.ahead);
-        let readings = self.layouts.settle(&offers, (self.now)());
+    fn settle(&mut self, sequel: Sequel) {
+        let Ahead {
+            mut offers,
+            mut lines,
+            ..
+        } = mem::take(&mut self.ahead);
+        let readings = self.layouts.settle(&offers, sequel, (self.now)());
+        self.ahead.offers = offers.split_off(readings.len());
+        self.ahead.lines = lines.split_off(readings.len());
+        self.ahead.bytes = self.ahead.lines.iter().map(Line::bytes).sum();
         for (mut line, reading) in lines.into_iter().zip(readings) {
             let (log, time) = (&mut line.log, self.order.next(reading.time));
             log.time_unix_nano = time.unwrap_or(0) as u64;
@@ -187,12 +200,14 @@ impl Encoder {
         }
     }
 
-    /// Closes the open request.
-    pub fn take_request(&mut self) -> Vec<u8> {
-        self.settle();
+    /// Closes the open request, and counts its records. If lines follow, some may wait for the next.
+    pub fn take_request(&mut self, sequel: Sequel) -> (Vec<u8>, u64) {
+        self.settle(sequel);
         let by_origin =
             (mem::take(&mut self.untimed_logs).into_iter()).chain(mem::take(&mut self.logs));
-        (self.records, self.bytes) = (0, 0);
+        let waiting = self.ahead.lines.len() as u64;
+        let records = self.records - waiting;
+        (self.records, self.bytes) = (waiting, 0);
         let resource_logs = by_origin.map(|((service, host), logs)| {
             let service = (
                 "service.name",
@@ -217,10 +232,10 @@ impl Encoder {
                 ..ResourceLogs::default()
             }
         });
-        ExportLogsServiceRequest {
+        let request = ExportLogsServiceRequest {
             resource_logs: resource_logs.collect(),
-        }
-        .encode_to_vec()
+        };
+        (request.encode_to_vec(), records)
     }
 }
 

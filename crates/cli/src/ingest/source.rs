@@ -6,6 +6,7 @@
 //! Where a long line is divided is part of the uids, and must not change.
 
 use std::{
+    fmt::Display,
     fs::{File, Metadata},
     io::{self, BufRead, ErrorKind, Read},
     mem,
@@ -33,6 +34,8 @@ pub const LINE_BYTES_MAX: usize = 256 << 10;
 const LINES_AHEAD_MAX: usize = 256;
 /// After each read, so much of the file's start and of the read before must be as they were.
 const WITNESS_BYTES: usize = 4096;
+/// gzip ends with the length of its text, which has no more zeros unless that is empty.
+const TRAILER_ZEROS: u64 = 3;
 /// Longer than a tick of the clock that dates files.
 const TICK: Duration = Duration::from_millis(20);
 
@@ -69,19 +72,23 @@ impl Source {
         if !metadata.is_file() || (metadata.len() == 0 && hides_length()?) {
             return Err(io::Error::other("this is no regular file; pipe it"));
         }
-        let mut length = metadata.len();
-        let mut start = read_at(&file, 0, length.min(WITNESS_BYTES as u64))?;
-        if !unpack::is_packed(&start) {
-            length = length_without_zeros(&file, length)?;
-            start.truncate(length.min(WITNESS_BYTES as u64) as usize);
-        }
-        Ok(Self {
+        let length = metadata.len();
+        let start = read_at(&file, 0, length.min(WITNESS_BYTES as u64))?;
+        let written = length_without_zeros(&file, length)?;
+        let mut this = Self {
             file: Arc::new(file),
             path,
             metadata,
             length,
             start: start.into(),
-        })
+        };
+        // In an archive that is unfinished, they would unpack to lines that nobody wrote.
+        let is_unfinished = || this.unpack().is_err_and(|it| unpack::is_cut_short(&it));
+        if !this.is_packed() || (length - written > TRAILER_ZEROS && is_unfinished()) {
+            this.length = written;
+            this.start = this.start[..written.min(WITNESS_BYTES as u64) as usize].into();
+        }
+        Ok(this)
     }
 
     pub fn is_packed(&self) -> bool {
@@ -121,12 +128,37 @@ impl Source {
         if !self.is_packed() {
             return Ok(());
         }
-        match io::copy(&mut self.pieces()?.text, &mut io::sink()) {
-            Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(io::Error::other(
-                format!("{error}. None of it is stored; to store what can be unpacked, pipe that"),
-            )),
+        // What is no text says so itself.
+        self.pieces()?;
+        let damaged = |why: &dyn Display| {
+            io::Error::other(format!(
+                "{why}. None of it is stored; to store what can be unpacked, pipe that"
+            ))
+        };
+        match self.unpack() {
+            Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(damaged(&error)),
+            Err(error) if unpack::is_cut_short(&error) && self.was_appended_to_when_cut()? => {
+                Err(damaged(&"it was cut short, and then more was appended"))
+            }
             _ => Ok(()),
         }
+    }
+
+    /// Then the later member unpacks as a part of the unfinished one.
+    fn was_appended_to_when_cut(&self) -> io::Result<bool> {
+        let Some(length @ 1..) = unpack::last_gzip_header(self.pass())? else {
+            return Ok(false);
+        };
+        Ok(Self {
+            length,
+            ..self.clone()
+        }
+        .unpack()
+        .is_err())
+    }
+
+    fn unpack(&self) -> io::Result<()> {
+        io::copy(&mut unpack::text_of(self.pass(), false)?, &mut io::sink()).map(drop)
     }
 
     fn pass(&self) -> Pass {
@@ -287,6 +319,34 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    #[test]
+    fn an_unfinished_archive_gives_only_lines_that_were_written() {
+        let line = |n: u64| format!("order {} of {n}\n", n * n % 9973);
+        let text = String::from_iter((0..5000).map(line));
+        let mut packer = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+        io::Write::write_all(&mut packer, text.as_bytes()).unwrap();
+        let whole = packer.finish().unwrap();
+        let read = |parts: [&[u8]; 2]| {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            fs::write(&file, parts.concat()).unwrap();
+            let lines = Source::open(file.path())
+                .unwrap()
+                .lines("".into(), ProgressBar::hidden());
+            let read = Vec::from_iter(lines.pieces.iter().flatten());
+            (
+                String::from_utf8_lossy(&read).into_owned(),
+                lines.finish().is_ok(),
+            )
+        };
+        for cut in (1..9).map(|it| &whole[..it * 997]) {
+            let (stored, is_whole) = read([cut, &[0; 4096]]);
+            assert!(text.starts_with(&stored) && !is_whole);
+            assert_eq!(read([cut, &whole[..200]]), (String::new(), false));
+            assert!(read([&whole, cut]).0.starts_with(&text));
+        }
+        assert_eq!(read([&whole, &[0; 4096]]), (text, true));
+    }
 
     #[test]
     fn a_pass_gives_the_text_that_was_opened_or_fails() {

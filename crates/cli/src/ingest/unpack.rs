@@ -37,6 +37,8 @@ const CONVERTERS: [(usize, &[u8], &str); 13] = [
     (257, b"ustar", "tar -xOf"),
 ];
 
+const NOT_GZIP: &str = "what follows its packed text is not gzip";
+
 type Stream = Box<dyn BufRead>;
 
 pub fn is_packed(start: &[u8]) -> bool {
@@ -91,6 +93,24 @@ pub fn text_of(raw: impl Read + 'static, is_pipe: bool) -> io::Result<Stream> {
         };
     }
     Err(io::Error::other("it is packed too many times over"))
+}
+
+/// Whether it says that the bytes ended within a member or a frame.
+pub fn is_cut_short(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::UnexpectedEof && error.to_string() != NOT_GZIP
+}
+
+/// Where the last header of gzip begins. Packed bytes look like one about once in 30 GB.
+pub fn last_gzip_header(raw: impl Read) -> io::Result<Option<u64>> {
+    let (mut header, mut last) = ([0; 10], None);
+    for (byte, end) in BufReader::with_capacity(BUFFER_BYTES, raw).bytes().zip(1..) {
+        header.rotate_left(1);
+        header[9] = byte?;
+        if matches!(header, [0x1f, 0x8b, 8, 0..32, .., 0 | 2 | 4, 0..=19 | 255]) {
+            last = Some(end - header.len() as u64);
+        }
+    }
+    Ok(last)
 }
 
 fn buffered(stream: impl Read + 'static) -> Stream {
@@ -219,10 +239,7 @@ impl Read for Members {
             match rest.fill_buf()?.first() {
                 None => {}
                 Some(byte) if *byte == GZIP_MAGIC[0] => self.0 = Some(GzDecoder::new(rest)),
-                Some(_) => {
-                    let message = "what follows its packed text is not gzip";
-                    return Err(io::Error::new(ErrorKind::UnexpectedEof, message));
-                }
+                Some(_) => return Err(io::Error::new(ErrorKind::UnexpectedEof, NOT_GZIP)),
             }
         }
         Ok(0)
@@ -293,7 +310,14 @@ mod tests {
             check(&[start.as_bytes(), &random].concat(), true);
         }
         check(b"started: java\0-a\0-b\0-c\0-d\0-e\0-f\nup\n", true);
-        let framed = |length| [b"\x01\0\0\0\0\0\0", &[length][..], b"no route to the bank\n"].concat();
+        let framed = |length| {
+            [
+                b"\x01\0\0\0\0\0\0",
+                &[length][..],
+                b"no route to the bank\n",
+            ]
+            .concat()
+        };
         check(&[21, 22, 23, 24].map(framed).concat(), true);
         check(&[b"SQLite format 3\0", &random[..]].concat(), false);
         check(&[&hole[..], &random].concat(), false);

@@ -138,7 +138,7 @@ impl File {
             let [this, other] = [new, old].map(|it| (it.is_handled, it.is_copy_with_time()));
             let are_numbered =
                 do_numbers_differ || names::are_folders_of_replicas(&new.folder, &old.folder);
-            if this != other || !are_numbered {
+            if (this != other && !is_rotated_replica(new, old)) || !are_numbered {
                 return false;
             }
         }
@@ -216,12 +216,20 @@ fn is_on_another_machine(file: &Sighting, note: &Note) -> bool {
         || (note.is_new && file.name == note.file.name)
 }
 
+/// Replicas that write in one tick need not be rotated in one, while a copy of a folder keeps the names.
+fn is_rotated_replica(this: &Sighting, other: &Sighting) -> bool {
+    this.name != other.name && names::are_folders_of_replicas(&this.folder, &other.folder)
+}
+
 fn by_inode(file: &File, note: &Note) -> bool {
     let (new, old) = (&file.seen, &note.file);
     let has_grown = new.opening.bytes > old.opening.bytes || old.opening.is_distinctive;
-    let is_renamed = || !new.has_path_of(old) && note.is_free() && has_grown;
+    // Unless a later file has had that inode.
+    let is_its_last = note.has_made_way || note.until.is_none_or(|it| new.written < it);
+    let is_renamed = || !new.has_path_of(old) && !note.is_taken && is_its_last && has_grown;
     let is_same = new.is_unchanged_from(old) || (note.is_free() && file.is_touched(old));
-    (new.has_inode_of(old) && is_same) || (new.continues(old) && is_renamed() && file.begins_with(old))
+    (new.has_inode_of(old) && is_same)
+        || (new.continues(old) && is_renamed() && file.begins_with(old))
 }
 
 fn by_text(file: &File, note: &Note, owner: &Owner) -> bool {
@@ -235,7 +243,8 @@ fn by_text(file: &File, note: &Note, owner: &Owner) -> bool {
         [&new.seed, &old.seed, &note.label.name].map(|it| names::program(it));
     let is_one_service = owner.service_of(&program) == owner.service_of(&labelled);
     // Workers that start together do write the same lines in the same seconds.
-    let may_be_peers = || !new.opening.is_unique() && new.folder == old.folder && old.keeps_its_text();
+    let may_be_peers =
+        || !new.opening.is_unique() && new.folder == old.folder && old.keeps_its_text();
     program == seen
         || (!names::differ_in_numbers(&program, &labelled)
             && (is_one_service || one_adds_to_other(new, old))
@@ -244,7 +253,8 @@ fn by_text(file: &File, note: &Note, owner: &Owner) -> bool {
 
 /// One writer does not state the same date and second again in its next file.
 fn by_date(file: &File, note: &Note, files: &[File]) -> bool {
-    reaches(&note.file, file.seen.opening.dated_lines)
+    let opening = &file.seen.opening;
+    (reaches(&note.file, opening.dated_lines) || reaches(&note.file, opening.stated_lines))
         && file.agrees_with(&note.file)
         && !may_repeat_its_date(file, note)
         && has_one_writer(file, note, files)
@@ -316,6 +326,9 @@ fn has_one_writer(file: &File, note: &Note, files: &[File]) -> bool {
 fn by_last_write(file: &File, note: &Note) -> bool {
     let (new, old) = (&file.seen, &note.file);
     if !new.is_handled || !new.is_unchanged_from(old) || (note.is_taken && !new.has_path_of(old)) {
+        return false;
+    }
+    if is_rotated_replica(new, old) && old.name == old.seed && !old.has_left() {
         return false;
     }
     // Two machines' jobs write the same in the same second, but hardly in the same nanosecond.

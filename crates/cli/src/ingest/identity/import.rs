@@ -126,10 +126,12 @@ impl OldNote {
         let whole_lines = self.lines.saturating_sub(self.is_open.into());
         self.sightings.iter().map(move |seen| {
             // They took equal files of several machines for one, whose further lines must all be kept.
-            let is_replica = |it: &OldSighting| names::are_folders_of_replicas(&it.folder, &seen.folder);
+            let is_replica =
+                |it: &OldSighting| names::are_folders_of_replicas(&it.folder, &seen.folder);
             let is_original = |it: &OldSighting| it.born.is_some_and(|born| born <= it.written);
             let is_same = |it: &OldSighting| {
-                let has_time = it.written == seen.written && !it.written.is_multiple_of(SECOND as u64);
+                let has_time =
+                    it.written == seen.written && !it.written.is_multiple_of(SECOND as u64);
                 it.folder == seen.folder
                     || (has_time && !(is_replica(it) && is_original(it) && is_original(seen)))
             };
@@ -181,6 +183,7 @@ impl OldNote {
                 file,
                 label,
                 until: None,
+                has_made_way: false,
                 is_taken: false,
                 is_new: false,
                 is_dropped: false,

@@ -186,7 +186,8 @@ impl Labelling<'_> {
             label.lines = u64::MAX;
         }
         // An earlier loader left out this replica's lines, so they are stored now.
-        let could_recur = !new.opening.is_unique() && (new.opening.is_steady || !new.opening.is_distinctive);
+        let could_recur =
+            !new.opening.is_unique() && (new.opening.is_steady || !new.opening.is_distinctive);
         let was_left_out = (label.former.take_if(|it| it.is_replicas && could_recur)).is_some();
         if was_left_out && new.opening.is_distinctive {
             label.lines = u64::MAX;
@@ -319,6 +320,7 @@ impl Labelling<'_> {
             file: file.seen.clone(),
             label: label.clone(),
             until: None,
+            has_made_way: false,
             is_taken: heritage.is_taken,
             is_new: heritage.is_new,
             is_dropped: false,

@@ -1,4 +1,4 @@
-//! Which lines of named files are the same lines. It knows nothing of how a line is read.
+//! Which lines of named files are the same lines. No uid depends on how a line is read.
 //!
 //! A line is known by all the text up to its end (`uid`). That alone would make one of two files
 //! that begin alike, as with a banner or a nightly `backup failed`. So a run takes these steps:

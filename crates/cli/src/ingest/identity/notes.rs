@@ -54,6 +54,9 @@ pub struct Note {
     pub label: Label,
     /// The last write of the next file that was seen at its path.
     pub until: Option<u64>,
+    /// That file had another inode, so this one may have gone on under another name.
+    #[serde(default)]
+    pub has_made_way: bool,
     /// Its file has been found at another path.
     pub is_taken: bool,
     /// Its label was made in this run.
@@ -211,7 +214,11 @@ impl Notes {
     pub fn add(&mut self, note: Note) {
         let path = note.file.path();
         for position in self.positions_at(&path) {
-            self.all[position].until.get_or_insert(note.file.written);
+            let old = &mut self.all[position];
+            if old.until.is_none() {
+                old.until = Some(note.file.written);
+                old.has_made_way = !old.file.has_inode_of(&note.file);
+            }
         }
         let newest = (shard_of_line(note.file.opening.first_hash()), note.day);
         self.loaded(shard_of_path(&path)).paths.insert(path, newest);

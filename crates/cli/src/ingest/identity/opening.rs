@@ -12,7 +12,8 @@
 //! Invariant: where these two points lie depends on the text alone, and never changes, since the uids
 //! depend on them. So this has its own notion of a time, and does not use the parser's.
 //!
-//! The other measures of an opening are only evidence between a file and a note, and may change.
+//! The other measures of an opening are only evidence between a file and a note, and may change. They do ask
+//! the parser.
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
@@ -23,9 +24,13 @@ use std::{
 use blake3::Hasher;
 use regex::Regex;
 use serde::{Deserialize, Serialize};
+use stratum_model::{Nanos, SECOND};
 
 use super::former::is_header;
-use crate::ingest::source::{Source, without_break};
+use crate::ingest::{
+    reading,
+    source::{Source, without_break},
+};
 
 const FRACTIONS: usize = 8;
 const EVENTS: usize = 64;
@@ -39,7 +44,6 @@ const HOUR_SECONDS: u64 = 3600;
 /// But a stopwatch seldom shows nothing for so long, and a daily log does begin in hour 0.
 const STOPWATCH_SECONDS: u64 = 60;
 const DAY_SECONDS: u64 = 86_400;
-const LEVELS: [&str; 5] = ["DEBUG", "INFO", "WARN", "ERROR", "TRACE"];
 const LONG_LINES: usize = 256;
 /// So many first lines are hashed one by one, however short the opening is.
 pub const HASHED_LINES_MIN: usize = 256;
@@ -87,6 +91,9 @@ pub struct Opening {
     pub long: Option<(u64, String)>,
     /// How many lines it takes to have one with a date and a time.
     pub dated_lines: Option<u64>,
+    /// To have one whose date the parser is sure of, in whatever layout.
+    #[serde(skip)]
+    pub stated_lines: Option<u64>,
     /// To have two different events with those, which no banner has.
     #[serde(skip)]
     pub history_lines: Option<u64>,
@@ -170,8 +177,8 @@ struct Variety {
     clock_steps: HashSet<u64>,
     last_clock: Option<u64>,
     clock_fractions: HashSet<String>,
-    /// The digits of `04:00:00,123,INFO`, which could be a column.
-    millis: BTreeSet<u64>,
+    /// Of the times that the parser reads, in nanoseconds.
+    stated_fractions: HashSet<Nanos>,
 }
 
 impl Variety {
@@ -180,12 +187,6 @@ impl Variety {
         if !time.has_date {
             self.add_time_of_day(time);
             return false;
-        }
-        if let Some((digits, rest)) = (time.rest[1].strip_prefix(',')).and_then(|it| it.split_once(','))
-            && digits.len() == FINE_DIGITS
-            && LEVELS.iter().any(|it| rest.starts_with(it))
-        {
-            self.millis.extend(digits.parse::<u64>());
         }
         if time.is_bare_number {
             let last = self.last_number.replace(time.seconds);
@@ -228,7 +229,12 @@ impl Variety {
 
     fn has_clock(&self) -> bool {
         let is_varied = self.clock_fractions.len() == FRACTIONS;
-        self.clock_times.len() >= if is_varied { FRACTIONS / 2 } else { CLOCK_TIMES }
+        self.clock_times.len()
+            >= if is_varied {
+                FRACTIONS / 2
+            } else {
+                CLOCK_TIMES
+            }
     }
 
     fn is_long_by_clock(&self) -> bool {
@@ -236,10 +242,7 @@ impl Variety {
     }
 
     fn is_unique(&self) -> bool {
-        // A column that counts has no gaps.
-        let span = (self.millis.last().zip(self.millis.first())).map_or(0, |(to, from)| to - from);
-        let has_millis = self.millis.len() >= FRACTIONS && span > 2 * self.millis.len() as u64;
-        has_millis || self.clock_steps.len() >= FRACTIONS
+        self.stated_fractions.len() >= FRACTIONS || self.clock_steps.len() >= FRACTIONS
     }
 }
 
@@ -318,7 +321,15 @@ impl Opening {
                         && variety.steps.len() <= STEADY_STEPS_MAX;
                 }
                 let lines = Some(this.lines);
-                this.history_lines = (this.history_lines).or(lines.filter(|_| variety.times.len() > 1));
+                if this.lines <= HASHED_LINES_MAX as u64
+                    && !variety.is_unique()
+                    && let Some(time) = reading::certain_time(text.trim_start_matches('\0'))
+                {
+                    this.stated_lines = this.stated_lines.or(lines);
+                    (variety.stated_fractions).extend(Some(time % SECOND).filter(|it| *it != 0));
+                }
+                this.history_lines =
+                    (this.history_lines).or(lines.filter(|_| variety.times.len() > 1));
                 this.unique_lines = (this.unique_lines).or(lines.filter(|_| variety.is_unique()));
                 if this.long.is_none() {
                     different.insert(hash_of(line));

@@ -5,7 +5,12 @@ mod peers;
 mod rewrites;
 mod sweep;
 
-use std::{collections::HashMap, io::Write, thread, time::{Duration, SystemTime}};
+use std::{
+    collections::HashMap,
+    io::Write,
+    thread,
+    time::{Duration, SystemTime},
+};
 
 use opentelemetry_proto::tonic::{common::v1::any_value::Value, logs::v1::LogRecord};
 use prost::Message;

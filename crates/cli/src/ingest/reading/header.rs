@@ -13,7 +13,7 @@ use super::{
     fields::{End, Field, Fields, without_colours},
     layout::{Layout, LevelOffer, Needs, Offer, TimeOffer},
     level::{self, Place, is_tag},
-    stamp::{ACCESS_LOG, CLOCK, Calendar, SYSLOG, Stamp, UNIX},
+    stamp::{ACCESS_LOG, CLOCK, Calendar, SYSLOG, Stamp, UNIX, Zone},
 };
 
 /// A clock that begins further in is probably what the line is about.
@@ -347,7 +347,10 @@ impl Header {
         let is_loose = before & (before::CELL | before::INDENT) != 0 || stamp.may_be_a_number();
         Some(TimeOffer {
             time: stamp.time?,
-            time_without_offset: stamp.time_without_offset.filter(|_| !has_level),
+            zone: match stamp.zone {
+                Zone::Likely(_) | Zone::Unlikely(_) if has_level => Zone::Certain,
+                zone => zone,
+            },
             layout: Layout {
                 form: stamp.form,
                 has_fraction: stamp.has_fraction,

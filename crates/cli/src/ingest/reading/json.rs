@@ -17,7 +17,7 @@ use super::{
     header,
     layout::{Layout, LevelOffer, Needs, Offer, TimeOffer},
     level,
-    stamp::{Calendar, Stamp, UNIX},
+    stamp::{Calendar, Stamp, UNIX, Zone},
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -303,7 +303,9 @@ fn seems_timed(flat: &Flat, calendar: Calendar) -> bool {
         let text = value.as_str().filter(|it| it.len() <= TIME_BYTES_MAX);
         let speaks_of_time = || {
             let name = name.to_lowercase();
-            ["time", "date", "created"].iter().any(|it| name.contains(it))
+            ["time", "date", "created"]
+                .iter()
+                .any(|it| name.contains(it))
         };
         (name != "t" && TIMES.split(' ').any(|it| it == name))
             || text.is_some_and(header::looks_timed)
@@ -317,7 +319,7 @@ fn time_offer(name: &'static str, stamp: Stamp, has_level: bool) -> Option<TimeO
         || (["time", "Time", "t"].contains(&name) && stamp.form == UNIX && stamp.bytes == 10);
     Some(TimeOffer {
         time: stamp.time?,
-        time_without_offset: None,
+        zone: Zone::None,
         layout: Layout {
             form: name,
             has_fraction: false,

@@ -21,7 +21,10 @@ use std::{
 };
 
 use chrono::{DateTime, Utc};
+use itertools::Itertools;
 use stratum_model::{DAY, Level, Nanos, SECOND};
+
+use super::stamp::Zone;
 
 /// Counts are halved after so many lines, so that they follow a file that changes.
 const MEMORY_LINES: u32 = 2048;
@@ -35,6 +38,19 @@ const DISORDER_MAX: Nanos = 60 * SECOND;
 const ZONE_STEP: Nanos = 900 * SECOND;
 /// A program in another zone is so near to its neighbours, once that is allowed for.
 const ZONE_ERROR_MAX: Nanos = 2 * SECOND;
+
+/// So many lines wait to see whether the log resumes after them. More are a log of their own.
+const WAITING_LINES_MAX: usize = 4096;
+
+/// What comes after the lines that are settled.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sequel {
+    /// More lines, for which the last of these may wait.
+    Lines,
+    /// A pipe has paused, and the log may yet resume.
+    Pause,
+    End,
+}
 
 /// What one line says, as far as it alone can tell.
 #[derive(Debug, Default)]
@@ -52,8 +68,7 @@ pub struct Offer {
 #[derive(Clone, Copy, Debug)]
 pub struct TimeOffer {
     pub time: Nanos,
-    /// If its offset could be a number of the message.
-    pub time_without_offset: Option<Nanos>,
+    pub zone: Zone,
     pub layout: Layout,
     pub is_guess: bool,
     /// The rest of the header shows that this is a log, as a level after the time does.
@@ -113,7 +128,7 @@ pub struct Reading {
 struct Tally {
     lines: u32,
     proved_by_level: u32,
-    with_doubtful_offset: u32,
+    with_zone: u32,
     with_level: u32,
     /// By place: how many have a level there, and a bit for each of those levels.
     places: BTreeMap<u8, (u32, u8)>,
@@ -142,6 +157,8 @@ pub struct Layouts {
     /// Of the logs that the node accepts.
     age_max: Nanos,
     last_time: Option<Nanos>,
+    /// So many lines were counted, and are not yet settled.
+    pub waiting_lines: usize,
     /// Lines that seem to state a time which was not used.
     pub unread_times: u64,
 }
@@ -155,17 +172,34 @@ impl Layouts {
             opening: None,
             age_max: age_max.as_nanos().try_into().unwrap_or(Nanos::MAX),
             last_time: None,
+            waiting_lines: 0,
             unread_times: 0,
         }
     }
 
-    /// Of the file's next lines. The more there are, the more is known of each.
-    pub fn settle(&mut self, offers: &[Offer], now: DateTime<Utc>) -> Vec<Reading> {
+    /// Of the file's next lines. The more there are, the more is known of each. Those at the end that get
+    /// no reading must be offered again.
+    pub fn settle(&mut self, offers: &[Offer], sequel: Sequel, now: DateTime<Utc>) -> Vec<Reading> {
         // With room for the request's way to the node, and for a clock that differs from the node's.
         let now = now.timestamp_nanos_opt().unwrap_or_default();
         let accepted = now - self.age_max + (self.age_max / 4).min(DAY / 24)..now + DAY - DAY / 24;
-        offers.iter().for_each(|offer| self.count(offer));
+        (offers[self.waiting_lines..].iter()).for_each(|offer| self.count(offer));
         (offers.iter().filter_map(|it| it.time)).for_each(|time| self.show(time));
+        // After the last time in a layout that the file has shown: a listing, or another log.
+        let last_shown =
+            (offers.iter()).rposition(|it| it.time.is_some_and(|it| self.is_shown(&it)));
+        let rest = &offers[last_shown.map_or(0, |it| it + 1)..];
+        let must_wait = sequel == Sequel::Lines
+            && self.has_shown_any
+            && rest.len() < WAITING_LINES_MAX
+            && rest.iter().any(|it| it.time.is_some());
+        self.waiting_lines = if must_wait { rest.len() } else { 0 };
+        if !must_wait {
+            let times = Vec::from_iter(rest.iter().filter_map(|it| it.time));
+            let counts = times.iter().counts_by(|it| it.layout.form);
+            (times.iter()).for_each(|it| self.show_if_frequent(*it, counts[it.layout.form]));
+        }
+        let offers = &offers[..offers.len() - self.waiting_lines];
         let mut next_times = Vec::from_iter(offers.iter().rev().scan(None, |next, offer| {
             let shown = offer.time.filter(|it| self.is_shown(it));
             *next = shown.map(|it| it.time).or(*next);
@@ -175,7 +209,7 @@ impl Layouts {
             let next_time = next_times.pop().flatten();
             let time = offer
                 .time
-                .and_then(|it| self.time(it, next_time, &accepted));
+                .and_then(|it| self.time(it, next_time, &accepted, sequel));
             let seems_timed = offer.seems_timed || (offer.time.is_some() && !offer.is_indented);
             self.unread_times += u64::from(time.is_none() && seems_timed);
             self.last_time = time.or(self.last_time);
@@ -205,11 +239,7 @@ impl Layouts {
         tally.lines += 1;
         tally.proved_by_level +=
             u32::from(offer.time.is_some_and(|it| it.is_proved && it.has_level));
-        tally.with_doubtful_offset += u32::from(
-            offer
-                .time
-                .is_some_and(|it| it.time_without_offset.is_some()),
-        );
+        tally.with_zone += u32::from(offer.time.is_some_and(|it| it.zone != Zone::None));
         tally.with_level += u32::from(offer.levels[0].is_some());
         tally.with_loose_level += u32::from(offer.loose_level.is_some());
         (tally.loose_levels).extend(offer.loose_level.map(|it| it.level));
@@ -235,9 +265,20 @@ impl Layouts {
         let is_guess = self.is_guess(&offer);
         let is_first = !self.has_shown_any && self.opening == Some(Some(offer.layout));
         let tally = self.tallies.entry(Some(offer.layout)).or_default();
-        let is_frequent =
-            tally.lines >= SHOWN_LINES || (!self.has_shown_any && tally.lines * 2 > self.lines);
+        let is_frequent = !self.has_shown_any && tally.lines * 2 > self.lines;
         if !is_guess && (offer.is_proved || is_first || is_frequent) {
+            (tally.is_shown, self.has_shown_any) = (true, true);
+        }
+    }
+
+    /// Listings that are printed again and again go back in time each time.
+    fn show_if_frequent(&mut self, offer: TimeOffer, lines_in_a_row: usize) {
+        let (is_guess, is_alone) = (self.is_guess(&offer), !self.has_shown_any);
+        let tally = self.tallies.entry(Some(offer.layout)).or_default();
+        let is_unbroken = lines_in_a_row >= SHOWN_LINES as usize;
+        if !is_guess
+            && (is_unbroken || (tally.lines >= SHOWN_LINES && (is_alone || tally.is_like_a_log())))
+        {
             (tally.is_shown, self.has_shown_any) = (true, true);
         }
     }
@@ -261,11 +302,18 @@ impl Layouts {
         offer: TimeOffer,
         next_time: Option<Nanos>,
         accepted: &Range<Nanos>,
+        sequel: Sequel,
     ) -> Option<Nanos> {
         let tally = &self.tallies[&Some(offer.layout)];
-        let time = (offer.time_without_offset)
-            .filter(|_| tally.with_doubtful_offset * 2 < tally.lines)
-            .unwrap_or(offer.time);
+        let is_far_nearer = |time: Nanos| {
+            (self.last_time).is_some_and(|last| time.abs_diff(last) < offer.time.abs_diff(last) / 4)
+        };
+        let time = match offer.zone {
+            _ if tally.with_zone * 2 >= tally.lines => offer.time,
+            Zone::Unlikely(time) => time,
+            Zone::Likely(time) if is_far_nearer(time) => time,
+            _ => offer.time,
+        };
         if self.is_shown(&offer) {
             return Some(time);
         }
@@ -311,7 +359,10 @@ impl Layouts {
                 true
             }
             false if is_appended && !tally.is_shown && tally.lines >= APPENDED_LINES => {
-                return Some(time);
+                if sequel != Sequel::Pause || next_time.is_some() {
+                    return Some(time);
+                }
+                true
             }
             false => {
                 fits || (is_appended && !tally.is_shown)
@@ -386,7 +437,7 @@ impl Tally {
         let counts = [
             &mut self.lines,
             &mut self.proved_by_level,
-            &mut self.with_doubtful_offset,
+            &mut self.with_zone,
             &mut self.with_level,
             &mut self.with_loose_level,
             &mut self.steps_back,

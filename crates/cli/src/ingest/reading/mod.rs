@@ -18,4 +18,22 @@ mod stamp;
 mod tests;
 mod zone;
 
-pub use stamp::Calendar;
+use chrono::FixedOffset;
+use stratum_model::Nanos;
+
+use self::json::Objects;
+pub use self::stamp::Calendar;
+
+/// The time that a line states, if no other line is needed to be sure of that. Its zone may be wrong.
+pub fn certain_time(line: &str) -> Option<Nanos> {
+    let calendar = Calendar {
+        // In UTC, the user would be asked for a zone.
+        zone: FixedOffset::east_opt(3600)?,
+        written: None,
+    };
+    let time = match Objects::default().read(line, calendar) {
+        Some((offer, _)) => offer.time.filter(|it| !it.is_guess),
+        None => header::read(line, calendar).time.filter(|it| it.is_proved),
+    };
+    Some(time?.time)
+}

@@ -51,13 +51,23 @@ pub struct Calendar {
 pub struct Stamp {
     /// `None` without a date, or if there is no such time.
     pub time: Option<Nanos>,
-    /// The time if what looks like an offset begins the message, as in `11:00:00 +1000 points`.
-    pub time_without_offset: Option<Nanos>,
+    pub zone: Zone,
     pub form: &'static str,
     pub has_fraction: bool,
     /// It is in UTC and has its year, so that `time` says all that it does.
     pub is_exact: bool,
     pub bytes: usize,
+}
+
+/// What a time states as its zone may begin the message. Then it has the time that is given here.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Zone {
+    None,
+    Certain,
+    /// As in `11:00:00 WEST gate opened`.
+    Likely(Nanos),
+    /// As in `11:00:00 +1000 points`.
+    Unlikely(Nanos),
 }
 
 impl Stamp {
@@ -107,12 +117,16 @@ impl Calendar {
                 parts.read_zone(self.zone, parts.year.is_some());
             }
             let zone = parts.zone.unwrap_or(self.zone);
-            let time_without_offset = parts
-                .is_offset_in_doubt
-                .then(|| self.time_of(&parts, self.zone));
+            let without_zone = || self.time_of(&parts, self.zone);
+            let stated = match parts.zone {
+                None => Some(Zone::None),
+                Some(_) if parts.may_be_a_number => without_zone().map(Zone::Unlikely),
+                Some(_) if parts.may_be_a_word => without_zone().map(Zone::Likely),
+                Some(_) => None,
+            };
             Some(Stamp {
                 time: self.time_of(&parts, zone),
-                time_without_offset: time_without_offset.flatten(),
+                zone: stated.unwrap_or(Zone::Certain),
                 form,
                 has_fraction: !parts.fraction.is_empty(),
                 is_exact: zone.local_minus_utc() == 0
@@ -154,7 +168,8 @@ struct Parts<'t> {
     clock: [u32; 3],
     fraction: &'t str,
     zone: Option<FixedOffset>,
-    is_offset_in_doubt: bool,
+    may_be_a_number: bool,
+    may_be_a_word: bool,
     is_zone_unknown: bool,
 }
 
@@ -185,7 +200,7 @@ impl Parts<'_> {
                 {
                     (self.zone, self.rest) = (FixedOffset::east_opt(minutes * 60), rest);
                 }
-                self.is_offset_in_doubt = false;
+                (self.may_be_a_number, self.may_be_a_word) = (false, false);
                 if self.zone.is_none() {
                     self.rest = zone::after_any_name(self.rest).unwrap_or(self.rest);
                     self.is_zone_unknown = true;
@@ -233,7 +248,8 @@ impl Parts<'_> {
         }
         if let Some(stated) = zone::read(self.rest, default, may_be_words) {
             (self.zone, self.rest) = (Some(stated.offset), stated.rest);
-            self.is_offset_in_doubt = stated.may_be_a_number;
+            self.may_be_a_number = stated.may_be_a_number;
+            self.may_be_a_word = stated.may_be_a_word;
             self.is_zone_unknown = stated.is_ambiguous;
         }
     }
@@ -278,7 +294,7 @@ fn unix(text: &str) -> Option<Stamp> {
     let is_time = whole.starts_with('1') && [10, 13, 16, 19].contains(&whole.len());
     (is_time && is_whole_field).then(|| Stamp {
         time: padded(&[whole, fraction].concat(), 19),
-        time_without_offset: None,
+        zone: Zone::None,
         form: UNIX,
         has_fraction: !fraction.is_empty(),
         is_exact: whole.len() + fraction.len() <= 19,

@@ -11,7 +11,7 @@ use proptest::prelude::*;
 use prost::Message;
 use stratum_model::Level;
 
-use super::{Calendar, json::Objects};
+use super::{Calendar, json::Objects, layout::Sequel};
 use crate::ingest::request::Encoder;
 
 const WRITTEN: &str = "2027-01-02T00:00:00Z";
@@ -19,6 +19,10 @@ const WRITTEN: &str = "2027-01-02T00:00:00Z";
 /// The logs in the order of the request, each with its host, and the count of unread times. The node
 /// accepts the 30 days before the file was written.
 fn load(lines: &[impl AsRef<str>]) -> (Vec<(LogRecord, String)>, u64) {
+    load_before(Sequel::End, lines)
+}
+
+fn load_before(sequel: Sequel, lines: &[impl AsRef<str>]) -> (Vec<(LogRecord, String)>, u64) {
     let now: DateTime<Utc> = WRITTEN.parse().unwrap();
     let calendar = Calendar {
         zone: "+01:00".parse().unwrap(),
@@ -30,7 +34,7 @@ fn load(lines: &[impl AsRef<str>]) -> (Vec<(LogRecord, String)>, u64) {
     for line in lines {
         encoder.push(format!("{}\n", line.as_ref()).as_bytes());
     }
-    let request = ExportLogsServiceRequest::decode(&*encoder.take_request()).unwrap();
+    let request = ExportLogsServiceRequest::decode(&*encoder.take_request(sequel).0).unwrap();
     let logs = request.resource_logs.into_iter().flat_map(|mut group| {
         let host = group
             .resource
@@ -226,6 +230,43 @@ fn a_date_that_a_message_quotes_moves_no_line() {
             1,
         );
     }
+}
+
+#[test]
+fn a_listing_stays_in_place_wherever_it_lies() {
+    let log = |count| vec!["2027-01-01 04:00:00,123 INFO up".to_owned(); count];
+    let listing = |count| {
+        let line = |n| format!("2026-10-01 04:{:02}:{:02} logged in", n / 60, n % 60);
+        (0..count).map(line).collect_vec()
+    };
+    let often = vec![[log(10), listing(5)].concat(); 200].concat();
+    for (lines, sequel) in [
+        ([log(505), listing(10), log(9)].concat(), Sequel::End),
+        ([log(100), listing(1600), log(9)].concat(), Sequel::End),
+        ([often, log(1)].concat(), Sequel::End),
+        ([log(9), listing(9)].concat(), Sequel::Pause),
+    ] {
+        let (logs, _) = load_before(sequel, &lines);
+        let in_place = logs.iter().filter(|it| time(&it.0).starts_with("03:00"));
+        assert_eq!(in_place.count(), lines.len());
+    }
+    for count in [9, 600, 3000] {
+        let (logs, unread) = load(&[log(505), listing(count)].concat());
+        assert_eq!((logs.len(), unread), (505 + count, 0), "it is a second log");
+    }
+}
+
+#[test]
+fn a_message_may_begin_as_a_zone_does() {
+    let plain = ("03:00:00", "2027-01-01 04:00:00 served");
+    for message in ["MSK broker is up", "EST 5 min left", "-10", "+1000"] {
+        let line = format!("2027-01-01 04:00:01 {message}");
+        check(&[plain, plain, ("03:00:01", &line)], 0);
+    }
+    check(
+        &[plain, plain, ("03:00:01", "2027-01-01 06:00:01 MSK up")],
+        0,
+    );
 }
 
 #[test]

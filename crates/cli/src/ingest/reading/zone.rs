@@ -40,6 +40,8 @@ pub struct Stated<'t> {
     pub rest: &'t str,
     /// As in `11:00:00 +1000 points`.
     pub may_be_a_number: bool,
+    /// As in `11:00:00 WEST gate opened`, or `11:00:00 -10`.
+    pub may_be_a_word: bool,
     pub is_ambiguous: bool,
 }
 
@@ -52,6 +54,7 @@ pub fn read(text: &str, default: FixedOffset, may_be_named: bool) -> Option<Stat
             offset: FixedOffset::east_opt(minutes * 60)?,
             rest,
             may_be_a_number: false,
+            may_be_a_word: is_apart,
             is_ambiguous: false,
         })
     };

@@ -14,9 +14,17 @@ fn fractions_that_could_not_recur_show_a_copy_wherever_it_lies() {
     for text in [
         text(0..20, |n| time_of_day(480, 7 * n * n + 1)),
         text(0..20, |n| time_of_day(5, 7 * n * n + 1)),
-        text(0..20, |n| format!("2027-01-01 04:00:00,{:03},INFO,up", n * 37)),
+        text(0..20, |n| {
+            format!(r#"{{"__REALTIME_TIMESTAMP":"1798776000{n:06}"}}"#)
+        }),
+        text(0..20, |n| {
+            format!("2027-01-01 04:00:00,{:03},INFO,up", n * 37)
+        }),
     ] {
-        let (mut disk, names) = (Disk::new(), ["web-1/job.log", "web-2/job.log", "web-1/job.log.1"]);
+        let (mut disk, names) = (
+            Disk::new(),
+            ["web-1/job.log", "web-2/job.log", "web-1/job.log.1"],
+        );
         for name in names {
             tick();
             disk.append(name, &text);
@@ -26,12 +34,15 @@ fn fractions_that_could_not_recur_show_a_copy_wherever_it_lies() {
 }
 
 #[test]
-fn a_stopwatch_or_a_counter_shows_none() {
+fn a_stopwatch_or_a_column_shows_none() {
     for text in [
         text(0..20, |n| time_of_day(0, 7 * n * n + 1)),
-        text(100..120, |n| format!("2027-01-01 04:00:00,{n},INFO,up")),
+        text(100..120, |n| format!("2027-01-01 04:00:00,{n},up")),
     ] {
-        assert_eq!(Disk::new().load_each(&["a/job.log", "b/job.log"], &text), 40);
+        assert_eq!(
+            Disk::new().load_each(&["a/job.log", "b/job.log"], &text),
+            40
+        );
     }
 }
 
@@ -55,7 +66,11 @@ fn a_log_with_times_of_day_may_begin_in_hour_0() {
 #[test]
 #[should_panic(expected = "it is stored once")]
 fn known_issue_a_short_log_with_times_of_day_that_begins_in_minute_0_is_stored_again() {
-    assert_eq!(fetched_twice(|n| time_of_day(0, 137 * n)), 20, "it is stored once");
+    assert_eq!(
+        fetched_twice(|n| time_of_day(0, 137 * n)),
+        20,
+        "it is stored once"
+    );
 }
 
 #[test]
@@ -72,7 +87,10 @@ fn a_copy_of_a_timers_times_of_day_may_be_named_with_its_original() {
 fn a_dated_file_may_leave_its_text_behind_in_a_mirror() {
     let mut disk = Disk::new();
     disk.load_each(&["app.log"], &text(0..20, timed));
-    assert_eq!(disk.load_each(&["app-2027-01-04-1.log"], &text(0..30, timed)), 30);
+    assert_eq!(
+        disk.load_each(&["app-2027-01-04-1.log"], &text(0..30, timed)),
+        30
+    );
 }
 
 /// A run sees the same if a second worker has written the first one's lines.
@@ -123,6 +141,25 @@ fn the_original_of_a_mirror_may_be_touched_once_no_replica_could_still_write_its
             disk.set_written("job.log", written + Duration::from_secs(seconds));
             disk.load(&["job.log"]);
         }
-        assert!(disk.stored.len() == stored || !knows_births(), "{seconds_later}");
+        assert!(
+            disk.stored.len() == stored || !knows_births(),
+            "{seconds_later}"
+        );
+    }
+}
+
+#[test]
+fn a_renamed_file_may_be_loaded_after_its_successor() {
+    for is_written_later in [false, true] {
+        let mut disk = Disk::new();
+        disk.load_each(&["app.log"], &text(0..300, untimed));
+        disk.append("app.log", "more\n");
+        disk.rename("app.log", "app.log.1");
+        disk.load_each(&["app.log"], "next\n");
+        disk.append("app.log.1", "late\n".repeat(is_written_later.into()));
+        assert_eq!(
+            disk.load(&["app.log.1"]),
+            302 + usize::from(is_written_later)
+        );
     }
 }

@@ -173,13 +173,27 @@ fn replicas_may_be_rotated_to_a_counter_before_the_extension() {
 #[test]
 fn files_that_were_made_together_and_grew_side_by_side_are_replicas_in_any_folders() {
     let uneven = text(0..100, |n| timed(n * n % 3001));
-    for text in [text(0..100, timed), uneven].iter().filter(|_| knows_births()) {
+    for text in [text(0..100, timed), uneven]
+        .iter()
+        .filter(|_| knows_births())
+    {
         let (mut disk, names) = (Disk::new(), ["ash/job.log", "elm/job.log"]);
         names.iter().for_each(|it| disk.append(it, text));
         for (count, name) in [100, 200].into_iter().zip(names) {
             disk.set_written(name, SystemTime::now() + Duration::from_secs(100));
             assert_eq!(disk.load(&[name]), count);
         }
+    }
+}
+
+#[test]
+fn of_two_replicas_that_wrote_in_one_tick_only_one_may_be_packed() {
+    for lines in [5, 100] {
+        let (mut disk, names) = (Disk::new(), ["web-1/job.log", "web-2/job.log.1.gz"]);
+        disk.load_each(&names[..1], &text(0..lines, timed));
+        tick();
+        disk.copy(names[0], names[1], true);
+        assert_eq!(disk.load(&names), 2 * lines as usize);
     }
 }
 

@@ -12,7 +12,9 @@ impl Disk {
         let before = self.first_block(name);
         tick();
         fs::write(self.path(name), text).unwrap();
-        before.zip(self.first_block(name)).is_some_and(|(old, new)| old != new)
+        before
+            .zip(self.first_block(name))
+            .is_some_and(|(old, new)| old != new)
     }
 
     /// As the command does. Without `sets_read`, as a write of equal bytes would.
@@ -20,7 +22,11 @@ impl Disk {
         tick();
         let now = SystemTime::now();
         let times = fs::FileTimes::new().set_modified(now);
-        let times = if sets_read { times.set_accessed(now) } else { times };
+        let times = if sets_read {
+            times.set_accessed(now)
+        } else {
+            times
+        };
         let file = fs::File::open(self.path(name)).unwrap();
         file.set_times(times).unwrap();
     }
