@@ -4,8 +4,6 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 **Seen, with no test**
 - `recover --keep-all` doubled records, with exit 3, in [4 of 200 random histories](outside-checks.md#random-histories-of-copies-and-recoveries). In each a file was put back after a recovery had given it up. Likely it was a flush, whose ids were forgotten, beside a merged file with its rows.
-- `stratum ingest` stores again, where c796b1d did not: a log with times of day that begins in hour 0 and is fetched again without its file's time; a `…:00,123,INFO` file that is copied to another folder; a mirror whose original is touched; and the copy that `sed -i.bak` or `zcat` leaves.
-  It reads `{severity=critical} INFO` as FATAL. In 60 histories of replicas with an upgrade midway, all lacked lines: that was taken for c796b1d's own loss, and not traced.
 - A gateway's page with a 200 that is not HTML gets the lease and data files reported as damaged, and a starting node may exit. No loss or double was seen.
 - `CAST(avg(CAST(time AS BIGINT)) AS TIMESTAMP)` overflows, which c796b1d answered. `stddev` in a sliding window takes about eight times as long.
 - Jaeger's tag `1e+21` matches the text `1e21`. Up to three pasted words that are no valid query get a 400.

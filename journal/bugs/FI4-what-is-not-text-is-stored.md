@@ -13,8 +13,8 @@ Whatever lacked one of seven signatures passed for text, and what had been unpac
 ## Fix
 Skippable frames, large windows, padding and layers of packing are read. Then the first 64 KiB, or a pipe's first read, must look like text: few kinds or few runs of control characters. Signatures only choose the advice, and catch tiny archives.
 A packed file is checked to its end before a line is sent. One that is merely cut short gives its whole lines. A bad file is named, the others are loaded, and the exit code is 5. Zeros before a line or at a file's end are no text, and are not stored.
-A stretch of other bytes further on is left out, the text around it is stored, and the exit code is 5 (`ingest::noise`). The three scripts fail on c796b1d and now pass.
+An archive further on is left out, the text around it is stored, and the exit code is 5 (`ingest::noise`). The three scripts fail on c796b1d and now pass.
 
 ## Review
-A second engineer tried 20 odd archives. All valid ones were read, and cut or mixed ones gave 5. EBCDIC, an `ar` archive, and packed bytes that follow 500 lines of text still passed for text then. Now they do not (`only_text_passes`, `ingest::noise::tests::only_the_text_around_other_bytes_passes`).
+A second engineer tried 20 odd archives. All valid ones were read, and cut or mixed ones gave 5. EBCDIC, an `ar` archive, and packed bytes that follow 500 lines of text still passed for text then. Now they do not (`only_text_passes`, `ingest::noise::tests::only_the_text_around_an_archive_passes`).
 A third tried lines in several scripts that quote bytes, and found that [some text was left out too](N-text-is-left-out-as-noise.md).

@@ -36,6 +36,15 @@ Conversely, a file that has grown is the same file though its time of last write
 
 `fine_lines_of` in `cli::files` now states a date, since times of day alone are no longer distinctive. No count changed.
 
+## A third pass
+Truncation keeps a file's inode and birth, but frees its blocks. So on ext4 a note has the file's first block (`ingest::blocks`), and the tests are in `ingest::identity::tests::rewrites`.
+- A block that has moved shows that the file was overwritten. A short one then keeps all its lines, and so does a long one after `copytruncate`. Of 450 overwrites of files up to 60 KB, all moved it. Of 300 of larger ones, 2 did.
+- So a block that has stayed proves little, and does not tell logrotate's `copy` from `copytruncate`. It shows a touch only in a small file that is rotated, or whose times of last read and last write are equal, as `touch` leaves them.
+- File systems that copy on write move blocks at any write, and are not asked.
+
+The price is that a short file without dates which has grown, and is fetched into its place without its time, is stored again, as an unchanged one already was.
+`zeros_that_a_program_allocates_ahead_are_no_text` now writes into its file as such a program does, where it truncated it. The `known_issue_` test of `copytruncate` does likewise, to stand for a file system that shows nothing.
+
 ## Still open
 In each row, a run sees the same files, notes and replies in both histories. So no loader is right in both.
 
@@ -43,10 +52,10 @@ In each row, a run sees the same files, notes and replies in both histories. So 
 
 | if | since it looks like | to keep them would double | |
 |---|---|---|---|
-| a file is overwritten in place with its own lines and more, without dates | one that was appended to | every such file that grows | silent |
+| a file is overwritten in place with its own lines and more, without dates, and its blocks do not show it | one that was appended to | every such file that grows | silent |
 | a file is deleted, and the next has its lines and more, without dates, and is packed before any load | the first one, grown and packed | every such file that is rotated and compressed | silent |
 | a file is overwritten with equal long text, or an equal long one takes the place of a deleted one | one that was touched, moved or fetched again | every long file at each `scp` | the command says so |
-| a file gets all its long text and more between `copytruncate` and the next load | logrotate's `copy` | every long file at each such rotation | the command says so |
+| a file gets all its long text and more between `copytruncate` and the next load, and its blocks do not show it | logrotate's `copy` | every long file at each such rotation | the command says so |
 | two machines with no `--host` load equal long text, and share no notes | a second container loading one file | every long file at each run in a container | it says how many lines the node had |
 | two machines' equal files with dates are fetched in turn to one path without their exact times, or lie there as `app.log` and `app.log.1` | one file fetched twice, or logrotate's `copy` | every short file at each `scp` | silent |
 | two machines with no `--host` write equal distinctive text, and [nothing shows replicas](N-ingest-takes-peers-for-copies.md#still-open) | a copy | every file that is copied | it says so if the text could be a timer's |
@@ -57,7 +66,7 @@ docs/cli.md promises, as it did at c796b1d, that none of the third column is dou
 
 | if | since it looks like |
 |---|---|
-| a short file is touched, or fetched again without its time | a job that wrote the same again |
+| a short file is fetched again without its time, or touched where nothing shows that | a job that wrote the same again |
 | text that is not distinctive is copied to another folder without its time, or with only the seconds | another machine's equal file |
 | [logrotate's `copy`](FI3-a-mirrored-or-copied-file-is-stored-again.md#still-open) rotates a file without dates | `copytruncate`, and the same lines again |
 | a short file that has not grown is rotated by `renamecopy` and packed at once | a job that wrote the same again |
@@ -67,4 +76,4 @@ docs/cli.md promises, as it did at c796b1d, that none of the third column is dou
 
 ## Review
 A second engineer found the tests that use `fine_lines_of` less strict: with its former text, two of the three store a copy again (700 rows for 400, and 27 for 18), which c796b1d and 79a50df did not.
-That is the price of keeping two machines' equal schedules. The first is now `peers::known_issue_a_copy_of_times_of_day_that_is_named_with_its_original_is_stored_again`.
+[That is mended](N-ingest-doubles-copies-that-it-knew.md), and `fine_lines_of` has its former text again.

@@ -37,10 +37,10 @@ Found by a reading of the list of leads, by variants of an outside tester's find
 | generations that repeat a date, and are rotated before any load | a file that was renamed or deleted has one successor, and one that is older than the live file is no copy of it |
 
 ## Still open
-- Lines that c796b1d left out of two machines' files stay missing. Nothing says which file's were stored.
-- Replicas' distinctive text is stored once if they are loaded on their own machines, or in turn from folders such as `ash` and `elm`. A run sees the same after `cp ash/job.log elm/`, which docs/cli.md promises to double nothing. If the text comes at even steps, the command says so and names `--host`.
+- Lines that c796b1d left out of two machines' files stay missing, unless [their names or folders differ in a number](N-replicas-lack-lines-after-the-upgrade.md).
+- Replicas' distinctive text is stored once if they are loaded on their own machines, or in turn from folders such as `ash` and `elm`, unless the files' births show that they grew side by side (`files_that_were_made_together_and_grew_side_by_side_are_replicas_in_any_folders`). A run sees the same after `cp ash/job.log elm/`, which docs/cli.md promises to double nothing. If the text comes at even steps, the command says so and names `--host`.
 - A schedule of fine times of day that begins after hour 0 is the same bytes as Logback's default layout. It fares as [long text](N-equal-openings-of-a-file.md#still-open) does, and its equal in another folder is taken for a copy unless the folders are replicas'. The command says so.
 
 ## Review
 A second engineer ran 60 random histories of three replicas, and found that [those first loaded after their rotation were stored once](N-rotated-replicas-are-stored-once.md).
-The changed case in `opening.rs` states the new rule for times of day, which [doubles some copies](N-equal-openings-of-a-file.md#review) that the old one knew.
+The changed case in `opening.rs` states the new rule for times of day, which [doubled some copies](N-ingest-doubles-copies-that-it-knew.md) that the old one knew.

@@ -16,3 +16,7 @@ The tester's script failed on a real node with the real logrotate before the fix
 
 ## Cost
 Two copies of one file, both with its time, are both stored if their text could be a timer's and their folders replicas', as `bundle-1` and `bundle-2` could.
+
+## A second pass
+A tester of 831e09a found the same loss with logrotate's `extension .log`, which makes `worker.2.1.log`: only the last counter was compared. Now all are (`replicas_may_be_rotated_to_a_counter_before_the_extension`). That script failed on 831e09a and passes.
+A random history lost a replica that was packed while another, last written in the same tick, was not. Between replicas' folders an equal time now shows a copy only under the same name (`of_two_replicas_that_wrote_in_one_tick_only_one_may_be_packed`).

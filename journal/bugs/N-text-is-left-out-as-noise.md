@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester of the fix of FI4
-- **Test:** all of `ingest::noise::tests`, and `ingest::unpack::tests::only_text_passes`; open: `ingest::noise::tests::known_issue_a_line_that_quotes_many_bytes_after_a_few_characters_is_left_out`
+- **Test:** all of `ingest::noise::tests`, and `ingest::unpack::tests::only_text_passes`; open: `ingest::noise::tests::known_issue_a_line_of_bytes_without_a_word_is_left_out_just_after_an_archive`
 
 ## How it showed
 Every run left out these lines, with exit 5. c796b1d and 79a50df stored them.
@@ -18,5 +18,16 @@ Only 16 bytes of ASCII at a line's start made it text. Any other line with four 
 Characters of UTF-8 count too, and so does a short line that has nothing else. A stretch is no archive if it is UTF-8, or has under 64 bytes and no signature of gzip or zstd. Text that ends a line of a stretch is stored. cpio needs a zero byte.
 The tester's script failed on a real node before the fix, and passes with it.
 
+## A second pass
+That left out `recv: <100 bytes>` still, since bytes were judged by how they look. Now nothing is left out unless a line begins with the signature of an archive, or as UTF-16. Other bytes are stored, with `\xNN` for those that are no UTF-8.
+Within an archive, a line that begins with a word is text, and so is any text that is joined to its end. The former `known_issue_` test's line is now in `any_line_keeps_the_bytes_that_it_quotes`.
+
+A tester of 831e09a found that a whole log was refused if its first 64 KiB quoted some 35 KB of bytes, or had an archive, or if its first line had six zero bytes. A file that opens as text, or most of whose first lines do, is now text unless it has a signature. That script failed on 831e09a and passes.
+
+`only_the_text_around_other_bytes_passes` expected random bytes without a signature to be left out. It is now `only_the_text_around_an_archive_passes`.
+
+## Cost
+Bytes without a signature after some text, and an archive that is joined to an unfinished line, are stored as nonsense. From 4 KiB on the command says so, and exits with 5.
+
 ## Still open
-A line that has no 16 printable characters in a row near its start, and goes on with 64 bytes or so that are no text, looks like an archive that follows a file's unfinished line. It is left out, and the exit code is 5.
+Where an archive ends is judged by its bytes. A line that begins with no word and no 16 characters of text, has a control character, and comes within 4 KiB after an archive is left out with it. The exit code is 5.

@@ -382,7 +382,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-small-used-node-says-try-again.md) | A used, idle node of 512 MiB says "try again" for as long as it is asked | fixed | `cache::tests::a_small_cache_has_few_reads_of_its_disk_under_way` |
 | [N](N-lines-that-look-like-steps.md) | A pasted line with `\| limit` in it, or a trace id of 16 digits, finds nothing | fixed | `search_readings::a_line_finds_itself_though_a_part_of_it_begins_like_a_step` |
 | [N](N-jaegers-tag-finds-another-text.md) | Jaeger's tag `1.0` also finds the text `1` | fixed | `jaeger::a_tag_that_reads_as_a_float_finds_no_other_text` |
-| [N](N-text-is-left-out-as-noise.md) | `stratum ingest` leaves out lines that quote a few bytes, or follow an archive | partly fixed | `ingest::noise::tests::a_line_in_any_script_or_a_short_one_keeps_the_bytes_that_it_quotes` |
+| [N](N-text-is-left-out-as-noise.md) | `stratum ingest` leaves out lines that quote a few bytes, or follow an archive | partly fixed | `ingest::noise::tests::any_line_keeps_the_bytes_that_it_quotes` |
 | [N](N-rotated-replicas-are-stored-once.md) | Replicas that are first loaded after their rotation are stored once | fixed | `ingest::identity::tests::peers::replicas_in_lockstep_may_first_be_loaded_once_they_are_rotated` |
 | [N](N-a-renumbered-file-in-a-mirror-is-doubled.md) | A short file that is renumbered in a mirror without times is stored again | partly fixed | `ingest::identity::tests::peers::a_dated_file_that_is_renumbered_in_a_mirror_may_leave_its_name_to_a_shorter_one` |
 | [N](N-the-second-pass-misreads-lines.md) | A thread's name or a label gives the level, and a number in the message costs the time | fixed | `ingest::reading::tests::messages_that_begin_with_numbers_keep_their_times_before_an_older_generation` |
@@ -400,3 +400,9 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-maintenance-page-doubles-retries.md) | A gateway's page passes for damaged ids, and retries are doubled | fixed | `a_gateways_page_never_passes_for_damaged_ids` |
 | [N](N-a-trace-lacks-disputed-records.md) | A search for a trace's id lacks records whose expiry is disputed, and is not stale | fixed | `accidents::present::an_answer_is_stale_if_only_one_of_two_clocks_hides_some_of_its_records` |
 | [N](N-counts-of-storms-fail-a-request.md) | The counts of storms make `/difference` and suspects run out of memory | partly fixed | none |
+| [N](N-replicas-lack-lines-after-the-upgrade.md) | Replicas that c796b1d took for one file go on lacking lines after the upgrade | fixed | `ingest::identity::tests::peers::workers_that_an_earlier_loader_took_for_one_keep_their_further_lines` |
+| [N](N-ingest-doubles-copies-that-it-knew.md) | `stratum ingest` stores copies again that c796b1d knew | partly fixed | `ingest::identity::tests::copies::fractions_that_could_not_recur_show_a_copy_wherever_it_lies` |
+| [N](N-a-renamed-file-is-doubled-after-its-successor.md) | A renamed file without dates is stored again if its successor was loaded first | fixed | `ingest::identity::tests::copies::a_renamed_file_may_be_loaded_after_its_successor` |
+| [N](N-an-unfinished-archive-invents-lines.md) | An unfinished `.gz` that ends in zeros, or was appended to, gives lines that nobody wrote | fixed | `ingest::source::tests::an_unfinished_archive_gives_only_lines_that_were_written` |
+| [N](N-a-message-moves-its-line.md) | A quoted date, a listing or a word like a zone moves lines by hours, or gets them refused | fixed | `ingest::reading::tests::a_listing_stays_in_place_wherever_it_lies` |
+| [N](N-json-times-and-numbers-are-misread.md) | Times of JSON lines go unread in silence, `2.0` is stored as `2`, and a label gives the level | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |

@@ -1,0 +1,14 @@
+# N: A renamed file without dates is stored again if its successor was loaded first
+
+- **State:** fixed
+- **Found by:** a tester of 831e09a. c796b1d stored it once
+- **Test:** `ingest::identity::tests::copies::a_renamed_file_may_be_loaded_after_its_successor`
+
+## How it showed
+`app.log` grew and was renamed. `stratum ingest app.log; stratum ingest app.log.1` then made 10,015 rows of 5,015 lines.
+
+## Cause
+An inode counted as evidence only until another file was seen at the noted path.
+
+## Fix
+It counts unless that file had the same inode. The tester's script failed on 831e09a, and passes.

@@ -1,0 +1,30 @@
+# N: `stratum ingest` stores copies again that c796b1d knew
+
+- **State:** partly fixed
+- **Found by:** a reviewer of the fix of FI1
+- **Test:** `ingest::identity::tests::copies::fractions_that_could_not_recur_show_a_copy_wherever_it_lies`, and the rest of that module; open: its `known_issue_a_short_log_with_times_of_day_that_begins_in_minute_0_is_stored_again`
+
+## How it showed
+831e09a stores each of these twice.
+
+| the copy | now |
+|---|---|
+| of a log with times of day, in another folder or under a rotated name | times at 8 different steps could not recur. At even steps they are presumed a copy's, unless the folders are replicas' or it is another generation |
+| of such a log that begins in hour 0, as a daily one does | only one that begins in the first minute is a stopwatch |
+| of `04:00:00,123,INFO`, or of journald's JSON | the parser is asked for the times |
+| that `sed -i.bak` leaves of a file with dates | two dated events are no banner |
+| that `zcat` leaves beside an archive | no program writes to a rotated name |
+| in a mirror whose original was touched | a replica's last write would be within seconds of the first, or of a zone's offset |
+
+## Cause
+What makes text distinctive or long is part of the uids, and so is strict and frozen. The same measure decided whether a file is that of a note, which needs neither.
+
+## Fix
+An opening has further measures that are only evidence, so no uid changes. `cli::files` has its former `fine_lines_of` again.
+
+## Cost
+Equal times of day at uneven steps are stored once, though a simulation with one seed could repeat them. So is a schedule of milliseconds in two folders without numbers that are named together, and the command says so.
+
+## Still open
+- A short log whose times of day begin in the first minute is the same bytes as a stopwatch's, and is stored again if it is fetched without its time. So is one with under 8 such times.
+- Without the notes, only the frozen measures count.
