@@ -41,15 +41,6 @@ pub struct FailureBody {
 }
 
 impl Failure {
-    /// For a step that only refines the sample of a valid request. Its one 400 is for its size, and the
-    /// request then goes on without it.
-    pub fn unless_too_large(self) -> Result<(), Self> {
-        match self.status {
-            StatusCode::BAD_REQUEST => Ok(()),
-            _ => Err(self),
-        }
-    }
-
     pub fn new(status: StatusCode, message: impl ToString) -> Self {
         Self {
             status,

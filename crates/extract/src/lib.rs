@@ -22,6 +22,7 @@ use arrow::{
     compute::cast,
     datatypes::DataType,
 };
+use md5::{Digest, Md5};
 use stratum_model::token::second_reading;
 use stratum_patterns::{LINE_BREAK, PatternList};
 
@@ -55,6 +56,9 @@ pub enum Extraction {
     Values,
     /// The digits of the nanoseconds in a text such as `1.5s`.
     Nanoseconds,
+    /// One of 65,536 lots: the first four digits of the text's MD5. Counting by it finds a common
+    /// text in bounded memory, however many and long the others are.
+    Lot,
 }
 
 stratum_wire::oneof!(Extraction {
@@ -66,6 +70,7 @@ stratum_wire::oneof!(Extraction {
     6 Values,
     7 FirstPattern(patterns),
     8 Nanoseconds,
+    9 Lot,
 });
 
 impl Extraction {
@@ -106,13 +111,14 @@ impl Extraction {
             Self::Exceptions => "exceptions",
             Self::Values => "values_text",
             Self::Nanoseconds => "nanoseconds_text",
+            Self::Lot => "md5",
         }
     }
 
     /// Those of its function, after the value.
     pub fn arguments(&self) -> Vec<&str> {
         match self {
-            Self::Pattern | Self::Exceptions | Self::Values | Self::Nanoseconds => Vec::new(),
+            Self::Pattern | Self::Exceptions | Self::Values | Self::Nanoseconds | Self::Lot => Vec::new(),
             Self::FirstPattern(text)
             | Self::Json(text)
             | Self::Logfmt(text)
@@ -191,10 +197,17 @@ impl Extractor {
                 Extraction::Exceptions => json::exceptions(text).map(Cow::Owned),
                 Extraction::Regex(_) | Extraction::Values => None,
                 Extraction::Nanoseconds => as_duration(text).map(|it| it.to_string().into()),
+                Extraction::Lot => Some(lot_of(text).into()),
             }));
         }
         Ok(Arc::new(found.finish()))
     }
+}
+
+/// What [`Extraction::Lot`] gives.
+pub fn lot_of(text: &str) -> String {
+    let digest = Md5::digest(text);
+    format!("{:02x}{:02x}", digest[0], digest[1])
 }
 
 fn values_of(maps: &MapArray) -> StringViewArray {
@@ -265,10 +278,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "x86")]
-    fn known_issue_a_path_whose_backslashes_all_look_like_escapes_is_garbled() {
-        let line = r#"path="D:\x86\bin""#;
-        check("logfmt_field", &["path"], line, Some(r"D:\x86\bin"));
+    fn a_path_whose_backslashes_all_look_like_escapes_is_kept() {
+        for (value, expected) in [
+            (r"D:\x86\bin", r"D:\x86\bin"),
+            (r"c:\temp\new", r"c:\temp\new"),
+            (r"C:\\temp\\new", r"C:\temp\new"),
+            (r#"E:\"full\""#, r#"E:"full""#),
+            (r"error:\nfull", "error:\nfull"),
+        ] {
+            let line = format!("path=\"{value}\"");
+            check("logfmt_field", &["path"], &line, Some(expected));
+        }
     }
 
     #[test]
@@ -295,5 +315,6 @@ mod tests {
             {"name":"exception","attributes":{"exception.type":"Oops","exception.stacktrace":"a\n\tb"}}]"#;
         check("exceptions", &[], events, Some("Oops\na\n\tb\n"));
         check("exceptions", &[], "[]", None);
+        assert_eq!(lot_of("a"), "0cc1");
     }
 }

@@ -23,10 +23,17 @@ pub(crate) fn field<'t>(text: &'t str, key: &str) -> Option<Cow<'t, str>> {
         // With an unknown escape, as in `"C:\temp\logs"`, its writer escapes nothing.
         true => {
             let as_written = value[1..].strip_suffix('"').unwrap_or(&value[1..]);
-            unquote(value).map_or(as_written.into(), Cow::Owned)
+            let unquoted = unquote(value).filter(|_| !starts_as_a_path(as_written));
+            unquoted.map_or(as_written.into(), Cow::Owned)
         }
         false => value.trim_end_matches(',').into(),
     })
+}
+
+/// As `C:\temp` does. A writer that escapes would have doubled that backslash.
+fn starts_as_a_path(written: &str) -> bool {
+    matches!(written.as_bytes(), [drive, b':', b'\\', next, ..]
+        if drive.is_ascii_alphabetic() && next.is_ascii_alphanumeric())
 }
 
 /// Each value as it is written, after the text between the last value and its `=`.

@@ -22,7 +22,7 @@ pub enum Scalar {
     Float(Box<Scalar>),
     /// A text as [`crate::as_number`] reads it: never NaN or infinite.
     Number(Box<Scalar>),
-    /// An integer as text.
+    /// An integer, or the row's time, as text.
     Text(Box<Scalar>),
     /// A text in lower case.
     Lower(Box<Scalar>),
@@ -55,6 +55,17 @@ impl Scalar {
     /// What `extraction` takes out of it.
     pub fn extract(self, extraction: Extraction) -> Self {
         Self::Extract(self.into(), extraction)
+    }
+
+    /// One of 65,536 lots, the same for rows that are equal in their service and in `texts`.
+    pub fn lot(texts: impl IntoIterator<Item = Scalar>) -> Self {
+        // The service is never NULL, and stands in for a text that is.
+        let add = |all: Self, text| {
+            let text = Self::Coalesce(vec![text, Fixed::Service.into()]);
+            Self::Concat(all.into(), text.into())
+        };
+        let all = texts.into_iter().fold(Fixed::Service.into(), add);
+        all.extract(Extraction::Lot)
     }
 
     /// The stored column that it is, if it is nothing more.
@@ -141,6 +152,7 @@ impl Scalar {
             Self::Integer(of) | Self::Float(of) | Self::Number(of) => {
                 takes(of, &[Utf8View, Int64])?
             }
+            Self::Text(of) if of.is(Fixed::Time) => true,
             Self::Text(of) | Self::RoundedDown(of) => takes(of, &[Int64])?,
             Self::Extract(of, Extraction::Values) => {
                 matches!(of.as_column(), Some(Column::Whole(_)))

@@ -92,6 +92,7 @@ impl Display for Scalar {
             Self::Extract(of, extraction @ Extraction::Regex(text)) => {
                 write!(out, "{}({of}, {})[1]", extraction.name(), regex(text))
             }
+            Self::Extract(of, Extraction::Lot) => write!(out, "left(md5({of}), 4)"),
             Self::Extract(of, extraction) => {
                 let arguments = extraction
                     .arguments()

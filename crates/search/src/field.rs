@@ -103,7 +103,16 @@ impl Names {
     /// From the first place that has it. Here `time` is a name too.
     pub fn value(&self, name: &str) -> Scalar {
         let field = self.field(name);
-        match &field.places()[..] {
+        let mut places = field.places();
+        // The column of services has only the start of a long name, and the resource has it whole.
+        if let [.., last] = &places[..]
+            && last.is(Fixed::Service)
+            && !matches!(field, Field::Column(_))
+        {
+            let whole = Scalar::attribute(AttributeMap::Resource, "service.name");
+            places.insert(places.len() - 1, whole);
+        }
+        match &places[..] {
             _ if name == "time" && !matches!(field, Field::Parsed(..)) => Fixed::Time.into(),
             [only] => only.clone(),
             places => Scalar::Coalesce(places.to_vec()),

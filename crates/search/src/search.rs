@@ -43,9 +43,6 @@ pub struct Search {
 }
 
 impl Search {
-    /// The columns in which repeats of one log are equal.
-    pub const LINE: [Fixed; 4] = [Fixed::Service, Fixed::Host, Fixed::Level, Fixed::Body];
-
     pub fn compile(signal: Signal, text: &str) -> Result<Self> {
         Self::of(signal, text, parse(text)?)
     }
@@ -378,29 +375,18 @@ impl Search {
             .limited_to(limit)
     }
 
-    /// The commonest logs, each as its [`Self::LINE`] and a count.
-    pub fn commonest_lines(&self, times: TimeRange, limit: usize) -> ScanRequest {
+    /// Each value of `key`, and its count.
+    pub fn counts_by(&self, times: TimeRange, key: Scalar) -> ScanRequest {
         let output = Output::Groups {
-            keys: Self::LINE.map(Scalar::from).into(),
+            keys: vec![key],
             measures: vec![Measure::CountRows],
         };
-        let ties = (0..Self::LINE.len()).map(SortKey::ascending);
         self.request(times, output)
-            .ordered_by(
-                [SortKey::descending(Self::LINE.len())]
-                    .into_iter()
-                    .chain(ties),
-            )
-            .limited_to(limit)
     }
 
     /// A service, and how many of its matches pass `test` too.
     pub fn counts_by_service(&self, times: TimeRange, test: Predicate) -> ScanRequest {
-        let output = Output::Groups {
-            keys: vec![Fixed::Service.into()],
-            measures: vec![Measure::CountRows],
-        };
-        let mut request = self.request(times, output);
+        let mut request = self.counts_by(times, Fixed::Service.into());
         request.predicate = Predicate::all([request.predicate, test]);
         request
     }

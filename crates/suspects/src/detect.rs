@@ -95,7 +95,8 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
         for (&event, &times) in &counts {
             let chances = match event {
                 Event::EndedAfter(call) => counts[&Event::Called(call)],
-                Event::Called(_) => [true, false].map(|it| *with_calls.get(&it).unwrap_or(&0)),
+                _ if needs_all_calls(runs, event) => {
+ [true, false].map(|it| *with_calls.get(&it).unwrap_or(&0))}
                 _ => [selected, runs.len() - selected],
             };
             // Most events end here, before their points are listed.
@@ -240,13 +241,24 @@ fn is_missed(event: Event) -> bool {
     matches!(event, Event::Called(_) | Event::Logged(_))
 }
 
+/// Whether only the runs that have all their calls could have had the event. A call that failed is
+/// known to be unanswered wherever it lies, so where there are such calls every run counts.
+fn needs_all_calls(runs: &[Run], event: Event) -> bool {
+    let is_late_hit = |run: &Run| !run.has_all_calls && run.span_of(event).is_some();
+    match event {
+        Event::Called(_) => true,
+        Event::Unanswered => !runs.iter().any(is_late_hit),
+        _ => false,
+    }
+}
+
 /// One for each run that could have had the event. One name may stand for many kinds of request, so
 /// an early end is measured only among the runs that got as far.
 fn points_of(runs: &[Run], event: Event) -> Vec<Point> {
+    let needs_all_calls = needs_all_calls(runs, event);
     let could = |run: &&Run| match event {
         Event::EndedAfter(call) => run.span_of(Event::Called(call)).is_some(),
-        Event::Called(_) => run.has_all_calls,
-        _ => true,
+        _ => run.has_all_calls || !needs_all_calls,
     };
     let point = |run: &Run| {
         let found = run.span_of(event);

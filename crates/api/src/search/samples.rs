@@ -12,7 +12,7 @@ use itertools::{Itertools, izip};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use stratum_model::{Nanos, Signal, TimeRange};
-use stratum_plan::{Predicate, Scalar};
+use stratum_plan::{Fixed, Predicate, Scalar, lot_of};
 use stratum_search::{
     ByService, Difference, FieldSummary, GROUPS_MAX, Search, Source, Steps, Tally,
 };
@@ -31,8 +31,10 @@ const DIFFERENCE_ROWS: u64 = 5000;
 /// Rows that are drawn lie up to 50 apart. Neighbours share a trace or a host, which would pass for
 /// a difference.
 const SHARE_MIN: f64 = 0.02;
-/// Of each side's commonest logs, so many are looked for in its sample.
-const LINES_CHECKED: usize = 20;
+/// Of the logs that a side's sample has too few of, the commonest are added.
+const LINES_ADDED_MAX: usize = 20;
+/// With the service, the columns in which repeats of one log are equal.
+const LINE: [Fixed; 3] = [Fixed::Host, Fixed::Level, Fixed::Body];
 /// Each slice of a range is one query.
 const SLICES_MAX: usize = 12;
 /// Rows lie by service, so one moment of many busy services takes a read for each. Beyond these, only
@@ -152,8 +154,7 @@ impl Route for Baseline {
         let sampled = drawn.is_partial() || usual.is_partial();
         for side in [&mut drawn, &mut usual] {
             if signal == Signal::Logs && side.is_partial() {
-                let added = side.add_missed_lines(&mut context).await;
-                added.or_else(Failure::unless_too_large)?;
+                side.add_missed_lines(&mut context).await?;
             }
         }
         let (selection, baseline) = (Sample::of(&drawn.tables)?, Sample::of(&usual.tables)?);
@@ -265,8 +266,16 @@ struct Drawn {
     tables: Vec<RecordBatch>,
     /// Of all the matches.
     total: u64,
-    /// The times whose every row was read for the draw, and the tables that came from each.
-    read: Vec<(TimeRange, Range<usize>)>,
+    read: Vec<Stretch>,
+}
+
+/// Times whose every row was read for a draw.
+struct Stretch {
+    times: TimeRange,
+    /// Those that came from it.
+    tables: Range<usize>,
+    /// How many rows it should have given.
+    due: usize,
 }
 
 impl Drawn {
@@ -276,36 +285,32 @@ impl Drawn {
     }
 
     /// Equal logs of one time are drawn together or not at all, so a draw can miss a storm of any
-    /// size. This counts the commonest lines exactly, and adds rows of those that have far too few.
+    /// size. This counts the lines of each lot exactly, and adds rows of those that have far too few.
     async fn add_missed_lines(&mut self, context: &mut SearchContext) -> Result<(), Failure> {
-        let count = |times| move |it: &Search| it.commonest_lines(times, LINES_CHECKED);
-        let counts = self.read.iter().map(|it| count(it.0)).collect();
-        let counts = context.scan_all_matches(counts).await?;
-        let share = (DIFFERENCE_ROWS as f64 / self.total as f64).min(1.0);
         let mut missed = Vec::new();
-        for ((times, tables), counts) in self.read.iter().zip(counts) {
-            let sample = Sample::of(&self.tables[tables.clone()])?;
-            let [a, b, c, d] = Search::LINE.map(|it| sample.column(it.name()));
-            let drawn = izip!(a, b, c, d).map(<[_; 4]>::from).counts();
-            let rows = counts
-                .column(Search::LINE.len())
-                .as_primitive::<Int64Type>();
-            for (row, &rows) in rows.values().iter().enumerate() {
-                let line = std::array::from_fn(|column| text(&counts, column, row));
-                let due = rows as f64 * share;
-                let lacking = due - drawn.get(&line).map_or(0.0, |&it| it as f64);
+        for stretch in &self.read {
+            let times = stretch.times;
+            let lots = move |it: &Search| it.counts_by(times, lot_of_line());
+            let lots = context.scan_matches(lots).await?;
+            let counts = lots.column(1).as_primitive::<Int64Type>().values();
+            let share = stretch.due as f64 / counts.iter().sum::<i64>() as f64;
+            let drawn = Sample::of(&self.tables[stretch.tables.clone()])?.rows_by_lot();
+            for (lot, &rows) in izip!(lots.column(0).as_string_view(), counts) {
+                let (lot, due) = (lot.unwrap_or_default(), rows as f64 * share);
+                let lacking = due - drawn.get(lot).map_or(0.0, |&it| it as f64);
                 // Rows that are each drawn by themselves are hardly ever so far short.
                 if lacking > 3.0 * due.sqrt() {
-                    missed.push((lacking as usize, *times, is_line(line)));
+                    missed.push((Reverse(lacking as usize), times.min, lot.to_owned(), times));
                 }
             }
         }
-        missed.sort_by_key(|it| Reverse(it.0));
-        let requests = missed.into_iter().take(LINES_CHECKED);
-        let requests = requests.map(|(rows, times, is_line)| {
+        missed.sort_by(|a, b| (a.0, a.1, &a.2).cmp(&(b.0, b.1, &b.2)));
+        let requests = missed.into_iter().take(LINES_ADDED_MAX);
+        let requests = requests.map(|(Reverse(rows), _, lot, times)| {
             move |search: &Search| {
                 let mut request = search.sample(times, 1.0, rows);
-                request.predicate = Predicate::all([request.predicate, is_line.clone()]);
+                let is_of_lot = Predicate::equals(lot_of_line(), lot.as_str());
+                request.predicate = Predicate::all([request.predicate, is_of_lot]);
                 request
             }
         });
@@ -315,13 +320,9 @@ impl Drawn {
     }
 }
 
-/// Passes the rows with these values of [`Search::LINE`].
-fn is_line(line: [Option<&str>; 4]) -> Predicate {
-    let columns = Search::LINE.map(Scalar::from).into_iter();
-    Predicate::all(columns.zip(line).map(|(column, value)| match value {
-        Some(value) => Predicate::equals(column, value),
-        None => Predicate::NotTrue(Predicate::Exists(column).into()),
-    }))
+/// The same for repeats of one log.
+fn lot_of_line() -> Scalar {
+    Scalar::lot(LINE.map(Scalar::from))
 }
 
 pub fn text(table: &RecordBatch, column: usize, row: usize) -> Option<&str> {
@@ -351,19 +352,27 @@ async fn draw(context: &mut SearchContext, ranges: &[TimeRange]) -> Result<Drawn
         move |search: &Search| search.sample(times, share, rows)
     });
     let tables = context.first_matches(requests.collect()).await?;
+    let stretch = |times, tables: Range<usize>| Stretch {
+        times,
+        due: slices[tables.clone()].iter().map(|it| due(it.1)).sum(),
+        tables,
+    };
     let read = if share > SHARE_MIN {
         let of_range = |&times: &TimeRange| {
             let first = slices.partition_point(|it| it.0.min < times.min);
-            (
-                times,
-                first..slices.partition_point(|it| it.0.min <= times.max),
-            )
+            let end = slices.partition_point(|it| it.0.min <= times.max);
+            (first < end).then(|| stretch(times, first..end))
         };
-        Vec::from_iter(ranges.iter().map(of_range).filter(|it| !it.1.is_empty()))
+        Vec::from_iter(ranges.iter().filter_map(of_range))
     } else {
-        let short = izip!(0.., &slices, &tables)
-            .filter(|(_, slice, (table, is_cut))| !is_cut && table.num_rows() < due(slice.1));
-        Vec::from_iter(short.map(|(at, slice, _)| (slice.0, at..at + 1)))
+        let of_slice = |(at, &(times, count), (table, is_cut)): (usize, &(TimeRange, u64), &(RecordBatch, bool))| {
+            let is_full = *is_cut || table.num_rows() >= due(count);
+            let drawn = table.column(0).as_primitive::<TimestampNanosecondType>();
+            let oldest = drawn.values().last().filter(|_| is_full);
+            let min = oldest.copied().unwrap_or(times.min);
+            stretch(TimeRange { min, ..times }, at..at + 1)
+        };
+        Vec::from_iter(izip!(0.., &slices, &tables).map(of_slice))
     };
     Ok(Drawn {
         tables: tables.into_iter().map(|it| it.0).collect(),
@@ -429,6 +438,14 @@ impl Sample {
     fn column(&self, wanted: &str) -> impl Iterator<Item = Option<&str>> {
         let parts = self.columns.iter().filter(move |it| it.1 == wanted);
         parts.flat_map(|(_, _, values)| values.as_string_view())
+    }
+
+    /// By [`lot_of_line`].
+    fn rows_by_lot(&self) -> HashMap<String, usize> {
+        let [hosts, levels, bodies] = LINE.map(|it| self.column(it.name()));
+        let lines = izip!(self.column("service"), hosts, levels, bodies).map(<[_; 4]>::from);
+        let texts = lines.map(|line| line.map(|it| it.or(line[0]).unwrap_or_default()).concat());
+        texts.counts_by(|text| lot_of(&text))
     }
 
     /// How many rows the average row was drawn with, itself included. Logs are drawn by their time,

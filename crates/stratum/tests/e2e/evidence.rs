@@ -1,10 +1,10 @@
 //! What `/suspects` and `/difference` report is there, and the searches that they give find it.
 //!
-//! Each test of a fix was seen to fail on the server of commit 79a50df0.
+//! Each test of a fix was seen to fail on the server of commit 79a50df0 or 831e09ac.
 
 use serde_json::{Value, json};
 
-use crate::bed::Bed;
+use crate::bed::{Bed, node};
 use crate::causes::child;
 use crate::records::*;
 use crate::search::{ask, line};
@@ -89,7 +89,9 @@ async fn a_queues_consumer_is_a_suspect_only_once_it_has_stopped() {
     };
     assert_eq!(suspects(400, 520, 520).await, json!([]));
     assert_eq!(suspects(400, 520, 880).await, json!([]));
-    assert_eq!(suspects(1000, 1120, 1120).await[0]["service"], "mailer");
+    let dead = suspects(1000, 1120, 1120).await[0].take();
+    assert_eq!(dead["service"], "mailer");
+    assert!(dead["reason"].as_str().unwrap().contains("in 100%"), "{dead}");
 }
 
 #[tokio::test]
@@ -111,6 +113,59 @@ async fn a_storm_of_equal_lines_in_one_second_is_not_left_to_chance() {
         let found = json!([answer["suspects"][0]["reason"], answer["sampled"]]);
         assert_eq!(found, json!([reason, true]));
     }
+}
+
+#[tokio::test]
+async fn a_storm_is_found_among_other_lines_that_fill_the_sample() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    for second in 0..16 {
+        let at = start + second * SECOND;
+        let served = (0..15_000).map(|n| line(at, "info", &format!("served {n}"), &[]));
+        let storm = vec![line(at, "error", "refused", &[]); if second < 4 { 0 } else { 10_000 }];
+        bed.store(&logs_of("web", served.chain(storm))).await;
+    }
+    let answer = ask(&bed, "/difference", during(start, 4, 16)).await;
+    assert_eq!(answer["differences"][0]["selection"], 0.4, "{answer}");
+}
+
+#[tokio::test]
+async fn long_lines_that_all_differ_are_compared_on_a_small_node() {
+    let small = node("query").env("STRATUM_MEMORY", "512MiB");
+    let bed = Bed::start([small, node("ingest,catalog")]).await;
+    let (start, tail) = (now() / HOUR * HOUR - HOUR, "and so on ".repeat(200));
+    for second in 0..60 {
+        let version = [("v", if second < 55 { "old" } else { "new" })];
+        let at = start + second * SECOND;
+        let log = |n| line(at, "info", &format!("{second} {n} {tail}"), &version);
+        bed.store(&logs_of("web", (0..4000).map(log))).await;
+    }
+    let mut request = during(start, 55, 60);
+    request["around_from"] = json!(rfc3339(start));
+    let answer = ask(&bed, "/difference", request).await;
+    assert_eq!(answer["differences"][0]["value"], "new", "{answer}");
+}
+
+#[tokio::test]
+async fn a_storm_among_long_patterns_that_all_differ_is_a_suspect_on_a_small_node() {
+    let small = node("query").env("STRATUM_MEMORY", "1GiB");
+    let bed = Bed::start([small, node("ingest,catalog")]).await;
+    let start = now() / HOUR * HOUR - HOUR;
+    let word = |n: u64| String::from_iter(n.to_string().bytes().map(|it| char::from(it + 55)));
+    let tail = "and so on ".repeat(20);
+    for minute in 0..10 {
+        let log = |n: u64| {
+            let at = start + n / 1500 * SECOND;
+            line(at, "info", &format!("GET /{} {tail}", word(n)), &[])
+        };
+        bed.store(&logs_of("web", (0..90_000).map(|n| log(minute * 90_000 + n)))).await;
+    }
+    let storm = vec![line(start + 550 * SECOND, "error", "refused", &[]); 50_000];
+    bed.store(&logs_of("web", storm)).await;
+    let mut request = during(start, 500, 600);
+    request["around_from"] = json!(rfc3339(start));
+    let answer = ask(&bed, "/suspects", request).await;
+    let reason = "web logs “refused” in 25% of its lines, against 0% usually.";
+    assert_eq!(answer["suspects"][0]["reason"], reason, "{answer}");
 }
 
 #[tokio::test]
@@ -173,8 +228,7 @@ async fn a_whole_name_finds_one_of_the_services_that_begin_alike() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it finds no row")]
-async fn known_issue_a_listed_value_of_a_long_service_name_finds_nothing() {
+async fn a_listed_value_of_a_long_service_name_finds_its_row() {
     let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
     let log = line(start + SECOND, "info", "served", &[]);
     bed.store(&logs_of(&"s".repeat(300), [log])).await;
@@ -183,5 +237,5 @@ async fn known_issue_a_listed_value_of_a_long_service_name_finds_nothing() {
     let value = ask(&bed, "/values", request).await["values"][0]["value"].take();
     let query = json!(format!("resource.service.name:{value}"));
     let rows = total(&bed, during(start, 0, 10), "query", query).await;
-    assert!(rows == 1, "it finds no row");
+    assert_eq!(rows, 1);
 }

@@ -143,8 +143,7 @@ impl Route for SuspectsRequest {
             true => (Vec::new(), None),
             false => {
                 let permit = COMPARISONS.acquire().await;
-                let counted = sample.count_storms(&mut context).await;
-                counted.or_else(Failure::unless_too_large)?;
+                sample.count_storms(&mut context).await?;
                 let requests = [Signal::Spans, Signal::Logs].map(|it| sample.request(it));
                 (context.scan_all(requests.into()).await?, Some(permit))
             }

@@ -18,7 +18,7 @@ use arrow::{
     datatypes::{Int64Type, TimestampNanosecondType},
 };
 use stratum_model::{SECOND, Signal, TimeRange};
-use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
+use stratum_plan::{Extraction, Fixed, Literal, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
 use stratum_search::{Search, in_traces_by_reading};
 use stratum_suspects::{Counts, Line};
 
@@ -156,7 +156,8 @@ impl Sample {
         Ok(())
     }
 
-    /// The times are counted first, since that is far cheaper, and fine times have no storms.
+    /// The times are counted first, since that is far cheaper, and fine times have no storms. Then
+    /// the lots are, so that only the lines of a few have to be told apart in memory.
     pub async fn count_storms(&mut self, context: &mut SearchContext) -> Result<(), Failure> {
         let (services, share) = match &self.untraced {
             Some((focus, share)) => (Some(&focus[..]), *share),
@@ -166,11 +167,11 @@ impl Sample {
             return Ok(());
         }
         let (times, among) = self.bounds(services);
-        let mut commonest = async |times, keys: Vec<Scalar>| {
+        let mut commonest = async |times, keys: Vec<Scalar>, only: Predicate| {
             let order = [SortKey::descending(keys.len())].into_iter();
             let order = order.chain((0..keys.len()).map(SortKey::ascending));
             let measures = vec![Measure::CountRows];
-            let among = Predicate::all([among.clone(), is_untraced()]);
+            let among = Predicate::all([among.clone(), is_untraced(), only]);
             let output = Output::Groups { keys, measures };
             let request = ScanRequest::new(Signal::Logs, times, among, output);
             let request = request.ordered_by(order).limited_to(STORMS_MAX);
@@ -178,12 +179,23 @@ impl Sample {
             let is_storm = |&rows: &i64| rows as f64 * share >= STORM_ROWS_MIN;
             Ok::<_, Failure>(table.slice(0, counts_in(&table).partition_point(is_storm)))
         };
-        let busy = commonest(times, vec![Fixed::Time.into()]).await?;
+        let busy = commonest(times, vec![Fixed::Time.into()], Predicate::TRUE).await?;
         let busy = busy.column(0).as_primitive::<TimestampNanosecondType>();
         let busy = busy.values().iter().map(|&it| TimeRange::at(it));
-        if let Some(times) = busy.reduce(TimeRange::hull) {
+        let Some(times) = busy.reduce(TimeRange::hull) else {
+            return Ok(());
+        };
+        let lot = Scalar::lot([
+            Scalar::Text(Box::new(Fixed::Time.into())),
+            Fixed::Host.into(),
+            Scalar::from(Fixed::Body).extract(Extraction::Pattern),
+        ]);
+        let lots = commonest(times, vec![lot.clone()], Predicate::TRUE).await?;
+        let lots = lots.column(0).as_string_view().iter().flatten();
+        let lots = Vec::from_iter(lots.map(Literal::from));
+        if !lots.is_empty() {
             let keys = rows::columns(Signal::Logs, self.matching_lines.as_ref());
-            self.storms = Some(commonest(times, keys).await?);
+            self.storms = Some(commonest(times, keys, Predicate::In(lot, lots)).await?);
         }
         Ok(())
     }
