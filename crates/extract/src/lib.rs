@@ -32,6 +32,9 @@ pub use self::{
     regexes::{CompiledRegex, RegexBudget, RegexError, RegexUse, UNINTERRUPTED_STEPS_MAX},
 };
 
+/// How many values [`Extraction::Lot`] has.
+pub const LOTS: usize = 1 << 16;
+
 /// A regular expression that could take too long over so much text is refused before any is read.
 const REGEX_TEXT_BYTES_MIN: usize = 64 << 10;
 

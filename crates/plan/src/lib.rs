@@ -37,7 +37,7 @@ pub use slices::TimeCuts;
 pub use sources::{Counter, RollupPlan, Share, Sources};
 pub use sql_text::has_wildcard;
 pub use stratum_extract::{
-    CompiledRegex, Extraction, Extractor, RegexBudget, RegexError, RegexUse,
+    CompiledRegex, Extraction, Extractor, LOTS, RegexBudget, RegexError, RegexUse,
     UNINTERRUPTED_STEPS_MAX, as_duration, as_number, lot_of,
 };
 pub use stratum_format::{AttributeMap, Column, Fixed, SERVICE_BYTES_MAX};

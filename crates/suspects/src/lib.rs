@@ -16,6 +16,7 @@
 
 mod detect;
 mod finding;
+mod lags;
 mod observe;
 mod rank;
 mod series;

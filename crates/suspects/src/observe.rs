@@ -12,6 +12,7 @@ use stratum_patterns::PatternList;
 
 use crate::{
     Focus, Line, Message, Operation, Origin, Span,
+    lags::Lags,
     series::{Period, Point},
 };
 
@@ -172,7 +173,7 @@ pub(crate) fn observe<'a>(
     let mut observer = Observer {
         read,
         parents,
-        lags: lags(&traces),
+        lags: lags(&traces, read),
         ..Observer::default()
     };
     let seen = &mut observer.seen;
@@ -265,6 +266,8 @@ impl<'a> Trace<'a> {
         let mut place_of = |origin: Origin<'a>| match origin.span_id.and_then(|id| places.get(id)) {
             Some(&place) => place,
             None => *stand_ins.entry(origin.service).or_insert_with(|| {
+                // Each line outside a trace has one, and room for four would triple their memory.
+                spans.reserve_exact(usize::from(spans.is_empty()));
                 spans.push(Span {
                     origin,
                     ..Span::default()
@@ -272,10 +275,8 @@ impl<'a> Trace<'a> {
                 spans.len() - 1
             }),
         };
-        let lines = lines
-            .into_iter()
-            .map(|line| (place_of(line.origin), line))
-            .collect();
+        let lines = lines.iter().map(|&line| (place_of(line.origin), line));
+        let lines = lines.collect();
         let mut children = vec![Vec::new(); spans.len()];
         for (place, span) in spans.iter().enumerate() {
             if let Some(&parent) = span.parent_span_id.and_then(|id| places.get(id)) {
@@ -342,28 +343,23 @@ fn callees<'a>(traces: &[Trace<'a>]) -> HashMap<Operation<'a>, Vec<&'a str>> {
         .collect()
 }
 
-/// For each operation, the longest that a call was seen to go on after the span that made it, as
-/// one through a queue does. A call is a child, and its server span if it has one.
-fn lags<'a>(traces: &[Trace<'a>]) -> HashMap<Operation<'a>, Nanos> {
-    let mut lags = HashMap::<Operation, Vec<Nanos>>::default();
+/// For each operation, how long to allow for a call that goes on after the span that made it, as one
+/// through a queue does. A call is a child, and its server span if it has one.
+fn lags<'a>(traces: &[Trace<'a>], read: &[TimeRange]) -> HashMap<Operation<'a>, Nanos> {
+    let mut lags = HashMap::<Operation, Lags>::default();
     for trace in traces {
-        for (span, children) in trace.spans.iter().zip(&trace.children) {
+        let spans = trace.spans.iter().zip(&trace.children);
+        for (span, children) in spans.filter(|it| it.0.origin.trace_id.is_some()) {
             let servers = children.iter().filter_map(|&it| trace.server_of(it));
             let calls = children.iter().map(|&it| &trace.spans[it]).chain(servers);
-            if let Some(last) = calls.map(end).max() {
-                let lag = last.saturating_sub(end(span));
-                lags.entry(operation(span)).or_default().push(lag);
-            }
+            let window = read.iter().find(|it| it.contains(end(span)));
+            let room = window.map_or(0, |it| it.max.saturating_sub(end(span)));
+            let calls = calls.map(|it| end(it).saturating_sub(end(span)));
+            lags.entry(operation(span)).or_default().add(room, calls);
         }
     }
-    let usual = lags.into_iter().map(|(it, lags)| (it, longest_usual(lags)));
-    usual.filter(|it| it.1 > 0).collect()
-}
-
-/// The 99th percentile. By the longest, one redelivery would excuse every missing call.
-fn longest_usual(mut lags: Vec<Nanos>) -> Nanos {
-    let at = lags.len() * 99 / 100;
-    *lags.select_nth_unstable(at).1
+    let allowed = lags.into_iter().map(|(it, lags)| (it, lags.allowed()));
+    allowed.filter(|it| it.1 > 0).collect()
 }
 
 #[derive(Default)]
@@ -471,6 +467,7 @@ impl<'a> Observer<'a, '_> {
                 .retain(|it| run.has_all_calls || !is_of_calls(it.0));
             run.events.sort();
             run.events.dedup_by_key(|it| it.0);
+            run.events.shrink_to_fit();
             self.seen.runs.entry(operation).or_default().push(run);
         }
     }
@@ -536,17 +533,4 @@ pub(crate) fn operation<'a>(span: &Span<'a>) -> Operation<'a> {
 
 fn end(span: &Span) -> Nanos {
     span.origin.time.saturating_add(span.duration.max(0))
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn one_late_call_is_no_usual_lag() {
-        let lags = |late| {
-            (0..1000)
-                .map(|it| if it < late { 150 } else { 0 })
-                .collect()
-        };
-        assert_eq!([1, 50].map(|it| super::longest_usual(lags(it))), [0, 150]);
-    }
 }

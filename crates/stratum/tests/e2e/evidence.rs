@@ -118,13 +118,13 @@ async fn a_storm_of_equal_lines_in_one_second_is_not_left_to_chance() {
 #[tokio::test]
 async fn a_storm_is_found_among_other_lines_that_fill_the_sample() {
     let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
-    for second in 0..16 {
+    for second in 0..28 {
         let at = start + second * SECOND;
         let served = (0..15_000).map(|n| line(at, "info", &format!("served {n}"), &[]));
         let storm = vec![line(at, "error", "refused", &[]); if second < 4 { 0 } else { 10_000 }];
         bed.store(&logs_of("web", served.chain(storm))).await;
     }
-    let answer = ask(&bed, "/difference", during(start, 4, 16)).await;
+    let answer = ask(&bed, "/difference", during(start, 4, 28)).await;
     assert_eq!(answer["differences"][0]["selection"], 0.4, "{answer}");
 }
 
@@ -146,16 +146,15 @@ async fn long_lines_that_all_differ_are_compared_on_a_small_node() {
 }
 
 #[tokio::test]
-async fn a_storm_among_long_patterns_that_all_differ_is_a_suspect_on_a_small_node() {
+async fn a_storm_among_patterns_that_all_differ_is_a_suspect_on_a_small_node() {
     let small = node("query").env("STRATUM_MEMORY", "1GiB");
     let bed = Bed::start([small, node("ingest,catalog")]).await;
     let start = now() / HOUR * HOUR - HOUR;
     let word = |n: u64| String::from_iter(n.to_string().bytes().map(|it| char::from(it + 55)));
-    let tail = "and so on ".repeat(20);
     for minute in 0..10 {
         let log = |n: u64| {
             let at = start + n / 1500 * SECOND;
-            line(at, "info", &format!("GET /{} {tail}", word(n)), &[])
+            line(at, "info", &format!("GET /wiki/{} served", word(n)), &[])
         };
         bed.store(&logs_of("web", (0..90_000).map(|n| log(minute * 90_000 + n)))).await;
     }

@@ -10,22 +10,24 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    iter::repeat_n,
+    iter::{repeat_n, zip},
 };
 
 use arrow::{
     array::{Array, AsArray, RecordBatch},
+    compute::filter_record_batch,
     datatypes::{Int64Type, TimestampNanosecondType},
 };
+use itertools::Itertools;
 use stratum_model::{SECOND, Signal, TimeRange};
-use stratum_plan::{Extraction, Fixed, Literal, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
+use stratum_plan::{Extraction, Fixed, LOTS, Literal, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
 use stratum_search::{Search, in_traces_by_reading};
 use stratum_suspects::{Counts, Line};
 
 use super::rows::{self, text};
 use crate::{
     failure::Failure,
-    search::context::SearchContext,
+    search::context::{SearchContext, unreadable},
     trace_sample::{self, Counter, Windows},
 };
 
@@ -37,7 +39,7 @@ const RETURNED_OF_WINDOWS_MAX: f64 = 50e3;
 const SERVICES_MAX: usize = 40;
 /// About as many as the rows allow, at 30 to a trace.
 const LISTED_TRACES_MAX: f64 = 2000.0;
-/// Of the times that most logs share, and of the lines that repeat most at one time.
+/// Of the times that most logs share, and of the lots that most lines fall in.
 const STORMS_MAX: usize = 5000;
 /// A storm is due at least so many rows of the sample.
 const STORM_ROWS_MIN: f64 = 5.0;
@@ -167,35 +169,40 @@ impl Sample {
             return Ok(());
         }
         let (times, among) = self.bounds(services);
-        let mut commonest = async |times, keys: Vec<Scalar>, only: Predicate| {
-            let order = [SortKey::descending(keys.len())].into_iter();
-            let order = order.chain((0..keys.len()).map(SortKey::ascending));
+        let count = |times, keys: Vec<Scalar>, only: Predicate| {
             let measures = vec![Measure::CountRows];
             let among = Predicate::all([among.clone(), is_untraced(), only]);
-            let output = Output::Groups { keys, measures };
-            let request = ScanRequest::new(Signal::Logs, times, among, output);
-            let request = request.ordered_by(order).limited_to(STORMS_MAX);
-            let table = context.scan(request).await?;
-            let is_storm = |&rows: &i64| rows as f64 * share >= STORM_ROWS_MIN;
-            Ok::<_, Failure>(table.slice(0, counts_in(&table).partition_point(is_storm)))
+            ScanRequest::new(Signal::Logs, times, among, Output::Groups { keys, measures })
         };
-        let busy = commonest(times, vec![Fixed::Time.into()], Predicate::TRUE).await?;
+        let storm_rows = STORM_ROWS_MIN / share;
+
+        let request = count(times, vec![Fixed::Time.into()], Predicate::TRUE);
+        let request = request.ordered_by([SortKey::descending(1), SortKey::ascending(0)]);
+        let busy = context.scan(request.limited_to(STORMS_MAX)).await?;
+        let busy = with_at_least(&busy, storm_rows)?;
         let busy = busy.column(0).as_primitive::<TimestampNanosecondType>();
         let busy = busy.values().iter().map(|&it| TimeRange::at(it));
         let Some(times) = busy.reduce(TimeRange::hull) else {
             return Ok(());
         };
+
         let lot = Scalar::lot([
             Scalar::Text(Box::new(Fixed::Time.into())),
             Fixed::Host.into(),
             Scalar::from(Fixed::Body).extract(Extraction::Pattern),
         ]);
-        let lots = commonest(times, vec![lot.clone()], Predicate::TRUE).await?;
-        let lots = lots.column(0).as_string_view().iter().flatten();
+        let lots = count(times, vec![lot.clone()], Predicate::TRUE);
+        let lots = context.scan(lots).await?;
+        // What a lot has of other lines, on average.
+        let others = count_in(&lots) / LOTS as f64;
+        let lots = with_at_least(&lots, storm_rows.max(others + 4.0 * others.sqrt()))?;
+        let lots = zip(counts_in(&lots), lots.column(0).as_string_view());
+        let lots = lots.k_largest(STORMS_MAX).filter_map(|it| it.1);
         let lots = Vec::from_iter(lots.map(Literal::from));
         if !lots.is_empty() {
             let keys = rows::columns(Signal::Logs, self.matching_lines.as_ref());
-            self.storms = Some(commonest(times, keys, Predicate::In(lot, lots)).await?);
+            let lines = count(times, keys, Predicate::In(lot, lots));
+            self.storms = Some(with_at_least(&context.scan(lines).await?, storm_rows)?);
         }
         Ok(())
     }
@@ -363,6 +370,12 @@ fn count() -> Output {
 /// The sum of a table's last column.
 pub fn count_in(table: &RecordBatch) -> f64 {
     counts_in(table).iter().sum::<i64>() as f64
+}
+
+/// The groups of a table that have so many rows.
+fn with_at_least(table: &RecordBatch, rows: f64) -> Result<RecordBatch, Failure> {
+    let has = counts_in(table).iter().map(|&it| it as f64 >= rows);
+    filter_record_batch(table, &has.collect()).map_err(unreadable)
 }
 
 fn counts_in(table: &RecordBatch) -> &[i64] {
