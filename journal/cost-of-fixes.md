@@ -363,7 +363,7 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | A statement whose worker is killed for its memory by both plans is tried a third time. A lone query that is stopped twice for memory empties the node's caches. A worker spells out dictionaries, and each piece of a reply costs an allocation and a deadline | [SQ12](bugs/SQ12-a-distinct-count-does-not-spill.md), [SE9](bugs/SE9-a-used-idle-node-says-try-again.md), [AC4](bugs/AC4-requests-and-replies-pass-the-memory.md) |
 | **A statement that fails for memory on a node with full caches empties them,** waits 250 ms, and may run once more. A query that is too large for a used node empties its caches, and runs twice before its 400. Reads of the cache's disk queue beyond 8 to 256 at once, and go to the bucket after 250 ms as before | [N](bugs/N-a-used-node-refuses-sql.md), [N](bugs/N-a-small-used-node-says-try-again.md) |
 | `/suspects`, `/api/dependencies` and `/difference` make more scans, and a pasted line that is no valid query one more. In the web UI, Services reads the rows at the edges of a typed range, and "Around it" takes up to four requests in three rounds, where it took two at once | [SE1](bugs/SE1-find-the-cause-drops-logs.md), [SE2](bugs/SE2-dependencies-miss-bursts.md), [SE6](bugs/SE6-samples-and-suspects-mislead.md), [N](bugs/N-a-slip-beside-a-time-of-day.md), [UI4](bugs/UI4-the-range-shown-is-not-the-one-counted.md), [UI6](bugs/UI6-around-it-shows-other-lines.md) |
-| A sampled `/difference` of logs groups up to about 250,000 rows of each side by their text, and reads up to 40 more samples. A sampled `/suspects` hashes the bodies of its logs outside traces, and counts those by time, and by pattern if many share one | [N](bugs/N-samples-miss-a-storm-of-equal-lines.md) |
+| A sampled `/difference` of logs hashes and counts the rows that it draws from a second time, and reads up to 40 more samples. A sampled `/suspects` hashes the bodies of its logs outside traces, and counts those by time, and twice more if many share one. Nodes of 831e09a and before do not help with those counts. Grouping by `resource.service.name` reads the resource, and not only `service` | [N](bugs/N-samples-miss-a-storm-of-equal-lines.md) |
 | A mistaken search with a word that ends in a bracket, or with four words up to the end of a mistaken step, costs one scan before its 400 | [N](bugs/N-lines-that-look-like-steps.md) |
 | The Collector drains programs' requests at 162 a second, where it was 837, at acks of 0.15 s. To watch 300 idle files takes 21% of a core, where it took 14%. `deploy/collector.sh` reserves up to 37 GiB of the disk | [CL3](bugs/CL3-the-collector-drops-large-batches.md), [CL4](bugs/CL4-the-collector-loses-its-queue.md), [CL7](bugs/CL7-the-collector-on-a-narrow-link.md), [N](bugs/N-the-collector-and-a-writer-that-does-not-append.md) |
 | **Availability** | |

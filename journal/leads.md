@@ -13,7 +13,6 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 **From reading**
 - `is_passed_over` skips a lost list of ids when any segment is passed over, and not only one beneath it.
 - A recovery may not match [an upload with unsorted keys](bugs/N-a-recovery-doubles-a-retry-across-the-upgrade.md#limits) with a reordered retry. A unit test that was written to show this did not.
-- Under a pasted line that is no valid query, a pattern's `query` may find more rows than were counted.
 - A proxy that answers keepalives for a frozen node could stall the Collector for an hour.
 - If a node of c796b1d takes the lead after a newer one has skipped snapshots' numbers, those fall back, and a tail that has a high one gets a 400.
 - A recovery that falls back on a damaged file's inputs forgets the ids of its times, though no record is missing.

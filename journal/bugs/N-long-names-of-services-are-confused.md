@@ -1,6 +1,6 @@
 # A service's whole name finds others that share its first 255 bytes
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** reading the code
 - **Test:** `evidence::a_whole_name_finds_one_of_the_services_that_begin_alike`
 
@@ -13,8 +13,5 @@ The `service` column has only the first 255 bytes, and only it was compared.
 ## Fix
 A name that may have been cut is compared with the resource's too. Counts by `service` are still by the column, as documented, and a click on one of them finds as many rows.
 
-## Still open
-The values of `resource.service.name` are listed cut to 255 bytes, and since this fix such a value finds no row (`known_issue_a_listed_value_of_a_long_service_name_finds_nothing`). The field `service` is sound.
-
 ## Review
-A second engineer tried twelve names, which held, and found that.
+A second engineer tried twelve names, which held, and found that the values of `resource.service.name` were listed cut, and so found no row. They are now taken from the resource (`evidence::a_listed_value_of_a_long_service_name_finds_its_row`).

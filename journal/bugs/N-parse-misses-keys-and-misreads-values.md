@@ -1,6 +1,6 @@
 # N: `parse` misses keys and misreads values
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of 79a50df0, on real processes
 - **Test:** `search_readings::parse_reaches_keys_that_are_named_like_a_map_or_the_pattern`, `tests::each_escape_is_undone_whatever_the_others_are`. The tester's script fails on 79a50df0.
 
@@ -15,8 +15,5 @@ Every name but a column's is looked for in the text first. One decoder undoes th
 
 `stats by time` still takes the row's time after `parse json`. That is right: `time` is a column, and `sort time` and `fields time` must go on meaning it.
 
-## Still open
-`parse logfmt` takes the backslashes of `"D:\x86\bin"` for escapes, which it did not before this fix (`known_issue_a_path_whose_backslashes_all_look_like_escapes_is_garbled`).
-
 ## Review
-A second engineer compared the keys with the earlier build's, which held, and found that path.
+A second engineer compared the keys with the earlier build's, which held, and found that `"D:\x86\bin"` was taken for escapes. A value that begins with a drive and a single backslash now stays as written (`tests::a_path_whose_backslashes_all_look_like_escapes_is_kept`).

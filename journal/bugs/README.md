@@ -370,13 +370,13 @@ The table names one test for each, and its file has the rest. A test named `know
 | [KT1](KT1-three-fault-tests-were-loosened.md) | Three fault tests were loosened (KT1 to KT3) | partly fixed | `reads_that_are_slower_than_writes_make_no_answer_stale` |
 | [N](N-a-killed-recovery-costs-ids.md) | A recovery that is killed and run again forgets ids | fixed | `catalog::recovered_ids::tests::the_segments_that_an_attempt_merges_are_left_for_the_next` |
 | [N](N-a-suspect-shows-another-error.md) | A suspect's search finds another service's error, or only an old one | fixed | `evidence::each_suspects_search_finds_the_errors_that_were_counted` |
-| [N](N-suspects-blame-a-healthy-queue.md) | Suspects blame the consumer of a healthy queue | partly fixed | `evidence::a_queues_consumer_is_a_suspect_only_once_it_has_stopped` |
-| [N](N-samples-miss-a-storm-of-equal-lines.md) | `/difference` and suspects miss a storm of equal lines | partly fixed | `evidence::a_storm_of_equal_lines_in_one_second_is_not_left_to_chance` |
+| [N](N-suspects-blame-a-healthy-queue.md) | Suspects blame the consumer of a healthy queue | fixed | `evidence::a_queues_consumer_is_a_suspect_only_once_it_has_stopped` |
+| [N](N-samples-miss-a-storm-of-equal-lines.md) | `/difference` and suspects miss a storm of equal lines | fixed | `evidence::a_storm_of_equal_lines_in_one_second_is_not_left_to_chance` |
 | [N](N-a-differences-click-finds-other-rows.md) | A click on a difference finds other rows than were counted | fixed | `evidence::a_differences_term_finds_the_rows_that_have_its_value` |
 | [N](N-only-matching-ignores-untraced-logs.md) | `only_matching` selects no log outside a trace | fixed | `evidence::only_matching_selects_logs_outside_traces` |
-| [N](N-long-names-of-services-are-confused.md) | A service's whole name finds others that share its first 255 bytes | partly fixed | `evidence::a_whole_name_finds_one_of_the_services_that_begin_alike` |
+| [N](N-long-names-of-services-are-confused.md) | A service's whole name finds others that share its first 255 bytes | fixed | `evidence::a_whole_name_finds_one_of_the_services_that_begin_alike` |
 | [N](N-a-negated-call-finds-what-it-excludes.md) | `-heartbeat()` finds the rows that it excludes | fixed | `search_readings::a_negation_never_finds_what_it_excludes` |
-| [N](N-parse-misses-keys-and-misreads-values.md) | `parse` misses keys and misreads values | partly fixed | `search_readings::parse_reaches_keys_that_are_named_like_a_map_or_the_pattern` |
+| [N](N-parse-misses-keys-and-misreads-values.md) | `parse` misses keys and misreads values | fixed | `search_readings::parse_reaches_keys_that_are_named_like_a_map_or_the_pattern` |
 | [N](N-small-faults-of-searches.md) | Five small faults of searches and of `stratum search` | fixed | `search_readings::a_limit_keeps_the_first_of_tied_groups` |
 | [N](N-a-used-node-refuses-sql.md) | A used, idle node refuses SQL that a fresh one answers | fixed | `tests::reruns::caches_give_way_before_a_statement_is_called_too_large` |
 | [N](N-a-small-used-node-says-try-again.md) | A used, idle node of 512 MiB says "try again" for as long as it is asked | fixed | `cache::tests::a_small_cache_has_few_reads_of_its_disk_under_way` |
@@ -406,3 +406,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-an-unfinished-archive-invents-lines.md) | An unfinished `.gz` that ends in zeros, or was appended to, gives lines that nobody wrote | fixed | `ingest::source::tests::an_unfinished_archive_gives_only_lines_that_were_written` |
 | [N](N-a-message-moves-its-line.md) | A quoted date, a listing or a word like a zone moves lines by hours, or gets them refused | fixed | `ingest::reading::tests::a_listing_stays_in_place_wherever_it_lies` |
 | [N](N-json-times-and-numbers-are-misread.md) | Times of JSON lines go unread in silence, `2.0` is stored as `2`, and a label gives the level | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
+| [N](N-counts-of-storms-fail-a-request.md) | The counts of storms make `/difference` and suspects run out of memory | fixed | `evidence::long_lines_that_all_differ_are_compared_on_a_small_node` |
+| [N](N-late-calls-hide-a-dead-service.md) | A few late calls hide a dead service from suspects | fixed | `lags::tests::late_calls_excuse_only_as_many_as_they_explain` |
+| [N](N-a-pasted-lines-pattern-finds-more.md) | Under a pasted line, a pattern's query can find more than was counted | fixed | `whole_line::tests::a_narrowed_line_keeps_the_punctuation_at_its_ends` |

@@ -121,7 +121,9 @@ impl Extraction {
     /// Those of its function, after the value.
     pub fn arguments(&self) -> Vec<&str> {
         match self {
-            Self::Pattern | Self::Exceptions | Self::Values | Self::Nanoseconds | Self::Lot => Vec::new(),
+            Self::Pattern | Self::Exceptions | Self::Values | Self::Nanoseconds | Self::Lot => {
+                Vec::new()
+            }
             Self::FirstPattern(text)
             | Self::Json(text)
             | Self::Logfmt(text)

@@ -9,7 +9,7 @@ use stratum_plan::{
 };
 
 use crate::{
-    compile,
+    WholeLine, compile,
     cursor::Order,
     field::{self, text_column},
     hints::{self, Guess, Vocabulary},
@@ -30,6 +30,8 @@ use crate::{
 pub struct Search {
     signal: Signal,
     text: String,
+    /// What was typed before any step, if it is read as a [`WholeLine`].
+    pub(crate) line: Option<String>,
     statement: Statement,
     /// See [`Self::filtered`].
     added: Vec<Statement>,
@@ -52,6 +54,7 @@ impl Search {
         Ok(Self {
             signal,
             text: text.to_owned(),
+            line: None,
             statement,
             added: Vec::new(),
             qualifies_parsed: false,
@@ -179,11 +182,15 @@ impl Search {
         let may_go_on = typed.chars().all(is_inert)
             && (typed.trim_end()).ends_with(|it: char| it.is_alphanumeric() || it == '*')
             && !matches!(filter, Query::Any(_));
+        // In quotes a line would be found whatever punctuation its ends have.
+        let line = self.line.as_ref().map(|it| format!("{it} | where {term}"));
+        let line = line.filter(|it| WholeLine::typed_in(self.signal, it) == self.line);
         let mut text = match (typed.trim(), may_go_on) {
             ("", _) => term.to_owned(),
             (closed, true) => format!("{closed} {term}"),
             (_, false) => format!("{term} | where {typed}"),
         };
+        text = line.unwrap_or(text);
         for step in steps {
             match step.kind {
                 StepKind::Stats { .. } => break,

@@ -64,12 +64,19 @@ impl WholeLine {
         };
         let mut statement = parse(text.trim()).ok()?;
         keep_ends(&mut statement.filter);
-        let search = Search::of(signal, text.trim(), statement).ok()?;
+        let mut search = Search::of(signal, text.trim(), statement).ok()?;
+        search.line = Some(filter.trim().to_owned());
         let mut mistake = mistake.clone();
         if is_timed {
             mistake.message += ". Nor does a row in this range have the whole text as a line";
         }
         Some(Self { search, mistake })
+    }
+
+    /// The part of `text` that is read as a line, if any is.
+    pub(crate) fn typed_in(signal: Signal, text: &str) -> Option<String> {
+        let mistake = Search::compile(signal, text).err()?;
+        Self::of(signal, text, &mistake)?.search.line
     }
 }
 
@@ -81,5 +88,37 @@ fn keep_ends(query: &mut Query) {
             term.pasted = Some(term.value.clone());
         }
         _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    fn read(text: &str) -> Search {
+        let as_line = |it| WholeLine::of(Signal::Logs, text, &it).unwrap().search;
+        Search::compile(Signal::Logs, text).unwrap_or_else(as_line)
+    }
+
+    #[test]
+    fn a_narrowed_line_keeps_the_punctuation_at_its_ends() {
+        for typed in [
+            "called init() twice:",
+            "service:cart [main] init() | limit 5",
+        ] {
+            let (search, term) = (read(typed), r#"pattern:"called <*>""#);
+            let narrowed = read(&search.narrowed(term));
+            let both = search.filtered(&[term.to_owned()]).unwrap();
+            let parts = |it: &Search| {
+                let text = it.predicate().to_string();
+                text.split(" AND ")
+                    .map(str::to_owned)
+                    .sorted()
+                    .collect_vec()
+            };
+            assert_eq!(parts(&narrowed), parts(&both), "{}", narrowed.text());
+        }
     }
 }

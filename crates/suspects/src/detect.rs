@@ -96,7 +96,8 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
             let chances = match event {
                 Event::EndedAfter(call) => counts[&Event::Called(call)],
                 _ if needs_all_calls(runs, event) => {
- [true, false].map(|it| *with_calls.get(&it).unwrap_or(&0))}
+                    [true, false].map(|it| *with_calls.get(&it).unwrap_or(&0))
+                }
                 _ => [selected, runs.len() - selected],
             };
             // Most events end here, before their points are listed.

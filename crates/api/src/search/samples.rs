@@ -365,7 +365,11 @@ async fn draw(context: &mut SearchContext, ranges: &[TimeRange]) -> Result<Drawn
         };
         Vec::from_iter(ranges.iter().filter_map(of_range))
     } else {
-        let of_slice = |(at, &(times, count), (table, is_cut)): (usize, &(TimeRange, u64), &(RecordBatch, bool))| {
+        let of_slice = |(at, &(times, count), (table, is_cut)): (
+            usize,
+            &(TimeRange, u64),
+            &(RecordBatch, bool),
+        )| {
             let is_full = *is_cut || table.num_rows() >= due(count);
             let drawn = table.column(0).as_primitive::<TimestampNanosecondType>();
             let oldest = drawn.values().last().filter(|_| is_full);

@@ -91,7 +91,10 @@ async fn a_queues_consumer_is_a_suspect_only_once_it_has_stopped() {
     assert_eq!(suspects(400, 520, 880).await, json!([]));
     let dead = suspects(1000, 1120, 1120).await[0].take();
     assert_eq!(dead["service"], "mailer");
-    assert!(dead["reason"].as_str().unwrap().contains("in 100%"), "{dead}");
+    assert!(
+        dead["reason"].as_str().unwrap().contains("in 100%"),
+        "{dead}"
+    );
 }
 
 #[tokio::test]
@@ -116,16 +119,23 @@ async fn a_storm_of_equal_lines_in_one_second_is_not_left_to_chance() {
 }
 
 #[tokio::test]
-async fn a_storm_is_found_among_other_lines_that_fill_the_sample() {
+async fn storms_are_found_among_other_lines_that_fill_the_sample() {
     let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    let storms = ["dropped", "lost", "refused", "reset"];
     for second in 0..28 {
         let at = start + second * SECOND;
-        let served = (0..15_000).map(|n| line(at, "info", &format!("served {n}"), &[]));
-        let storm = vec![line(at, "error", "refused", &[]); if second < 4 { 0 } else { 10_000 }];
-        bed.store(&logs_of("web", served.chain(storm))).await;
+        let mut logs = Vec::from_iter((0..15_000).map(|n| line(at, "", &format!("ok {n}"), &[])));
+        for body in storms.iter().filter(|_| second >= 4) {
+            logs.extend(vec![line(at, "", body, &[]); 2500]);
+        }
+        bed.store(&logs_of("web", logs)).await;
     }
     let answer = ask(&bed, "/difference", during(start, 4, 28)).await;
-    assert_eq!(answer["differences"][0]["selection"], 0.4, "{answer}");
+    let differences = answer["differences"].as_array().unwrap();
+    for body in storms {
+        let found = differences.iter().find(|it| it["value"] == body);
+        assert!(found.is_some_and(|it| it["selection"] == 0.1), "{answer}");
+    }
 }
 
 #[tokio::test]
@@ -156,7 +166,11 @@ async fn a_storm_among_patterns_that_all_differ_is_a_suspect_on_a_small_node() {
             let at = start + n / 1500 * SECOND;
             line(at, "info", &format!("GET /wiki/{} served", word(n)), &[])
         };
-        bed.store(&logs_of("web", (0..90_000).map(|n| log(minute * 90_000 + n)))).await;
+        bed.store(&logs_of(
+            "web",
+            (0..90_000).map(|n| log(minute * 90_000 + n)),
+        ))
+        .await;
     }
     let storm = vec![line(start + 550 * SECOND, "error", "refused", &[]); 50_000];
     bed.store(&logs_of("web", storm)).await;

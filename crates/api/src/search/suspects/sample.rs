@@ -20,7 +20,9 @@ use arrow::{
 };
 use itertools::Itertools;
 use stratum_model::{SECOND, Signal, TimeRange};
-use stratum_plan::{Extraction, Fixed, LOTS, Literal, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
+use stratum_plan::{
+    Extraction, Fixed, LOTS, Literal, Measure, Output, Predicate, Scalar, ScanRequest, SortKey,
+};
 use stratum_search::{Search, in_traces_by_reading};
 use stratum_suspects::{Counts, Line};
 
@@ -172,7 +174,12 @@ impl Sample {
         let count = |times, keys: Vec<Scalar>, only: Predicate| {
             let measures = vec![Measure::CountRows];
             let among = Predicate::all([among.clone(), is_untraced(), only]);
-            ScanRequest::new(Signal::Logs, times, among, Output::Groups { keys, measures })
+            ScanRequest::new(
+                Signal::Logs,
+                times,
+                among,
+                Output::Groups { keys, measures },
+            )
         };
         let storm_rows = STORM_ROWS_MIN / share;
 

@@ -1,0 +1,14 @@
+# N: Under a pasted line, a pattern's query can find more than was counted
+
+- **State:** fixed
+- **Found by:** reading the code
+- **Test:** `whole_line::tests::a_narrowed_line_keeps_the_punctuation_at_its_ends`
+
+## How it showed
+The `query` of a pattern had the pasted line in quotes, and so another filter than the search that was counted. It was not seen on a node.
+
+## Cause
+A line that is no valid query is looked for with the punctuation at its ends. A text in quotes is not.
+
+## Fix
+The query is the line as it was typed, and then `| where` with the pattern. That text is read again, and is used only if the same line comes of it.
