@@ -1,10 +1,10 @@
 #!/bin/bash
-# Runs the OpenTelemetry Collector on Linux, and keeps it from two states in which it drops what it has queued.
+# Runs the OpenTelemetry Collector on Linux, and keeps it from dropping what it has queued, and from reading a file under two names.
 #
 #   collector.sh [collector.yaml [more flags for the Collector]]
 #
 # OTELCOL names the program. STRATUM_QUEUE_BYTES is what each of its three queues may hold.
-# STRATUM_HAS_LINKS, true or false, says whether files are included together with links to them.
+# It restarts the Collector when that needs other settings: for a link, or for a disk that is full.
 # Send SIGTERM only to this script, or SIGINT to all its processes: for systemd, KillSignal=SIGINT.
 set -eu
 
@@ -12,8 +12,10 @@ set -eu
 is_stopping=false
 trap is_stopping=true INT TERM
 
+# It may have nowhere to say it, on a full disk.
+say() { echo "collector.sh: $*" >&2 || true; }
 fail() {
-    echo "collector.sh: $*" >&2
+    say "$@"
     exit 1
 }
 
@@ -62,31 +64,235 @@ for file in "${!sixteenths[@]}"; do
     fi
 done
 
-# Resolving links has risks of its own, so it is done only where `include` finds a file under two names.
-files_with_two_names() {
-    sed -En '/^ +include:/,/^ +[a-z_]+:/{/^ +(include:|-)/p}' "$config" | grep -o "/[^\"',]*" |
-        while read -r pattern; do compgen -G "$pattern" || true; done |
-        sort -u | xargs -r -d '\n' realpath -eq | sort | uniq -d
-}
-[[ $(files_with_two_names) ]] && has_links=true || has_links=false
-export STRATUM_HAS_LINKS=${STRATUM_HAS_LINKS:-$has_links}
-# It may have nowhere to say so, on a full disk.
-echo "collector.sh: STRATUM_QUEUE_BYTES=$STRATUM_QUEUE_BYTES STRATUM_HAS_LINKS=$STRATUM_HAS_LINKS" >&2 || true
+# A start deletes the requests that were in flight and then writes them back, so a kill or a full disk would lose them.
+# They are still in the queue's file, below the index of the next request to read. So that index is set back to the
+# first of them, and their list is emptied. The Collector passes over the gaps that the requests already sent have left.
+#
+# The file is a bbolt database. Its last key, qmv0, has exporterhelper's PersistentMetadata as a protobuf.
+# Each function below works on the file that `queue` names.
 
-# A start deletes the requests that were in flight and then writes them back, and a signal would end it in between.
-# But a Go program that inherits SIGINT as ignored ignores it until it is ready for it. So that is sent until it works.
-trap '' HUP
-(
-    trap '' INT
-    HOSTNAME=$HOSTNAME exec setpriv --pdeathsig KILL "${OTELCOL:-otelcol-contrib}" --config "$config" \
-        --feature-gates stanza.synchronousLogEmitter "${@:2}"
-) &
-collector=$!
-stop() {
-    trap '' INT TERM
-    while kill -INT "$collector" 2>/dev/null; do sleep 0.1; done
+# Prints $3 numbers of $2 bytes each, from offset $1.
+numbers() { od -Anone -v --endian=little --format "u$2" --skip-bytes "$1" --read-bytes $(($2 * $3)) "$queue"; }
+number() { echo $(($(numbers "$1" "$2" 1))); }
+# Writes the number $3 as $2 bytes at offset $1, durably.
+put() {
+    local byte escapes=
+    for ((byte = 0; byte < $2; byte++)); do printf -v escapes '%s\\x%02x' "$escapes" $(($3 >> 8 * byte & 255)); done
+    printf %b "$escapes" |
+        dd of="$queue" bs="$2" seek="$1" iflag=fullblock oflag=seek_bytes conv=notrunc,fsync status=none
 }
-trap stop INT TERM
-if $is_stopping; then stop; fi
-# The first wait ends early if a signal comes.
-wait "$collector" || wait "$collector"
+
+# Sets `page_bytes`, and `root` to the offset of the root page, by the later of the two meta pages whose checksums hold.
+find_root() {
+    local meta byte fnv transaction latest=-1
+    (($(number 16 8) == 0x2ED0CDAED)) && page_bytes=$(number 24 4) || return 1
+    for meta in 16 $((page_bytes + 16)); do
+        fnv=0xCBF29CE484222325 transaction=$(number $((meta + 48)) 8)
+        for byte in $(numbers "$meta" 1 56); do fnv=$(((fnv ^ byte) * 0x100000001B3)); done
+        if ((fnv == $(number $((meta + 56)) 8) && transaction > latest)); then
+            latest=$transaction root=$(($(number $((meta + 16)) 8) * page_bytes))
+        fi
+    done
+    ((latest >= 0))
+}
+
+# Goes down from the page at offset $1 to its last key, which must be $2. Sets the offsets `element` and `value`.
+find_last() {
+    local page=$1 depth kind key branch=1 leaf=2
+    for ((depth = 0; depth < 16; depth++)); do
+        kind=$(number $((page + 8)) 2) element=$((page + 16 * $(number $((page + 10)) 2)))
+        ((kind == branch)) || break
+        page=$(($(number $((element + 8)) 8) * page_bytes))
+    done
+    ((kind == leaf && element > page && $(number $((element + 8)) 4) == ${#2})) || return 1
+    key=$((element + $(number $((element + 4)) 4))) value=$((key + ${#2}))
+    [[ $(numbers "$key" 1 ${#2}) == "$(printf %s "$2" | od -Anone -v --format u1)" ]]
+}
+
+# Sets `held` to the bytes that the queue counts, and the offsets `read_index`, `field` of the list, and `end`.
+find_metadata() {
+    local bucket
+    find_root && find_last "$root" default || return 1
+    # A small bucket lies in the value itself.
+    bucket=$(number "$value" 8)
+    find_last $((bucket ? bucket * page_bytes : value + 16)) qmv0 || return 1
+    end=$((value + $(number $((element + 12)) 4))) held=0 read_index=0
+    # Fields 1 to 4 are a tag and eight bytes each, and are left out if zero. Field 5 is the list.
+    for ((field = value; field < end; field += 9)); do
+        case $(number "$field" 1) in
+            9 | 33) ;;
+            17) held=$(number $((field + 1)) 8) ;;
+            25) read_index=$((field + 1)) ;;
+            42) break ;;
+            *) return 1 ;;
+        esac
+    done
+}
+
+# Fails, and changes nothing, if the file is not laid out as expected.
+rewind() {
+    local list list_bytes=0 shift index first indexes
+    find_metadata || return 1
+    ((field < end)) || return 0
+    for ((list = field + 1, shift = 0; list + list_bytes < end && shift < 28; list++, shift += 7)); do
+        list_bytes=$((list_bytes | ($(number "$list" 1) & 127) << shift))
+    done
+    ((read_index > 0 && list + list_bytes == end)) || return 1
+    read -rd '' -a indexes < <(numbers "$read_index" 8 1 && numbers "$list" 8 $((list_bytes / 8)))
+    ((${#indexes[@]} * 8 == 8 + list_bytes)) || return 1
+    first=${indexes[0]}
+    for index in "${indexes[@]}"; do first=$((index < first ? index : first)); done
+    # In this order, so that the next start can finish it. The value is cut short before the list.
+    put "$read_index" 8 "$first" && put $((element + 12)) 4 $((field - value))
+}
+
+rewind_queues() {
+    local queue lock
+    for queue in "$directory"/exporter_*; do
+        [[ -s $queue ]] || continue
+        # The Collector's own lock, which one that was just killed may still hold.
+        exec {lock}<"$queue"
+        flock --wait 30 "$lock" || fail "another Collector is using $queue"
+        # A SIGINT to all processes must not cut a reading short.
+        (trap '' INT TERM && rewind) || say "cannot rewind $queue: do not kill the Collector before it listens"
+        exec {lock}<&-
+    done
+}
+
+# A file that `include` finds under two names is read twice while it is short. So a link is excluded for as long as its
+# file is read under another name. The patterns are the Collector's own account of them, with all its flags applied.
+otelcol=${OTELCOL:-otelcol-contrib}
+flags=(--config "$config" --feature-gates stanza.synchronousLogEmitter "${@:2}")
+export HOSTNAME STRATUM_EXCLUSION
+settings=$("$otelcol" print-config "${flags[@]}" 2>/dev/null) || say "cannot print the settings, so links are not excluded"
+# The lines of file_log's list $1.
+list() { sed -En "/^    file_log:/,/^ {0,4}[^ ]/{/^ {8}$1:/,/^ {0,8}[^ ]/{/^ {12}- /p}}" <<<"$settings"; }
+unquote() { sed -E "s/^ +- //; /^'/{s/^'|'\$//g; s/''/'/g}"; }
+mapfile -t include < <(list include | unquote)
+# To exclude too much here only leaves a link alone. So what bash would not understand stands for anything.
+mapfile -t exclude < <(list exclude | unquote | sed -E 's/^".*/*/; s/\{.*\}/*/; s/\*\*\//*/g')
+declare -A is_excluded=()
+
+# Prints the links to exclude. One that leads nowhere for the moment stays as it is.
+links_to_exclude() (
+    trap '' INT TERM
+    shopt -s nullglob globstar
+    declare -A rank=() is_read=()
+    IFS=
+    for pattern in "${include[@]}"; do
+        for name in $pattern; do
+            for other in "${exclude[@]}"; do [[ $name == $other ]] && continue 2; done
+            [[ $name != *[![:print:]]* ]] || continue
+            rank[$name]=0
+            if [[ -L $name ]]; then ${is_excluded[$name]:-false} && rank[$name]=2 || rank[$name]=1; fi
+        done
+    done
+    [[ ${rank[*]} == *[12]* || ${#is_excluded[@]} != 0 ]] || exit 0
+    # Of a file's names the first is read: its own, or else the link that is read now.
+    while IFS=' ' read -r file name; do
+        [[ ${rank[$name]} != 0 && ${is_read[$file]:-} ]] && is_excluded[$name]=true || is_excluded[$name]=false
+        is_read[$file]=true
+    done < <(
+        for name in "${!rank[@]}"; do echo "${rank[$name]}$name"; done | sort | cut -c2- |
+            xargs -r -d '\n' stat --dereference --format '%d:%i %n' -- 2>/dev/null
+    )
+    for name in "${!is_excluded[@]}"; do ! ${is_excluded[$name]} || echo "$name"; done | sort
+)
+
+# Prints the settings that exclude them, beside what was excluded before.
+exclusion() {
+    [[ $links ]] || { echo '{}' && return; }
+    printf 'receivers:\n  file_log:\n    exclude:\n'
+    { list exclude && sed -E "s/[][*?{}\\]/\\\\&/g; s/'/''/g; s/.*/            - '&'/" <<<"$links"; } | sed 's/\$/$$/g'
+}
+
+# A queue counts its requests' records, but stores their headers too, so tiny requests can outgrow any reservation.
+# So more is reserved while some is left. While the disk has no more, the queues may count only half of what that one
+# did. The Collector then holds its senders up, and keeps the room that it needs to take requests out.
+full_bytes=$STRATUM_QUEUE_BYTES least_bytes=$((STRATUM_QUEUE_BYTES / 32 + 4096))
+declare -A used=()
+
+# Near the end of what is reserved, it sets `bytes` to how far the file was ever written, and reserves more.
+has_room() {
+    local page_bytes first second sizes reserved free
+    sizes=$(stat --format '%s,%b * %B' "$queue") || return 0
+    reserved=${sizes#*,}
+    ((${sizes%,*} + full_bytes / 2 > reserved)) || return 0
+    # The file's size grows in large steps. Each meta page has the number of pages that were ever used.
+    page_bytes=$(number 24 4) && first=$(number 56 8) && second=$(number $((page_bytes + 56)) 8) || return 0
+    bytes=$(((first > second ? first : second) * page_bytes))
+    ((bytes + full_bytes / 2 <= reserved)) || {
+        free=$(stat --file-system --format '%a * %S' "$directory") && ((bytes + full_bytes - reserved <= free)) &&
+            fallocate --keep-size --offset $((reserved)) --length $((bytes + full_bytes - reserved)) "$queue"
+    }
+}
+
+# Sets `is_short`, and `cramped` to a queue that has grown though it is short of room.
+look_at_room() {
+    local file queue bytes
+    is_short=false cramped=
+    for file in "${!sixteenths[@]}"; do
+        queue=$directory/$file bytes=0
+        if [[ $file == exporter_* && -s $queue ]] && ! has_room; then
+            is_short=true
+            ((bytes <= ${used[$file]:-bytes})) || cramped=$queue
+        fi
+        used[$file]=$bytes
+    done
+}
+
+# While the Collector is stopped, since its pages can be read only then.
+resize_queues() {
+    local queue=$cramped held=$STRATUM_QUEUE_BYTES
+    if [[ $cramped ]]; then
+        say "the disk is full, and $cramped is near the end of its room"
+        find_metadata || true
+        held=$((held < STRATUM_QUEUE_BYTES ? held : STRATUM_QUEUE_BYTES))
+        STRATUM_QUEUE_BYTES=$((held / 2 > least_bytes ? held / 2 : least_bytes))
+    elif ! $is_short; then
+        STRATUM_QUEUE_BYTES=$full_bytes
+    fi
+    say "STRATUM_QUEUE_BYTES=$STRATUM_QUEUE_BYTES"
+}
+
+# Returns once the Collector has ended, must stop, or needs other settings.
+watch() {
+    local last=$links now
+    until $is_stopping || $needs_start || ! kill -0 "$collector" 2>/dev/null; do
+        sleep 0.5 &
+        wait $! || true
+        look_at_room
+        if [[ $cramped ]] && ((STRATUM_QUEUE_BYTES > least_bytes)); then needs_start=true; fi
+        if ! $is_short && ((STRATUM_QUEUE_BYTES < full_bytes)); then needs_start=true; fi
+        # Twice the same, since a rotation takes several steps.
+        now=$(links_to_exclude) || continue
+        if [[ $now != "$links" && $now == "$last" ]]; then needs_start=true; fi
+        last=$now
+    done
+}
+
+trap '' HUP
+needs_start=true is_short=false cramped=
+while $needs_start && ! $is_stopping; do
+    needs_start=false used=()
+    rewind_queues
+    resize_queues
+    look_at_room
+    links=$(links_to_exclude) is_excluded=()
+    while IFS= read -r name; do
+        [[ -z $name ]] || { is_excluded[$name]=true && say "excluding the link $name"; }
+    done <<<"$links"
+    STRATUM_EXCLUSION=$(exclusion)
+    # A signal would end the Collector as it starts, perhaps with lines read and their positions not saved. But a Go
+    # program that inherits SIGINT as ignored ignores it until it is ready for it. So that is sent until it works.
+    (
+        trap '' INT
+        # It dies with this script, even if that has only just been killed.
+        exec setpriv --pdeathsig KILL sh -c '[ "$PPID" = "$0" ] && exec "$@"' $$ \
+            "$otelcol" "${flags[@]}" --config env:STRATUM_EXCLUSION
+    ) &
+    collector=$!
+    watch
+    while kill -INT "$collector" 2>/dev/null; do sleep 0.1 || true; done
+    wait "$collector"
+done

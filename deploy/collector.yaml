@@ -35,7 +35,7 @@ receivers:
     # With the rotated files, which have what was written since the last poll: those with a counter or a date after
     # `.log`, and no suffix of a compressor. Rotate with `delaycompress`.
     include: ["/var/log/apps/*.log", "/var/log/apps/*.log.[0-9]", "/var/log/apps/*.log[._-]*[0-9][0-9]"]
-    # It is best to name here any link to such a file, and to set STRATUM_HAS_LINKS=false.
+    # collector.sh adds the links to such files. Without it, name them here.
     exclude: []
     start_at: beginning
     # `copytruncate` can cut off what was written since the last poll. Each saves every file's fingerprint.
@@ -58,8 +58,6 @@ receivers:
     # For transform/files, which takes them off again.
     include_file_path: true
     include_file_record_offset: true
-    # Only where it is needed: with it, a file that is renamed just as a poll opens it is read again from its start.
-    include_file_path_resolved: ${env:STRATUM_HAS_LINKS:-false}
     retry_on_failure:
       enabled: true
       max_elapsed_time: 0
@@ -126,14 +124,6 @@ processors:
           - set(log.cache["line"], ExtractPatterns(log.body, "^(?:\\{(?:[^{]*,)? ?\"(?:@?timestamp|time|ts|@t)\":)?(?:[\\t -_]|[A-Z][a-z]{2}|\\[[^]]*]|time=|ts=)*?\\d[T :](?P<time>\\d\\d:\\d\\d:\\d\\d[.,](?P<fraction>\\d{2,5}[1-9]))"))
           - set(log.cache["digits"], log.cache["digits"] + Len(log.cache["line"]["fraction"])) where log.cache["line"]["time"] != nil and log.cache["stated"][log.cache["line"]["time"]] == nil
           - set(log.cache["stated"][log.cache["line"]["time"]], true) where log.cache["line"]["time"] != nil
-      # A young file that has a link beside it, as cronolog keeps, is read under both names, and again from its start.
-      # A name with a date is not reused by rotation, so there a line is known by its place and the last line that stated a time.
-      # That needs STRATUM_HAS_LINKS. logrotate's `.log-20270104` is left out: its lines may have been read under the former name.
-      - shared_cache: true
-        conditions: ['log.attributes["log.file.record_offset"] < 1000000 and "${env:HOSTNAME:-}" != "" and IsMatch(log.attributes["log.file.path_resolved"], "2\\d{3}-?\\d\\d-?\\d\\d[^/]*$$") and not IsMatch(log.attributes["log.file.path_resolved"], "\\.log-[^/]*$$")']
-        statements:
-          - set(log.cache["dated"], XXH128(Concat([log.attributes["log.file.record_offset"], log.body], " "))) where IsMatch(log.body, "^(?:\\{(?:[^{]*,)? ?\"(?:@?timestamp|time|ts|@t)\":)?(?:[\\t -_]|[A-Z][a-z]{2}|\\[[^]]*]|time=|ts=)*?\\d[T :]\\d\\d:\\d\\d:\\d\\d")
-          - set(log.attributes["log.record.uid"], Concat([XXH3(Concat(["${env:HOSTNAME:-}", log.attributes["log.file.path_resolved"]], " ")), log.cache["dated"], log.attributes["log.file.record_offset"]], "-")) where log.cache["dated"] != nil
       - shared_cache: true
         statements:
           # A file is the same after its rotation.
@@ -142,7 +132,6 @@ processors:
           # Neighbours' uids begin alike, and so are looked up together.
           - set(log.attributes["log.record.uid"], Concat([XXH3(Concat(["${env:HOSTNAME:-}", log.attributes["log.file.path"], log.attributes["log.file.record_offset"] / 1000000], " ")), log.cache["hash"], log.attributes["log.file.record_offset"]], "-")) where log.cache["digits"] >= 18 and log.attributes["log.record.uid"] == nil
           - delete_key(log.attributes, "log.file.path")
-          - delete_key(log.attributes, "log.file.path_resolved")
           - delete_key(log.attributes, "log.file.record_offset")
       - *name_at_random
 

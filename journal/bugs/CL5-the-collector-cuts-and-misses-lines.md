@@ -21,5 +21,22 @@ The fix brings three rarer losses, and doubles [a short copy](N-the-collector-re
 The Collector knows a file only by its first bytes. `exclude_older_than` would forget idle live files too, and double them; a second receiver for rotated files cannot share the first one's positions. `compression: auto` compares the position with the compressed length, and so doubles lines. `skip_unmodified_files` does not keep a rotated file from its successor, which takes its position from among the closed files instead. The old settings lost lines at ordinary rotations, which is worse.
 The fix had also made polls a second apart, which [lost more lines](N-the-collector-and-a-writer-that-does-not-append.md), and was undone.
 
+### What was tried
+In `fileconsumer/file.go`, `makeReaders` leaves out a file whose first bytes equal another's, and `newReader` gives a saved position to the first file that begins with its bytes. Neither looks at a name or an inode, and both come before every stage that can be configured.
+Each setting that reaches them was run on the real Collector:
+
+| setting | a file equals its predecessor | two files share 16 KiB | a copy and its file begin with a hole |
+|---|---|---|---|
+| as shipped | the later is lost | one is lost | the copy's last lines are lost |
+| `ordering_criteria`: the oldest first | the same | the same | **the live file is never read again** |
+| `ordering_criteria`: only the newest of each name | the same | **a line is stored at every poll** | the same |
+| `skip_unmodified_files` | the same | **stored without end** | **stored without end** |
+| `max_concurrent_files: 2`, so that each file is a batch | the same | **stored without end** | **stored without end** |
+
+For the last line, we kept each line's newline, flushed after 0.5 s, and had the operator `recombine` join the pieces. That stored the last line of a deleted file, and a line that came in two pieces.
+But the position is then saved beyond a piece that is only in memory, so a kill lost the start of a buffered line. And a rotated file's last line was joined to its successor's first, since the operator knows a file only by its path.
+
+What is left is to tell files apart by their inodes. That takes a change in the Collector, or a program of our own in place of `file_log`, which has not been tried. `stratum ingest` does tell such files apart, but follows none.
+
 ## Review
 A second engineer ran logrotate on 40 busy files. With `create` each line was there once; `copytruncate` [doubles a file now and then](N-the-collector-reads-a-short-copy-again.md), and [a link to the day's file](N-the-collector-reads-a-file-and-its-link.md) always does. The changed tests are as strict as before, but for `a_shorter_file_that_follows_one_with_the_same_8_kib_is_read`, whose banner now fits the fingerprint. Its case is `known_issue_a_shorter_file_that_follows_one_with_the_same_16_kib_is_skipped`.

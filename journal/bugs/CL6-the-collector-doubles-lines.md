@@ -18,7 +18,7 @@ A deleted file counts as a predecessor of an equal one for a minute.
 
 ## Still open
 A file that is away for over a minute is read again; a longer memory would skip new files that equal deleted ones. No setting renews an idle file's fingerprint, so the upgrade has a step for it: `Reader.Read` lengthens one only after it has read a byte, and a change of `fingerprint_size` only shortens it.
-To sort the files by `mtime` would let the idle one claim its position first, but it would also put the copy that `copytruncate` makes before the live file.
+To sort the files by `mtime` lets the idle one claim its position first. But it also puts the copy that `copytruncate` makes before the live file: [in a run](CL5-the-collector-cuts-and-misses-lines.md#what-was-tried) with a writer that does not append, the live file was never read again.
 
 ## Review
 A second engineer read the wider pattern of dates, and renamed files while the Collector was down. Nothing was doubled.

@@ -20,6 +20,10 @@ See [CL4](CL4-the-collector-loses-its-queue.md). An export that keeps arriving c
 ## Still open
 Each queue has a connection of its own. A link of under 140 kbit/s for each that has a backlog, or one that cannot carry what is in flight in an hour, may still never drain. The Collector has no setting that sends fewer requests when they time out. Lower `num_consumers` there.
 
+## Behind a balancer
+A balancer of calls answers the keepalives itself. One of two nodes was frozen behind one, and 400 requests were sent. All were stored after 63 s behind nginx at its defaults, after 55 s behind HAProxy with `timeout server 50s`, and after 13 s with `on-marked-down shutdown-sessions`.
+With neither, which HAProxy warns of, the queue stood still until the node was thawed after 200 s, and then lost nothing. docs/collector.md says what to set.
+
 ## Review
 A second engineer only read the settings.
 A third drained 7.7 MB of spans over 160 kbit/s with no byte wasted. With logs and spans over 200 to 250 kbit/s, bodies were cut off and sent again. A silent or trickling body got its 503 after 60 s, and a node stopped in 5 s with one still arriving.

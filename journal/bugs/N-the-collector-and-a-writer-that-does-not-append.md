@@ -20,4 +20,4 @@ Fingerprints are read and saved five times as often: 300 idle files take 21% of 
 The first two tests do not pass with the settings of 79a50df.
 
 ## Still open
-The lines of the last 200 ms before each rotation. No setting tells two files that begin with the same 16 KiB apart. Write with `>>`, or rotate by renaming.
+The lines of the last 200 ms before each rotation. No setting tells two files that begin with the same 16 KiB apart: [four were tried](CL5-the-collector-cuts-and-misses-lines.md#what-was-tried), and three lose or double more. Write with `>>`, or rotate by renaming.

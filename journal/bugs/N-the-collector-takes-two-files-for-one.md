@@ -23,7 +23,7 @@ It keeps a descriptor open for each file: 3,015 for 3,000 files, where it had 92
 [CL5](CL5-the-collector-cuts-and-misses-lines.md) has since raised the fingerprint to 16 KiB and the limit to 16,384, and set `on_truncate: read_new`.
 Of files that exist at once and agree in their first 16 KiB, the Collector reads one. It takes a new file that begins with all of a recent, shorter one for that file, and skips as much as it had read there. Have each file's first line state a time, or raise `fingerprint_size`.
 Among over 8,192 files, two that agree in 16 KiB may fall into different batches, and are then stored again at every poll. Keep `max_concurrent_files` at twice the number of files.
-The Collector's maintainers know of it, as issue 46496 of opentelemetry-collector-contrib, which is open. A receiver for each file would tell files that exist at once apart, but not a file from its successor, and it must be named before the file exists.
+[Four more settings were tried](CL5-the-collector-cuts-and-misses-lines.md#what-was-tried), and none reads both once. The Collector's maintainers know of it, as issue 46496 of opentelemetry-collector-contrib, which is open. A receiver for each file would tell files that exist at once apart, but not a file from its successor, and it must be named before the file exists.
 
 ## Review
 A second engineer found a setting left to try, `on_truncate`. Files with a banner of over 8 KiB were rotated by logrotate's `create` and `copytruncate`, each shorter than the last. Of 10,400 lines, 3,200 were stored without it, and all with it.

@@ -1,6 +1,7 @@
 //! The queues of the recommended Collector, with large requests, outages and faults of its own.
 
-use std::fs::Metadata;
+use std::fs::{File, Metadata};
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -216,7 +217,7 @@ fn default_queue_mib(grown_mib: u64, free_mib: u64) -> u64 {
     bash.args(["-c", &disk, script]).arg(config);
     let said = bash.current_dir(repository()).output().unwrap().stderr;
     let said = String::from_utf8(said).unwrap();
-    let bytes = said.split(['=', ' ']).nth(2).unwrap();
+    let bytes = said.split(['=', '\n']).nth(1).unwrap();
     bytes.parse::<u64>().expect(&said) >> 20
 }
 
@@ -229,18 +230,75 @@ fn the_script_takes_half_of_the_free_room_though_one_queue_has_grown() {
     assert_eq!(default_queue_mib(1900, 1000), 128);
 }
 
-/// The queue counts no headers, but stores them. So a full disk can still make its writes fail.
-#[tokio::test]
-#[should_panic(expected = "the queue stays within its room")]
-async fn known_issue_requests_of_one_span_outgrow_the_room_that_the_script_reserves() {
-    let bytes = 32 << 10;
-    let collector = listening(Collector::through_script(bytes), NOWHERE).await;
-    while collector.queued().await < Some(bytes - 1000) {
-        queue_spans(&collector, 1, 10).await;
-    }
+/// Queues one span with a header that the queue stores, but does not count. False if it is held up.
+async fn queue_tiny_request(collector: &Collector, id: u64) -> bool {
+    let url = format!("http://{}/v1/traces", collector.http_address());
+    let request = (reqwest::Client::new().post(url))
+        .header("content-type", "application/x-protobuf")
+        .header("x-padding", "x".repeat(20_000))
+        .body(spans_of("shop", [large_span(id, 2000)]).body)
+        .timeout(Duration::from_secs(2));
+    (request.send().await).is_ok_and(|it| it.status().is_success())
+}
+
+fn reserved_for_spans(collector: &Collector) -> u64 {
     let queue = collector.folder().join("state/exporter_otlp_grpc__traces");
-    let taken = queue.metadata().unwrap().blocks() * 512;
-    assert!(taken <= 3 * bytes, "the queue stays within its room");
+    queue.metadata().unwrap().blocks() * 512
+}
+
+/// The file's first page has the size of a page, and how many were ever used.
+fn used_by_spans(collector: &Collector) -> u64 {
+    let queue = collector.folder().join("state/exporter_otlp_grpc__traces");
+    let mut head = [0; 60];
+    File::open(queue).unwrap().read_exact(&mut head).unwrap();
+    let number = |at: usize| u32::from_le_bytes(head[at..at + 4].try_into().unwrap());
+    u64::from(number(24)) * u64::from(number(56))
+}
+
+#[tokio::test]
+async fn the_script_reserves_more_for_tiny_requests_before_they_need_it() {
+    let bytes = 1 << 20;
+    let collector = listening(Collector::through_script(bytes), NOWHERE).await;
+    let mut ids = 0..;
+    while used_by_spans(&collector) < 4 * bytes {
+        queue_tiny_request(&collector, ids.next().unwrap()).await;
+    }
+    let spare = async || reserved_for_spans(&collector).saturating_sub(used_by_spans(&collector));
+    eventually("room is left", spare, |it| *it >= bytes / 2).await;
+}
+
+/// The disk only seems full to the script, since a real one takes privileges.
+#[tokio::test]
+async fn on_a_full_disk_tiny_requests_are_held_up_before_they_outgrow_their_room() {
+    let bytes = 1 << 20;
+    let mut collector = Collector::through_script(bytes);
+    let [full, functions] = ["full", "functions"].map(|it| collector.folder().join(it));
+    let stat = format!(
+        r#"stat() {{ [[ $1 == --file-system && -e {} ]] && echo 0 || command stat "$@"; }}"#,
+        full.display()
+    );
+    std::fs::write(&functions, stat).unwrap();
+    collector.start(NOWHERE, &[("BASH_ENV", functions.to_str().unwrap())]);
+    let nothing = spans_of("shop", []);
+    collector.receiver().send(&nothing).await.unwrap();
+    let reserved = reserved_for_spans(&collector);
+    std::fs::write(&full, "").unwrap();
+    // Until the file has entered the last sixth of its room.
+    let mut ids = 0..;
+    while used_by_spans(&collector) < reserved - bytes / 3
+        && !collector.output().contains("near the end of its room")
+    {
+        queue_tiny_request(&collector, ids.next().unwrap()).await;
+    }
+    let starts = async || collector.output().matches("Everything is ready").count();
+    eventually("it has started again", starts, |it| *it == 2).await;
+    assert!(!queue_tiny_request(&collector, 1 << 32).await);
+    assert!(used_by_spans(&collector) < reserved);
+
+    std::fs::remove_file(full).unwrap();
+    eventually("it has room again", starts, |it| *it == 3).await;
+    let is_taken = async || queue_tiny_request(&collector, 1 << 32).await;
+    eventually("it takes requests again", is_taken, |it| *it).await;
 }
 
 /// What a start logs before it deletes the requests that were in flight, and once it has written them
@@ -286,12 +344,51 @@ async fn assert_every_span_is_stored(collector: Collector) {
 #[tokio::test]
 async fn the_script_lets_a_start_finish_before_it_stops_the_collector() {
     let mut collector = with_requests_in_flight(Collector::through_script(40 << 20)).await;
-    start_until(&mut collector, DELETING).await;
+    start_until(&mut collector, "Starting extensions").await;
     collector.terminate().await;
     let output = collector.output();
-    let (_, rest) = output.rsplit_once(DELETING).unwrap();
-    assert!(rest.contains(WRITTEN_BACK) && rest.contains("Shutdown complete"));
+    let (_, rest) = output.rsplit_once("Starting extensions").unwrap();
+    assert!(rest.contains("Everything is ready") && rest.contains("Shutdown complete"));
     assert_every_span_is_stored(collector).await;
+}
+
+#[tokio::test]
+async fn through_the_script_a_start_deletes_nothing_and_so_may_be_killed() {
+    let mut collector = with_requests_in_flight(Collector::through_script(40 << 20)).await;
+    for line in ["STRATUM_QUEUE_BYTES", "Loaded queue", "Exporting failed"].repeat(2) {
+        start_until(&mut collector, line).await;
+        collector.kill();
+    }
+    assert!(!collector.output().contains(DELETING));
+    assert_every_span_is_stored(collector).await;
+}
+
+/// Those have left gaps after the request that is still in flight.
+#[tokio::test]
+async fn the_script_rewinds_over_requests_that_were_stored_since() {
+    let mut bed = Bed::single().await;
+    bed.cluster.nodes[0].kill();
+    let mut collector = Collector::through_script(1 << 20);
+    let patient = json!({ "initial_interval": "1h", "max_interval": "1h" });
+    collector.set(json!({ "exporters": { "otlp_grpc": { "retry_on_failure": patient } } }));
+    let mut collector = listening(collector, &url_of(&bed)).await;
+    queue_spans(&collector, 1, 10).await;
+    let tried = async || failures(&collector.output());
+    eventually("the first waits for its retry", tried, |it| *it > 0).await;
+    bed.cluster.start_stopped().await.unwrap();
+    let later = async || {
+        let request = spans_of("shop", [span(2, 1, "later", now())]);
+        collector.receiver().send(&request).await.unwrap();
+        bed.count("spans").await
+    };
+    eventually("a later one is stored", later, |it| *it > 0).await;
+    collector.kill();
+    let collector = listening(collector, &url_of(&bed)).await;
+    let first = async || bed.count("spans WHERE name = 'pay'").await;
+    eventually("the first is stored", first, |it| *it == 1).await;
+    drain(&collector).await;
+    let output = collector.output();
+    assert!(!output.contains(DELETING) && !output.contains("Dropping"));
 }
 
 /// How many requests a start has found, by its `log`: those waiting and those in flight, less the missing.
@@ -307,7 +404,7 @@ fn requests_found(log: &str) -> u64 {
 /// The gap lasts from some tens of milliseconds to seconds, by the disk. So it is sought until it is hit.
 #[tokio::test]
 #[should_panic(expected = "every span is stored")]
-async fn known_issue_a_collector_that_is_killed_as_it_starts_loses_requests() {
+async fn known_issue_without_the_script_a_kill_during_the_start_loses_requests() {
     let mut collector = with_requests_in_flight(Collector::new("otlp_grpc")).await;
     let mut delay = Duration::from_millis(40);
     for _ in 0..30 {

@@ -166,10 +166,9 @@ async fn lines_with_times_are_stored_once_though_their_file_has_a_link() {
     tokio::join!(check("app.log.20270104"), check("app-2027-01-04.log"));
 }
 
-/// As if the link had been made after the script looked.
 #[tokio::test]
 #[should_panic(expected = "each line is stored once")]
-async fn known_issue_a_link_that_the_script_has_not_seen_doubles_lines_with_times() {
+async fn known_issue_without_the_script_a_short_file_and_a_link_to_it_are_both_stored() {
     let lines = ["2027-01-04 07:00:00 up", "2027-01-04 07:00:01 up"];
     let collector = Collector::new("otlp_grpc");
     assert_a_linked_file_is_stored_once(collector, "app.log.20270104", &lines).await;
@@ -179,11 +178,11 @@ fn through_script() -> Collector {
     Collector::through_script(1 << 20)
 }
 
-/// As on a machine where the script has found a link.
-fn resolving_links() -> Collector {
-    let mut collector = Collector::new("otlp_grpc");
-    let resolving = json!({ "include_file_path_resolved": true });
-    collector.set(json!({ "receivers": { "file_log": resolving } }));
+/// On a machine where some file has a link.
+fn beside_a_link() -> Collector {
+    let collector = through_script();
+    collector.append("other-1", "");
+    symlink("other-1.log", collector.folder().join("other.log")).unwrap();
     collector
 }
 
@@ -211,9 +210,8 @@ async fn a_file_that_is_renamed_as_it_is_opened_keeps_its_position() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is stored once")]
-async fn known_issue_beside_links_a_file_that_is_renamed_as_it_is_opened_is_read_again() {
-    assert_a_file_that_is_renamed_as_it_is_opened_is_read_once(resolving_links()).await;
+async fn beside_links_a_file_that_is_renamed_as_it_is_opened_keeps_its_position() {
+    assert_a_file_that_is_renamed_as_it_is_opened_is_read_once(beside_a_link()).await;
 }
 
 async fn assert_fine_times_outlast_a_rotation_to_a_dated_name(collector: Collector) {
@@ -234,14 +232,13 @@ async fn lines_with_fine_times_that_are_read_again_under_a_dated_name_are_stored
 }
 
 #[tokio::test]
-#[should_panic(expected = "each line is stored once")]
-async fn known_issue_beside_links_lines_that_are_read_again_under_a_dated_name_are_doubled() {
-    assert_fine_times_outlast_a_rotation_to_a_dated_name(resolving_links()).await;
+async fn beside_links_lines_that_are_read_again_under_a_dated_name_are_stored_once() {
+    assert_fine_times_outlast_a_rotation_to_a_dated_name(beside_a_link()).await;
 }
 
 #[tokio::test]
 async fn a_dated_file_that_is_overwritten_keeps_the_lines_that_it_repeats() {
-    let mut tail = Tail::start(resolving_links()).await;
+    let mut tail = Tail::start(beside_a_link()).await;
     for start in ["07:00:00", "07:00:01"] {
         let text = format!("Jan  4 {start} job\nok\n");
         fs::write(tail.collector.folder().join("job-2027-01-04.log"), text).unwrap();
@@ -259,9 +256,36 @@ async fn a_file_whose_link_is_excluded_is_read_once() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "each line is stored once")]
-async fn known_issue_a_short_file_without_times_and_a_link_to_it_are_both_stored() {
-    assert_a_linked_file_is_stored_once(through_script(), "app.log.20270104", &["1", "2"]).await;
+async fn lines_without_times_are_stored_once_though_their_file_has_a_link() {
+    let check = |name| assert_a_linked_file_is_stored_once(through_script(), name, &["1", "2"]);
+    tokio::join!(check("app.log.20270104"), check("today.log"));
+}
+
+#[tokio::test]
+async fn a_link_is_excluded_only_while_its_file_is_read_under_another_name() {
+    let mut tail = Tail::start(through_script()).await;
+    tail.settle().await;
+    let (folder, link) = (tail.collector.folder().to_owned(), "it's [a] ${link}");
+    for (starts, target) in [(2, "app.log.20270104"), (3, "app.log.20270104.x")] {
+        fs::write(folder.join(target), "").unwrap();
+        symlink(target, folder.join("next")).unwrap();
+        tail.rename("next", &format!("{link}.log"));
+        let started = async || tail.collector.output().matches("is ready").count();
+        eventually("it has other settings", started, |it| *it == starts).await;
+        for line in 1..=2 {
+            tail.collector.append(link, &format!("{starts}.{line}\n"));
+            tail.settle().await;
+        }
+    }
+    assert_eq!(tail.stored().await.len(), 4);
+}
+
+#[tokio::test]
+async fn a_link_is_read_if_the_settings_exclude_its_file() {
+    let mut collector = beside_a_link();
+    let dated = collector.folder().join("**/*.{log,txt}.2027*");
+    collector.set(json!({ "receivers": { "file_log": { "exclude": [dated] } } }));
+    assert_a_linked_file_is_stored_once(collector, "app.log.20270104", &["1", "2"]).await;
 }
 
 /// What was written since the last poll is all that `copytruncate` can cut off.
