@@ -268,7 +268,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [SQ12](SQ12-a-distinct-count-does-not-spill.md) | A plain distinct count does not spill | fixed | `large::tests::a_frugal_plan_whose_worker_was_killed_gets_a_smaller_pool` |
 | [N](N-the-manifests-fail-on-ipv6.md) | The manifests advertise no address on IPv6 | fixed | `an_advertised_address_has_a_host_and_a_port` |
 | [N](N-settings-of-zero.md) | `--retention 0`, `--query-timeout-max 0` and an empty `STRATUM_LOG` are taken without a word | fixed | `a_store_cannot_be_made_to_keep_or_answer_nothing` |
-| [CL9](CL9-512-mib-do-not-take-64-mib-of-short-logs.md) | 512 MiB do not take 64 MiB of short logs | partly fixed | `overload::known_issue_a_node_of_512_mib_takes_them_in_a_large_block_and_a_small_one` |
+| [CL9](CL9-512-mib-do-not-take-64-mib-of-short-logs.md) | 512 MiB do not take 64 MiB of short logs | partly fixed | `overload::known_issue_a_node_of_512_mib_takes_a_million_in_a_large_block_and_a_small_one` |
 | [SE9](SE9-a-used-idle-node-says-try-again.md) | A used, idle node says "try again" for ever | fixed | `tests::reruns::caches_give_way_to_a_query_that_is_alone` |
 | [N](N-a-paused-compactor-reports-sound-files-as-lost.md) | A compactor that wakes from a long pause reports replaced files as lost | fixed | `tests::stepping::an_input_is_lost_only_if_the_catalog_still_lists_it` |
 | [LI1](LI1-a-name-is-taken-for-the-level.md) | A thread's name is taken for the level, and a level in colour is not read | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
@@ -298,7 +298,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [FI8](FI8-a-load-gives-up-under-a-write-limit.md) | Under a tenant's write limit a load gives up after two minutes | fixed | `ingest::tests::a_request_waits_for_as_long_as_others_are_being_stored` |
 | [N](N-partial-sql-negates-what-it-could-not-read.md) | A partial answer of SQL negates what it could not read | fixed | `sql::a_partial_answer_concludes_nothing_from_rows_that_it_could_not_read` |
 | [N](N-a-sort-of-long-rows-does-not-spill.md) | A sort of long rows does not spill | fixed | `sql::spills::a_sort_of_long_rows_spills` |
-| [N](N-the-collector-reads-a-file-and-its-link.md) | The Collector stores a file's first 16 KiB twice if `app.log` is a link to it | partly fixed | `go::collector::rotation::known_issue_a_short_file_without_times_and_a_link_to_it_are_both_stored` |
+| [N](N-the-collector-reads-a-file-and-its-link.md) | The Collector stores a file's first 16 KiB twice if `app.log` is a link to it | partly fixed | `go::collector::rotation::known_issue_without_the_script_a_short_file_and_a_link_to_it_are_both_stored` |
 | [RC1](RC1-lost-records-are-acknowledged.md) | After a recovery, missing records that are sent again get a plain 200 and are not stored | fixed | `accidents::histories::no_record_is_acknowledged_by_a_file_that_is_lost_or_damaged` |
 | [RC2](RC2-a-second-sync-is-lost.md) | A recovered copy that is synced again is served without the new records, which are then deleted | fixed | `accidents::histories::a_second_sync_into_a_recovered_copy_is_refused_and_then_recovered` |
 | [RC3](RC3-recover-drops-one-of-two-histories.md) | `recover` exits with 0 and drops one of two histories | partly fixed | `accidents::histories::two_histories_that_merged_the_same_records_are_recovered_with_each_once` |
@@ -386,8 +386,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-rotated-replicas-are-stored-once.md) | Replicas that are first loaded after their rotation are stored once | fixed | `ingest::identity::tests::peers::replicas_in_lockstep_may_first_be_loaded_once_they_are_rotated` |
 | [N](N-a-renumbered-file-in-a-mirror-is-doubled.md) | A short file that is renumbered in a mirror without times is stored again | partly fixed | `ingest::identity::tests::peers::a_dated_file_that_is_renumbered_in_a_mirror_may_leave_its_name_to_a_shorter_one` |
 | [N](N-the-second-pass-misreads-lines.md) | A thread's name or a label gives the level, and a number in the message costs the time | fixed | `ingest::reading::tests::messages_that_begin_with_numbers_keep_their_times_before_an_older_generation` |
-| [N](N-resolving-links-doubles-rotated-files.md) | The Collector stores rotated files twice if it resolves links | partly fixed | `go::collector::rotation::a_file_that_is_renamed_as_it_is_opened_keeps_its_position` |
-| [N](N-small-requests-outgrow-the-collectors-reserve.md) | Small requests outgrow the room that the Collector's script reserves | open | `go::collector::outages::known_issue_requests_of_one_span_outgrow_the_room_that_the_script_reserves` |
+| [N](N-resolving-links-doubles-rotated-files.md) | The Collector stores rotated files twice if it resolves links | fixed | `go::collector::rotation::beside_links_a_file_that_is_renamed_as_it_is_opened_keeps_its_position` |
+| [N](N-small-requests-outgrow-the-collectors-reserve.md) | Small requests outgrow the room that the Collector's script reserves | fixed | `go::collector::outages::on_a_full_disk_tiny_requests_are_held_up_before_they_outgrow_their_room` |
 | [N](N-the-collectors-script-miscounts-and-misses-a-stop.md) | The Collector's script miscounts a queue that has grown, and can miss a SIGINT | fixed | `go::collector::outages::the_script_takes_half_of_the_free_room_though_one_queue_has_grown` |
 | [N](N-recover-drops-namesakes.md) | `recover --keep-all` drops records whose names a merged file has | partly fixed | `accidents::histories::a_flush_gives_no_record_up_to_a_namesake_in_an_older_merged_file` |
 | [N](N-an-adopted-upload-doubles-an-old-nodes-retry.md) | In an upgrade, an adopted upload doubles a retry that an old node takes | fixed | `file_ids::tests::a_file_gives_all_the_ids_of_its_commit_the_former_ones_too` |
@@ -409,3 +409,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-counts-of-storms-fail-a-request.md) | The counts of storms make `/difference` and suspects run out of memory | fixed | `evidence::long_lines_that_all_differ_are_compared_on_a_small_node` |
 | [N](N-late-calls-hide-a-dead-service.md) | A few late calls hide a dead service from suspects | fixed | `lags::tests::late_calls_excuse_only_as_many_as_they_explain` |
 | [N](N-a-pasted-lines-pattern-finds-more.md) | Under a pasted line, a pattern's query can find more than was counted | fixed | `whole_line::tests::a_narrowed_line_keeps_the_punctuation_at_its_ends` |
+| [N](N-jaegers-exponent-finds-a-text.md) | Jaeger's tag `1e+21` also finds the text `1e21` | fixed | `jaeger::a_tag_with_an_exponent_finds_the_float_and_no_text_that_is_stored_alike` |

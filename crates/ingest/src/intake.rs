@@ -229,7 +229,9 @@ impl Intake {
         }
         push_row(&mut self.builder);
         self.charge()?;
-        if self.builder.memory_bytes() > PART_BYTES + 2 * self.first_origin_bytes {
+        // Columns are full at a power of two. A part that ended just after it would be half empty.
+        let bytes_max = PART_BYTES >> u8::from(self.builder.len().is_power_of_two());
+        if self.builder.memory_bytes() > bytes_max + 2 * self.first_origin_bytes {
             self.end_part();
         }
         Ok(())

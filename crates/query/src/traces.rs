@@ -9,7 +9,7 @@ use arrow::array::AsArray;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use stratum_model::{
-    Signal, Span, SpanKind, StoredSpan, TimeRange, TraceId, UNKNOWN_SERVICE, Value,
+    Signal, Span, SpanKind, StoredSpan, TimeRange, TraceId, UNKNOWN_SERVICE, Value, attribute,
 };
 use stratum_plan::{
     AttributeMap, Comparison, Fixed, Output, Predicate, SERVICE_BYTES_MAX, Scalar, ScanRequest,
@@ -100,16 +100,19 @@ pub(crate) async fn search(session: &Session, search: &TraceSearch) -> Result<Ve
     // enough traces.
     let mut spans_max = search.limit.saturating_mul(8).min(SPANS_MAX);
     let ids = loop {
-        let output = Output::Rows(vec![Fixed::TraceId.into(), Fixed::Time.into()]);
+        let columns = [Fixed::TraceId, Fixed::Time, Fixed::SpanId];
+        let columns = &columns[..2 + usize::from(search.has_respelled_tag())];
+        let output = Output::Rows(columns.iter().map(|&it| it.into()).collect());
         let request = ScanRequest::new(Signal::Spans, search.start, search.predicate(), output)
             .ordered_by([SortKey::descending(1), SortKey::ascending(0)])
             .limited_to(spans_max);
         let table = session.answer(request).await?;
-        let mut seen = HashSet::new();
-        let ids = texts(&table, 0)
-            .filter_map(TraceId::from_hex)
-            .filter(|id| seen.insert(*id));
-        let ids: Vec<_> = ids.take(search.limit).collect();
+        let ids = match search.has_respelled_tag() {
+            true => confirmed_traces(session, search, &table).await?,
+            false => (texts(&table, 0).filter_map(TraceId::from_hex).unique())
+                .take(search.limit)
+                .collect(),
+        };
         if ids.len() == search.limit || texts(&table, 0).count() < spans_max {
             break ids;
         }
@@ -118,7 +121,62 @@ pub(crate) async fn search(session: &Session, search: &TraceSearch) -> Result<Ve
     fetch(session, &ids).await
 }
 
+/// A scan compares texts, and so takes the text `1e21` for the float that is shown as `1e+21`. Only the
+/// spans themselves have the types. `found` has a trace's id, a time and a span's id in each row.
+async fn confirmed_traces(
+    session: &Session,
+    search: &TraceSearch,
+    found: &Table,
+) -> Result<Vec<TraceId>> {
+    let spans = std::iter::zip(texts(found, 0), texts(found, 2));
+    let spans = spans.filter_map(|(trace, span)| Some((TraceId::from_hex(trace)?, span)));
+    let (spans, mut ids) = (Vec::from_iter(spans), Vec::new());
+    for spans in spans.chunks(search.limit.max(1)) {
+        let wanted = spans.iter().map(|it| it.0).filter(|id| !ids.contains(id));
+        let traces = fetch(session, &Vec::from_iter(wanted.unique())).await?;
+        let confirmed: HashSet<_> = (traces.iter().flat_map(|trace| &trace.spans))
+            .filter(|span| search.tags.iter().all(|tag| has_type_for(tag, span)))
+            .map(|(_, span)| (span.trace_id, span.span_id.to_string()))
+            .collect();
+        for &(trace, span) in spans {
+            if confirmed.contains(&(trace, span.to_owned())) && !ids.contains(&trace) {
+                ids.push(trace);
+            }
+            if ids.len() == search.limit {
+                return Ok(ids);
+            }
+        }
+    }
+    Ok(ids)
+}
+
+/// The stored text of the float that a tag's value spells, if that is another text. JSON writes `1e+21`
+/// for `1e21`. No float is shown as `2.0`, which is therefore another text than `2`.
+fn respelled(value: &str) -> Option<String> {
+    let is_as_shown = value.contains("e+") || value.contains("e-") || value == "-0.0";
+    let float = value.parse().ok().filter(|_| is_as_shown)?;
+    Some(Value::Double(float).to_text()).filter(|stored| stored != value)
+}
+
+/// False if the span has the tag's value only as it is [`respelled`], and not as a float.
+fn has_type_for((key, wanted): &(String, String), (origin, span): &StoredSpan) -> bool {
+    let Some(stored) = respelled(wanted) else {
+        return true;
+    };
+    let values = [&span.attributes, &origin.resource].map(|map| attribute(map, key));
+    let mut values = values.into_iter().flatten();
+    !values.clone().any(|value| value.to_text() == stored)
+        || values.any(|value| match value {
+            Value::Double(_) => value.to_text() == stored,
+            _ => value.to_text() == *wanted,
+        })
+}
+
 impl TraceSearch {
+    fn has_respelled_tag(&self) -> bool {
+        self.tags.iter().any(|tag| respelled(&tag.1).is_some())
+    }
+
     fn predicate(&self) -> Predicate {
         let lasts = |comparison, nanos: i64| {
             Predicate::Compare(Fixed::Duration.into(), comparison, nanos.into())
@@ -160,14 +218,7 @@ fn has_tag((key, value): &(String, String)) -> Predicate {
         ("w3c.tracestate", state) => is(Fixed::TraceState, state),
         _ => None,
     };
-    // JSON spells a float otherwise than a stored text does, as `1e+21` for `1e21`. No float is shown
-    // as `2.0`, which is therefore another text than `2`.
-    let float = value
-        .parse()
-        .ok()
-        .filter(|_| value.contains("e+") || value.contains("e-") || value == "-0.0");
-    let stored = float.map(|it| Value::Double(it).to_text());
-    let texts = [value.clone()].into_iter().chain(stored).dedup();
+    let texts = [value.clone()].into_iter().chain(respelled(value));
     let of_maps = texts.cartesian_product([AttributeMap::Attributes, AttributeMap::Resource]);
     let of_maps = of_maps.map(|(text, map)| Predicate::equals(Scalar::attribute(map, key), text));
     Predicate::any(of_field.into_iter().chain(of_maps))

@@ -302,3 +302,26 @@ async fn a_tag_that_reads_as_a_float_finds_no_other_text() {
     let found = bed.client(0).search_traces(&condition).await.unwrap().body;
     assert_eq!(found["data"].as_array().unwrap().len(), 1, "{found}");
 }
+
+#[tokio::test]
+async fn a_tag_with_an_exponent_finds_the_float_and_no_text_that_is_stored_alike() {
+    use opentelemetry_proto::tonic::common::v1::{AnyValue, any_value::Value::DoubleValue};
+    let bed = Bed::single().await;
+    let paid = |trace: u128, amount| Span {
+        attributes: attributes(&[("amount", amount)]),
+        ..span(trace, 1, "pay", now() - 100 * SECOND + trace as u64 * SECOND)
+    };
+    let mut float = paid(1, "");
+    float.attributes[0].value = Some(AnyValue {
+        value: Some(DoubleValue(1e21)),
+    });
+    // More than the first scan asks for, and all newer.
+    let texts = (3..40).map(|trace| paid(trace, "1e21"));
+    let spans = [float, paid(2, "1e+21")].into_iter().chain(texts);
+    bed.store(&spans_of("shop", spans)).await;
+    let conditions = [("tag", "amount:1e+21".into()), ("limit", "2".into())];
+    let found = bed.client(0).search_traces(&conditions).await.unwrap().body;
+    let traces = found["data"].as_array().unwrap().iter();
+    let ids = Vec::from_iter(traces.map(|trace| trace["traceID"].as_str().unwrap()));
+    assert_eq!(ids, ["0000000000000002", "0000000000000001"]);
+}

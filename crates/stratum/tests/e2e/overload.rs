@@ -99,24 +99,30 @@ async fn bodies_that_have_only_begun_hold_little_memory() {
     );
 }
 
-/// Sends 560,000 logs of 120 bytes, which are just under 64 MiB, as one request.
-async fn send_short_logs_to_512_mib(logs_per_block: u64) {
+/// Sends so many logs, which are just under 64 MiB, as one request. The more, the fewer fields each has.
+async fn send_short_logs_to_512_mib(count: u64, logs_per_block: u64) {
     let start = now();
-    let line = |number: u64| LogRecord {
-        observed_time_unix_nano: start + 50_021 * number,
-        severity_number: 9,
-        severity_text: "INFO".to_owned(),
-        attributes: attributes(&[("user.id", &number.to_string())]),
-        trace_id: u128::from(number + 1).to_be_bytes().into(),
-        span_id: (number + 1).to_be_bytes().into(),
-        ..log(
-            start + 50_021 * number,
-            &format!("order {number} was paid in 123 ms today"),
-        )
+    let line = |number: u64| {
+        let time = start + 50_021 * number;
+        let mut line = LogRecord {
+            observed_time_unix_nano: time,
+            severity_number: 9,
+            severity_text: "INFO".to_owned(),
+            ..log(time, &format!("order {number} was paid by card"))
+        };
+        if count < 1_000_000 {
+            line.body = log(time, &format!("order {number} was paid in 123 ms today")).body;
+            line.attributes = attributes(&[("user.id", &number.to_string())]);
+        }
+        if count < 700_000 {
+            line.trace_id = u128::from(number + 1).to_be_bytes().into();
+            line.span_id = (number + 1).to_be_bytes().into();
+        }
+        line
     };
-    let firsts = (0..560_000).step_by(logs_per_block as usize);
+    let firsts = (0..count).step_by(logs_per_block as usize);
     let blocks = firsts.map(|first| {
-        let numbers = first..(first + logs_per_block).min(560_000);
+        let numbers = first..(first + logs_per_block).min(count);
         logs_of("shop", numbers.map(line))
     });
     let body = Vec::from_iter(blocks.map(|block| block.body)).concat();
@@ -129,16 +135,21 @@ async fn send_short_logs_to_512_mib(logs_per_block: u64) {
 
 #[tokio::test]
 async fn a_node_of_512_mib_takes_64_mib_of_short_logs() {
-    send_short_logs_to_512_mib(500).await;
+    send_short_logs_to_512_mib(560_000, 500).await;
 }
 
 #[tokio::test]
 async fn a_node_of_512_mib_takes_64_mib_of_short_logs_in_one_block() {
-    send_short_logs_to_512_mib(560_000).await;
+    send_short_logs_to_512_mib(560_000, 560_000).await;
+}
+
+#[tokio::test]
+async fn a_node_of_512_mib_takes_shorter_ones_in_a_large_block_and_a_small_one() {
+    send_short_logs_to_512_mib(730_000, 729_990).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "--memory leaves for writes")]
-async fn known_issue_a_node_of_512_mib_takes_them_in_a_large_block_and_a_small_one() {
-    send_short_logs_to_512_mib(559_990).await;
+async fn known_issue_a_node_of_512_mib_takes_a_million_in_a_large_block_and_a_small_one() {
+    send_short_logs_to_512_mib(1_090_000, 1_089_990).await;
 }
