@@ -309,7 +309,12 @@ async fn a_tag_with_an_exponent_finds_the_float_and_no_text_that_is_stored_alike
     let bed = Bed::single().await;
     let paid = |trace: u128, amount| Span {
         attributes: attributes(&[("amount", amount)]),
-        ..span(trace, 1, "pay", now() - 100 * SECOND + trace as u64 * SECOND)
+        ..span(
+            trace,
+            1,
+            "pay",
+            now() - 100 * SECOND + trace as u64 * SECOND,
+        )
     };
     let mut float = paid(1, "");
     float.attributes[0].value = Some(AnyValue {

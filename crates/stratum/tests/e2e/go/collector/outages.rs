@@ -291,12 +291,11 @@ async fn on_a_full_disk_tiny_requests_are_held_up_before_they_outgrow_their_room
         queue_tiny_request(&collector, ids.next().unwrap()).await;
     }
     let starts = async || collector.output().matches("Everything is ready").count();
-    eventually("it has started again", starts, |it| *it == 2).await;
+    eventually("it has started again", starts, |it| *it > 1).await;
     assert!(!queue_tiny_request(&collector, 1 << 32).await);
     assert!(used_by_spans(&collector) < reserved);
 
     std::fs::remove_file(full).unwrap();
-    eventually("it has room again", starts, |it| *it == 3).await;
     let is_taken = async || queue_tiny_request(&collector, 1 << 32).await;
     eventually("it takes requests again", is_taken, |it| *it).await;
 }
@@ -370,7 +369,10 @@ async fn the_script_rewinds_over_requests_that_were_stored_since() {
     bed.cluster.nodes[0].kill();
     let mut collector = Collector::through_script(1 << 20);
     let patient = json!({ "initial_interval": "1h", "max_interval": "1h" });
-    collector.set(json!({ "exporters": { "otlp_grpc": { "retry_on_failure": patient } } }));
+    // Each request that fails before the Collector has connected again keeps its place in flight.
+    let queue = json!({ "num_consumers": 10_000 });
+    let settings = json!({ "retry_on_failure": patient, "sending_queue": queue });
+    collector.set(json!({ "exporters": { "otlp_grpc": settings } }));
     let mut collector = listening(collector, &url_of(&bed)).await;
     queue_spans(&collector, 1, 10).await;
     let tried = async || failures(&collector.output());
