@@ -26,4 +26,4 @@ c796b1d loaded 661 files: the first 700 lines of real logs in many formats, and 
 ## Review
 A second engineer compared 700 random mixtures of layouts with c796b1d, and found that [one `ERROR` got expired lines stored as new](N-one-error-stores-expired-lines-as-new.md).
 Another found that the narrowed `known_issue_` test loses nothing, since its former lines are now in a test that passes. But [messages that begin with numbers could lose their times](N-the-second-pass-misreads-lines.md).
-A tester of 831e09a found [three more ways](N-a-message-moves-its-line.md) for a message to give the time.
+A tester of 831e09a found [four more ways](N-a-message-moves-its-line.md) for a message to give the time.

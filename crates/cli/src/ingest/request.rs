@@ -86,7 +86,7 @@ impl Encoder {
             host,
             calendar,
             objects: Objects::default(),
-            layouts: Layouts::new(age_max),
+            layouts: Layouts::new(age_max, calendar.written),
             now: Utc::now,
             order: Order::default(),
             uids,

@@ -296,7 +296,7 @@ fn has_one_writer(file: &File, note: &Note, files: &[File]) -> bool {
             && !names::are_folders_of_replicas(&new.folder, &old.folder)
             && file.may_be_rotated_from(old)
             && file.may_have_been_put_away(old)
-            && !old.keeps_its_text();
+            && (names::adds_date(&new.name, &old.name) || !old.keeps_its_text());
     }
     if new.name == old.name || one_adds_to_other(new, old) {
         let is_program = |name: &String| names::program(name) == names::program(&new.seed);

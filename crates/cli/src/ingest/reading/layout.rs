@@ -9,6 +9,7 @@
 //! | in such a layout, which began without levels and has few | unless the log resumes after it, as after a listing |
 //! | in another layout, whose several lines are in order and are no table | unless the log resumes after it |
 //! | in any other, or without the level that the others have, or in a table | it fits in between the times around it |
+//! | that is a stray among logs without times | it is within a day of the file's last write |
 //! | that is a guess, such as a bare number | most lines have one in that place |
 //!
 //! Invariant: only the first three kinds can get a line refused. Any other time that the node would refuse
@@ -32,6 +33,8 @@ const MEMORY_LINES: u32 = 2048;
 const SHOWN_LINES: u32 = 512;
 /// So many lines in a new layout, after the last in the old, are another log and may begin earlier.
 const APPENDED_LINES: u32 = 3;
+/// A layout with no log of its own is a stray among so many times as many other logs.
+const STRAY_RATIO: u32 = 8;
 /// Threads leave a log's lines out of order by no more.
 const DISORDER_MAX: Nanos = 60 * SECOND;
 /// Zones differ by multiples of this.
@@ -156,6 +159,8 @@ pub struct Layouts {
     opening: Option<Option<Layout>>,
     /// Of the logs that the node accepts.
     age_max: Nanos,
+    /// When the file was last written. `None` for a pipe.
+    written: Option<Nanos>,
     last_time: Option<Nanos>,
     /// So many lines were counted, and are not yet settled.
     pub waiting_lines: usize,
@@ -164,13 +169,14 @@ pub struct Layouts {
 }
 
 impl Layouts {
-    pub fn new(age_max: Duration) -> Self {
+    pub fn new(age_max: Duration, written: Option<DateTime<Utc>>) -> Self {
         Self {
             tallies: BTreeMap::from([(None, Tally::default())]),
             lines: 0,
             has_shown_any: false,
             opening: None,
             age_max: age_max.as_nanos().try_into().unwrap_or(Nanos::MAX),
+            written: written.and_then(|it| it.timestamp_nanos_opt()),
             last_time: None,
             waiting_lines: 0,
             unread_times: 0,
@@ -190,9 +196,9 @@ impl Layouts {
             (offers.iter()).rposition(|it| it.time.is_some_and(|it| self.is_shown(&it)));
         let rest = &offers[last_shown.map_or(0, |it| it + 1)..];
         let must_wait = sequel == Sequel::Lines
-            && self.has_shown_any
             && rest.len() < WAITING_LINES_MAX
-            && rest.iter().any(|it| it.time.is_some());
+            && (rest.iter().filter_map(|it| it.time))
+                .any(|it| self.has_shown_any || self.is_stray(&it));
         self.waiting_lines = if must_wait { rest.len() } else { 0 };
         if !must_wait {
             let times = Vec::from_iter(rest.iter().filter_map(|it| it.time));
@@ -207,8 +213,11 @@ impl Layouts {
         }));
         let read = |offer: &Offer| {
             let next_time = next_times.pop().flatten();
-            let time = offer
-                .time
+            let is_alone = self.last_time.or(next_time).is_none();
+            let is_of_its_day =
+                |it: &TimeOffer| it.time.abs_diff(self.written.unwrap_or(now)) < DAY as u64;
+            let time = (offer.time)
+                .filter(|it| !is_alone || !self.is_stray(it) || is_of_its_day(it))
                 .and_then(|it| self.time(it, next_time, &accepted, sequel));
             let seems_timed = offer.seems_timed || (offer.time.is_some() && !offer.is_indented);
             self.unread_times += u64::from(time.is_none() && seems_timed);
@@ -262,7 +271,7 @@ impl Layouts {
     }
 
     fn show(&mut self, offer: TimeOffer) {
-        let is_guess = self.is_guess(&offer);
+        let is_guess = self.is_guess(&offer) || self.is_stray(&offer);
         let is_first = !self.has_shown_any && self.opening == Some(Some(offer.layout));
         let tally = self.tallies.entry(Some(offer.layout)).or_default();
         let is_frequent = !self.has_shown_any && tally.lines * 2 > self.lines;
@@ -288,6 +297,18 @@ impl Layouts {
         let tally = &self.tallies[&Some(offer.layout)];
         let is_usual = tally.proved_by_level == 0 && !tally.may_be_listed(offer);
         tally.is_shown && !offer.is_guess && (offer.is_proved || is_usual)
+    }
+
+    /// As a date is that one message of many quotes, in whatever layout.
+    fn is_stray(&self, offer: &TimeOffer) -> bool {
+        let tally = &self.tallies[&Some(offer.layout)];
+        let logs = || {
+            let shown = self.tallies.values().filter(|it| it.is_shown);
+            self.tallies[&None].with_level + shown.map(|it| it.lines).sum::<u32>()
+        };
+        let is_a_log = tally.lines >= APPENDED_LINES && (tally.is_like_a_log() || offer.is_proved);
+        !(tally.is_shown || is_a_log || self.opening == Some(Some(offer.layout)))
+            && tally.lines * STRAY_RATIO <= logs()
     }
 
     /// Where most lines are like `INFO started`, the date of `INFO 2019-05-05 10:00:00 is past` is one.

@@ -257,6 +257,35 @@ fn a_listing_stays_in_place_wherever_it_lies() {
 }
 
 #[test]
+fn one_quoted_date_gives_its_time_to_no_other_line() {
+    let alert = r#"{"severity":"critical","timestamp":"2026-10-01T04:00:00Z"}"#;
+    for (usual, expected) in [
+        ("INFO:root:served", ""),
+        (r#"{"level":"info"}"#, ""),
+        ("2027-01-01 04:00:00 INFO served", "03:00:00"),
+    ] {
+        for odd in [
+            alert,
+            r#"{"level":"info","date":"2026-12-20T04:00:00Z"}"#,
+            "Date: Sun, 20 Dec 2026 04:00:00 GMT",
+            "2026/12/20 04:00:00 1234 file.txt",
+        ] {
+            let (logs, unread) = load(&[&[usual; 9][..], &[odd], &[usual; 600]].concat());
+            let times = logs
+                .iter()
+                .map(|it| time(&it.0).split('.').next().unwrap().to_owned());
+            assert_eq!(
+                (times.dedup().join(" "), unread),
+                (expected.into(), 1),
+                "{odd}"
+            );
+        }
+    }
+    let recent = ("03:00:00 ERROR", "2027-01-01 04:00:00 ERROR down");
+    check(&[&[("INFO", "INFO: GET /"); 9][..], &[recent]].concat(), 0);
+}
+
+#[test]
 fn a_message_may_begin_as_a_zone_does() {
     let plain = ("03:00:00", "2027-01-01 04:00:00 served");
     for message in ["MSK broker is up", "EST 5 min left", "-10", "+1000"] {

@@ -85,12 +85,11 @@ fn a_copy_of_a_timers_times_of_day_may_be_named_with_its_original() {
 
 #[test]
 fn a_dated_file_may_leave_its_text_behind_in_a_mirror() {
-    let mut disk = Disk::new();
-    disk.load_each(&["app.log"], &text(0..20, timed));
-    assert_eq!(
-        disk.load_each(&["app-2027-01-04-1.log"], &text(0..30, timed)),
-        30
-    );
+    for rotated in ["app-2027-01-04-1.log", "2027-01/app-01-04-2027-1.log"] {
+        let mut disk = Disk::new();
+        disk.load_each(&["app.log"], &text(0..20, timed));
+        assert_eq!(disk.load_each(&[rotated], &text(0..30, timed)), 30);
+    }
 }
 
 /// A run sees the same if a second worker has written the first one's lines.
