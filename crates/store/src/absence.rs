@@ -4,21 +4,17 @@
 //! if it says `NoSuchKey`, and is otherwise an outage. The reply to a HEAD says nothing, so a GET must
 //! bear it out.
 //!
-//! A gateway may also show a page of its own, with a 200. That would pass for a damaged object, or for an
-//! empty listing, so it is an outage too.
-
-use std::{fmt, sync::Arc};
+//! A gateway may also show a page of its own, with a 200. That would pass for an empty listing, so a
+//! listing counts only if it reads as one, and so does the reply to a deletion. A PUT's reply counts only
+//! if it has no body, as S3's has none. `authenticity` judges what a reply says of an object.
 
 use async_trait::async_trait;
-use futures::stream::BoxStream;
-use http::{Method, StatusCode, header::CONTENT_TYPE};
+use http::{Method, StatusCode};
 use object_store::{
-    ClientOptions, CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload,
-    ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    ClientOptions, Result,
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     },
-    path::Path,
 };
 
 use crate::{
@@ -42,10 +38,20 @@ impl<T: HttpConnector> HttpConnector for Check404<T> {
 impl HttpService for Check404<HttpClient> {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_head = request.method() == Method::HEAD;
-        let (is_read, is_listing) = (is_head || request.method() == Method::GET, lists(&request));
+        let is_copy = request.headers().contains_key("x-amz-copy-source");
+        let (is_upload, is_listing) =
+            (request.method() == Method::PUT && !is_copy, lists(&request));
+        let is_deletion = matches!(request.uri().query(), Some("delete" | "delete="));
         let response = self.0.execute(request).await?;
-        if is_read && response.status().is_success() {
-            return unless_a_page(response, is_listing).await;
+        if is_deletion && response.status().is_success() {
+            return unless_a_page(response, |text| text.contains("<Delete")).await;
+        }
+        if is_listing && response.status().is_success() {
+            let is_own = |text: &str| text.contains("<ListBucket") || text.contains("<IsTruncated");
+            return unless_a_page(response, is_own).await;
+        }
+        if is_upload && response.status().is_success() {
+            return unless_a_page(response, |text| text.trim().is_empty()).await;
         }
         if is_head || response.status() != StatusCode::NOT_FOUND {
             return Ok(response);
@@ -66,84 +72,15 @@ impl HttpService for Check404<HttpClient> {
     }
 }
 
-/// No object of a store is HTML. But some buckets give their listings that type, so those are judged by
-/// their text.
-async fn unless_a_page(reply: HttpResponse, is_listing: bool) -> Result<HttpResponse, HttpError> {
-    let (parts, mut body) = reply.into_parts();
-    let is_page = if is_listing {
-        let bytes = body.bytes().await?;
-        body = bytes.clone().into();
-        let text = String::from_utf8_lossy(&bytes);
-        !text.contains("<ListBucket") && !text.contains("<IsTruncated")
-    } else {
-        (parts.headers.get(CONTENT_TYPE)).is_some_and(|it| it.as_bytes().starts_with(b"text/html"))
-    };
-    if is_page {
+async fn unless_a_page(
+    reply: HttpResponse,
+    is_own: fn(&str) -> bool,
+) -> Result<HttpResponse, HttpError> {
+    let (parts, body) = reply.into_parts();
+    let body = body.bytes().await?;
+    if !is_own(&String::from_utf8_lossy(&body)) {
         let error = "a page came in place of the bucket's reply, as from a gateway";
         return Err(HttpError::new_boxed(HttpErrorKind::Request, error.into()));
     }
-    Ok(HttpResponse::from_parts(parts, body))
-}
-
-/// Follows a HEAD that gets a 404 with a GET.
-#[derive(Debug)]
-pub(crate) struct CheckHeads(pub Arc<dyn ObjectStore>);
-
-#[async_trait]
-impl ObjectStore for CheckHeads {
-    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        if !options.head {
-            return self.0.get_opts(path, options).await;
-        }
-        match self.0.get_opts(path, options.clone()).await {
-            // Should the object be there after all, the body of this reply is left unread.
-            Err(Error::NotFound { .. }) => self.0.get_opts(path, options.with_head(false)).await,
-            reply => reply,
-        }
-    }
-
-    async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
-        self.0.put_opts(path, body, how).await
-    }
-
-    async fn put_multipart_opts(
-        &self,
-        path: &Path,
-        how: PutMultipartOptions,
-    ) -> Result<Box<dyn MultipartUpload>> {
-        self.0.put_multipart_opts(path, how).await
-    }
-
-    fn delete_stream(
-        &self,
-        paths: BoxStream<'static, Result<Path>>,
-    ) -> BoxStream<'static, Result<Path>> {
-        self.0.delete_stream(paths)
-    }
-
-    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.0.list(prefix)
-    }
-
-    fn list_with_offset(
-        &self,
-        prefix: Option<&Path>,
-        offset: &Path,
-    ) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.0.list_with_offset(prefix, offset)
-    }
-
-    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.0.list_with_delimiter(prefix).await
-    }
-
-    async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
-        self.0.copy_opts(from, to, how).await
-    }
-}
-
-impl fmt::Display for CheckHeads {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        fmt::Display::fmt(&self.0, formatter)
-    }
+    Ok(HttpResponse::from_parts(parts, body.into()))
 }

@@ -12,7 +12,8 @@ use object_store::{
 use tokio::runtime::Handle;
 
 use crate::{
-    absence::{Check404, CheckHeads},
+    absence::Check404,
+    authenticity::Authentic,
     credentials::RenewedAhead,
     date::{LastDate, NoteDate},
     error::{Result, StoreError},
@@ -119,7 +120,7 @@ impl Backend {
         let client =
             |builder: AmazonS3Builder, max_retries| -> object_store::Result<Arc<dyn ObjectStore>> {
                 let objects = PrefixStore::new(build(builder, max_retries)?, prefix.clone());
-                Ok(Arc::new(CheckHeads(Arc::new(objects))))
+                Ok(Arc::new(Authentic::new(Arc::new(objects))))
             };
         let builder = verifying_uploads(builder)
             .with_bucket_name(bucket)
@@ -142,8 +143,9 @@ impl Backend {
         let listings = SkipForeignKeys(transfers(connector, false));
         let dated = NoteDate(listings, last_date.clone());
         let control = client(builder.clone().with_http_connector(dated), 3)?;
+        let for_data = transfers(Arc::new(ReqwestConnector::default()), true);
         let builder = builder
-            .with_http_connector(transfers(Arc::new(ReqwestConnector::default()), true))
+            .with_http_connector(SkipForeignKeys(for_data))
             .with_config(
                 AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost),
                 idle_connections_max.to_string(),
@@ -188,6 +190,9 @@ mod tests {
     };
 
     use super::*;
+
+    /// As S3 gives it.
+    const TAG: &str = "etag: \"900150983cd24fb0d6963f7d28e17f72\"";
 
     #[tokio::test]
     async fn every_upload_carries_a_digest_for_the_bucket_to_verify() {
@@ -238,9 +243,9 @@ mod tests {
         let answer = async {
             let mut connection = listener.accept().await.unwrap().0;
             assert!(connection.read(&mut [0; 4096]).await.unwrap() > 0);
-            let reply =
-                b"HTTP/1.1 200 OK\r\ndate: Thu, 01 Jan 1970 00:01:40 GMT\r\ncontent-length: 0\r\n\r\n";
-            connection.write_all(reply).await.unwrap();
+            let date = "date: Thu, 01 Jan 1970 00:01:40 GMT";
+            let reply = format!("HTTP/1.1 200 OK\r\n{date}\r\n{TAG}\r\ncontent-length: 0\r\n\r\n");
+            connection.write_all(reply.as_bytes()).await.unwrap();
             connection
         };
         let path = Path::from("object");
@@ -273,10 +278,9 @@ mod tests {
                         .await
                         .is_ok_and(|bytes| bytes > 0)
                     {
-                        connection
-                            .write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n")
-                            .await
-                            .unwrap();
+                        let reply =
+                            format!("HTTP/1.1 200 OK\r\n{TAG}\r\ncontent-length: 0\r\n\r\n");
+                        connection.write_all(reply.as_bytes()).await.unwrap();
                     }
                 });
             }
@@ -296,9 +300,17 @@ mod tests {
         assert!(reused);
     }
 
-    /// Gives each request what `reply` makes of the number of its connection and of its text, if
-    /// anything.
     async fn served_by(reply: fn(usize, &str) -> Option<(u16, &'static str)>) -> Backend {
+        served_with(TAG.into(), reply).await
+    }
+
+    /// Gives each request these `headers`, and what `reply` makes of the number of its connection and
+    /// of its text, if anything.
+    async fn served_with(
+        headers: String,
+        reply: impl Fn(usize, &str) -> Option<(u16, &'static str)> + Copy + Send + Sync + 'static,
+    ) -> Backend {
+        let headers: &str = headers.leak();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let builder = AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
@@ -308,18 +320,13 @@ mod tests {
             while let Ok(length @ 1..) = connection.read(&mut bytes).await {
                 let request = String::from_utf8_lossy(&bytes[..length]);
                 if let Some((status, body)) = reply(number, &request) {
-                    let kind = match body.starts_with("<html") {
-                        true => "text/html",
-                        false => "application/xml",
-                    };
+                    let length = body.len();
                     let body = if request.starts_with("HEAD") {
                         ""
                     } else {
                         body
                     };
-                    let length = body.len();
-                    let head =
-                        format!("etag: \"1\"\r\ncontent-type: {kind}\r\ncontent-length: {length}");
+                    let head = format!("{headers}\r\ncontent-length: {length}");
                     let reply = format!("HTTP/1.1 {status} X\r\n{head}\r\n\r\n{body}");
                     connection.write_all(reply.as_bytes()).await.ok();
                 }
@@ -352,16 +359,56 @@ mod tests {
 
     #[tokio::test]
     async fn a_gateways_page_is_neither_an_object_nor_a_listing() {
-        let gateway = served_by(|_, _| Some((200, "<html><body>Back soon</body></html>"))).await;
+        let pages = [
+            (
+                format!("{TAG}\r\ncontent-type: text/html"),
+                "<html>Back soon</html>",
+            ),
+            (format!("{TAG}\r\ncontent-type: application/json"), "{}"),
+            (
+                "etag: \"6b3a-9\"\r\ncontent-type: application/octet-stream".into(),
+                "Back soon",
+            ),
+            ("etag: \"6b3a-0\"".into(), ""),
+        ];
         let path = Path::from("object");
-        for client in [gateway.data, gateway.control] {
-            let errors = [
-                client.get(&path).await.unwrap_err(),
-                client.head(&path).await.unwrap_err(),
-                client.list_with_delimiter(None).await.unwrap_err(),
-            ];
-            for error in errors {
-                assert!(crate::is_unanswered(&error), "{error}");
+        for (headers, page) in pages {
+            let gateway = served_with(headers, move |_, _| Some((200, page))).await;
+            for client in [gateway.data, gateway.control] {
+                let errors = [
+                    client.get(&path).await.unwrap_err(),
+                    client.head(&path).await.unwrap_err(),
+                    client.put(&path, "".into()).await.unwrap_err(),
+                    client.list_with_delimiter(None).await.unwrap_err(),
+                ];
+                for error in errors {
+                    assert!(crate::is_unanswered(&error), "{error}");
+                }
+                client.delete(&path).await.unwrap_err();
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_reply_of_an_unusual_form_counts_once_a_listing_has_borne_one_out() {
+        const LISTING: &str = "<ListBucketResult><Contents><Key>a/listed</Key><Size>3</Size>\
+            <LastModified>2020-01-01T00:00:00Z</LastModified><ETag>\"1\"</ETag></Contents>\
+            <Contents><Key>b//foreign</Key></Contents></ListBucketResult>";
+        let reply = |_, text: &str| {
+            Some((
+                200,
+                if text.contains("list-type") {
+                    LISTING
+                } else {
+                    "abc"
+                },
+            ))
+        };
+        for (tag, is_own) in [("1", true), ("6b3a-3", false)] {
+            let headers = format!("etag: \"{tag}\"\r\ncontent-type: text/html");
+            let client = served_with(headers, reply).await.data;
+            for (path, counts) in [("a/b", false), ("a/listed", is_own), ("a/b", is_own)] {
+                assert_eq!(client.get(&path.into()).await.is_ok(), counts, "{path}");
             }
         }
     }

@@ -8,6 +8,7 @@
 //! said to slow down. Nothing here knows what an object holds.
 
 mod absence;
+mod authenticity;
 mod backend;
 mod bucket;
 mod budget;

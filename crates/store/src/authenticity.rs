@@ -1,0 +1,198 @@
+//! Only the bucket's own word shows that an object is there, and what it holds.
+//!
+//! A gateway may answer in the bucket's place with a 200 and a page of its own. For a read that would
+//! pass for a damaged object, and for a write it would pass for a stored one. So a reply counts only
+//! if it has a *form* that the bucket is known to give: its content type, and the length of its ETag.
+//!
+//! S3's form for what Stratum writes is known from the start. Any other, as of a store that guesses
+//! types or of an object that was copied in, is known once a listing has borne one reply out. A listing
+//! cannot be mistaken for a page (`absence`). Until then such a reply is an outage.
+
+use std::{collections::HashSet, fmt, sync::Arc};
+
+use async_trait::async_trait;
+use futures::{TryStreamExt, stream::BoxStream};
+use object_store::{
+    Attribute, CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    client::{HttpError, HttpErrorKind},
+    path::Path,
+};
+use parking_lot::Mutex;
+
+use crate::error::without_echo;
+
+/// An MD5 in hexadecimal.
+const USUAL_TAG_LENGTH: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Form {
+    /// `None` for plain bytes.
+    content_type: Option<String>,
+    tag_length: usize,
+}
+
+/// What a reply says of its object.
+struct Statement<'a> {
+    content_type: Option<&'a str>,
+    tag: Option<&'a str>,
+    bytes: u64,
+}
+
+impl Statement<'_> {
+    fn form(&self) -> Form {
+        let content_type = (self.content_type).filter(|it| !it.ends_with("/octet-stream"));
+        Form {
+            content_type: content_type.map(str::to_owned),
+            tag_length: bare(self.tag).len(),
+        }
+    }
+
+    /// The object may have been written again since, as the lease is. Some stores list no tags.
+    fn agrees_with(&self, listed: &ObjectMeta) -> bool {
+        match (bare(self.tag), bare(listed.e_tag.as_deref())) {
+            (_, "") => self.bytes == listed.size,
+            (own, tag) => own == tag || (own.len() == tag.len() && self.bytes == listed.size),
+        }
+    }
+}
+
+fn bare(tag: Option<&str>) -> &str {
+    let tag = tag.unwrap_or_default();
+    tag.trim_start_matches("W/").trim_matches('"')
+}
+
+/// Passes on only what the bucket itself has said of an object.
+#[derive(Debug)]
+pub(crate) struct Authentic {
+    objects: Arc<dyn ObjectStore>,
+    /// Only the bucket's own replies add to it, and its forms are few.
+    known: Mutex<HashSet<Form>>,
+    /// So that a burst of replies of one form makes one listing.
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Authentic {
+    pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
+        let usual = Form {
+            content_type: None,
+            tag_length: USUAL_TAG_LENGTH,
+        };
+        Self {
+            objects,
+            known: Mutex::new([usual].into()),
+            turn: Default::default(),
+        }
+    }
+
+    async fn check(&self, path: &Path, statement: Statement<'_>) -> Result<()> {
+        let form = statement.form();
+        let is_known = || self.known.lock().contains(&form);
+        if is_known() {
+            return Ok(());
+        }
+        let _turn = self.turn.lock().await;
+        if is_known() {
+            return Ok(());
+        }
+        let doubt = match self.listed(path).await {
+            Ok(Some(listed)) if statement.agrees_with(&listed) => {
+                self.known.lock().insert(form);
+                return Ok(());
+            }
+            Ok(_) => "the bucket's listing does not bear it out".to_owned(),
+            Err(error) => without_echo(&error.to_string()).replace("status code: ", "status "),
+        };
+        let error = format!("the reply for {path} may be a gateway's page: {doubt}");
+        Err(Error::Generic {
+            store: "S3",
+            source: HttpError::new_boxed(HttpErrorKind::Request, error.into()).into(),
+        })
+    }
+
+    async fn listed(&self, path: &Path) -> Result<Option<ObjectMeta>> {
+        let mut before = path.to_string();
+        before.pop();
+        let mut listing = self.objects.list_with_offset(None, &Path::parse(before)?);
+        while let Some(object) = listing.try_next().await? {
+            if object.location >= *path {
+                return Ok(Some(object).filter(|it| it.location == *path));
+            }
+        }
+        Ok(None)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Authentic {
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let reply = match self.objects.get_opts(path, options.clone()).await {
+            // A HEAD's 404 does not say whose it is. Should the object be there after all, the body of
+            // this reply is left unread.
+            Err(Error::NotFound { .. }) if options.head => {
+                (self.objects.get_opts(path, options.with_head(false))).await?
+            }
+            reply => reply?,
+        };
+        let statement = Statement {
+            content_type: (reply.attributes.get(&Attribute::ContentType)).map(AsRef::as_ref),
+            tag: reply.meta.e_tag.as_deref(),
+            bytes: reply.meta.size,
+        };
+        self.check(path, statement).await?;
+        Ok(reply)
+    }
+
+    async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
+        let bytes = body.content_length() as u64;
+        let reply = self.objects.put_opts(path, body, how).await?;
+        let statement = Statement {
+            content_type: None,
+            tag: reply.e_tag.as_deref(),
+            bytes,
+        };
+        self.check(path, statement).await?;
+        Ok(reply)
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        how: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.objects.put_multipart_opts(path, how).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.objects.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.objects.list(prefix)
+    }
+
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.objects.list_with_offset(prefix, offset)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.objects.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
+        self.objects.copy_opts(from, to, how).await
+    }
+}
+
+impl fmt::Display for Authentic {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(&self.objects, formatter)
+    }
+}
