@@ -299,9 +299,9 @@ impl FileIds {
                 let widen = |own| {
                     let before = receipts.get(&id).copied();
                     let before = before.or_else(|| stored[wanted].get(id)?.1);
-                    let united = before.and_then(|it| it.united(own, &request.accepted()));
-                    receipts.insert(id, united.unwrap_or(own));
-                    united.unwrap_or(own)
+                    let united = before.map_or(own, |it| it.united(own, &request.accepted()));
+                    receipts.insert(id, united);
+                    united
                 };
                 (id, own.map(widen))
             });

@@ -4,6 +4,9 @@
 //! one request can have different rows. But what is accepted at any moment is one range of times.
 //! So the range from the oldest stored row to the newest tells exactly which records are stored. A
 //! try that has rows outside it stores those, and commits the next revision of the receipt.
+//!
+//! Tries that come over a retention apart may both refuse a record that lies between theirs. So a receipt
+//! can have a second, earlier range.
 
 use std::{cmp::Reverse, ops::RangeInclusive};
 
@@ -15,7 +18,7 @@ use crate::evidence::Row;
 /// Which of the records under an id are stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Receipt {
-    /// The time of the oldest row, stated or stamped on arrival.
+    /// The time of the oldest row, stated or stamped on arrival, but for [`Notes::earlier`].
     pub oldest_row: Nanos,
     /// The id is kept until this row is gone for good.
     pub newest_row: Nanos,
@@ -24,7 +27,7 @@ pub struct Receipt {
 message!(Receipt { 1 newest_row, 2 notes, 3 oldest_row });
 
 /// The parts of a receipt that are nearly always zero.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Notes {
     /// Counts the changes of the receipt. A commit must raise it by one (compare and swap).
     pub revision: u32,
@@ -32,6 +35,19 @@ pub struct Notes {
     pub equal_rows: u32,
     /// A legacy receipt has no `oldest_row`, but counts the records that were too old.
     pub legacy_too_old: u32,
+    /// The records of these times are stored too. An earlier release forgets them.
+    pub earlier: TimeRange,
+}
+
+impl Default for Notes {
+    fn default() -> Self {
+        Self {
+            revision: 0,
+            equal_rows: 0,
+            legacy_too_old: 0,
+            earlier: TimeRange::EMPTY,
+        }
+    }
 }
 
 /// Fields 2 to 4 counted other rejections in legacy receipts.
@@ -39,19 +55,22 @@ struct StoredNotes {
     legacy_too_old: u32,
     revision: u32,
     equal_rows: u32,
+    earlier: Option<TimeRange>,
 }
-message!(StoredNotes { 1 legacy_too_old, 5 revision, 6 equal_rows });
+message!(StoredNotes { 1 legacy_too_old, 5 revision, 6 equal_rows, 7 earlier });
 convert!(
     Notes as StoredNotes,
     |notes| StoredNotes {
         legacy_too_old: notes.legacy_too_old,
         revision: notes.revision,
         equal_rows: notes.equal_rows,
+        earlier: Some(notes.earlier).filter(|it| !it.is_empty()),
     },
     |stored| Ok(Notes {
         legacy_too_old: stored.legacy_too_old,
         revision: stored.revision,
         equal_rows: stored.equal_rows,
+        earlier: stored.earlier.unwrap_or(TimeRange::EMPTY),
     })
 );
 
@@ -66,21 +85,29 @@ impl Receipt {
         }
     }
 
+    /// From its oldest row to its newest.
     pub(crate) fn times(self) -> TimeRange {
         TimeRange {
-            min: self.oldest_row,
+            min: self.oldest_row.min(self.notes.earlier.min),
             max: self.newest_row,
         }
     }
 
+    /// The latest first.
+    fn ranges(self) -> impl Iterator<Item = TimeRange> {
+        let (min, max) = (self.oldest_row, self.newest_row);
+        let ranges = [TimeRange { min, max }, self.notes.earlier];
+        ranges.into_iter().filter(|it| !it.is_empty())
+    }
+
     /// Whether the record of `row` is stored. One that states no time is never refused.
     pub(crate) fn covers(&self, row: &Row) -> bool {
-        row.is_stamped || (self.oldest_row..=self.newest_row).contains(&row.time)
+        row.is_stamped || self.ranges().any(|it| it.contains(row.time))
     }
 
     /// Whether it covers every row that `other` does.
     pub(crate) fn takes_in(&self, other: &Self) -> bool {
-        self.oldest_row <= other.oldest_row && other.newest_row <= self.newest_row
+        (other.ranges()).all(|range| self.ranges().any(|it| it.covers(range)))
     }
 
     /// The receipt once `rows` are stored too, by a try that refused no record within `accepted`.
@@ -88,29 +115,39 @@ impl Receipt {
         if rows.iter().all(|row| self.covers(row)) {
             return self;
         }
-        let new = Self::of(rows);
-        self.united(new, accepted).unwrap_or(new)
+        self.united(Self::of(rows), accepted)
     }
 
-    /// What this and `new` cover, if the try of `new` refused no record within `accepted`. `None` if a
-    /// record that both tries refused may lie between theirs, and so would pass for stored.
-    pub(crate) fn united(self, new: Self, accepted: &RangeInclusive<Nanos>) -> Option<Self> {
-        let has_gap = *accepted.start() > self.newest_row.saturating_add(1)
-            || *accepted.end() < self.oldest_row.saturating_sub(1);
-        (!has_gap).then(|| Self {
-            oldest_row: self.oldest_row.min(new.oldest_row),
-            newest_row: self.newest_row.max(new.newest_row),
-            ..self
-        })
+    /// What this and `new` cover, if the try of `new` refused no record within `accepted`. A range stays
+    /// apart if a record that both tries refused may lie between them. Of three, the oldest is forgotten:
+    /// its rows expired over a retention before the newest were stored.
+    pub(crate) fn united(self, new: Self, accepted: &RangeInclusive<Nanos>) -> Self {
+        let (mut ranges, joined): (Vec<_>, Vec<_>) = self.ranges().partition(|it| {
+            *accepted.start() > it.max.saturating_add(1)
+                || *accepted.end() < it.min.saturating_sub(1)
+        });
+        ranges.push(joined.into_iter().fold(new.times(), TimeRange::hull));
+        ranges.sort_by_key(|it| Reverse(it.max));
+        let earlier = ranges.get(1).copied().unwrap_or(TimeRange::EMPTY);
+        Self {
+            oldest_row: ranges[0].min,
+            newest_row: ranges[0].max,
+            notes: Notes {
+                earlier,
+                ..self.notes
+            },
+        }
     }
 
     /// Of two receipts for one id, the one for which this is greater is the later. It is either a
     /// revision, or was stored after the other's rows were gone.
     pub(crate) fn recency(&self) -> impl Ord + use<> {
+        let earlier = self.notes.earlier;
         (
             self.newest_row,
             Reverse(self.oldest_row),
             self.notes.revision,
+            (earlier.max, Reverse(earlier.min)),
         )
     }
 }

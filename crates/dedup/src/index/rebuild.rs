@@ -195,7 +195,7 @@ fn has_timeless(blocks: &IdSet, lost: TimeRange) -> bool {
 }
 
 fn is_outside(item: &Item, lost: TimeRange) -> bool {
-    let is_later = item.1.is_some_and(|receipt| receipt.oldest_row > lost.max);
+    let is_later = item.1.is_some_and(|receipt| receipt.times().min > lost.max);
     is_later || newest_row(item) < lost.min && !is_legacy_part(item)
 }
 

@@ -66,6 +66,7 @@ impl Relisting {
                     Err(_) if name.is_for_list() => return Ok(None),
                     Err(error) => {
                         troubles.note_failure(name, 0, reader.does_bucket_answer().await, error);
+                        troubles.note_no_list(name);
                     }
                 }
                 described

@@ -110,9 +110,7 @@ impl<'a> Search<'a> {
         let filter = segment.filter.map(|extent| (segment.name, extent.offset));
         let filter = filter.and_then(|key| reader.pages.get::<Filter>(key));
         let passed = filter.map(|filter| self.passed_by(&filter, segment));
-        if passed.as_ref().is_some_and(IdSet::is_empty)
-            || reader.troubles.is_passed_over(segment.name)
-        {
+        if passed.as_ref().is_some_and(IdSet::is_empty) || reader.troubles.is_passed_over(segment) {
             return Ok((place, Vec::new(), Vec::new()));
         }
         if segment.list.is_some() {

@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{SegmentName, Unavailable};
+use super::{SegmentName, Unavailable, segment::Segment};
 
 /// After so long a list that gives errors is made again.
 pub const LIST_TIMEOUT: Duration = Duration::from_secs(4);
@@ -30,6 +30,7 @@ struct Failing {
     offset: u64,
     first: Instant,
     last: Instant,
+    has_no_list: bool,
 }
 
 impl Troubles {
@@ -51,13 +52,25 @@ impl Troubles {
     }
 
     /// Whether look-ups go on without it. They wait for a list however long that takes to make again,
-    /// unless the making is itself held up by a segment that they would pass over.
-    pub fn is_passed_over(&self, name: SegmentName) -> bool {
-        let is_lasting = |it: &Failing| it.last - it.first >= LOOK_UP_TIMEOUT;
+    /// unless its making waits for a segment that they would pass over.
+    pub fn is_passed_over(&self, segment: &Segment) -> bool {
         let troubles = self.0.lock();
-        let mut lasting = (troubles.iter()).filter(|it| it.1.as_ref().is_some_and(is_lasting));
-        (troubles.get(&name)).is_some_and(|it| it.as_ref().is_some_and(is_lasting))
-            && (!name.is_for_list() || lasting.any(|it| !it.0.is_for_list()))
+        let lasting = |name: &SegmentName| {
+            let failing = troubles.get(name).copied().flatten();
+            failing.filter(|it| it.last - it.first >= LOOK_UP_TIMEOUT)
+        };
+        let holds_it_up = |name: &SegmentName| {
+            segment.may_list(*name) && lasting(name).is_some_and(|it| it.has_no_list)
+        };
+        lasting(&segment.name).is_some()
+            && (segment.list.is_none() || troubles.keys().any(holds_it_up))
+    }
+
+    /// No list that can be read has this failing segment, so a lost one may.
+    pub fn note_no_list(&self, name: SegmentName) {
+        if let Some(Some(failing)) = self.0.lock().get_mut(&name) {
+            failing.has_no_list = true;
+        }
     }
 
     /// Whether the last read of any segment failed, though the bucket answers.
@@ -95,6 +108,7 @@ impl Troubles {
             offset,
             first: now,
             last: now,
+            has_no_list: false,
         });
         if failing.offset != offset {
             return;

@@ -395,13 +395,13 @@ fn a_record_between_the_rows_of_two_tries_does_not_pass_for_stored() {
     check(&tries, &["+", "+", "+-1"]);
 }
 
-/// A receipt has one range of times. Here the second try's replaces the first's, and the third takes all.
 #[test]
-#[should_panic(expected = "only the middle record is new")]
-fn known_issue_a_receipt_forgets_a_try_that_lies_beyond_a_record_which_both_refused() {
-    let tries = ["a@1 b@2! c@3!", "!a@1 !b@2 c@3", "a@1 b@2 c@3"].map(identity);
-    let marks = store(&mut Ids::default(), &tries);
-    assert!(marks[2].starts_with("-+-"), "only the middle record is new");
+fn two_tries_are_both_known_though_a_record_between_them_was_refused() {
+    let (old, new, all) = ("a@1 b@2! c@3!", "!a@1 !b@2 c@3", "a@1 b@2 c@3");
+    for [first, second] in [[old, new], [new, old]] {
+        let tries = [first, second, first, second, all, all];
+        check(&tries, &["+", "+", "-1", "-1", "-+-2", "---3"]);
+    }
 }
 
 #[test]

@@ -280,3 +280,60 @@ async fn no_id_is_missed_however_long_a_lost_list_takes_to_make_again() {
         assert!(step < 2000, "writes are refused for good");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_list_is_not_passed_over_for_a_segment_that_lies_elsewhere() {
+    let (mut leader, wanted) = (small_leader(), ids(0..1500));
+    leader.fill(0..1500).await;
+    let of_kind = |entries: Vec<Segment>, kind, is_list| {
+        let mut entries = entries.into_iter();
+        entries.find(|it| it.kind == kind && it.list.is_some() == is_list)
+    };
+    let list = of_kind(leader.entries().await, IdKind::Record, true).unwrap();
+    let other = of_kind(leader.entries().await, IdKind::Request, false).unwrap();
+    for bucket in leader.buckets() {
+        bucket.objects.lock().remove(&list.name);
+        bucket.unreadable.lock().push(other.name);
+    }
+    let leader = leader.restart();
+    let only = |kind| {
+        Ids::from_fn(|it| {
+            if it == kind {
+                wanted[it].clone()
+            } else {
+                IdSet::default()
+            }
+        })
+    };
+    for second in 0..60 {
+        let requests = leader.index.find(&only(IdKind::Request), 0).await;
+        assert!(requests.is_ok() || second < 30);
+        let records = leader.index.find(&only(IdKind::Record), 0).await;
+        assert!(records.is_err(), "stored ids are taken for new");
+        tokio::time::advance(Duration::from_secs(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_list_whose_segment_is_unreadable_stops_no_write_for_long() {
+    let (mut leader, wanted) = (small_leader(), ids(0..1500));
+    leader.fill(0..1500).await;
+    let entries = leader.entries().await;
+    let list = entries.iter().find(|it| it.height() == 1).unwrap();
+    let footer = leader.index.reader.list(list, &|| true).await;
+    let beneath = footer.unwrap().unwrap().entries[0].name;
+    for bucket in leader.buckets() {
+        bucket.objects.lock().remove(&list.name);
+        bucket.unreadable.lock().push(beneath);
+    }
+    let mut leader = leader.restart();
+    for second in 0.. {
+        if leader.index.find(&wanted, 0).await.is_ok() {
+            return;
+        }
+        assert!(second < 60, "writes are still refused");
+        leader.archive().await.ok();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        leader.now.uptime += Duration::from_secs(1);
+    }
+}
