@@ -8,32 +8,46 @@
 //! 3. Its footer, and the row groups that overlap those rows, must match their checksums. A row group
 //!    is not read again for a minute, unless its file has been written since. A small file is read whole.
 //!
+//! If that takes too long, the request's next try goes on where this one got to (`slow_audits`). It looks
+//! again at the files that were found sound, to see that they have not been written or deleted since.
+//!
 //! Otherwise the request is refused, retryably. To store it would double the rows of sound files, and
 //! those of a file that is put back. A recovery forgets the ids that may rest on a lost file.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
+    hash::{BuildHasher, RandomState},
     sync::Arc,
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
 use stratum_catalog::{Catalog, Sought};
 use stratum_dedup::Known;
 use stratum_format::{Footer, FormatError, Rows, Severities};
 use stratum_model::{Entry, Extent, ObjectName, SECOND, Signal, Tenant, TimeRange, TimeRanges};
-use stratum_store::{Reads, Store, StoreError};
+use stratum_store::{Reads, Stat, Store, StoreError};
 use tokio::{
     sync::Semaphore,
     time::{Instant, timeout},
 };
 
-use crate::{WriteError, intake::Request};
+use crate::{
+    WriteError,
+    intake::Request,
+    slow_audits::{Check, Checks, SlowAudits, UNFINISHED_LIFETIME},
+};
 
 /// Outlasts a takeover. What has been read by then need not be read for the next try.
 const TIMEOUT: Duration = Duration::from_secs(20);
+/// The client of a longer audit may have gone by its end.
+const SLOW: Duration = Duration::from_secs(2);
+/// No further file is looked at again after this long, or an audit of very many would never end.
+const SECOND_LOOK_TIME: Duration = Duration::from_secs(2);
 const FILES_AT_ONCE_MAX: usize = 32;
+/// Of one audit. Other audits wait behind no more than these.
+const GROUPS_AT_ONCE_MAX: usize = 32;
 /// Of all audits together. A larger row group is read alone.
 const BYTES_AT_ONCE_MAX: u32 = 8 << 20;
 /// Up to this size, one GET of a whole file costs less than the three for its parts.
@@ -44,6 +58,7 @@ const VERDICT_LIFETIME: Duration = Duration::from_mins(1);
 const VERDICTS_MAX: usize = 8192;
 
 /// Where the rows must be for which those of one request may be left out.
+#[derive(Hash)]
 pub(crate) struct Claim {
     signal: Signal,
     times_by_service: BTreeMap<String, Times>,
@@ -53,6 +68,7 @@ pub(crate) struct Claim {
 
 /// Ranges in order, with gaps between them. Unlike [`TimeRanges`] it keeps every gap, or a few rows that
 /// lie days apart would have all that is stored between them read.
+#[derive(Hash)]
 struct Times(Vec<TimeRange>);
 
 impl Times {
@@ -127,9 +143,9 @@ fn add(ranges: &mut Vec<TimeRange>, times: TimeRange) {
     }
 }
 
-fn sought(tenant: &Tenant, claims: &[Claim]) -> Sought {
+fn sought(tenant: &Tenant, claims: &[Arc<Claim>]) -> Sought {
     let all = || claims.iter().flat_map(|it| &it.times_by_service);
-    let of_any_service = |it: &Claim| !it.times_of_any_service.0.is_empty();
+    let of_any_service = |it: &Arc<Claim>| !it.times_of_any_service.0.is_empty();
     let services = match claims.iter().any(of_any_service) {
         true => BTreeSet::new(),
         false => all().map(|(name, _)| name.clone()).collect(),
@@ -144,63 +160,111 @@ fn sought(tenant: &Tenant, claims: &[Claim]) -> Sought {
 
 pub(crate) struct Auditor {
     catalog: Catalog,
-    store: Store,
-    memory: Semaphore,
-    /// When each row group was found sound, by its file, that file's tag and its number.
-    verdicts: Mutex<HashMap<(ObjectName, String, usize), Instant>>,
+    reader: Arc<Reader>,
+    hasher: RandomState,
+    slow: Mutex<SlowAudits>,
 }
+
+/// Of the claims of one batch, or of one whose audit is resumed.
+struct Audit {
+    claims: Vec<Arc<Claim>>,
+    is_resumed: bool,
+    groups_at_once: Semaphore,
+}
+
+type Faults = Vec<(Arc<Entry>, StoreError)>;
 
 impl Auditor {
     pub fn new(catalog: Catalog, store: Store) -> Self {
         Self {
             catalog,
-            store,
-            memory: Semaphore::new(BYTES_AT_ONCE_MAX as usize),
-            verdicts: Mutex::default(),
+            reader: Arc::new(Reader {
+                store,
+                memory: Semaphore::new(BYTES_AT_ONCE_MAX as usize),
+                verdicts: Mutex::default(),
+            }),
+            hasher: RandomState::new(),
+            slow: Mutex::default(),
         }
     }
 
     /// For each of the `claims` of one batch, whether its rows may be left out.
-    pub async fn check(&self, tenant: &Tenant, claims: &[Claim]) -> Vec<Result<(), WriteError>> {
-        if claims.is_empty() {
-            return Vec::new();
-        }
-        let late = "looking at the records that this request repeats took too long";
-        let faults = timeout(TIMEOUT, self.faults(tenant, claims)).await;
-        let faults = faults.unwrap_or_else(|_| Err(WriteError::unavailable(late)));
-        let verdict = |claim: &Claim| {
-            let mut faults = faults.as_ref().map_err(Clone::clone)?.iter();
-            match faults.find(|(file, _)| claim.may_rest_on(file)) {
-                Some((_, error)) => Err(self.refusal(error)),
-                None => Ok(()),
+    pub async fn check(&self, tenant: &Tenant, claims: Vec<Claim>) -> Vec<Result<(), WriteError>> {
+        let (mut fresh, mut audits) = (Vec::new(), Vec::new());
+        for (place, claim) in claims.into_iter().map(Arc::new).enumerate() {
+            match self.slow.lock().get(self.hasher.hash_one((tenant, &claim))) {
+                Some(checks) => audits.push((vec![(place, claim)], Some(checks))),
+                None => fresh.push((place, claim)),
             }
+        }
+        audits.extend((!fresh.is_empty()).then_some((fresh, None)));
+        let audits = Vec::from_iter(audits.into_iter().map(|(claims, checks)| {
+            let (places, claims): (Vec<_>, _) = claims.into_iter().unzip();
+            let verdicts = self.audit(tenant, claims, checks);
+            verdicts
+                .map(|verdicts| places.into_iter().zip(verdicts))
+                .boxed()
+        }));
+        let verdicts = BTreeMap::from_iter(future::join_all(audits).await.into_iter().flatten());
+        verdicts.into_values().collect()
+    }
+
+    async fn audit(
+        &self,
+        tenant: &Tenant,
+        claims: Vec<Arc<Claim>>,
+        earlier: Option<Checks>,
+    ) -> Vec<Result<(), WriteError>> {
+        let audit = Arc::new(Audit {
+            claims,
+            is_resumed: earlier.is_some(),
+            groups_at_once: Semaphore::new(GROUPS_AT_ONCE_MAX),
+        });
+        let mut checks = earlier.unwrap_or_default();
+        // Only by its tag can a file be told to be as it was.
+        checks.retain(|_, it| matches!(it.clone().now_or_never(), None | Some(Ok(Some(_)))));
+        let count_done = |checks: &Checks| checks.values().filter(|it| it.peek().is_some()).count();
+        let (began, done_before, checks) =
+            (Instant::now(), count_done(&checks), Mutex::new(checks));
+
+        let late = "looking at the records that this request repeats takes long. It goes on: send \
+                    the request again";
+        let faults = timeout(TIMEOUT, self.faults(tenant, &audit, &checks)).await;
+        let faults = faults.unwrap_or_else(|_| Err(WriteError::unavailable(late)));
+        let checks = checks.into_inner();
+        let is_idle = count_done(&checks) == checks.len() && checks.len() == done_before;
+        let is_kept = !is_idle && (audit.is_resumed || began.elapsed() > SLOW);
+        let verdict = |claim: &Arc<Claim>| {
+            let fault = (faults.as_ref().map_err(Clone::clone))
+                .map(|all| all.iter().find(|(file, _)| claim.may_rest_on(file)));
+            let key = || self.hasher.hash_one((tenant, claim));
+            let keep = |lifetime| self.slow.lock().keep(key(), checks.clone(), lifetime);
+            match fault {
+                Ok(Some((_, error))) if !error.is_retryable() => self.slow.lock().forget(key()),
+                Ok(None) if is_kept => keep(VERDICT_LIFETIME),
+                _ if is_kept => keep(UNFINISHED_LIFETIME),
+                _ => {}
+            }
+            fault?.map_or(Ok(()), |(_, error)| Err(self.refusal(error)))
         };
-        claims.iter().map(verdict).collect()
+        audit.claims.iter().map(verdict).collect()
     }
 
     /// The live files that could not be shown to be sound.
     async fn faults(
         &self,
         tenant: &Tenant,
-        claims: &[Claim],
-    ) -> Result<Vec<(Arc<Entry>, StoreError)>, WriteError> {
+        audit: &Arc<Audit>,
+        checks: &Mutex<Checks>,
+    ) -> Result<Faults, WriteError> {
         let holders = async || {
-            let files = self.catalog.holders(sought(tenant, claims)).await;
+            let files = self.catalog.holders(sought(tenant, &audit.claims)).await;
             files.map_err(WriteError::unavailable)
         };
         let mut files = holders().await?;
         loop {
-            files.retain(|file| claims.iter().any(|it| it.may_rest_on(file)));
-            let checks = Vec::from_iter(files.into_iter().map(|file| {
-                async move {
-                    let error = self.check_file(&file, claims).await.err();
-                    error.map(|error| (file, error))
-                }
-                .boxed()
-            }));
-            let checks = stream::iter(checks).buffer_unordered(FILES_AT_ONCE_MAX);
-            let faults: Vec<_> = checks.collect().await;
-            let faults = Vec::from_iter(faults.into_iter().flatten());
+            files.retain(|file| audit.claims.iter().any(|it| it.may_rest_on(file)));
+            let faults = self.check_files(files, audit, checks).await;
             if faults.is_empty() {
                 return Ok(faults);
             }
@@ -213,19 +277,105 @@ impl Auditor {
         }
     }
 
-    async fn check_file(&self, file: &Entry, claims: &[Claim]) -> Result<(), StoreError> {
-        let (object, damaged) = (&file.object, || StoreError::Damaged(file.object.clone()));
-        let head = async {
-            let found = self.store.head(object).await?;
-            (found.bytes >= file.bytes)
-                .then_some(found)
-                .ok_or_else(damaged)
-        };
-        if !claims.iter().any(|it| it.has_service_in(file)) {
-            return head.await.map(drop);
+    async fn check_files(
+        &self,
+        files: Vec<Arc<Entry>>,
+        audit: &Arc<Audit>,
+        checks: &Mutex<Checks>,
+    ) -> Faults {
+        let (mut unchecked, mut sound) = (Vec::new(), Vec::new());
+        for file in files {
+            let done = (checks.lock().get(&file.object)).and_then(|it| it.peek().cloned());
+            match done {
+                Some(Ok(Some(tag))) => sound.push((file, tag)),
+                _ => unchecked.push(file),
+            }
         }
-        if file.bytes <= u64::from(SMALL_FILE_BYTES) && self.is_sound_as_a_whole(file).await? {
-            return Ok(());
+        let check = |file: &Arc<Entry>| {
+            let checks = &mut *checks.lock();
+            if checks
+                .get(&file.object)
+                .is_none_or(|it| it.peek().is_some())
+            {
+                checks.insert(file.object.clone(), self.spawn_check(file, audit));
+            }
+            checks[&file.object].clone()
+        };
+        let first_looks = Vec::from_iter(unchecked.into_iter().map(|file| {
+            async move { check(&file).await.err().map(|error| (file, error)) }.boxed()
+        }));
+        let first_looks = stream::iter(first_looks).buffer_unordered(FILES_AT_ONCE_MAX);
+        let mut faults: Vec<_> = first_looks.collect().await;
+
+        let until = Instant::now() + SECOND_LOOK_TIME;
+        let second_looks = Vec::from_iter(sound.into_iter().map(|(file, tag)| {
+            async move {
+                if Instant::now() > until {
+                    return None;
+                }
+                let error = match self.reader.head(&file).await {
+                    Ok(found) if found.tag == tag => None,
+                    Ok(_) => check(&file).await.err(),
+                    Err(error) => Some(error),
+                };
+                error.map(|error| (file, error))
+            }
+            .boxed()
+        }));
+        let second_looks = stream::iter(second_looks).buffer_unordered(FILES_AT_ONCE_MAX);
+        faults.extend(second_looks.collect::<Vec<_>>().await);
+        faults.into_iter().flatten().collect()
+    }
+
+    fn spawn_check(&self, file: &Arc<Entry>, audit: &Arc<Audit>) -> Check {
+        let (reader, file, audit) = (self.reader.clone(), file.clone(), audit.clone());
+        let check = async move { reader.check_file(&file, &audit).await };
+        let (task, handle) = check.boxed().remote_handle();
+        tokio::spawn(task);
+        handle.shared()
+    }
+
+    fn refusal(&self, error: &StoreError) -> WriteError {
+        let (StoreError::Missing(_) | StoreError::Damaged(_)) = error else {
+            return WriteError::unavailable(error);
+        };
+        self.reader.store.report_loss(error);
+        WriteError::Unavailable(format!(
+            "these records were stored before, but may be lost: {error}. Put that file back, or \
+             stop every node and run `stratum recover --keep-all`"
+        ))
+    }
+}
+
+struct Reader {
+    store: Store,
+    memory: Semaphore,
+    /// When each row group was found sound, by its file, that file's tag and its number.
+    verdicts: Mutex<HashMap<(ObjectName, String, usize), Instant>>,
+}
+
+impl Reader {
+    async fn head(&self, file: &Entry) -> Result<Stat, StoreError> {
+        let found = self.store.head(&file.object).await?;
+        (found.bytes >= file.bytes)
+            .then_some(found)
+            .ok_or_else(|| StoreError::Damaged(file.object.clone()))
+    }
+
+    /// Returns the file's tag, unless that would take another request and the audit is not yet slow.
+    async fn check_file(&self, file: &Entry, audit: &Audit) -> Result<Option<String>, StoreError> {
+        let (object, claims) = (&file.object, &audit.claims);
+        if !claims.iter().any(|it| it.has_service_in(file)) {
+            return Ok(Some(self.head(file).await?.tag));
+        }
+        if file.bytes <= u64::from(SMALL_FILE_BYTES) {
+            let mut tag = None;
+            if audit.is_resumed {
+                tag = Some(self.head(file).await?.tag);
+            }
+            if self.is_sound_as_a_whole(file).await? {
+                return Ok(tag);
+            }
         }
         let reads = &Reads::default();
         let groups = async {
@@ -233,7 +383,7 @@ impl Auditor {
             let _held = self.reserve(file.footer.length).await;
             let read = self.store.read_uncached(object, &footer, reads).await?;
             let footer = Footer::decode(file, &read[0]).map_err(|error| match error {
-                FormatError::Damaged { .. } => damaged(),
+                FormatError::Damaged { .. } => StoreError::Damaged(object.clone()),
                 error => StoreError::Config(error.to_string()),
             })?;
             let groups = BTreeSet::from_iter(claims.iter().flat_map(|it| it.groups_in(&footer)));
@@ -242,13 +392,18 @@ impl Auditor {
                 groups.into_iter().map(|it| (it, extents(it))),
             ))
         };
-        let (found, groups) = futures::try_join!(head, groups)?;
+        let (found, groups) = futures::try_join!(self.head(file), groups)?;
         let checks = Vec::from_iter(groups.into_iter().map(|(group, extents)| {
             let key = (object.clone(), found.tag.clone(), group);
-            self.check_group(key, extents, reads).boxed()
+            async move {
+                let _turn = audit.groups_at_once.acquire().await;
+                self.check_group(key, extents, reads).await
+            }
+            .boxed()
         }));
-        let checks = stream::iter(checks).buffer_unordered(FILES_AT_ONCE_MAX);
-        checks.try_collect().await
+        let checks = stream::iter(checks).buffer_unordered(GROUPS_AT_ONCE_MAX);
+        checks.try_collect::<()>().await?;
+        Ok(Some(found.tag))
     }
 
     /// It takes one round trip. If it is false, the bytes may have been spoilt on their way.
@@ -283,16 +438,5 @@ impl Auditor {
 
     async fn reserve(&self, bytes: u32) -> impl Send {
         self.memory.acquire_many(bytes.min(BYTES_AT_ONCE_MAX)).await
-    }
-
-    fn refusal(&self, error: &StoreError) -> WriteError {
-        let (StoreError::Missing(_) | StoreError::Damaged(_)) = error else {
-            return WriteError::unavailable(error);
-        };
-        self.store.report_loss(error);
-        WriteError::Unavailable(format!(
-            "these records were stored before, but may be lost: {error}. Put that file back, or \
-             stop every node and run `stratum recover --keep-all`"
-        ))
     }
 }

@@ -184,7 +184,7 @@ impl Flusher {
         let tenant = &object.tenant.clone();
         let answer_retries = async {
             let (with_claims, claims, mut passed) = split_by_claim(retries, &known);
-            let verdicts = self.auditor.check(tenant, &claims).await;
+            let verdicts = self.auditor.check(tenant, claims).await;
             passed.extend(refuse_unsound(with_claims, verdicts));
             for member in passed {
                 let ack = Ack::for_retry(&known, &member.request).expect("it has a receipt");
@@ -214,7 +214,7 @@ impl Flusher {
         flush: &mut Flush,
     ) -> Vec<Member> {
         let (with_claims, claims, mut passed) = split_by_claim(members, known);
-        let check = self.auditor.check(tenant, &claims);
+        let check = self.auditor.check(tenant, claims);
         let verdicts = match passed.is_empty() {
             true => Ok(check.await),
             false => timeout(AUDIT_WAIT_MAX, check).await,

@@ -24,6 +24,7 @@ mod intake;
 mod linger;
 mod memory;
 mod pressure;
+mod slow_audits;
 mod stalls;
 mod time_check;
 

@@ -31,6 +31,8 @@ use crate::{
     *,
 };
 
+mod slow_retries;
+
 const NEVER: Duration = Duration::from_hours(24);
 const EQUAL: &str =
     "taken for retries since an equal record is stored (a log.record.uid would tell them apart)";
@@ -288,23 +290,6 @@ async fn a_retry_reads_nothing_that_lies_between_its_rows() {
     for time in between {
         write(&ingester, "between", &[time]).await.unwrap_err();
     }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "no try gets through")]
-async fn known_issue_a_retry_whose_files_take_too_long_to_read_is_never_acknowledged() {
-    let cluster = Cluster::new().await;
-    let (ingester, times) = (cluster.ingester(Duration::ZERO), [cluster.now]);
-    for number in 0..200 {
-        write(&ingester, &number.to_string(), &times).await.unwrap();
-    }
-    cluster.bucket.limit_rate(Some(8.0));
-    for _ in 0..10 {
-        if write(&ingester, "0", &times).await.is_ok() {
-            return;
-        }
-    }
-    panic!("no try gets through");
 }
 
 #[tokio::test]
