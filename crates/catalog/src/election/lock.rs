@@ -10,6 +10,9 @@
 //! by a rival whose lock it cannot see. A node that is in doubt creates an empty *challenge*, which a leader
 //! that runs soon deletes.
 //!
+//! A node that may not write can make no challenge. For its sake the leader has a *pulse*: it locks and
+//! frees the directory `cluster` in turn, which writes nothing.
+//!
 //! The leader locks the folder as well, so that deleting the file does not by itself free the lead.
 //!
 //! The lock goes with the folder, so a leader whose folder is moved away gives up the lead.
@@ -74,6 +77,10 @@ pub struct Lock {
     challenge: Option<(Challenge, Instant)>,
     /// Whether the leader has deleted a challenge since the last look.
     has_answered: bool,
+    /// The leader's lock on `cluster`, every other update.
+    pulse: Option<File>,
+    /// Whether that was held, at the last look.
+    pulse_seen: Option<bool>,
     /// Whether a lock that is free means that nobody leads.
     trusts_locks: bool,
     /// Whether this node has said that it may not write the file.
@@ -86,6 +93,11 @@ fn is_still_at(file: &mut Option<File>, path: &Path) -> bool {
     let there = inode(fs::metadata(path));
     file.take_if(|file| there.is_none() || there != inode(file.metadata()));
     file.is_some()
+}
+
+fn is_locked(path: &Path) -> bool {
+    let is_blocked = |it: File| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock));
+    File::open(path).is_ok_and(is_blocked)
 }
 
 fn is_forbidden(error: &io::Error) -> bool {
@@ -108,6 +120,8 @@ impl Lock {
             was_blocked: false,
             challenge: None,
             has_answered: false,
+            pulse: None,
+            pulse_seen: None,
             trusts_locks: true,
             has_complained: false,
         }
@@ -177,9 +191,17 @@ impl Lock {
         Ok(Version(version))
     }
 
-    fn is_locked(&self) -> bool {
-        let is_blocked = |it: File| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock));
-        File::open(&self.path).is_ok_and(is_blocked)
+    fn beat(&mut self) {
+        if self.pulse.take().is_none() {
+            let directory = File::open(self.folder.join("cluster")).ok();
+            self.pulse = directory.filter(|it| it.try_lock().is_ok());
+        }
+    }
+
+    /// Since the last look. A leader that dies frees that lock too, but then also the file's.
+    fn has_beaten(&mut self) -> bool {
+        let is_held = is_locked(&self.folder.join("cluster"));
+        self.pulse_seen.replace(is_held) == Some(!is_held) && is_locked(&self.path)
     }
 
     fn find_challenge(&self) -> Option<Challenge> {
@@ -240,6 +262,7 @@ impl Lock {
     /// Ends a term. A rival that has taken over holds its file's lock, so if that seems free, the two
     /// share no locks.
     fn let_go(&mut self) {
+        self.pulse = None;
         let was_deposed = self.held.take().is_some() && self.is_taken();
         if was_deposed && File::open(&self.path).is_ok_and(|it| it.try_lock_shared().is_ok()) {
             self.trusts_locks = false;
@@ -257,7 +280,7 @@ impl Elector for Lock {
         self.around.bucket.check_in_place()?;
         match (claim != Claim::Nothing).then(|| self.try_take()) {
             // Only to learn whether the leader runs.
-            None if self.is_locked() => _ = self.ignored_challenge(),
+            None if is_locked(&self.path) => _ = self.ignored_challenge(),
             None | Some(Ok(None)) => {}
             Some(Ok(Some(leadership))) => return Ok(Found::Won(Box::new(leadership))),
             Some(Err(error)) if is_forbidden(&error) && self.read().is_some() => {
@@ -270,12 +293,13 @@ impl Elector for Lock {
         let content = self.read();
         let version = content.as_ref().map(|it| it.version);
         let before = std::mem::replace(&mut self.version_seen, version);
-        // The file outlives its writer. An answer to a challenge, or a commit, shows a live one.
+        // The file outlives its writer. An answer to a challenge, a commit or a pulse shows a live one.
+        let has_beaten = self.has_beaten();
         let has_committed = before.zip(version).is_some_and(|(old, new)| old != new);
         Ok(content.map_or(Found::Nobody, |content| Found::Holder {
             address: content.address,
             holder: 0,
-            has_changed: std::mem::take(&mut self.has_answered) || has_committed,
+            has_changed: std::mem::take(&mut self.has_answered) || has_committed || has_beaten,
         }))
     }
 
@@ -288,6 +312,7 @@ impl Elector for Lock {
                 return Ok(());
             }
             self.update().ok();
+            self.beat();
         }
     }
 

@@ -25,7 +25,7 @@ use crate::{
 
 pub const LEASE: &str = "cluster/lease.json";
 /// Longer than any jump of the clock, with the delay of the reading that saw it last.
-const GRACE: Duration = Duration::from_secs(25);
+pub const GRACE: Duration = Duration::from_secs(25);
 /// A probe that passed, and the write that relied on it.
 const MOMENTS_BEFORE_A_PROBE: Duration = Duration::from_millis(2200);
 /// How long a leader counts on its lease, by the slowest clock, and the way of its last renewal.
@@ -96,7 +96,7 @@ async fn befalls(universe: &Universe, event: &'static str) -> bool {
     befalls
 }
 
-async fn jump_the_clock(universe: &Universe) {
+pub async fn jump_the_clock(universe: &Universe) {
     if befalls(universe, "clock jump").await {
         // 3% of the longest run.
         universe.oracle.lock().drift_unchecked = Duration::from_secs(3);

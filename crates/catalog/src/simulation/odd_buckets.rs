@@ -1,15 +1,69 @@
 //! A bucket that loses nothing, but is slow or hides an object for a moment.
 
+use std::{sync::Arc, time::Duration};
+
 use stratum_model::DAY;
 use tokio::time::sleep;
 
 use super::{
-    accidents::LEASE,
+    accidents::{self, LEASE},
+    faults,
     oracle::Row,
     scenarios::{INGEST, LEADER, STANDBY, check, check_with, seconds},
-    universe::Universe,
+    universe::{Place, Universe},
 };
 use crate::Settings;
+
+/// The random faults, and beside them each oddity a few times.
+pub async fn story(universe: Arc<Universe>) {
+    let (cluster, quiet) = faults::begin(universe.clone(), accidents::GRACE);
+    let spells = async |oddity: u64| {
+        for _ in 0..3 {
+            sleep(universe.millis(0..12_000)).await;
+            let node = Place::Node(universe.pick(&cluster.leaders()).unwrap_or_default());
+            match oddity {
+                0 => {
+                    universe.note("deleted lease");
+                    hide_the_lease(&universe).await;
+                }
+                1 => narrow_the_link(&universe).await,
+                2 => answer_as_a_gateway(&universe).await,
+                _ => kill_connections(&universe, node).await,
+            }
+        }
+    };
+    futures::join!(
+        spells(0),
+        spells(1),
+        spells(2),
+        spells(3),
+        accidents::jump_the_clock(&universe),
+        faults::strike_all(&cluster, &quiet),
+    );
+    faults::end(&cluster, &quiet, accidents::GRACE).await;
+}
+
+async fn narrow_the_link(universe: &Universe) {
+    universe.stored.lock().slow_writes = Some(0..universe.roll(200..4000));
+    sleep(universe.millis(100..6000)).await;
+    universe.stored.lock().slow_writes = None;
+}
+
+/// The bucket's client makes an outage of a gateway's 404 or page. Unlike a cut it comes at once.
+async fn answer_as_a_gateway(universe: &Universe) {
+    universe.network.lock().gateway_share = universe.pick(&[0.05, 0.3, 1.0]).unwrap_or_default();
+    sleep(universe.millis(1..3000)).await;
+    universe.network.lock().gateway_share = 0.0;
+}
+
+/// What is sent for a moment gets no reply for as long as the bucket's client would wait.
+async fn kill_connections(universe: &Universe, node: Place) {
+    let route = universe.pick(&[(node, Place::Bucket), (Place::Bucket, node)]);
+    let route = route.expect("there are two");
+    (universe.network.lock().delays).insert(route, Duration::from_secs(30));
+    sleep(universe.millis(1..750)).await;
+    universe.network.lock().delays.remove(&route);
+}
 
 /// Puts it back, unless a node has written another.
 async fn hide_the_lease(universe: &Universe) {

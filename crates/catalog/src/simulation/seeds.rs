@@ -15,7 +15,7 @@ use super::{
     cluster::{Run, simulate},
     copies,
     faults::{self, story},
-    lost_lists, salvage, sickness,
+    lost_lists, odd_buckets, salvage, sickness,
     universe::Universe,
 };
 
@@ -93,6 +93,13 @@ fn the_invariants_hold_whatever_the_accidents() {
 fn the_invariants_hold_while_links_are_slow_and_the_bucket_is_full() {
     let events = EVENTS.into_iter().chain(["full bucket", "sick node"]);
     check(sickness::story, events.collect());
+}
+
+#[test]
+fn the_invariants_hold_while_the_bucket_behaves_oddly() {
+    let play = |seed| (seed, simulate(seed, odd_buckets::story));
+    let runs: Vec<_> = seeds_or(0..200).into_par_iter().map(play).collect();
+    assert_all_passed(&runs);
 }
 
 #[test]

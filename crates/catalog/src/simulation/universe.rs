@@ -42,6 +42,8 @@ pub struct Network {
     pub cuts: Vec<(Place, Place)>,
     /// The chance that any one message is lost, and again that it is delayed by seconds.
     pub flakiness: f64,
+    /// Of the messages to and from the bucket, the share that a gateway turns into an error.
+    pub gateway_share: f64,
     /// What is added to the time of each message in one direction.
     pub delays: BTreeMap<(Place, Place), Duration>,
     /// Each way, in place of the usual, which is far slower than SlateDB.
@@ -256,6 +258,11 @@ impl Universe {
             let delay = network.delays.get(&(from, to)).copied().unwrap_or_default();
             (network.cuts.contains(&(from, to)), network.flakiness, delay)
         };
+        let share = self.network.lock().gateway_share;
+        if share > 0.0 && [from, to].contains(&Place::Bucket) && self.chance(share) {
+            sleep(self.millis(1..5)).await;
+            return Err(CatalogError::unavailable("a gateway has answered"));
+        }
         let is_lost = is_cut || self.chance(flakiness);
         // A loss is sometimes a reset, and sometimes silence until the connection times out.
         let is_slow = self.chance(if is_lost { 0.5 } else { flakiness });

@@ -101,7 +101,7 @@ impl CatchUp {
             *self = Self::from(None);
             return None;
         }
-        self.partial.seal(head);
+        self.partial.follow(head);
         Some(self.partial.clone())
     }
 }

@@ -103,6 +103,15 @@ impl State {
         self.records.insert(record.position(), record);
     }
 
+    /// Seals a version that a leader wrote. One of commit c796b1d drops the numbering, but clients
+    /// hold its numbers, so it goes on here, and is written again when this node leads.
+    pub fn follow(&mut self, mut head: Arc<Head>) {
+        if head.numbering == Numbering::default() && head.numbering != self.head.numbering {
+            Arc::make_mut(&mut head).numbering = self.head.numbering.clone();
+        }
+        self.seal(head);
+    }
+
     /// Completes a version whose records were applied. Forgets the removed records whose objects have been deleted, and returns where they were.
     pub fn seal(&mut self, head: Arc<Head>) -> Vec<Position> {
         let passed = self.records_from(Position::after(self.head.timeline.collected));

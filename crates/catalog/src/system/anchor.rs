@@ -6,8 +6,10 @@
 //! may shift every time that it tells.
 //!
 //! An anchor that is missing or has other bytes is no evidence, since anybody may empty its folder.
+//! A second one, beside the lease, is read only then. A copy that lacks both has no lease either.
 
 use bytes::Bytes;
+use futures::future::try_join;
 use object_store::{Error, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use stratum_model::{MINUTE, Nanos, nanos};
@@ -16,12 +18,14 @@ use tokio::time::Instant;
 
 use crate::error::{CatalogError, Result};
 
-const PATH: &str = "probe/anchor";
+const PATHS: [&str; 2] = ["probe/anchor", "cluster/anchor"];
 /// How well a jump of the bucket's clock is measured, with slow replies and this machine's drift.
 const JUMP_PRECISION: Nanos = MINUTE;
 
-#[derive(Default)]
-pub struct Anchor {
+pub struct Anchors([Anchor; 2]);
+
+struct Anchor {
+    path: &'static str,
     first: Mutex<Option<Sighting>>,
 }
 
@@ -38,14 +42,47 @@ struct Sighting {
     at: Instant,
 }
 
-impl Anchor {
-    /// It takes one GET while nothing changes. A store that takes no writes goes without an anchor.
+impl Default for Anchors {
+    fn default() -> Self {
+        Self(PATHS.map(|path| Anchor {
+            path,
+            first: Mutex::default(),
+        }))
+    }
+}
+
+impl Anchors {
+    /// It takes one GET while nothing changes. A store that takes no writes goes without anchors.
     pub async fn check(&self, store: &Store) -> Result<()> {
-        let first = self.first.lock().clone();
-        let anchor = match read(store).await? {
+        let [main, spare] = &self.0;
+        let check = async |it: &Anchor| it.judge(store, read(store, it.path).await?).await;
+        let Some(first) = main.first.lock().clone() else {
+            return try_join(check(main), check(spare)).await.map(drop);
+        };
+        let found = read(store, main.path).await?;
+        if found
+            .as_ref()
+            .is_none_or(|it| it.content != first.anchor.content)
+        {
+            check(spare).await?;
+        }
+        main.judge(store, found).await
+    }
+
+    pub fn forget(&self) {
+        for anchor in &self.0 {
+            *anchor.first.lock() = None;
+        }
+    }
+}
+
+impl Anchor {
+    async fn judge(&self, store: &Store, found: Option<Stamped>) -> Result<()> {
+        let (path, first) = (self.path, self.first.lock().clone());
+        let anchor = match found {
             Some(anchor) if first.as_ref().is_some_and(|it| it.anchor == anchor) => return Ok(()),
             Some(anchor) => anchor,
-            None => match create(store).await {
+            None => match create(store, path).await {
                 Some(anchor) => anchor,
                 None => return Ok(()),
             },
@@ -56,8 +93,8 @@ impl Anchor {
             time => time.map_err(CatalogError::unavailable)?,
         };
         let at = Instant::now();
-        if read(store).await?.as_ref() != Some(&anchor) {
-            return Err(CatalogError::unavailable(format!("{PATH} is changing")));
+        if read(store, path).await?.as_ref() != Some(&anchor) {
+            return Err(CatalogError::unavailable(format!("{path} is changing")));
         }
         let latest = Sighting {
             anchor,
@@ -66,16 +103,12 @@ impl Anchor {
         };
         if first.is_some_and(|first| !latest.is_shift_of(&first)) {
             return Err(CatalogError::Unusable(format!(
-                "it is a copy of the store that this node began with: {PATH} has been put there \
+                "it is a copy of the store that this node began with: {path} has been put there \
                  since. Point the endpoint back, or restart this node if it is to use the copy"
             )));
         }
         *self.first.lock() = Some(latest);
         Ok(())
-    }
-
-    pub fn forget(&self) {
-        *self.first.lock() = None;
     }
 }
 
@@ -88,16 +121,16 @@ impl Sighting {
     }
 }
 
-async fn create(store: &Store) -> Option<Stamped> {
-    let (raw, path) = (store.raw(), PATH.into());
+async fn create(store: &Store, path: &str) -> Option<Stamped> {
+    let (raw, location) = (store.raw(), path.into());
     let content = format!("{:016x}", rand::random::<u64>());
-    let written = raw.put_opts(&path, content.into(), PutMode::Create.into());
+    let written = raw.put_opts(&location, content.into(), PutMode::Create.into());
     written.await.ok();
-    read(store).await.ok()?
+    read(store, path).await.ok()?
 }
 
-async fn read(store: &Store) -> Result<Option<Stamped>> {
-    let found = match store.raw().get(&PATH.into()).await {
+async fn read(store: &Store, path: &str) -> Result<Option<Stamped>> {
+    let found = match store.raw().get(&path.into()).await {
         Err(Error::NotFound { .. }) => return Ok(None),
         found => found.map_err(CatalogError::unavailable)?,
     };

@@ -14,7 +14,7 @@ use stratum_model::{Kind, Nanos, ObjectName, Version};
 use stratum_store::Store;
 
 use super::{
-    anchor::Anchor, damage::Damage, generation, id_segments::IdSegments, replay::Replay,
+    anchor::Anchors, damage::Damage, generation, id_segments::IdSegments, replay::Replay,
     slate::Slate, slate_reader::SlateReader,
 };
 use crate::{
@@ -43,7 +43,7 @@ pub struct StoreBucket {
     damage: Arc<Damage>,
     /// What readers of the ledger have met.
     read_damage: Arc<Damage>,
-    anchor: Anchor,
+    anchors: Anchors,
 }
 
 impl StoreBucket {
@@ -53,7 +53,7 @@ impl StoreBucket {
             store,
             damage,
             read_damage,
-            anchor: Anchor::default(),
+            anchors: Anchors::default(),
         }
     }
 }
@@ -243,12 +243,12 @@ impl Bucket for StoreBucket {
     async fn check_is_no_copy(&self) -> Result<()> {
         match self.folder() {
             Some(_) => Ok(()),
-            None => self.anchor.check(&self.store).await,
+            None => self.anchors.check(&self.store).await,
         }
     }
 
     fn accept_copy(&self) {
-        self.anchor.forget();
+        self.anchors.forget();
     }
 
     fn check_in_place(&self) -> Result<()> {

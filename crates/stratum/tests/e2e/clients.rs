@@ -230,6 +230,15 @@ async fn an_empty_log_filter_is_no_filter() {
 
 #[tokio::test]
 async fn a_node_of_a_folder_that_is_cut_off_is_not_ready() {
+    check_cut_off_on_a_folder(true).await;
+}
+
+#[tokio::test]
+async fn a_node_that_may_not_write_to_its_folder_is_not_ready_once_cut_off() {
+    check_cut_off_on_a_folder(false).await;
+}
+
+async fn check_cut_off_on_a_folder(can_challenge: bool) {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = Cluster::new(BINARY, Store::folder(dir.path().join("store"))).unwrap();
     let leader = cluster.add(node("all")).unwrap();
@@ -239,6 +248,12 @@ async fn a_node_of_a_folder_that_is_cut_off_is_not_ready() {
     cluster.add(node("ingest")).unwrap();
     cluster.start_stopped().await.unwrap();
 
+    if !can_challenge {
+        // A directory can be neither made nor deleted as a file, even by root.
+        let challenge = dir.path().join("store/cluster/challenge");
+        std::fs::remove_file(&challenge).ok();
+        std::fs::create_dir(challenge).unwrap();
+    }
     let is_ready = async || cluster.nodes[1].client().is_ready().await;
     link.lose_replies();
     eventually("it steps aside", is_ready, |ready| !ready).await;

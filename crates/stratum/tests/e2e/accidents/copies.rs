@@ -124,15 +124,27 @@ async fn a_snapshots_number_outlasts_a_restart_but_not_a_restore() {
     assert_eq!(since["rows"].as_array().unwrap().len(), 10);
 }
 
-/// To put every object again is, for the node, to point its endpoint at an exact copy.
 #[tokio::test]
 async fn a_leader_acknowledges_nothing_into_an_exact_copy_until_it_is_restarted() {
+    check_pointed_at_a_copy(None).await;
+}
+
+#[tokio::test]
+async fn a_leader_acknowledges_nothing_into_a_copy_that_lacks_its_probes() {
+    check_pointed_at_a_copy(Some("probe/")).await;
+}
+
+/// To put every object again is, for the node, to point its endpoint at a copy.
+async fn check_pointed_at_a_copy(lacking: Option<&str>) {
     let mut bed = Bed::start([node("ingest,query,catalog")]).await;
     store_batch(&bed, 0).await;
     // S3 tells times in whole seconds.
     tokio::time::sleep(Duration::from_millis(1100)).await;
     bed.cluster.nodes[0].pause();
     put_all(&bed, &copy_of(&bed, "").await).await;
+    if let Some(folder) = lacking {
+        lose_all(&bed, folder).await;
+    }
     bed.cluster.nodes[0].resume();
     let export = numbered(now(), 10..20);
     tokio::select! {
