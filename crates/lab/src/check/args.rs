@@ -72,7 +72,7 @@ pub struct Args {
     pub(super) fan_out_above: String,
     #[arg(long, default_value = "30d", help_heading = SERVER_FLAGS)]
     pub(super) retention: humantime::Duration,
-    /// [default: 2s, or 40s for the accidents scenario, so that each is undone in time]
+    /// [default: 2s, or 40s for accidents and oddities, so that each is undone in time]
     #[arg(long, help_heading = SERVER_FLAGS)]
     grace: Option<humantime::Duration>,
     #[arg(long, default_value = "6s", help_heading = SERVER_FLAGS)]
@@ -128,7 +128,7 @@ impl Args {
     }
 
     pub(super) fn grace(&self) -> humantime::Duration {
-        let seconds = if self.scenario == Scenario::Accidents {
+        let seconds = if matches!(self.scenario, Scenario::Accidents | Scenario::Oddities) {
             40
         } else {
             2
@@ -145,6 +145,7 @@ impl Args {
             _ if !self.kinds.is_empty() => &self.kinds[..],
             Scenario::Mixed => FaultKind::mixed(),
             Scenario::Accidents => FaultKind::WITH_ACCIDENTS,
+            Scenario::Oddities => FaultKind::ODDITIES,
             Scenario::Shuffles => FaultKind::OF_SHUFFLES,
             Scenario::Failover => &[
                 FaultKind::KillLeader,

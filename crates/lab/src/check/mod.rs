@@ -29,6 +29,7 @@ use anyhow::{anyhow, ensure};
 
 pub use args::Args;
 use campaign::{REPORT, Report};
+pub use load::ask_over_flight;
 pub use rig::shim::Shim;
 
 /// Fails unless every run keeps every promise and is not vacuous.

@@ -54,6 +54,13 @@ pub enum FaultKind {
     LeaderLosesPeers,
     SilentBucket,
     FullBucket,
+    NarrowLink,
+    ForgottenConnections,
+    GatewayNotFound,
+    GatewayPages,
+    HiddenLease,
+    RespelledRetries,
+    StraddlingRetries,
 }
 
 impl FaultKind {
@@ -113,13 +120,29 @@ impl FaultKind {
         Self::FullBucket,
     ];
 
+    /// What should only cost time, and the faults that change the leader or lose replies meanwhile.
+    pub const ODDITIES: &[Self] = &[
+        Self::NarrowLink,
+        Self::ForgottenConnections,
+        Self::GatewayNotFound,
+        Self::GatewayPages,
+        Self::HiddenLease,
+        Self::RespelledRetries,
+        Self::StraddlingRetries,
+        Self::BucketClock,
+        Self::ClockHours,
+        Self::KillLeader,
+        Self::PauseLeader,
+        Self::StoreLostReplies,
+    ];
+
     /// What is promised of these depends on when the leader changes and how soon they are undone,
     /// so they kill and pause nodes themselves.
     fn strikes_alone(self) -> bool {
         use FaultKind::*;
         matches!(
             self,
-            IgnoredConditions | OlderCatalog | LostCatalog | MistakenRetention
+            IgnoredConditions | OlderCatalog | LostCatalog | MistakenRetention | StraddlingRetries
         ) || Self::SICKNESSES.contains(&self)
     }
 
@@ -133,6 +156,7 @@ impl FaultKind {
             StoreErrors | StoreLostReplies | StoreHangs | StoreOutage | StoreThrottles => {
                 StoreErrors
             }
+            GatewayNotFound | GatewayPages => StoreErrors,
             RivalCompactors | BigSwap => BigSwap,
             FlippedBytes | LostFile | DamagedIndex | LostDerived => LostFile,
             other => other,
@@ -147,6 +171,9 @@ pub enum Scenario {
     /// Mistakes with the bucket and the retention among other faults, with clients that regroup
     /// their retries, repeat themselves and count words.
     Accidents,
+    /// Narrow links, dead connections, a gateway's replies, a lease that vanishes and steps of clocks,
+    /// with retries that are respelled or meet another retention.
+    Oddities,
     /// Large joins and distinct counts that all servers share, while their workers die and pause.
     Shuffles,
     /// Kills and terminations of the leader and rolling restarts, one at a time, held to their time
@@ -169,7 +196,10 @@ impl Scenario {
     /// The others hold times and rates to limits that were set for one tenant, the everyday
     /// questions and one fault at a time.
     pub fn is_mixed(self) -> bool {
-        matches!(self, Self::Mixed | Self::Accidents | Self::Shuffles)
+        matches!(
+            self,
+            Self::Mixed | Self::Accidents | Self::Oddities | Self::Shuffles
+        )
     }
 }
 

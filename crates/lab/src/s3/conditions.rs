@@ -90,6 +90,10 @@ pub struct Faults {
     /// gone.
     pub hangs: f64,
     pub hang_ms: u64,
+    /// Answered by a gateway that has no route, with a 404 of its own, and not applied.
+    pub no_routes: f64,
+    /// Answered by a gateway with a 200 and a static page, and not applied.
+    pub pages: f64,
     pub outage: Option<Outage>,
     /// Taken off every request, as a store or a proxy that does not know them would.
     pub ignored_headers: Vec<String>,
@@ -122,6 +126,8 @@ pub(super) enum Fault {
     CutBody,
     LostReply,
     Hang(Duration),
+    NoRoute,
+    Page,
     Outage(Outage),
     SlowDown,
 }
@@ -150,6 +156,8 @@ impl Faults {
             (self.resets, reset),
             (self.lost_replies, Fault::LostReply),
             (self.hangs, Fault::Hang(Duration::from_millis(self.hang_ms))),
+            (self.no_routes, Fault::NoRoute),
+            (self.pages, Fault::Page),
         ];
         let mut roll: f64 = rng.random();
         shares.into_iter().find_map(|(share, fault)| {

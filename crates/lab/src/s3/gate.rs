@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
 use hyper::body::Incoming;
-use hyper::header::{AUTHORIZATION, CONTENT_LENGTH};
+use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, ETAG, LAST_MODIFIED};
 use hyper::{HeaderMap, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use s3s::Body;
@@ -154,6 +154,9 @@ impl Gate {
                 StatusCode::INTERNAL_SERVER_ERROR,
                 "InternalError",
             )),
+            Fault::NoRoute => Ok(error_reply(StatusCode::NOT_FOUND, "")
+                .map(|_| "404 page not found".to_owned().into())),
+            Fault::Page => Ok(page()),
             Fault::SlowDown => Ok(error_reply(StatusCode::SERVICE_UNAVAILABLE, "SlowDown")),
             Fault::Outage(Outage::Refuse) => Ok(error_reply(
                 StatusCode::SERVICE_UNAVAILABLE,
@@ -299,6 +302,18 @@ fn error_reply(status: StatusCode, code: &str) -> Response<Body> {
     );
     *response.status_mut() = status;
     response
+}
+
+/// As nginx serves a file.
+fn page() -> Response<Body> {
+    const TEXT: &str = "Back soon";
+    let types = ["text/html", "text/plain", "application/octet-stream"];
+    let reply = Response::builder()
+        .header(CONTENT_TYPE, types[rand::random_range(0..types.len())])
+        .header(CONTENT_LENGTH, TEXT.len())
+        .header(ETAG, "\"5e0be100-9\"")
+        .header(LAST_MODIFIED, "Wed, 01 Jan 2020 00:00:00 GMT");
+    (reply.body(TEXT.to_owned().into())).expect("its headers are valid")
 }
 
 fn denial(headers: &HeaderMap) -> Response<Body> {

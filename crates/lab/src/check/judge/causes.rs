@@ -68,6 +68,9 @@ fn fails_reads(kind: FaultKind) -> bool {
     ) || matches!(
         kind,
         FollowerLosesBucket | IsolatedFollower | LeaderLosesBucket | SilentBucket
+    ) || matches!(
+        kind,
+        NarrowLink | ForgottenConnections | GatewayNotFound | GatewayPages
     )
 }
 

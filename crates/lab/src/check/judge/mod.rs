@@ -118,7 +118,7 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
         (
             // The other scenarios have no faults of the cache.
             has_tenants
-                && !(has_accidents || has_shuffles)
+                && facts.settings.scenario == Scenario::Mixed
                 && measures.disk_bytes_max.is_some_and(|most| most < 64 << 10),
             "no cache reached its disk",
         ),

@@ -6,6 +6,8 @@ use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue, any_value::Valu
 use opentelemetry_proto::tonic::logs::v1::{LogRecord, ResourceLogs, ScopeLogs};
 use opentelemetry_proto::tonic::resource::v1::Resource;
 use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span, Status};
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 
 use crate::check::batch::{Batch, CLASSES, Identity, Label, SECOND_NS, Signal};
 use crate::client::{self, Export};
@@ -34,19 +36,29 @@ pub fn blocks(batch: &Batch) -> Vec<Block> {
     (0..CLASSES.min(sent)).map(block).collect()
 }
 
+/// With the keys of each map in a random order.
+pub fn respelled(batch: &Batch, rng: &mut SmallRng) -> Export {
+    spell(&blocks(batch), &mut |pairs| pairs.shuffle(rng))
+}
+
 /// The first block's batch decides the signal and the encoding.
 pub fn export_blocks(blocks: &[Block]) -> Export {
+    spell(blocks, &mut |_| {})
+}
+
+fn spell(blocks: &[Block], reorder: &mut dyn FnMut(&mut [KeyValue])) -> Export {
     let first = &blocks[0].batch;
     match first.signal {
         Signal::Logs => {
             let resource_logs = blocks.iter().map(|Block { batch, numbers }| {
-                let log_records = numbers.iter().map(|n| log(batch, *n)).collect();
+                let mut log_records = Vec::from_iter(numbers.iter().map(|n| log(batch, *n)));
+                (log_records.iter_mut()).for_each(|it| reorder(&mut it.attributes));
                 let scope_logs = vec![ScopeLogs {
                     log_records,
                     ..Default::default()
                 }];
                 ResourceLogs {
-                    resource: resource(batch, numbers[0]),
+                    resource: resource(batch, numbers[0], reorder),
                     scope_logs,
                     ..Default::default()
                 }
@@ -58,13 +70,14 @@ pub fn export_blocks(blocks: &[Block]) -> Export {
         }
         Signal::Spans => {
             let resource_spans = blocks.iter().map(|Block { batch, numbers }| {
-                let spans = numbers.iter().map(|n| span(batch, *n)).collect();
+                let mut spans = Vec::from_iter(numbers.iter().map(|n| span(batch, *n)));
+                (spans.iter_mut()).for_each(|it| reorder(&mut it.attributes));
                 let scope_spans = vec![ScopeSpans {
                     spans,
                     ..Default::default()
                 }];
                 ResourceSpans {
-                    resource: resource(batch, numbers[0]),
+                    resource: resource(batch, numbers[0], reorder),
                     scope_spans,
                     ..Default::default()
                 }
@@ -160,10 +173,11 @@ fn time(batch: &Batch, n: u32) -> u64 {
         }) as u64
 }
 
-fn resource(batch: &Batch, n: u32) -> Option<Resource> {
+fn resource(batch: &Batch, n: u32, reorder: &mut dyn FnMut(&mut [KeyValue])) -> Option<Resource> {
     let attributes = [("service.name", Label::Service), ("host.name", Label::Host)];
-    let attributes =
+    let mut attributes =
         attributes.map(|(key, label)| pair(key, Value::StringValue(batch.label(label, n).into())));
+    reorder(&mut attributes);
     Some(Resource {
         attributes: attributes.into(),
         ..Default::default()

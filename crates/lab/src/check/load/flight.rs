@@ -1,6 +1,7 @@
 //! A query over Arrow Flight SQL, with its rows as lines and its failures as HTTP would give them.
 
 use std::error::Error;
+use std::net::SocketAddr;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
@@ -25,6 +26,12 @@ pub async fn ask(channel: Channel, key: Option<String>, sql: String) -> Result<A
         lines: read(client, sql).await.map_err(failure)?,
         ..Answer::default()
     })
+}
+
+/// For a node without keys.
+pub async fn ask_over_flight(grpc: SocketAddr, sql: &str) -> anyhow::Result<Vec<String>> {
+    let channel = Channel::from_shared(format!("http://{grpc}"))?.connect_lazy();
+    Ok(ask(channel, None, sql.into()).await?.lines)
 }
 
 async fn read(

@@ -10,6 +10,7 @@ mod followers;
 mod lines;
 mod outsiders;
 mod readers;
+mod retriers;
 mod state;
 mod target;
 mod writers;
@@ -23,6 +24,7 @@ use tokio::sync::Semaphore;
 use tokio::time::MissedTickBehavior;
 
 use super::plan::Scenario;
+pub use flight::ask_over_flight;
 pub use state::{Load, sleep};
 pub use target::Target;
 

@@ -186,7 +186,7 @@ impl Load {
         *settled = settled.min(self.recorder.now() + after_s);
     }
 
-    fn make(&self, records: u32, rng: &mut SmallRng) -> Batch {
+    pub(super) fn make(&self, records: u32, rng: &mut SmallRng) -> Batch {
         let (mut age_s, mut step_ns) = (0.0, TICK_NS * rng.random_range(1..=10));
         if rng.random_bool(0.12) {
             // Late records come in a few pockets, so that their files can be merged. The oldest is

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 
 use crate::s3;
@@ -143,6 +143,30 @@ impl Bucket {
         insist(|| self.client.put(path, bytes.clone().into()))
             .await
             .map(drop)
+    }
+
+    /// Takes one of the store's objects away for so many `seconds`, and puts it back unless a node has
+    /// written another.
+    pub async fn hide(&self, name: &str, seconds: f64) -> anyhow::Result<()> {
+        let (control, path) = (
+            self.control()?,
+            Path::from(format!("{}/{name}", self.prefix)),
+        );
+        let in_full = format!("{}/{path}", self.name);
+        let bytes = match control.read(&in_full).await {
+            Ok(bytes) => bytes,
+            Err(error) => return was_there(Err(error)).map(drop),
+        };
+        was_there(control.lose(&in_full).await)?;
+        tokio::time::sleep(Duration::from_secs_f64(seconds)).await;
+        let put_back = || async {
+            let put = (self.client).put_opts(&path, bytes.clone().into(), PutMode::Create.into());
+            match put.await {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+                outcome => outcome.map(drop),
+            }
+        };
+        insist(put_back).await
     }
 
     pub fn control(&self) -> anyhow::Result<s3::Control> {

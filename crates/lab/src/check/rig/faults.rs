@@ -132,6 +132,15 @@ impl Strike<'_> {
             LostCatalog => self.lose_catalog().await?,
             MistakenRetention => self.mistake_retention().await?,
             StoreThrottles => self.throttle_store().await?,
+            NarrowLink => self.narrow_link(likely_leader).await,
+            ForgottenConnections => self.forget_connections(likely_leader).await,
+            GatewayNotFound | GatewayPages => self.answer_as_a_gateway(kind).await?,
+            HiddenLease => self.hide_lease().await?,
+            RespelledRetries => {
+                let requests = self.load.respell_retries(&mut self.rng).await;
+                format!("{requests} requests")
+            }
+            StraddlingRetries => self.straddle_retention().await?,
             KillWorkers => self.kill_workers().await,
             PauseWorkers => self.pause_workers().await,
             FollowerLosesBucket | SlowFollower | IsolatedFollower | SlowLeader

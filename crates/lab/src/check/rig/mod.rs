@@ -7,6 +7,7 @@ mod disk;
 mod faults;
 mod member;
 mod network;
+mod oddities;
 pub(super) mod shim;
 mod sickness;
 

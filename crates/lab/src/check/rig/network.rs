@@ -1,7 +1,7 @@
 //! TCP proxies in front of every node and the bucket, which hold or break what goes from one party
 //! to another.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -13,10 +13,16 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 /// A node's index, or [`BUCKET`].
 pub type Party = usize;
 pub const BUCKET: Party = 200;
+/// Longer than the checker waits for a cluster to recover.
+const FORGOTTEN_FOR: Duration = Duration::from_mins(3);
+
+/// For each direction of a narrow link, when all that has been admitted will have passed.
+type Queues = Arc<Mutex<HashMap<(Party, Party), Instant>>>;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Effect {
@@ -26,6 +32,10 @@ pub enum Effect {
     Break(f64),
     /// This share of the chunks is late.
     Stall(f64, Duration),
+    /// All the connections share so many bytes a second.
+    Narrow(u32),
+    /// Connections from before this moment carry nothing more, and are not closed.
+    Forget(Instant),
 }
 
 /// Applies to bytes that travel this way, whichever side opened the connection.
@@ -45,6 +55,7 @@ pub fn source_address(node: Party) -> Ipv4Addr {
 pub struct Network {
     rules: watch::Sender<Vec<Rule>>,
     callers: Arc<Mutex<HashSet<Party>>>,
+    queues: Queues,
     proxies: JoinSet<()>,
 }
 
@@ -59,6 +70,7 @@ impl Network {
             self.rules.subscribe(),
             self.callers.clone(),
         );
+        let queues = self.queues.clone();
         self.proxies.spawn(async move {
             let mut connections = JoinSet::new();
             loop {
@@ -74,6 +86,8 @@ impl Network {
                     from: caller.unwrap_or(Party::MAX),
                     to: callee,
                     rules: rules.clone(),
+                    queues: queues.clone(),
+                    opened: Instant::now(),
                 };
                 connections.spawn(relay(stream, upstream, link));
                 while connections.try_join_next().is_some() {}
@@ -101,15 +115,18 @@ impl Network {
     }
 }
 
+#[derive(Clone)]
 struct Link {
     from: Party,
     to: Party,
     rules: watch::Receiver<Vec<Rule>>,
+    queues: Queues,
+    opened: Instant,
 }
 
 impl Link {
-    /// Returns when the next chunk may pass.
-    async fn admit(&mut self) -> io::Result<()> {
+    /// Returns when a chunk of so many `bytes` may pass.
+    async fn admit(&mut self, bytes: usize) -> io::Result<()> {
         let ends = (self.from, self.to);
         let effects = move |rules: &[Rule]| -> Vec<Effect> {
             rules
@@ -131,6 +148,17 @@ impl Link {
                 Effect::Stall(share, delay) if rand::random_bool(share) => {
                     tokio::time::sleep(delay).await
                 }
+                Effect::Narrow(rate) => {
+                    let (now, time) = (Instant::now(), Duration::from_secs(bytes as u64) / rate);
+                    let passed = *(self.queues.lock().entry(ends))
+                        .and_modify(|it| *it = now.max(*it) + time)
+                        .or_insert(now + time);
+                    tokio::time::sleep_until(passed).await
+                }
+                Effect::Forget(moment) if self.opened < moment => {
+                    tokio::time::sleep(FORGOTTEN_FOR).await;
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
                 _ => {}
             }
         }
@@ -142,7 +170,7 @@ impl Link {
         loop {
             let read = from.read(&mut buffer).await;
             // The news that a connection has ended crosses the link too.
-            self.admit().await?;
+            self.admit(*read.as_ref().unwrap_or(&0)).await?;
             match read? {
                 0 => return to.shutdown().await,
                 length => to.write_all(&buffer[..length]).await?,
@@ -155,9 +183,9 @@ async fn relay(mut caller: TcpStream, upstream: SocketAddr, mut there: Link) -> 
     let back = Link {
         from: there.to,
         to: there.from,
-        rules: there.rules.clone(),
+        ..there.clone()
     };
-    there.admit().await?;
+    there.admit(0).await?;
     let mut callee = TcpStream::connect(upstream).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;

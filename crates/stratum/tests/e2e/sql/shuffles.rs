@@ -6,7 +6,7 @@ use nix::{
     unistd::Pid,
 };
 use serde_json::json;
-use stratum_lab::{client::Query, s3::Family};
+use stratum_lab::{check::ask_over_flight, client::Query, s3::Family};
 
 use super::{
     agree_with_duckdb, agree_with_postgresql,
@@ -19,7 +19,6 @@ use crate::records::{CENSUS, census_of, now, numbered};
 const ROWS: u64 = 160_000;
 const ANSWERED: &str = r#"stratum_sql_shuffles_total{outcome="answered"}"#;
 const FAILED: &str = r#"stratum_sql_shuffles_total{outcome="failed"}"#;
-const PASSED_ON: &str = "stratum_queries_forwarded_total";
 /// Each of three nodes computes for some seconds, after the first shuffle and before the second.
 const SLOW: &str =
     "SELECT count(*), count(DISTINCT a.body) FROM logs a JOIN logs b ON a.body = b.body
@@ -112,50 +111,31 @@ async fn every_node_reads_a_slice_and_the_answer_says_so() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses() {
-    // Checks the answer, and returns whether a shuffle was seen to fail.
-    let harm_one = async |signal: Signal, is_for_node: bool| {
+    let check = async |(signal, is_for_node): (Signal, bool)| {
         let bed = with_rows().await;
-        let (slow, victim) = (
-            Query {
-                timeout_ms: Some(300_000),
-                ..Query::new(SLOW)
-            },
-            &bed.cluster.nodes[1],
-        );
-        let node = Pid::from_raw(victim.pid().unwrap() as i32);
-        let (failed_before, passed_on_before) =
-            (metric(&bed, FAILED).await, metric(&bed, PASSED_ON).await);
+        let node = Pid::from_raw(bed.cluster.nodes[1].pid().unwrap() as i32);
+        let failed_before = metric(&bed, FAILED).await;
         // On a thread of its own, since a worker with eight cores is soon done.
         let harm = tokio::task::spawn_blocking(move || {
             let worker = next_busy_worker_of(node);
             kill(if is_for_node { node } else { worker }, signal).unwrap();
         });
-        let (answer, harmed) = tokio::join!(bed.client(0).query(&slow), harm);
+        // A busy node would pass a statement over HTTP on, and drop the harmed attempt before it failed.
+        let answer = ask_over_flight(bed.cluster.nodes[0].grpc(), SLOW);
+        let answer = tokio::time::timeout(std::time::Duration::from_secs(120), answer);
+        let (answer, harmed) = tokio::join!(answer, harm);
         harmed.unwrap();
         assert_eq!(
-            json!(answer.unwrap().rows),
-            json!([[ROWS, ROWS]]),
+            answer.unwrap().unwrap(),
+            [format!("{ROWS}|{ROWS}")],
             "{signal}"
         );
         assert_eq!(bed.rows(CENSUS).await, census_of(ROWS));
-        // A busy node passes a statement on, and the failure is then counted by its peer.
         if is_for_node {
             kill(node, Signal::SIGCONT).unwrap();
         }
         let has_failed = metric(&bed, FAILED).await > failed_before;
-        let was_passed_on = metric(&bed, PASSED_ON).await > passed_on_before;
-        assert!(has_failed || was_passed_on, "{signal} cut nothing short");
-        has_failed
-    };
-    // Passing a statement on, or taking it back, drops the attempt that was harmed before it can fail.
-    // Such a round proves too little, and another must.
-    let check = async |(signal, is_for_node): (Signal, bool)| {
-        for _ in 0..4 {
-            if harm_one(signal, is_for_node).await {
-                return;
-            }
-        }
-        panic!("{signal} cut nothing short in any round");
+        assert!(has_failed, "{signal} cut nothing short");
     };
     let harms = [
         (Signal::SIGKILL, false),
