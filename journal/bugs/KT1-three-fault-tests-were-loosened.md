@@ -1,6 +1,6 @@
 # KT1: Three fault tests were loosened (KT1 to KT3)
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a review of c796b1d
 - **Test:** `reads_that_are_slower_than_writes_make_no_answer_stale`, which failed for 17 seeds of 30 with the fix switched off, and the three tests below
 
@@ -23,9 +23,8 @@ Of 1,000 seeds one failed without that, and none with it. A rare seed still can,
 `an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses` again writes through a node that has a worker. Both faults of the server that could have caused [its timeouts](N-a-test-of-shuffles-misses-its-worker.md) are fixed,
 and the tests no longer [freeze their own bucket](N-the-tests-freeze-their-own-bucket.md). It passed ten runs of ten at a load of about 100 on 32 cores, in 9 to 15 s of the 120 that its client waits. So did the test of KT1.
 
-## Still open
-That test still plays another round if its statement was passed on and no shuffle failed. With one round it would fail on a right answer, as [was shown on real nodes](N-a-test-of-shuffles-misses-its-worker.md#when-the-statement-is-passed-on).
-Each round is checked in full, and one must pass every old assertion.
+It played up to four rounds, since a busy node [passes a statement on](N-a-test-of-shuffles-misses-its-worker.md#when-the-statement-is-passed-on) and so drops the harmed attempt before that can fail.
+It now plays one, and sends its statement over Flight SQL, which is never passed on. The statement, the signals, the 120 s and the assertions are the same.
 
 ## Review
 A second engineer held up every read of three real nodes by 1.5 s, for up to 12 s at a time. No write was refused, and none of 54 answers was stale.

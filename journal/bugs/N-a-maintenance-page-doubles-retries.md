@@ -17,5 +17,5 @@ A read that gets HTML, or a listing that is none, is an outage (`store/src/absen
 ## Cost
 One more GET after each attempt that finds ids lost or damaged. An object that was copied into a store with the type `text/html` cannot be read.
 
-## Limits
-While a page of another type is shown, the lease and data files are still reported as damaged, and a node that starts then may exit. In runs under such a page, no record was lost or doubled.
+## Later
+Pages of other types, and pages in reply to writes, were [cured afterwards](N-a-gateways-page-acknowledges-a-put.md), which replaced the rule about HTML.

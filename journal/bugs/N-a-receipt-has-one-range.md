@@ -1,8 +1,8 @@
 # N: A request whose records lie over a retention apart can be doubled in part
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester of c796b1d, by reading
-- **Test:** `known_issue_a_receipt_forgets_a_try_that_lies_beyond_a_record_which_both_refused`
+- **Test:** `two_tries_are_both_known_though_a_record_between_them_was_refused`, whose first order failed on 831e09a as a known issue
 
 ## How it showed
 In a test of `dedup`. A first try stores a request's oldest log, and refuses two that are too new. When a second comes, the first two are too old, and it stores the third.
@@ -11,6 +11,13 @@ The retention is then raised, and a third try stores the first log again.
 ## Cause
 A receipt is one range of times. It cannot hold both tries without the log between them, which would then be lost. So it keeps the later try's.
 
-## Still open
-It takes logs without a uid that are over a day ahead, a retry that comes a whole retention later, and a third after the retention is raised.
-A second range would cure it, at 16 more bytes for the id of every request and block in the leader's memory. That was not built.
+## Fix
+A receipt can have a second, earlier range (`dedup/src/receipt.rs`). A recovery forgets the id if a lost file may have held rows of either. The old range is still that of the latest rows, so an earlier release, which drops the new one, knows less and loses nothing.
+
+Of three ranges the oldest is forgotten. Its rows expired more than a retention and a day before the third try, so with the default grace they are gone for good, and no try can store them again.
+
+## Cost
+16 more bytes for the id of every request and block in the leader's memory.
+
+## Limits
+With a `--grace` that is longer than the retention and a day, three tries that far apart, a longer retention and a fourth try could still double the first one's logs.

@@ -45,7 +45,7 @@ Reading found two more ways to fail. Neither was caught in this test, since a no
 - The statement goes to the node whose *worker* is then paused. That worker leads it, and [nothing noticed its pause](N-a-paused-worker-holds-its-statement.md). The server was at fault, and is fixed.
 - Passing the statement on, or taking it back from the paused node, drops the attempt that was harmed before it can fail. The answer is right, and no failure is counted. There the test was wrong.
   If no shuffle failed *and* a query was passed on, it now plays another round on a new cluster, up to four in all. Each round checks the answer and the census, and one must count a failed shuffle, as before.
-  A round in which nothing failed and nothing was passed on still fails the test at once.
+  A round in which nothing failed and nothing was passed on still fails the test at once. ([It has since gone back to one round](KT1-three-fault-tests-were-loosened.md).)
 
 An engineer who did not write that change confirmed that the old test was wrong. On real nodes, the first was kept from the bucket so that it passed the statement on, and a peer was paused as in the test.
 Twice the answer was right, the statement had been passed on twice, and no node had counted a failed shuffle. The old test would have failed there.

@@ -1,7 +1,7 @@
 # N: A running node whose endpoint is pointed at a copy destroys records of the original
 
 - **State:** partly fixed
-- **Test:** `simulation::copies::a_node_whose_endpoint_is_pointed_at_a_copy_adds_nothing_to_the_original`, `a_leader_whose_endpoint_is_pointed_at_an_older_copy_acknowledges_nothing`, `a_slow_bucket_does_not_let_in_a_file_that_only_a_copy_has`, `a_leader_notices_a_copy_that_has_its_latest_lease_but_not_its_last_commit`, `a_leader_whose_last_copy_of_a_commit_is_deleted_soon_goes_on`, `a_lone_leader_goes_on_after_each_loss_of_its_commits_however_long_it_was_idle`, `queries_go_on_while_looks_for_the_last_commit_fail`, `looks_for_uploads_that_fail_hold_up_only_the_commits_that_need_them`, `accidents::copies::a_leader_acknowledges_nothing_into_an_exact_copy_until_it_is_restarted` (seen to fail with the server of 79a50df0), `known_issue_a_leader_does_not_notice_an_exact_copy`, `simulation::seeds::the_invariants_hold_while_a_node_is_pointed_at_a_copy_of_the_store`
+- **Test:** `simulation::copies::a_node_whose_endpoint_is_pointed_at_a_copy_adds_nothing_to_the_original`, `a_leader_whose_endpoint_is_pointed_at_an_older_copy_acknowledges_nothing`, `a_slow_bucket_does_not_let_in_a_file_that_only_a_copy_has`, `a_leader_notices_a_copy_that_has_its_latest_lease_but_not_its_last_commit`, `a_leader_whose_last_copy_of_a_commit_is_deleted_soon_goes_on`, `a_lone_leader_goes_on_after_each_loss_of_its_commits_however_long_it_was_idle`, `queries_go_on_while_looks_for_the_last_commit_fail`, `looks_for_uploads_that_fail_hold_up_only_the_commits_that_need_them`, `accidents::copies::a_leader_acknowledges_nothing_into_an_exact_copy_until_it_is_restarted` (seen to fail with the server of 79a50df0), `a_leader_acknowledges_nothing_into_a_copy_that_lacks_its_probes` (seen to fail on 831e09a), `known_issue_a_leader_does_not_notice_an_exact_copy`, `simulation::seeds::the_invariants_hold_while_a_node_is_pointed_at_a_copy_of_the_store`
 
 ## How it showed
 With a relay between a node and its bucket, which was switched to a copy, as a change of DNS would. An ingester acknowledged records whose file was only in the copy. A compactor's merge entered the original's catalog, which then deleted the inputs.
@@ -19,6 +19,7 @@ A replica that lags by under a second may have the latest lease. So beside each 
 An exact copy has all that. But `aws s3 sync`, `rclone` and their like put each object anew, and the bucket stamps it with that time. So the store has an object that is written once, `probe/anchor`.
 A node that may lead notes its time when it joins, and reads it again before it leads and beside each commit. If the same bytes have another time it acknowledges nothing, and does not lead until it is restarted,
 or the endpoint is pointed back, or it has followed a new leader there (`catalog/src/system/anchor.rs`). This tells *who* has moved, and needs no peer.
+A copy without `probe/` looks as if that folder had been emptied. So a second anchor, `cluster/anchor`, is read whenever the first is missing or has other bytes. A copy that lacks both has no lease either.
 
 ## Cost
 A HEAD for each object that another node adds, before its commit. So the acks of every node but the leader are one small request later, however slow the bucket, and cost $1 a month more for each flush a second (computed). Calls have one more field, which 62a37f9 skips.
@@ -30,9 +31,8 @@ If `commits/` is deleted under a leader, writes pause for as long as it takes to
 While this HEAD fails, each write ends the leader's term, and its successor acknowledges it. Simulated, a flush then took 2 to 3 s, and a tenth of the queries were marked stale.
 
 ## Still open
-A leader does not notice a copy that has its latest lease, its last commit and the times of the original's objects, as S3's own replication or a clone of a server's disk makes it. Nor does it notice one without `probe/`, which
-looks as if that folder had been emptied. What it acknowledges from then on is in the copy alone.
-No cure exists for the first: such a copy answers every request as the original would have. Peers whose uploads the leader lacks prove only that somebody has moved, and not who.
+A leader does not notice a copy that has its latest lease, its last commit and the times of the original's objects, as S3's own replication or a clone of a server's disk makes it. What it acknowledges from then on is in the copy alone.
+No cure exists: such a copy answers every request as the original would have. Peers whose uploads the leader lacks prove only that somebody has moved, and not who.
 
 To refuse whenever peers and the leader see different stores was weighed and not built: one ingester with a wrong endpoint would then stop every write. Nor would it cure this, since a peer finds out only after the leader's first acks. To make each ack wait for a peer's look fails too, as soon as that peer is down or has moved as well. What the leader acknowledged into the copy [can now be brought back](RC3-recover-drops-one-of-two-histories.md), by syncing the copy into the original and running `stratum recover --keep-all`.
 

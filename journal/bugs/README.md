@@ -366,8 +366,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-sleeper-uploads-after-a-recovery.md) | A node that slept through a recovery uploads a file that is never collected | fixed | `the_invariants_hold_across_recoveries_whatever_else_is_lost` |
 | [N](N-a-failing-endpoint-of-credentials.md) | A failing endpoint of credentials stops a node five minutes early | fixed | `an_endpoint_that_fails_or_hangs_stops_nothing_while_the_credentials_last` |
 | [N](N-compactors-undo-each-others-setbacks.md) | Compactors of different sizes undo each other's setbacks | fixed | `compactors_of_different_sizes_that_fail_in_turn_give_up` |
-| [N](N-a-receipt-has-one-range.md) | A request whose records lie over a retention apart can be doubled in part | open | `known_issue_a_receipt_forgets_a_try_that_lies_beyond_a_record_which_both_refused` |
-| [KT1](KT1-three-fault-tests-were-loosened.md) | Three fault tests were loosened (KT1 to KT3) | partly fixed | `reads_that_are_slower_than_writes_make_no_answer_stale` |
+| [N](N-a-receipt-has-one-range.md) | A request whose records lie over a retention apart can be doubled in part | fixed | `two_tries_are_both_known_though_a_record_between_them_was_refused` |
+| [KT1](KT1-three-fault-tests-were-loosened.md) | Three fault tests were loosened (KT1 to KT3) | fixed | `reads_that_are_slower_than_writes_make_no_answer_stale` |
 | [N](N-a-killed-recovery-costs-ids.md) | A recovery that is killed and run again forgets ids | fixed | `catalog::recovered_ids::tests::the_segments_that_an_attempt_merges_are_left_for_the_next` |
 | [N](N-a-suspect-shows-another-error.md) | A suspect's search finds another service's error, or only an old one | fixed | `evidence::each_suspects_search_finds_the_errors_that_were_counted` |
 | [N](N-suspects-blame-a-healthy-queue.md) | Suspects blame the consumer of a healthy queue | fixed | `evidence::a_queues_consumer_is_a_suspect_only_once_it_has_stopped` |
@@ -392,7 +392,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-recover-drops-namesakes.md) | `recover --keep-all` drops records whose names a merged file has | partly fixed | `accidents::histories::a_flush_gives_no_record_up_to_a_namesake_in_an_older_merged_file` |
 | [N](N-an-adopted-upload-doubles-an-old-nodes-retry.md) | In an upgrade, an adopted upload doubles a retry that an old node takes | fixed | `file_ids::tests::a_file_gives_all_the_ids_of_its_commit_the_former_ones_too` |
 | [N](N-recover-forgets-how-far-logs-were-stamped.md) | After a recovery, a search up to `now` misses logs that a later clock stamped | fixed | `accidents::present::a_recovery_remembers_that_logs_were_stamped_by_a_later_clock` |
-| [N](N-a-sparse-retry-reads-too-much.md) | A retry whose rows lie days apart reads all that is stored between them | partly fixed | `tests::a_retry_reads_nothing_that_lies_between_its_rows` |
+| [N](N-a-sparse-retry-reads-too-much.md) | A retry whose rows lie days apart reads all that is stored between them | fixed | `tests::a_retry_reads_nothing_that_lies_between_its_rows` |
 | [N](N-new-writes-wait-for-anothers-retry.md) | New records wait for the files that another request repeats | fixed | `tests::new_records_do_not_wait_for_a_file_that_another_request_repeats` |
 | [N](N-widths-and-powers-go-too-far.md) | A join's key is shifted at the wrong width, and everyday powers are refused | partly fixed | `sql::scripts::known_issue_to_hex_of_a_case_is_too_wide` |
 | [N](N-stddev-of-many-groups-is-slow.md) | `stddev` of millions of groups runs out of time | fixed | `dialect::statistics::tests::one_accumulator_serves_all_groups` |
@@ -410,3 +410,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-late-calls-hide-a-dead-service.md) | A few late calls hide a dead service from suspects | fixed | `lags::tests::late_calls_excuse_only_as_many_as_they_explain` |
 | [N](N-a-pasted-lines-pattern-finds-more.md) | Under a pasted line, a pattern's query can find more than was counted | fixed | `whole_line::tests::a_narrowed_line_keeps_the_punctuation_at_its_ends` |
 | [N](N-jaegers-exponent-finds-a-text.md) | Jaeger's tag `1e+21` also finds the text `1e21` | fixed | `jaeger::a_tag_with_an_exponent_finds_the_float_and_no_text_that_is_stored_alike` |
+| [N](N-a-gateways-page-acknowledges-a-put.md) | A gateway's page passes for a stored upload, or for a damaged object | fixed | `a_gateways_page_is_neither_an_object_nor_a_listing` |
+| [N](N-a-lost-list-is-passed-over.md) | A lost list of ids is passed over for a fault of any segment | fixed | `a_lost_list_is_not_passed_over_for_a_segment_that_lies_elsewhere` |
+| [N](N-numbers-fall-back-under-an-old-leader.md) | Snapshots' numbers fall back when a node of c796b1d takes the lead | fixed | `numbers_go_on_under_a_leader_that_drops_the_numbering` |

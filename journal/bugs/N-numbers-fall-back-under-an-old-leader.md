@@ -1,0 +1,17 @@
+# N: Snapshots' numbers fall back when a node of c796b1d takes the lead
+
+- **State:** fixed
+- **Found by:** a reviewer of 831e09a, by reading
+- **Test:** `numbers_go_on_under_a_leader_that_drops_the_numbering`, which fails without the fix
+
+## How it showed
+A new leader has [skipped numbers](N-a-restore-reuses-snapshot-numbers.md#the-cure-of-bare-numbers), and an old standby then takes over. A tail on a new node, which holds a high number, gets a 400.
+
+## Cause
+The old release does not know the numbering in the catalog's head, and writes the head without it.
+
+## Fix
+A node that has a numbering keeps it when a later version comes without one, and writes it again when it leads (`State::follow`).
+
+## Limits
+A node that starts under the old leader numbers as that does, and refuses the others' numbers, as an old node would. [The guide](../../docs/guide.md#6-upgrading) says to keep each tail on one node meanwhile.
