@@ -15,6 +15,7 @@ It keeps every gap of over a second, and reads only the row groups that may hold
 
 That left a retry with a 503 at every try if those row groups took over a minute to read, or its small files 20 s. So a look that takes over 2 s is now kept for the next try of the same rows (`ingest/src/slow_audits.rs`).
 Each file is checked by a task that outlives the try. The next try joins those tasks, checks the files that are left, and then sees by a HEAD that the finished ones have not been written or deleted since.
+On a real node, a retry with 500 files and GETs of a second got its 200 after 48 s. On 831e09a it got only 503s.
 
 ## Cost
 Up to 32 files are still being read after such a try has had its 503. An unfinished look is kept for ten minutes, and a finished one for one, in up to about 5 MB.

@@ -18,7 +18,7 @@ After 3 s without a leader, a node believes a holder that does not answer and ha
 At first a node that was overloaded waited 6 s, and the promise had been widened to match. But it can commit nothing meanwhile, whether its leader is cut off or only late, so it now waits no longer than others.
 
 A node that may not write to its folder can make no challenge, and at first could tell only while the leader committed. So the leader now locks and frees the directory `cluster` in turn, which writes nothing and which any reader can see.
-`a_node_that_may_not_write_to_its_folder_is_not_ready_once_cut_off` fails without that. A mount that does not share locks does not show it.
+The test is `a_node_that_may_not_write_to_its_folder_is_not_ready_once_cut_off`. On a real read-only mount, 831e09a stayed ready for over 20 s, and this takes about 3. A mount that does not share locks does not show it.
 
 ## Evidence
 

@@ -227,8 +227,7 @@ impl Auditor {
         let (began, done_before, checks) =
             (Instant::now(), count_done(&checks), Mutex::new(checks));
 
-        let late = "looking at the records that this request repeats takes long. It goes on: send \
-                    the request again";
+        let late = "this node is still looking at the records that this request repeats";
         let faults = timeout(TIMEOUT, self.faults(tenant, &audit, &checks)).await;
         let faults = faults.unwrap_or_else(|_| Err(WriteError::unavailable(late)));
         let checks = checks.into_inner();
