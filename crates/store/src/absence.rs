@@ -66,8 +66,12 @@ impl HttpService for Check404<HttpClient> {
             true => HttpErrorKind::Unknown,
             false => HttpErrorKind::Request,
         };
-        let text = String::from_iter(text.trim().chars().take(QUOTED_CHARS_MAX));
-        let error = format!("a 404 that does not say NoSuchKey, as from a gateway: {text}");
+        // A gateway's own words, such as "not found", would read as if the object were lost.
+        let mut error = "a 404 that is not about an object, as from a gateway".to_owned();
+        if text.contains("<Code>") {
+            error.push_str(": ");
+            error.extend(text.trim().chars().take(QUOTED_CHARS_MAX));
+        }
         Err(HttpError::new_boxed(kind, error.into()))
     }
 }
