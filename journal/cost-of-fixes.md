@@ -421,3 +421,4 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | `stratum ingest` refuses to load through a Collector, and asks a node of an earlier release for `/ready` after each export. It waits for a node that is overloaded when a load starts, and for a rotated file that ends within a line. Notes that cannot be updated end the run with 5 | [CL1](bugs/CL1-the-wrong-port-says-yes.md), [FI8](bugs/FI8-a-load-gives-up-under-a-write-limit.md), [FI7](bugs/FI7-half-a-line-of-a-file-with-a-counter.md), [FI1](bugs/FI1-equal-lines-of-different-files.md) |
 | On ext4, `stratum ingest` has a new file of up to 1 MiB written out, to ask for its first block. A short file without dates that has grown, and is fetched into its place without its time, is stored again. Its notes gain fields, which 831e09a ignores | [N](bugs/N-equal-openings-of-a-file.md#a-third-pass) |
 | It stores bytes that are no text and have no archive's signature, spelt `\xNN`, where it left them out. It sends `2.0` as text. After an upgrade from c796b1d it stores the replicas' lines that were left out | [N](bugs/N-text-is-left-out-as-noise.md), [N](bugs/N-json-times-and-numbers-are-misread.md), [N](bugs/N-replicas-lack-lines-after-the-upgrade.md) |
+| While it loads a pipe, `stratum ingest` takes up to 9 s to obey a first Ctrl-C or SIGTERM | [N](bugs/N-ctrl-c-drops-the-end-of-a-pipe.md) |

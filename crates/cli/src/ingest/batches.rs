@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{noise::Sieve, reading::layout::Sequel, request::Encoder, source::Lines};
+use super::{noise::Sieve, reading::layout::Sequel, request::Encoder, source::Lines, stop};
 use crate::output::counted;
 
 const RECORDS_MAX: u64 = 20_000;
@@ -26,10 +26,14 @@ pub fn cut(
     let (mut sieve, mut noise_bytes) = (Sieve::default(), 0);
     // While anything waits to be sent.
     let mut due: Option<Instant> = None;
+    let mut is_stopped;
     loop {
-        let next = match due.filter(|_| is_pipe) {
-            Some(due) => (lines.pieces).recv_timeout(due.saturating_duration_since(Instant::now())),
-            None => lines.pieces.recv().map_err(RecvTimeoutError::from),
+        let wait = due.map_or(LINGER, |it| it.saturating_duration_since(Instant::now()));
+        is_stopped = is_pipe && stop::is_reading_over();
+        let next = match is_pipe {
+            _ if is_stopped => Err(RecvTimeoutError::Disconnected),
+            true => lines.pieces.recv_timeout(wait),
+            false => lines.pieces.recv().map_err(RecvTimeoutError::from),
         };
         let mut sink = |piece: &[u8], noise: usize| {
             encoder.push_from(piece, noise);
@@ -54,6 +58,9 @@ pub fn cut(
             Some(RecvTimeoutError::Timeout) => due = None,
             Some(RecvTimeoutError::Disconnected) => break,
         }
+    }
+    if is_stopped {
+        return Err(io::Error::other("stopped before the pipe ended"));
     }
     lines.finish()?;
     match noise_bytes {

@@ -18,6 +18,7 @@ mod noise;
 mod reading;
 mod request;
 mod source;
+mod stop;
 mod unpack;
 mod writers;
 
@@ -230,9 +231,26 @@ async fn load_pipe(
         None,
     );
     let progress = progress_of(path);
+    let grace = stop::Grace::begin();
     let lines = Lines::of_pipe(path.to_owned(), progress.clone());
     let outcome = upload(client, lines, encoder, true, totals).await;
     progress.finish_and_clear();
+    if let Some(signal) = grace.end().filter(|_| outcome.is_ok()) {
+        let error = outcome
+            .ok()
+            .and_then(io::Result::err)
+            .map(|it| it.to_string());
+        let stored = format!("{} stored", counted(totals.stored, "line"));
+        eprintln!(
+            "{}",
+            [stored]
+                .into_iter()
+                .chain(error)
+                .chain(totals.refusal())
+                .join("; ")
+        );
+        stop::die(signal);
+    }
     outcome
 }
 

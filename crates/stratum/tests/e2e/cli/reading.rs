@@ -1,8 +1,14 @@
 //! What `stratum ingest` makes of lines, where that depends on a node. The layouts have unit tests.
 
+use std::process::Stdio;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::json;
+use tokio::io::AsyncWriteExt;
 
 use super::Shell;
+use crate::bed::{BINARY, eventually};
 use crate::records::{DAY, SECOND, now, rfc3339};
 
 #[tokio::test]
@@ -44,4 +50,21 @@ async fn lines_of_several_hosts_without_times_keep_their_order_and_are_stored_on
         shell.bed.rows(numbers).await,
         json!(Vec::from_iter((0..1000).map(|it| [it])))
     );
+}
+
+#[tokio::test]
+async fn a_pipe_that_is_stopped_keeps_its_last_lines() {
+    let shell = Shell::new().await;
+    let mut command = shell.command(BINARY, &["ingest"]);
+    let mut ingest = command.stdin(Stdio::piped()).spawn().unwrap();
+    let mut pipe = ingest.stdin.take().unwrap();
+    pipe.write_all(b"up\n").await.unwrap();
+    let count = async || shell.bed.count("logs").await;
+    eventually("the first line is stored", count, |&n| n == 1).await;
+    pipe.write_all(b"failed\n").await.unwrap();
+    kill(Pid::from_raw(ingest.id().unwrap() as i32), Signal::SIGTERM).unwrap();
+    pipe.write_all(b"shutting down\n").await.unwrap();
+    drop(pipe);
+    ingest.wait().await.unwrap();
+    assert_eq!(shell.bed.count("logs").await, 3);
 }
