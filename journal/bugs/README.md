@@ -414,3 +414,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-lost-list-is-passed-over.md) | A lost list of ids is passed over for a fault of any segment | fixed | `a_lost_list_is_not_passed_over_for_a_segment_that_lies_elsewhere` |
 | [N](N-numbers-fall-back-under-an-old-leader.md) | Snapshots' numbers fall back when a node of c796b1d takes the lead | fixed | `numbers_go_on_under_a_leader_that_drops_the_numbering` |
 | [N](N-ctrl-c-drops-the-end-of-a-pipe.md) | Ctrl-C drops the last second of a pipe | fixed | `cli::reading::a_pipe_that_is_stopped_keeps_its_last_lines` |
+| [N](N-logfmt-misses-coloured-keys.md) | `parse logfmt` misses coloured keys | fixed | `tests::a_key_is_found_whatever_its_colours_and_only_whole` |

@@ -310,6 +310,19 @@ mod tests {
     }
 
     #[test]
+    fn a_key_is_found_whatever_its_colours_and_only_whole() {
+        for line in [
+            "\x1b[32m INFO\x1b[0m \x1b[3mtook\x1b[0m\x1b[2m=\x1b[0m5",
+            "\x1b paid \x1b[36mtook=\x1b[0m\x1b[1m\"5\"\x1b[0m",
+            "db/took=9 db@took=8 took=5",
+            "INFO:root:took=5",
+        ] {
+            check("logfmt_field", &["took"], line, Some("5"));
+        }
+        check("logfmt_field", &["db/took"], "took=5 db/took=9", Some("9"));
+    }
+
+    #[test]
     fn the_others() {
         check("regexp_match", &[r"\w+ (\d+)"], "it took 12 ms", Some("12"));
         check("regexp_match", &[r"(\d+)"], "it hung", None);

@@ -2,15 +2,25 @@
 
 use std::borrow::Cow;
 
+use stratum_model::token::uncoloured;
+
 use crate::quoted::unquote;
 
-/// The first value of `key`. A comma after a value is taken for punctuation. A parameter of a URL
-/// counts only if the line has no such pair of its own, as `GET /a?status=open status=200` has.
+/// The first value of `key`, without colours. Loggers colour keys, values and the `=` apart.
 pub(crate) fn field<'t>(text: &'t str, key: &str) -> Option<Cow<'t, str>> {
+    match text.contains('\x1b') {
+        true => Some(plain_field(&uncoloured(text), key)?.into_owned().into()),
+        false => plain_field(text, key),
+    }
+}
+
+/// A comma after a value is taken for punctuation. A parameter of a URL
+/// counts only if the line has no such pair of its own, as `GET /a?status=open status=200` has.
+fn plain_field<'t>(text: &'t str, key: &str) -> Option<Cow<'t, str>> {
     let mut in_url = None;
     let own = pairs(text).find_map(|(before, value)| {
         match before.strip_suffix(key)?.chars().next_back() {
-            Some(last) if last.is_alphanumeric() || "_.-".contains(last) => None,
+            Some(last) if last.is_alphanumeric() || "_.-/@".contains(last) => None,
             Some('?' | '&') => {
                 in_url.get_or_insert(value);
                 None

@@ -13,7 +13,7 @@ mod needle;
 mod normal_form;
 
 pub use needle::{Needle, NoToken};
-pub use normal_form::{VERSION, normalize, readable, second_reading};
+pub use normal_form::{VERSION, normalize, readable, second_reading, uncoloured};
 
 /// Whether a byte of [normalized](normalize) text belongs to a token.
 #[inline]

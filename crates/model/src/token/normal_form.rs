@@ -144,6 +144,17 @@ fn after_colour_code(text: &str) -> Option<&str> {
         .strip_prefix(|it: char| it.is_ascii_alphabetic())
 }
 
+/// The text without the colour codes that tokens pass over.
+pub fn uncoloured(mut text: &str) -> String {
+    let mut plain = String::with_capacity(text.len());
+    while let Some(at) = text.find(char::from(ESCAPE)) {
+        let after = after_colour_code(&text[at..]);
+        plain.push_str(&text[..at + usize::from(after.is_none())]);
+        text = after.unwrap_or(&text[at + 1..]);
+    }
+    plain + text
+}
+
 /// The text with its escapes decoded, if it is a JSON object or array whose escapes may hide words.
 /// Half a surrogate pair, which a string that was cut short may end in, becomes U+FFFD.
 pub fn second_reading(json: &str) -> Option<String> {
