@@ -422,3 +422,4 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | On ext4, `stratum ingest` has a new file of up to 1 MiB written out, to ask for its first block. A short file without dates that has grown, and is fetched into its place without its time, is stored again. Its notes gain fields, which 831e09a ignores | [N](bugs/N-equal-openings-of-a-file.md#a-third-pass) |
 | It stores bytes that are no text and have no archive's signature, spelt `\xNN`, where it left them out. It sends `2.0` as text. After an upgrade from c796b1d it stores the replicas' lines that were left out | [N](bugs/N-text-is-left-out-as-noise.md), [N](bugs/N-json-times-and-numbers-are-misread.md), [N](bugs/N-replicas-lack-lines-after-the-upgrade.md) |
 | While it loads a pipe, `stratum ingest` takes up to 9 s to obey a first Ctrl-C or SIGTERM | [N](bugs/N-ctrl-c-drops-the-end-of-a-pipe.md) |
+| In SQL, a text column beside a number in `CASE` or `UNION` [is a 400](bugs/N-numbers-become-texts-in-a-case.md). `concat` writes a boolean as `t` or `f`, and the text of `round(x, n)` has all its places. An integer literal beyond 64 bits is a decimal. `round(decimal, n)` has `n` places in every plan, and an average of a wide decimal has 16. `array_agg(DISTINCT …)` and `string_agg(DISTINCT …)` sort, and their statements are not shuffled | [N](bugs/N-numbers-have-other-digits.md), [N](bugs/N-a-rounded-decimal-changes-its-type.md), [N](bugs/N-distinct-values-come-in-any-order.md) |

@@ -30,6 +30,9 @@ The lists are checked after coercion. So `left(12345, 2)`, which PostgreSQL refu
 | `count(DISTINCT *)`, and `max(*)` and its like | The star was the constant 1 |
 | `1 << 40`, an exact power of a decimal beyond 15 digits, `unnest` and a lone subscript of a list of lists | [They differed from PostgreSQL](bugs/N-four-types-differ-from-postgresql.md) |
 | A date compared with a number, `BIGINT UNSIGNED`, a negative scale, casts of a struct's fields that Arrow gets wrong, and sizes, types and names that were ignored | [They were misread](bugs/N-syntax-and-types-are-misread.md) |
+| A text column beside a number in `CASE` or `UNION` | [The numbers became texts](bugs/N-numbers-become-texts-in-a-case.md). PostgreSQL refuses it too |
+| A recursion that starts with a decimal of under ten places, and goes on with more | [Each value was rounded](bugs/N-a-rounded-decimal-changes-its-type.md) |
+| `'…' -> list`, of a quoted literal | PostgreSQL takes the literal for a map |
 | `INT2 UNSIGNED`, `INT4 UNSIGNED`, `CHAR(n OCTETS)`, and a parameter such as `$1` in a part that is never run | They are rare, and have no reference |
 
 Of the statements of the sweep that c796b1d answered as PostgreSQL does, only `lcm` of decimals is now refused.

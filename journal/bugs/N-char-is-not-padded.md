@@ -21,6 +21,7 @@ These are refused by name, with the advice to cast to `TEXT`. The first two fail
 
 - Any other text that ends in a space and meets a `CHAR`. PostgreSQL counts that space in a `TEXT` and not in a `VARCHAR`, which the plan does not tell apart.
 - A `CHAR` that needs padding, if `CASE`, `coalesce`, `UNION` or the like mixes it with other texts and the statement shows such a mixture. Each row would need its own width.
+  Quoted literals are told from the `CHAR` by their values, so `coalesce(CAST(level AS CHAR(10)), 'none')` is answered unless a level is `none`.
 - A `CHAR` in a struct or a map, and a cast to a list of `CHAR`.
 - A recursion that starts a column with a `CHAR` and goes on with another type, which PostgreSQL refuses too.
 

@@ -1,7 +1,7 @@
 # N: A few valid statements fail in DataFusion's words
 
 - **State:** partly fixed
-- **Test:** `sql::scripts::outer_items`, `sql::scripts::rollup_keys`, `sql::scripts::joins`, `sql::scripts::keys`, `sql::scripts::rollup_parentheses`, `sql::scripts::guarded_subquery`, `sql::scripts::sorted_aggregate`, `sql::scripts::set_types`; open: `sql::scripts::known_issue_unnest_beside_distinct_on_fails_unnamed`, `…known_issue_a_test_with_a_subquery_guards_nothing_within_a_correlated_one`, `…known_issue_aggregates_that_differ_in_a_constants_type_fail_unnamed`
+- **Test:** `sql::scripts::outer_items`, `sql::scripts::rollup_keys`, `sql::scripts::joins`, `sql::scripts::keys`, `sql::scripts::rollup_parentheses`, `sql::scripts::guarded_subquery`, `sql::scripts::sorted_aggregate`, `sql::scripts::set_types`; open: `sql::scripts::known_issue_a_test_with_a_subquery_guards_nothing_within_a_correlated_one`
 
 ## How it showed
 Of 50,200 random queries, 7 got a 400 that does not name the construct. Statements written by hand found more.
@@ -45,6 +45,8 @@ And three after c796b1d, on whose server `sql::scripts::grammar` and `sql::scrip
 | Two outputs without an alias that the planner calls alike, as in `SELECT 1::int, 1::float` or `SELECT NULL, NULL` | The statement is planned again, with each such output called after its text |
 | A test of `CASE` that could itself fail did not guard a subquery. No test guarded a subquery in a later test, or the value that is compared with one | The first is a guard like any other. A later test moves into a `CASE` in the `ELSE`, and the value is made NULL for the other rows |
 
+Two aggregates that differ only in the type of a constant [are now answered](N-a-cast-of-a-constant-has-no-name.md). `unnest` among the outputs of `DISTINCT ON` is refused by name (`sql::scripts::everyday_forms`).
+
 Three tests had been loosened around these refusals, and are as they were again: `null_lists.slt` has no alias, `joins.slt` has its filter, and 500 statements with ambiguous names are compared.
 
 ## Cost
@@ -56,8 +58,6 @@ Each is a 400.
 | | instead |
 |---|---|
 | Within another correlated subquery or a recursion, a test of `CASE` that has a subquery or `random()` does not guard a correlated subquery. The error is "Divide by zero", or that of the cast | Divide by `nullif(k, 0)`, or use `TRY_CAST` |
-| `unnest` among the outputs of `DISTINCT ON` | Put `unnest` in a query around it |
-| Two aggregates that differ only in the type of a constant, as `max(k + 2::int), max(k + 2)` | Write the constant alike in both |
 | Seed 31011061 of `differential.py`: in the plan for little memory, the input of a merge join is not sorted as DataFusion's check requires. It is refused by name | Read fewer rows, so that the usual plan fits |
 
 About one in 1,000 statements of `postgres_names.py` used to fail with a "Schema error", and not all were traced. Of 4,000 from seed 41,000,000 none does, but nor does any with 3207f60.

@@ -1,8 +1,8 @@
 # N: A join's key is shifted at the wrong width, and everyday powers are refused
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of the fix of [the four types](N-four-types-differ-from-postgresql.md)
-- **Test:** `sql::scripts::widths`, `sql::scripts::decimal_powers`. Statements like their new ones were seen to fail on the server of f136be30. Open: `sql::scripts::known_issue_to_hex_of_a_case_is_too_wide`
+- **Test:** `sql::scripts::widths`, `sql::scripts::decimal_powers`. Statements like their new ones were seen to fail on the server of f136be30. `sql::scripts::case_types`
 
 ## How it showed
 c796b1d answered the first three as PostgreSQL does.
@@ -26,6 +26,5 @@ A power is refused only where its last digits are asked for: if it is constant, 
 Any other power of a decimal is the nearest float, as on c796b1d, so its digits after the 15th may differ from PostgreSQL's. That holds too if it is cast only after a sum or a subquery.
 A column of a recursive query is still in doubt, so `n << 1` there needs a cast once it passes 31 bits.
 
-## Still open
-Before types are coerced, a `CASE` has the type of its first result, and `widths` believes that. So `to_hex(CASE WHEN … THEN -1::int ELSE 1 END)` has 16 digits for PostgreSQL's 8, as on c796b1d.
-And such a `CASE` whose other result is beyond 32 bits gets a 400 if it is shifted by an `INT`. Cast the `CASE` itself. No fix has been tried: `widths::correct` should probably take `to_hex` of any signed integer, and the wider of the two types for a shift.
+## The width of a `CASE`
+`to_hex(CASE WHEN … THEN -1::int ELSE 1 END)` had 16 digits for PostgreSQL's 8, and such a `CASE` could not be shifted by an `INT`. The cause was [a wider one](N-a-case-has-the-type-of-its-first-result.md).

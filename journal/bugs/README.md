@@ -177,7 +177,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-one-stored-line-cancels-two.md) | One stored line can cancel two equal lines of a block | partly fixed | `known_issue_a_piece_that_equals_part_of_another_is_taken_for_its_retry` |
 | [N](N-other-languages-syntax-is-misread.md) | Syntax from other search languages gets a plausible, wrong answer | fixed | `search_corners::a_value_may_be_in_single_quotes` |
 | [N](N-random-uids-without-a-time.md) | Logs with random uids and no stated time slow writes down as they accumulate | partly fixed | `known_issue_random_uids_cost_more_reads_once_their_filters_outgrow_the_cache` |
-| [N](N-rare-statements-fail-unnamed.md) | A few valid statements fail in DataFusion's words | partly fixed | `sql::scripts::known_issue_unnest_beside_distinct_on_fails_unnamed` |
+| [N](N-rare-statements-fail-unnamed.md) | A few valid statements fail in DataFusion's words | partly fixed | `sql::scripts::known_issue_a_test_with_a_subquery_guards_nothing_within_a_correlated_one` |
 | [N](N-recover-brings-back-an-old-horizon.md) | A second `recover --keep-all` drops records by the horizon of a catalog lost earlier | fixed | `simulation::recoveries::a_checkpoint_from_before_an_earlier_recovery_drops_no_row` |
 | [N](N-recover-doubles-across-the-upgrade.md) | `recover` doubles a request that was retried across the upgrade from e3ae1b8 | partly fixed | `known_issue_an_upload_of_e3ae1b8_whose_retry_was_cut_is_doubled_without_commits` |
 | [N](N-recover-forgets-a-try-in-the-same-file.md) | After `recover`, a retry doubles a record if two tries of its request were flushed together | fixed | `file_ids::tests::two_tries_in_one_file_have_the_receipts_that_their_commit_stored` |
@@ -394,7 +394,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-recover-forgets-how-far-logs-were-stamped.md) | After a recovery, a search up to `now` misses logs that a later clock stamped | fixed | `accidents::present::a_recovery_remembers_that_logs_were_stamped_by_a_later_clock` |
 | [N](N-a-sparse-retry-reads-too-much.md) | A retry whose rows lie days apart reads all that is stored between them | fixed | `tests::a_retry_reads_nothing_that_lies_between_its_rows` |
 | [N](N-new-writes-wait-for-anothers-retry.md) | New records wait for the files that another request repeats | fixed | `tests::new_records_do_not_wait_for_a_file_that_another_request_repeats` |
-| [N](N-widths-and-powers-go-too-far.md) | A join's key is shifted at the wrong width, and everyday powers are refused | partly fixed | `sql::scripts::known_issue_to_hex_of_a_case_is_too_wide` |
+| [N](N-widths-and-powers-go-too-far.md) | A join's key is shifted at the wrong width, and everyday powers are refused | fixed | `sql::scripts::widths` |
 | [N](N-stddev-of-many-groups-is-slow.md) | `stddev` of millions of groups runs out of time | fixed | `dialect::statistics::tests::one_accumulator_serves_all_groups` |
 | [N](N-expressions-called-alike-are-confused.md) | In `unnest` and in a sort key, an expression is taken for another that is called alike | fixed | `sql::scripts::parentheses` |
 | [N](N-a-maintenance-page-doubles-retries.md) | A gateway's page passes for damaged ids, and retries are doubled | fixed | `a_gateways_page_never_passes_for_damaged_ids` |
@@ -415,3 +415,13 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-numbers-fall-back-under-an-old-leader.md) | Snapshots' numbers fall back when a node of c796b1d takes the lead | fixed | `numbers_go_on_under_a_leader_that_drops_the_numbering` |
 | [N](N-ctrl-c-drops-the-end-of-a-pipe.md) | Ctrl-C drops the last second of a pipe | fixed | `cli::reading::a_pipe_that_is_stopped_keeps_its_last_lines` |
 | [N](N-logfmt-misses-coloured-keys.md) | `parse logfmt` misses coloured keys | fixed | `tests::a_key_is_found_whatever_its_colours_and_only_whole` |
+| [N](N-a-rounded-decimal-changes-its-type.md) | `round(x::numeric, n)` matches nothing in a join or an `IN` | fixed | `sql::scripts::rounded_decimals` |
+| [N](N-a-case-has-the-type-of-its-first-result.md) | A `CASE` is taken to have the type of its first result | fixed | `sql::scripts::case_types` |
+| [N](N-a-cast-of-a-constant-has-no-name.md) | In `unnest` and in a sort key, `n / 4::double` is taken for `n / 4` | fixed | `sql::scripts::calls_made_alike` |
+| [N](N-distinct-values-come-in-any-order.md) | `array_agg(DISTINCT x)` lists equal sets differently | fixed | `sql::scripts::aggregate_orders` |
+| [N](N-numbers-have-other-digits.md) | Rounded numbers, long literals and booleans have other digits than in PostgreSQL | fixed | `sql::scripts::digits` |
+| [N](N-a-time-does-not-come-back-from-a-number.md) | `CAST(avg(CAST(time AS BIGINT)) AS TIMESTAMP)` overflows, which c796b1d answered | fixed | `sql::scripts::numbers_as_times` |
+| [N](N-more-everyday-statements-are-refused.md) | More everyday statements get a 400 in DataFusion's words | fixed | `sql::scripts::everyday_forms` |
+| [KT7](KT7-tests-of-sql-were-loosened.md) | Tests of SQL were loosened, or passed unrun (KT6 and KT7) | fixed | `sql::expressions_and_queries_agree_with_postgresql_or_are_refused_by_name` |
+| [N](N-a-cast-in-values-has-no-width.md) | A `BIGINT` in `VALUES` is shifted as an `INT` | fixed | `sql::scripts::widths` |
+| [N](N-numbers-become-texts-in-a-case.md) | Beside an attribute, a `CASE` makes texts of numbers | fixed | `sql::scripts::case_types` |

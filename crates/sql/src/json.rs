@@ -16,7 +16,7 @@ use datafusion::{
     common::{DFSchema, Result, ScalarValue},
     execution::FunctionRegistry,
     logical_expr::{
-        Expr,
+        Expr, ExprSchemable,
         expr::ScalarFunction,
         lit,
         planner::{ExprPlanner, PlannerResult, RawBinaryExpr},
@@ -28,7 +28,10 @@ use datafusion_functions_json::udfs;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use crate::dialect::{Function, converted};
+use crate::{
+    dialect::{Function, converted, unsupported},
+    pushdown::text_of,
+};
 
 /// Of the functions below.
 #[rustfmt::skip]
@@ -63,13 +66,20 @@ impl ExprPlanner for Arrows {
     fn plan_binary_op(
         &self,
         expr: RawBinaryExpr,
-        _: &DFSchema,
+        schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
         let function = match expr.op {
             BinaryOperator::Arrow => udfs::json_get_json_udf(),
             BinaryOperator::LongArrow => udfs::json_as_text_udf(),
             _ => return Ok(PlannerResult::Original(expr)),
         };
+        // In PostgreSQL only a map takes a list, so there the literal would be one.
+        if text_of(&expr.left).is_some() && expr.right.get_type(schema)?.is_nested() {
+            return Err(unsupported(
+                "an arrow from a quoted literal to a list",
+                "use an arrow for each step of the path",
+            ));
+        }
         Ok(PlannerResult::Planned(
             function.call(vec![expr.left, expr.right]),
         ))

@@ -166,7 +166,7 @@ impl Planner {
                     .with_optimizer_rules(dialect::cautious_rules())
                     .build();
                 let retried = self.prepare(&mut state, &host, &plan).await;
-                retried.map_err(dialect::name_lost_order)?
+                retried.map_err(dialect::name_fault)?
             }
         };
         Ok(Plan { physical, state })

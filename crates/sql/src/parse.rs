@@ -28,9 +28,17 @@ const NAMES_ALIKE: &[&str] = &[
 type Remedy = fn(&mut ast::Statement);
 
 /// Ways to restate a valid statement that the planner fails on, each with the errors that call for it.
-const REMEDIES: [(&[&str], Remedy); 3] = [
-    (&[OUTPUTS_ALIKE], dialect::name_by_text),
+const REMEDIES: [(&[&str], Remedy); 5] = [
+    (
+        &["Unary operator '-' only supports"],
+        dialect::mark_negations,
+    ),
+    (
+        &[OUTPUTS_ALIKE, "and unqualified field name"],
+        dialect::name_by_text,
+    ),
     (NAMES_ALIKE, dialect::name_parentheses),
+    (NAMES_ALIKE, dialect::name_constant_casts),
     (&["No field named"], dialect::select_sort_keys),
 ];
 

@@ -104,6 +104,7 @@ const TABLES: [&str; 2] = [
 /// How the refusals start of what DataFusion answers, and we have chosen not to (journal/sql-lists.md). So a
 /// line that goes missing from the dialect's lists fails the test.
 const UNLISTED: &[&str] = &[
+    "a text beside a number in CASE is not supported",
     "arrow_field is not supported",
     "arrow_metadata is not supported",
     "timezone of (text, integer) is not supported",

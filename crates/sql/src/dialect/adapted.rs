@@ -49,7 +49,7 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         .chain(readers.map(|it| adapted(it, stock_types, reading::run)))
         .chain([
             adapted(datetime::date_trunc(), truncated_types, truncate),
-            adapted(math::round(), rounded_types, stock),
+            adapted(math::round(), rounded_types, round),
         ])
 }
 
@@ -85,13 +85,28 @@ fn common_types(stock: &ScalarUDF, mut types: Vec<DataType>) -> Result<Vec<DataT
 }
 
 /// A rounded integer is none, so a quotient of it keeps its fraction.
+///
+/// The places are not coerced. A rounded decimal has as many as they say only while they are a literal, so a
+/// cast around them would change its type, and the operators above it would be coerced for the wrong one.
 fn rounded_types(stock: &ScalarUDF, mut types: Vec<DataType>) -> Result<Vec<DataType>> {
     match &mut types[..] {
         [number] if number.is_integer() => *number = DataType::Float64,
         [number, _] if number.is_integer() => *number = DataType::Decimal128(20, 0),
         _ => {}
     }
-    stock_types(stock, types)
+    let places = types.get(1).filter(|it| it.is_integer()).cloned();
+    let mut coerced = stock_types(stock, types)?;
+    if let Some(places) = places {
+        coerced[1] = places;
+    }
+    Ok(coerced)
+}
+
+fn round(stock: &ScalarUDF, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+    if let Some(places) = call.args.get_mut(1) {
+        *places = places.cast_to(&DataType::Int32, None)?;
+    }
+    stock.invoke_with_args(call)
 }
 
 fn truncated_types(stock: &ScalarUDF, mut types: Vec<DataType>) -> Result<Vec<DataType>> {

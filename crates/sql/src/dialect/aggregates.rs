@@ -6,6 +6,7 @@
 //!   `DISTINCT` it forgets the second step. So such an aggregate cannot be turned.
 //! - It hands the keys of an `ORDER BY` to the aggregate after its arguments, and `count` or `corr`
 //!   takes them for further arguments. So an order that can make no difference is dropped.
+//! - It lists distinct values in any order, so that equal sets give different lists. PostgreSQL sorts them.
 
 use std::sync::Arc;
 
@@ -21,7 +22,10 @@ use datafusion::{
         function::{AccumulatorArgs, StateFieldsArgs},
         utils::AggregateOrderSensitivity,
     },
-    physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr},
+    physical_expr::{
+        PhysicalSortExpr,
+        aggregate::{AggregateExprBuilder, AggregateFunctionExpr},
+    },
 };
 use itertools::Itertools;
 
@@ -31,6 +35,8 @@ use super::{
 
 /// Those of `statistics` cannot subtract, and slide in the same way.
 const SUBTRACTING: &[&str] = &["avg", "sum"];
+/// DataFusion cannot slide these at all.
+const ONLY_ADDING: &[&str] = &["bool_and", "bool_or"];
 
 /// That of `WITHIN GROUP` stays, since it says which end a percentile counts from.
 pub(super) fn drop_needless_order(mut expr: Expr, _: &DFSchema) -> Result<Transformed<Expr>> {
@@ -65,6 +71,7 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
             return plan_err!("the offset of a window's frame must not be negative");
         }
     }
+    let mut sorts_values = false;
     let function = match &mut expr {
         Expr::AggregateFunction(call)
             if !call.params.distinct
@@ -82,12 +89,22 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         {
             &mut call.func
         }
+        Expr::AggregateFunction(call)
+            if call.params.distinct
+                && matches!(call.func.name(), "array_agg" | "string_agg")
+                && !call.params.args[0].get_type(schema)?.is_nested() =>
+        {
+            sorts_values = true;
+            &mut call.func
+        }
         Expr::WindowFunction(call) => match &mut call.fun {
             WindowFunctionDefinition::AggregateUDF(function)
-                if (SUBTRACTING.contains(&function.name()) || is_statistic(function.name()))
-                    && !call.params.distinct
+                if !call.params.distinct
                     && !call.params.window_frame.is_ever_expanding()
-                    && call.params.args[0].get_type(schema)?.is_floating() =>
+                    && (ONLY_ADDING.contains(&function.name())
+                        || (SUBTRACTING.contains(&function.name())
+                            || is_statistic(function.name()))
+                            && call.params.args[0].get_type(schema)?.is_floating()) =>
             {
                 function
             }
@@ -98,6 +115,7 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
     *function = Arc::new(AggregateUDF::from(Forward {
         name: format!("forward_{}", function.name()),
         stock: function.clone(),
+        sorts_values,
     }));
     Ok(Transformed::yes(expr))
 }
@@ -121,6 +139,8 @@ fn is_negative(bound: &WindowFrameBound) -> bool {
 struct Forward {
     name: String,
     stock: Arc<AggregateUDF>,
+    /// It gives its distinct values in their own order, even once the optimiser has made groups of them.
+    sorts_values: bool,
 }
 
 impl AggregateUDFImpl for Forward {
@@ -137,7 +157,11 @@ impl AggregateUDFImpl for Forward {
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        self.stock.state_fields(call)
+        let is_distinct = call.is_distinct || self.sorts_values;
+        self.stock.state_fields(StateFieldsArgs {
+            is_distinct,
+            ..call
+        })
     }
 
     /// Distinct values are sorted at the end, whatever order they came in.
@@ -153,7 +177,15 @@ impl AggregateUDFImpl for Forward {
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        self.stock.accumulator(call)
+        if !self.sorts_values {
+            return self.stock.accumulator(call);
+        }
+        let by_value = PhysicalSortExpr::new_default(call.exprs[0].clone()).nulls_last();
+        self.stock.accumulator(AccumulatorArgs {
+            is_distinct: true,
+            order_bys: &[by_value],
+            ..call
+        })
     }
 
     fn create_sliding_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {

@@ -161,7 +161,11 @@ pub(super) fn shift(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
         {
             (*default, is_changed) = (cast(std::mem::take(default), INTERVAL), true);
         } else if let [default] = rest
-            && let Some(common) = binary_numeric_coercion(&own, &default.get_type(schema)?)
+            && let other = default.get_type(schema)?
+            && let Some(common) = match (&own, &other) {
+                (DataType::Date32, DataType::Timestamp(..)) => Some(other),
+                _ => binary_numeric_coercion(&own, &other),
+            }
             && common != own
             && !common.is_integer()
         {
@@ -218,7 +222,7 @@ pub(super) fn retype(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Ex
     Ok(Transformed::new_transformed(expr, is_changed))
 }
 
-/// Lists and bytes are written as a cast would write them, in `concat` and its like. This too is for an
+/// Lists and bytes are written as a cast would write them in `concat` and its like, and a boolean as `t`. This too is for an
 /// expression whose types are not coerced yet.
 pub(super) fn write_items(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let Expr::ScalarFunction(call) = &mut expr else {
@@ -229,6 +233,7 @@ pub(super) fn write_items(mut expr: Expr, schema: &DFSchema) -> Result<Transform
         for value in &mut call.args {
             let function = match value.get_type(schema) {
                 Ok(it) if it.is_binary() => BYTES_TO_TEXT,
+                Ok(DataType::Boolean) => ITEMS_TO_TEXT,
                 Ok(it) if item_of(&it).is_none() => continue,
                 Ok(_) if name != "array_to_string" => LIST_TO_TEXT,
                 Ok(it) if !holds(&it, DataType::is_string) => ITEMS_TO_TEXT,

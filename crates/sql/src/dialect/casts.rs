@@ -7,8 +7,13 @@ use std::{
 };
 
 use arrow::{
-    array::{ArrayRef, AsArray, BinaryArray, Float64Array, RecordBatch, StringViewArray},
-    datatypes::{DataType, Field, Float32Type, Float64Type, IntervalUnit, Schema, TimeUnit},
+    array::{
+        ArrayRef, AsArray, BinaryArray, Float64Array, RecordBatch, StringViewArray,
+        TimestampNanosecondArray,
+    },
+    datatypes::{
+        DataType, Field, Float32Type, Float64Type, Int64Type, IntervalUnit, Schema, TimeUnit,
+    },
 };
 use datafusion::{
     common::{
@@ -18,14 +23,15 @@ use datafusion::{
     functions::math::expr_fn::round,
     logical_expr::{
         BinaryExpr, Cast, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast,
-        ident, lit, try_cast, utils::merge_schema,
+        ident, lit, try_cast,
+        utils::{grouping_set_to_exprlist, merge_schema},
     },
     physical_expr::create_physical_expr,
 };
 use itertools::Itertools;
 
 use super::times::{
-    INTERVAL, converted,
+    INTERVAL, WALL_CLOCK, converted,
     intervals::{JUSTIFY_HOURS, LENGTH},
     is_interval,
     text::{self, CLOCK_TEXT, DAY_TEXT, TIME_TEXT, TO_INTERVAL, TO_TEXT},
@@ -33,9 +39,12 @@ use super::times::{
 use super::{
     cast_list::{self, kind_of},
     cast_names::NAMED_CAST,
+    floats,
     function::Function,
     lists::{LIST_TO_TEXT, TO_LIST, item_of},
     nested::{holds, replaced, type_of},
+    numbers::with_asked_places,
+    planned_types::is_implied,
     simplifier::rewrite_keeping_names,
     unsupported,
 };
@@ -98,6 +107,17 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         (Timestamp(..), _) if to.is_string() => TO_TEXT.call([old()]),
         _ if is_interval(&from) && to.is_string() => TO_TEXT.call([old()]),
         (DataType::Time32(_) | Time64(_), _) if to.is_string() => TO_TEXT.call([old()]),
+        (Float64, _)
+            if to.is_string()
+                && let Some(text) = floats::rounded_text(value) =>
+        {
+            text
+        }
+        _ if to.is_string()
+            && let Some(cut) = with_asked_places(value, &from) =>
+        {
+            cut
+        }
         (Float32 | Float64, _) if to.is_string() && value.as_literal().is_none() => {
             FLOAT_TO_TEXT.call([old()])
         }
@@ -205,23 +225,58 @@ pub(super) fn of_bytes(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<
 /// A number that is cast to a timestamp counts seconds. The planner sees to that only in a `CAST` of a
 /// `BIGINT`, and Arrow takes any other for nanoseconds. This too is for casts that are written.
 pub(super) fn of_seconds(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    let kind = if matches!(expr, Expr::TryCast(_)) {
-        try_cast
-    } else {
-        cast
-    };
+    let or_null = matches!(expr, Expr::TryCast(_)).then(|| lit(ScalarValue::Boolean(None)));
     if let Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) =
         &mut expr
-        && let DataType::Timestamp(TimeUnit::Nanosecond, zone) = field.data_type()
-        && value.get_type(schema).is_ok_and(|it| it.is_numeric())
+        && let DataType::Timestamp(TimeUnit::Nanosecond, _) = field.data_type()
     {
-        let micros = cast(std::mem::take(&mut **value), DataType::Float64) * lit(1e6);
-        let time = DataType::Timestamp(TimeUnit::Microsecond, zone.clone());
-        **value = kind(kind(micros, DataType::Int64), time);
-        return Ok(Transformed::yes(expr));
+        let number = match &**value {
+            Expr::Cast(it)
+                if matches!(
+                    it.field.data_type(),
+                    DataType::Timestamp(TimeUnit::Second, _)
+                ) =>
+            {
+                &it.expr
+            }
+            other => other,
+        };
+        if number.get_type(schema).is_ok_and(|it| it.is_numeric()) {
+            let arguments = [number.clone()].into_iter().chain(or_null);
+            **value = NUMBER_TO_TIME.call(Vec::from_iter(arguments));
+            return Ok(Transformed::yes(expr));
+        }
     }
     Ok(Transformed::no(expr))
 }
+
+/// Of seconds. A number that is too large even for microseconds can only count nanoseconds, as a time that
+/// was cast to a number does. With a second argument, what is no time gives NULL and not an error.
+pub(super) const NUMBER_TO_TIME: Function = Function {
+    name: "number_to_time",
+    returns: |_| Ok(WALL_CLOCK),
+    kernel: |arguments| {
+        const MICROS_MAX: u64 = i64::MAX as u64 / 1000;
+        let floats = converted(&arguments[0], &DataType::Float64)?;
+        let wholes = arrow::compute::cast(&arguments[0], &DataType::Int64)?;
+        let time = |number: f64, whole: Option<i64>| {
+            let nanos = whole.and_then(|whole| match whole.unsigned_abs() > MICROS_MAX {
+                true => Some(whole),
+                false => floats::nanos_of(number),
+            });
+            match nanos {
+                None if arguments.len() == 1 => Err(floats::no_time(number)),
+                _ => Ok(nanos),
+            }
+        };
+        let rows =
+            (floats.as_primitive::<Float64Type>().iter()).zip(wholes.as_primitive::<Int64Type>());
+        let times = rows.map(|(number, whole)| number.map_or(Ok(None), |it| time(it, whole)));
+        Ok(Arc::new(
+            times.collect::<Result<TimestampNanosecondArray, _>>()?,
+        ))
+    },
+};
 
 pub(super) const BYTES_TO_TEXT: Function = Function {
     name: "bytes_to_text",
@@ -312,7 +367,7 @@ pub(super) const WITHOUT_EXPONENT: Function = Function {
     kernel: |arguments| edit_texts(&arguments[0], without_exponent),
 };
 
-fn without_exponent(text: &str) -> Option<String> {
+pub(super) fn without_exponent(text: &str) -> Option<String> {
     // Arrow reads no more than 76 digits.
     const ZEROS_MAX: i64 = 50;
     let (digits, power) = text.trim().split_once(['e', 'E'])?;
@@ -433,7 +488,8 @@ pub(super) fn round_float_columns(plan: LogicalPlan) -> Result<Transformed<Logic
     rewrite_keeping_names(plan, |expr| Ok(expr.transform_down(round)?.data))
 }
 
-/// Whether `expr`, which is one of `plan`'s, reads a column that comes of a cast to a float.
+/// Whether `expr`, which is one of `plan`'s, reads a column that comes of a cast to a float, or of a
+/// function that gives one in PostgreSQL.
 pub(super) fn has_float_column(expr: &Expr, plan: &LogicalPlan) -> bool {
     let is_one = |column: &Column, rows: &LogicalPlan| {
         (rows.schema().maybe_index_of_column(column)).is_some_and(|at| {
@@ -455,12 +511,35 @@ pub(super) fn comes_of_float_cast(rows: &LogicalPlan, at: usize) -> bool {
         _ if !rows.schema().field(at).data_type().is_floating() => None,
         LogicalPlan::Projection(it) => Some(it.expr[at].clone()),
         LogicalPlan::Values(it) => it.values.first().map(|it| it[at].clone()),
-        LogicalPlan::Aggregate(_) => rows.expressions().into_iter().nth(at),
+        LogicalPlan::Aggregate(it) => match rows.schema().fields().len() - at {
+            from_end if from_end <= it.aggr_expr.len() => {
+                it.aggr_expr.iter().nth_back(from_end - 1)
+            }
+            _ => (grouping_set_to_exprlist(&it.group_expr).ok()).and_then(|it| it.get(at).copied()),
+        }
+        .cloned(),
+        LogicalPlan::Window(it) if at >= it.input.schema().fields().len() => {
+            Some(it.window_expr[at - it.input.schema().fields().len()].clone())
+        }
         _ => Some(Column::from(rows.schema().qualified_field(at)).into()),
     };
-    let is_cast =
-        |it: &Expr| Ok(matches!(it, Expr::Cast(it) if it.field.data_type().is_floating()));
-    source.is_some_and(|it| matches!(it.exists(is_cast), Ok(true)) || has_float_column(&it, rows))
+    let is_float = |it: &Expr| {
+        Ok(match it {
+            Expr::Cast(it) => it.field.data_type().is_floating() && !is_implied(it),
+            Expr::AggregateFunction(call) => is_never_decimal(call.func.name()),
+            Expr::WindowFunction(call) => is_never_decimal(call.fun.name()),
+            _ => false,
+        })
+    };
+    source.is_some_and(|it| matches!(it.exists(is_float), Ok(true)) || has_float_column(&it, rows))
+}
+
+/// Whether PostgreSQL's aggregate or window function of this name gives a float, whatever it is given.
+fn is_never_decimal(name: &str) -> bool {
+    matches!(
+        name,
+        "corr" | "covar_pop" | "covar_samp" | "cume_dist" | "percent_rank" | "percentile_cont"
+    ) || name.starts_with("regr_")
 }
 
 /// A quoted literal has the type of the other results of its `CASE`, if it can be read as that.

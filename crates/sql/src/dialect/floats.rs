@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, AsArray, Float64Array, TimestampNanosecondArray},
-    datatypes::{DataType, Float64Type},
+    array::{ArrayRef, AsArray, Float64Array, StringViewArray, TimestampNanosecondArray},
+    datatypes::{DataType, Float64Type, Int64Type},
     error::ArrowError,
 };
 use datafusion::{
@@ -78,23 +78,65 @@ pub(super) const FROM_SECONDS: Function = Function {
     name: "time_from_seconds",
     returns: |_| Ok(WALL_CLOCK),
     kernel: |arguments| {
-        let nanos = |seconds: f64| {
-            let micros = (seconds.fract() * 1e6).round() as i64;
-            let whole = (seconds as i64)
-                .checked_mul(SECOND)
-                .filter(|_| seconds.is_finite());
-            whole.and_then(|it| it.checked_add(micros * 1000)).ok_or_else(|| {
-                ArrowError::CastError(format!(
-                    "{seconds} seconds from 1970 is no time from 1677 to 2262: divide milliseconds by 1000"
-                ))
-            })
-        };
         let times: TimestampNanosecondArray = arguments[0]
             .as_primitive::<Float64Type>()
-            .try_unary(nanos)?;
+            .try_unary(|it| nanos_of(it).ok_or_else(|| no_time(it)))?;
         Ok(Arc::new(times))
     },
 };
+
+pub(super) fn nanos_of(seconds: f64) -> Option<i64> {
+    let micros = (seconds.fract() * 1e6).round() as i64;
+    let whole = (seconds as i64).checked_mul(SECOND);
+    whole
+        .filter(|_| seconds.is_finite())?
+        .checked_add(micros * 1000)
+}
+
+pub(super) fn no_time(seconds: f64) -> ArrowError {
+    ArrowError::CastError(format!(
+        "{seconds} seconds from 1970 is no time from 1677 to 2262: divide milliseconds by 1000"
+    ))
+}
+
+/// The text of a float that has just been cut to so many places. PostgreSQL does that only to decimals, whose
+/// text shows them all: `round(1.5, 2) || 'ms'` is `1.50ms`.
+pub(super) fn rounded_text(value: &Expr) -> Option<Expr> {
+    let Expr::ScalarFunction(call) = value else {
+        return None;
+    };
+    let places = call.args.get(1)?;
+    ([ROUND.name, TRUNCATE.name].contains(&call.name()) && !places.is_volatile())
+        .then(|| WITH_PLACES.call([value.clone(), places.clone()]))
+}
+
+pub(super) const WITH_PLACES: Function = Function {
+    name: "text_with_places",
+    returns: |_| Ok(DataType::Utf8View),
+    kernel: |arguments| {
+        let counts = converted(&arguments[1], &DataType::Int64)?;
+        let numbers = arguments[0].as_primitive::<Float64Type>().iter();
+        let rows = numbers.zip(counts.as_primitive::<Int64Type>());
+        let texts = rows.map(|(number, places)| Some(with_places(number?, places?)));
+        Ok(Arc::new(texts.collect::<StringViewArray>()))
+    },
+};
+
+/// The fewest digits that give it back, and zeros up to so many places.
+pub(super) fn with_places(number: f64, places: i64) -> String {
+    const PLACES_MAX: i64 = 1000;
+    // A decimal's zero has no sign.
+    let shortest = (number + 0.0).to_string();
+    match (
+        shortest.split_once('.'),
+        places.clamp(0, PLACES_MAX) as usize,
+    ) {
+        _ if !number.is_finite() => shortest.replace("inf", "Infinity"),
+        (_, 0) => shortest,
+        (Some((whole, fraction)), places) => format!("{whole}.{fraction:0<places$}"),
+        (None, places) => format!("{shortest}.{:0<places$}", ""),
+    }
+}
 
 fn of_two(arguments: &[ArrayRef], function: impl Fn(f64, f64) -> f64) -> Result<ArrayRef> {
     let floats = |at: usize| converted(&arguments[at], &DataType::Float64);

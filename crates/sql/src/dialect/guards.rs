@@ -46,7 +46,7 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
     Ok(Transformed::new_transformed(expr, is_changed))
 }
 
-fn may_fail(expr: &Expr, schema: &DFSchema) -> bool {
+pub(super) fn may_fail(expr: &Expr, schema: &DFSchema) -> bool {
     let is_one = |node: &Expr| {
         Ok(match node {
             Expr::Cast(it) if !it.field.data_type().is_string() => {

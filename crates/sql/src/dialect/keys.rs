@@ -252,6 +252,13 @@ pub(super) fn order_windows(mut expr: Expr, schema: &DFSchema) -> Result<Transfo
                 is_changed |= use_flat_keys([key], schema);
             }
         }
+    } else if let Expr::WindowFunction(call) = &mut expr {
+        // An offset that the key's type cannot hold would make the frame unbounded, and so take in NULLs.
+        for key in sorted_by(&mut call.params.order_by) {
+            if matches!(key.get_type(schema), Ok(DataType::Int16 | DataType::Int32)) {
+                (*key, is_changed) = (cast(std::mem::take(key), DataType::Int64), true);
+            }
+        }
     }
     Ok(Transformed::new_transformed(expr, is_changed))
 }

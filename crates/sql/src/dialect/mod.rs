@@ -14,7 +14,8 @@
 //! | `set_operations` | plans `EXCEPT ALL` and `INTERSECT ALL` without counting copies, and with the left's types | copies are numbered, and the left is cast |
 //! | `simplifier` | applies identities of two-valued logic | it cannot see the operands |
 //! | `overflow` | lets integers wrap around | they are checked |
-//! | `table_arguments` | folds them unchecked | what could overflow is refused |
+//! | `table_arguments` | folds them as it plans | what could overflow is refused |
+//! | `series` | takes no quoted bounds, and goes by the type of the first | PostgreSQL's types |
 //! | `distinct_on` | filters before it picks | it becomes a window |
 //! | `distinct_values` | ignores `DISTINCT` in some aggregates | they are given only the first copy of each value |
 //! | `grouping_sets` | loses a key of `ROLLUP` or `CUBE` whose name changes as its types are coerced | each keeps its name |
@@ -22,6 +23,8 @@
 //! | `equivalences` | leaves out sorts of columns that were constant before an outer join | it is made to forget them |
 //! | `times` | has Arrow's intervals, zones and formats | PostgreSQL's |
 //! | `casts` | has Arrow's casts | PostgreSQL's |
+//! | `planned_types` | takes a `CASE` to have the type of its first result, until types are coerced, and gives an average few places | both get their final types as they are planned |
+//! | `like_patterns` | has only the backslash for `ESCAPE` | the pattern is rewritten |
 //! | `padding` | takes `CHAR(n)` for any text | it is carried without trailing spaces, and padded where they show |
 //! | `signatures`, `cast_list` | has functions and casts that no test has compared with a reference | those that are not listed are refused |
 //! | `lists` | wraps a text in a list, and gives items Arrow's casts | `{a,b}` is read and written, and items get ours |
@@ -35,6 +38,7 @@
 //! | `nested_loops` | miscounts when a join without an equality spills | it spills only where that is right |
 //! | `grammar` | reads `^` as XOR, and binds some operators too tightly | PostgreSQL's operators |
 //! | `numbers` | has inexact literals, and cuts quotients off | they are exact, and rounded |
+//! | `literals` | makes floats of long literals | they keep their digits |
 //! | `widths` | shifts a small literal, or shows it in hex, as a `BIGINT` | as the type that it has in PostgreSQL |
 //! | `powers` | works out a power of a decimal in floats | it is the nearest float, or refused |
 //! | `floats` | lets a float's last bit show in `round`, `trunc`, `log` and `to_timestamp` | they go by its digits |
@@ -42,7 +46,7 @@
 //! | `array_agg` | measures all that it holds after each batch | it keeps a total |
 //! | `rows` | lets NULL equal NULL in `(a, b) = (c, d)` | they are compared field by field |
 //! | `ordered_input` | drops a subquery's `ORDER BY` | its keys are carried to wherever it can matter |
-//! | `samples` | moves `random() < 0.1` below groups and windows | it stays |
+//! | `samples` | moves `random() < 0.1` below groups and windows, and a cast of a join's key to its other side | they stay |
 //! | `with_queries` | works out a `WITH` query anew for each use | one that may vary is recorded |
 //! | `recursion` | cuts each round's values down to the first's types, and misses a recursion in a subquery | they are refused |
 //! | `frugal` | has faults in merge joins, and cannot spill some sorts and counts | they are planned otherwise |
@@ -79,7 +83,9 @@ mod grouping_sets;
 mod guards;
 mod joins;
 mod keys;
+mod like_patterns;
 mod lists;
+mod literals;
 mod map_keys;
 mod names;
 mod nested;
@@ -93,6 +99,7 @@ mod overflow;
 mod padding;
 mod parentheses;
 mod percentiles;
+mod planned_types;
 mod powers;
 mod recursion;
 mod regexes;
@@ -101,6 +108,7 @@ mod replay;
 mod rows;
 mod rules;
 mod samples;
+mod series;
 mod set_operations;
 mod signatures;
 mod simplifier;
@@ -134,8 +142,11 @@ pub(super) use self::{
     operators::Operators,
     ordered_input::check_keys_past_unnest,
     outputs::{name_by_text, name_function_tables},
-    parentheses::{check_sorted_subqueries, name_parentheses, tell_twins_apart},
+    parentheses::{
+        check_sorted_subqueries, name_constant_casts, name_parentheses, tell_twins_apart,
+    },
     percentiles::ExactPercentile,
+    planned_types::mark_negations,
     relations::Relations,
     replay::{Replay, ReplayExec},
     rules::{analyzer_rules, cautious_rules, optimizer_rules, physical_rules},
@@ -194,16 +205,24 @@ pub(super) fn check_decorrelated(plan: &LogicalPlan) -> Result<()> {
     plan.apply_with_subqueries(check).map(drop)
 }
 
-/// For a plan that has failed twice: names the fault, if DataFusion did not recognise a sort that it had made.
-pub(super) fn name_lost_order(error: QueryError) -> QueryError {
-    let construct = "this use of a computed key in a join or an aggregate that must sort by it";
-    let advice = "work the key out in a subquery, or read fewer rows so that a join need not sort";
-    match error
-        .to_string()
-        .contains("does not satisfy order requirements")
-    {
-        true => unsupported(construct, advice).into(),
-        false => error,
+/// For a plan that has failed twice: names the construct, if DataFusion's words for the fault are known.
+pub(super) fn name_fault(error: QueryError) -> QueryError {
+    const FAULTS: [[&str; 3]; 2] = [
+        [
+            "does not satisfy order requirements",
+            "this use of a computed key in a join or an aggregate that must sort by it",
+            "work the key out in a subquery, or read fewer rows so that a join need not sort",
+        ],
+        [
+            "Unnest should be rewritten",
+            "unnest in this place, such as among the outputs of DISTINCT ON,",
+            "put unnest among the outputs of a query of its own",
+        ],
+    ];
+    let text = error.to_string();
+    match FAULTS.iter().find(|[words, ..]| text.contains(words)) {
+        Some([_, construct, advice]) => unsupported(construct, advice).into(),
+        None => error,
     }
 }
 
@@ -221,6 +240,7 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         casts::FLOAT_TO_DIGITS,
         casts::TEXT_TO_BYTES,
         casts::FLOAT_TO_TEXT,
+        casts::NUMBER_TO_TIME,
         casts::ROUND_TO_EVEN,
         casts::UNORDERED,
         casts::WITHOUT_EXPONENT,
@@ -232,6 +252,7 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         floats::LOGARITHM,
         floats::ROUND,
         floats::TRUNCATE,
+        floats::WITH_PLACES,
         keys::FLOAT_KEY,
         keys::NESTED_KEY,
         lists::EMPTY_NULLS,
@@ -241,6 +262,7 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         lists::TO_LIST,
         padding::IF_FULL,
         padding::IF_TRIMMED,
+        padding::IF_UNLIKE,
         padding::PADDED,
         powers::DECIMAL_POWER,
         powers::WHOLE_POWER,
@@ -273,6 +295,7 @@ pub(super) fn named_functions() -> impl Iterator<Item = ScalarUDF> {
     [
         cast_names::NamedCast.into(),
         frugal::NeedsFrugalPlan.into(),
+        like_patterns::WITH_BACKSLASHES.into(),
         padding::AS_CHAR.into(),
         padding::CUT_ITEMS.into(),
         times::fields::DatePart.into(),
@@ -286,6 +309,6 @@ pub(super) fn named_functions() -> impl Iterator<Item = ScalarUDF> {
     .chain(adapted::functions())
 }
 
-fn unsupported(construct: impl Display, advice: &str) -> DataFusionError {
+pub(super) fn unsupported(construct: impl Display, advice: &str) -> DataFusionError {
     QueryError::Invalid(format!("{construct} is not supported: {advice}")).into()
 }

@@ -44,6 +44,16 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<E
     if types.0.is_integer() && types.1.is_integer() && (has_field(left) || has_field(right)) {
         *left = cast(std::mem::take(left), DataType::Float64);
     }
+    // Arrow first multiplies the dividend by a power of ten, for which many places leave no room.
+    if let (DataType::Decimal128(_, scale @ 17..), _)
+    | (DataType::Decimal128(_, scale), DataType::Decimal128(_, 17..)) = types
+        && !types.1.is_floating()
+    {
+        *left = cast(
+            std::mem::take(left),
+            DataType::Decimal256(Decimal256Type::MAX_PRECISION, scale),
+        );
+    }
     divide_decimals(left, right, types)
 }
 
@@ -92,12 +102,8 @@ fn compare_as_floats(left: &mut Expr, right: &mut Expr, schema: &DFSchema) {
 
 /// A product has the places of both its factors. Those of two quotients would leave room for only
 /// six digits before the point, so such a product gets 76 digits in all.
-fn widen_factors(left: &mut Expr, right: &mut Expr, schema: &DFSchema) -> bool {
+fn widen_factors(left: &mut Expr, right: &mut Expr, schema: &DFSchema) {
     let places = |it: &Expr| match it.get_type(schema) {
-        // It gets its 16 places later.
-        Ok(DataType::Decimal128(_, scale)) if matches!(it, Expr::AggregateFunction(call) if call.func.name() == "avg") => {
-            Some(scale.max(16))
-        }
         Ok(DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale)) => Some(scale),
         _ => None,
     };
@@ -109,21 +115,7 @@ fn widen_factors(left: &mut Expr, right: &mut Expr, schema: &DFSchema) -> bool {
             let wide = DataType::Decimal256(Decimal256Type::MAX_PRECISION, scale);
             *factor = cast(std::mem::take(factor), wide);
         }
-        return true;
     }
-    false
-}
-
-/// The same for factors that a subquery supplies, whose places were not known as it was planned.
-pub(super) fn widen_products(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    let is_changed = match &mut expr {
-        Expr::BinaryExpr(it) if it.op == Operator::Multiply => {
-            matches!(it.right.get_type(schema), Ok(DataType::Decimal128(..)))
-                && widen_factors(&mut it.left, &mut it.right, schema)
-        }
-        _ => false,
-    };
-    Ok(Transformed::new_transformed(expr, is_changed))
 }
 
 fn has_field(expr: &Expr) -> bool {
@@ -154,22 +146,18 @@ fn divide_decimals(left: &Expr, right: &Expr, types: (DataType, DataType)) -> Op
     })
 }
 
-/// An average of decimals is cut off in the same way. It gets 16 places, if there is room for them.
-pub(super) fn widen_averages(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    let values = match &mut expr {
-        Expr::AggregateFunction(call) if call.func.name() == "avg" => &mut call.params.args[..],
-        Expr::WindowFunction(call) if call.fun.name() == "avg" => &mut call.params.args,
-        _ => &mut [],
+/// An average of decimals is cut off in the same way. So its argument gets 12 places, unless it is a plain `NUMERIC`.
+pub(super) fn for_average(value: Expr, schema: &DFSchema) -> Expr {
+    let wider = match value.get_type(schema) {
+        Ok(DataType::Decimal128(precision @ ..=22, scale @ 0..12)) => {
+            DataType::Decimal128(precision - scale as u8 + 12, 12)
+        }
+        Ok(DataType::Decimal128(precision, scale @ 0..10)) => {
+            DataType::Decimal256(precision - scale as u8 + 12, 12)
+        }
+        _ => return value,
     };
-    let [value] = values else {
-        return Ok(Transformed::no(expr));
-    };
-    let Ok(DataType::Decimal128(precision @ ..=22, scale @ 0..12)) = value.get_type(schema) else {
-        return Ok(Transformed::no(expr));
-    };
-    let wider = DataType::Decimal128(precision - scale as u8 + 12, 12);
-    *value = cast(std::mem::take(value), wider);
-    Ok(Transformed::yes(expr))
+    cast(value, wider)
 }
 
 /// `0.1` is a decimal in SQL, and a float in DataFusion. So that `0.1 + 0.2` is still `0.3`, and
@@ -256,39 +244,60 @@ fn is_whole(expr: &Expr, schema: &DFSchema) -> bool {
     }
 }
 
-/// A `CASE` with a `REAL` among its results is one. If that is not its first, this was not known as the
-/// operator around it was planned.
+/// Integers and decimals beside a `REAL` become one.
+pub(super) fn real_among(types: &[DataType]) -> Option<DataType> {
+    let is_real = |it: &DataType| *it == DataType::Float32;
+    let is_no_wider = |it| is_real(it) || it.is_integer() || it.is_decimal();
+    (types.iter().any(is_real) && types.iter().all(is_no_wider)).then_some(DataType::Float32)
+}
+
+/// For the text of a decimal that has just been rounded or cut: the same, with the places that were asked for.
+pub(super) fn with_asked_places(value: &Expr, data_type: &DataType) -> Option<Expr> {
+    let (Expr::ScalarFunction(call), true) = (value, data_type.is_decimal()) else {
+        return None;
+    };
+    let places = match (call.name(), &call.args[..]) {
+        ("ceil" | "floor" | "trunc", [_]) => 0,
+        (
+            "round" | "trunc",
+            [
+                _,
+                Expr::Literal(ScalarValue::Int64(Some(places @ ..=20)), _),
+            ],
+        ) => *places.max(&0),
+        _ => return None,
+    };
+    let asked = DataType::Decimal256(Decimal256Type::MAX_PRECISION, places as i8);
+    Some(cast(value.clone(), asked))
+}
+
+/// A rounded decimal has fewer places if those are a literal, which `1 + 1` becomes only after the operators
+/// above it are coerced. So it is held to the type that it has.
+pub(super) fn keep_rounded_type(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    if let Expr::ScalarFunction(call) = &expr
+        && let ("round", [_, places]) = (call.name(), &call.args[..])
+        && places.as_literal().is_none()
+        && let own = expr.get_type(schema)?
+        && own.is_decimal()
+    {
+        return Ok(Transformed::yes(cast(expr, own)));
+    }
+    Ok(Transformed::no(expr))
+}
+
+/// DataFusion would make a decimal of a `CASE` that has a `REAL` and a decimal among its results.
 pub(super) fn widen_mixed_reals(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    use Operator::{Divide, Minus, Multiply, Plus};
     let is = |it: &Expr, test: fn(&DataType) -> bool| it.get_type(schema).is_ok_and(|it| test(&it));
     let is_exact: fn(&DataType) -> bool = |it| it.is_integer() || it.is_decimal();
     let mut is_changed = false;
-    match &mut expr {
-        Expr::Case(case) => {
-            let results = case.when_then_expr.iter_mut().map(|it| &mut it.1);
-            let results = Vec::from_iter(results.chain(&mut case.else_expr));
-            if results
-                .iter()
-                .any(|it| is(it, |it| *it == DataType::Float32))
-            {
-                for result in results.into_iter().filter(|it| is(it, is_exact)) {
-                    (**result, is_changed) =
-                        (cast(std::mem::take(result), DataType::Float32), true);
-                }
+    if let Expr::Case(case) = &mut expr {
+        let results = case.when_then_expr.iter_mut().map(|it| &mut it.1);
+        let results = Vec::from_iter(results.chain(&mut case.else_expr));
+        if (results.iter()).any(|it| is(it, |it| *it == DataType::Float32)) {
+            for result in results.into_iter().filter(|it| is(it, is_exact)) {
+                (**result, is_changed) = (cast(std::mem::take(result), DataType::Float32), true);
             }
         }
-        Expr::BinaryExpr(BinaryExpr {
-            left,
-            op: Plus | Minus | Multiply | Divide,
-            right,
-        }) if [&left, &right]
-            .iter()
-            .any(|it| matches!(****it, Expr::Case(_))) =>
-        {
-            widen_reals(left, right, schema);
-            is_changed = true;
-        }
-        _ => {}
     }
     Ok(Transformed::new_transformed(expr, is_changed))
 }

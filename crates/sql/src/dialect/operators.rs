@@ -13,7 +13,7 @@ use datafusion::{
 };
 
 use super::{
-    dimensions, numbers,
+    dimensions, numbers, planned_types, series,
     times::{arithmetic, fields::DatePart},
 };
 use crate::pushdown::text_of;
@@ -28,6 +28,12 @@ impl ExprPlanner for Operators {
         mut operation: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
+        if let Some(marked) = planned_types::plan(&mut operation, schema)? {
+            return Ok(PlannerResult::Planned(marked));
+        }
+        if let Some(argument) = series::plan(&mut operation)? {
+            return Ok(PlannerResult::Planned(argument));
+        }
         quoted_lists(&mut operation, schema);
         texts_beside_bytes(&mut operation, schema);
         if let Some(planned) = dimensions::plan(&mut operation, schema)? {

@@ -10,7 +10,8 @@ use datafusion::sql::sqlparser::ast::{
 use super::syntax::within_parentheses;
 
 /// For a statement with two outputs that the planner would call alike, such as `NULL, NULL` or
-/// `a @> b, b <@ a`: each that is computed and has no alias is called after its text.
+/// `a @> b, b <@ a`: each that is computed and has no alias is called after its text. That also keeps one
+/// on the right of a set operation from the left's name, which a column beside it may have.
 pub(crate) fn name_by_text(statement: &mut Statement) {
     let _ = statement.visit(&mut ByText);
 }

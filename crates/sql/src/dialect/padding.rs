@@ -10,7 +10,8 @@
 //! - A text that ends in a space meets a `CHAR`. Whether that space counts depends on types that the plan
 //!   does not tell apart, such as `VARCHAR` and `TEXT`. A quoted literal that is compared with one is trimmed.
 //! - `CASE`, `coalesce`, `UNION` or the like mixes a `CHAR` that needs padding with other texts, and the
-//!   result is shown. Its rows would each need their own width.
+//!   result is shown. Its rows would each need their own width. Quoted literals are told from the `CHAR` by
+//!   their values, so a mixture with those is refused only if the `CHAR` equals one.
 
 use std::sync::Arc;
 
@@ -31,8 +32,10 @@ use datafusion::{
         utils::{grouping_set_to_exprlist, merge_schema},
     },
 };
+use itertools::Itertools;
 
 use super::{
+    cast_names::NAMED_CAST,
     function::Function,
     nested::{holds, replaced},
     recursion::reads_last_round,
@@ -49,7 +52,7 @@ const SEE_PADDING: &[&str] = &["concat", "concat_ws", "octet_length", "array_to_
 #[rustfmt::skip]
 const PASS_ON: &[&str] = &[
     "any_value", "coalesce", "first_value", "greatest", "lag", "last_value", "lead", "least",
-    "make_array", "max", "min", "nth_value", "nullif", "nvl", "nvl2",
+    "make_array", "max", "min", "nth_value", "nullif", "nvl", "nvl2", NAMED_CAST,
 ];
 
 /// Of a text, or of the items of a list. Only `Other` can end in a space.
@@ -57,6 +60,8 @@ const PASS_ON: &[&str] = &[
 enum Kind {
     Other,
     Char(i64),
+    /// A `CHAR`, or one of the literals at this place in [`Pass::literals`].
+    CharOrLiteral(i64, usize),
     /// Some rows are a `CHAR`, and others are not, or are of another width.
     Mixed,
 }
@@ -85,6 +90,7 @@ struct Pass {
     columns: Vec<(Column, Kind)>,
     /// The work tables in scope.
     recursions: Vec<(String, Vec<Kind>)>,
+    literals: Vec<Vec<Expr>>,
     shows_a_mixture: bool,
 }
 
@@ -97,16 +103,16 @@ struct Value {
 }
 
 impl Value {
-    fn wrap(&mut self, function: Function, width: Option<i64>) {
-        let arguments = [std::mem::take(&mut self.expr)].into_iter();
-        self.expr = function.call(Vec::from_iter(arguments.chain(width.map(lit))));
+    fn wrap(&mut self, function: Function, width: i64, literals: &[Expr]) {
+        let own = [std::mem::take(&mut self.expr), lit(width)];
+        self.expr = function.call([&own, literals].concat());
     }
 
     /// For one that meets a `CHAR`.
     fn forbid_trailing_space(&mut self) {
         let is_safe = text_of(&self.expr).is_some_and(|it| !it.ends_with(' '));
         if self.kind == Kind::Other && self.is_text && !is_safe {
-            self.wrap(IF_TRIMMED, None);
+            self.wrap(IF_TRIMMED, 0, &[]);
         }
     }
 }
@@ -122,21 +128,38 @@ impl Pass {
     fn show(&mut self, value: &mut Value) {
         match value.kind {
             Kind::Other => {}
-            Kind::Char(width) => value.wrap(PADDED, Some(width)),
+            Kind::Char(width) => value.wrap(PADDED, width, &[]),
+            Kind::CharOrLiteral(width, at) => {
+                self.shows_a_mixture = true;
+                value.wrap(PADDED, width, &self.literals[at]);
+            }
             Kind::Mixed => self.shows_a_mixture = true,
         }
     }
 
     /// The kind of what may be any of `values`.
-    fn mix<'a>(&self, values: impl IntoIterator<Item = &'a mut Value>) -> Kind {
+    fn mix<'a>(&mut self, values: impl IntoIterator<Item = &'a mut Value>) -> Kind {
         let texts = Vec::from_iter(values.into_iter().filter(|it| it.is_text));
         let first = texts.first().map_or(Kind::Other, |it| it.kind);
         if texts.iter().all(|it| it.kind == first) {
             return first;
         }
-        for value in texts {
+        let is_literal = |it: &&mut Value| text_of(&it.expr).is_some_and(|it| !it.ends_with(' '));
+        let (literals, others): (Vec<_>, Vec<_>) = texts.into_iter().partition(is_literal);
+        if let Ok(Kind::Char(width)) = others.iter().map(|it| it.kind).all_equal_value() {
+            let literals = Vec::from_iter(literals.iter().map(|it| it.expr.clone()));
+            for value in others.into_iter().filter(|_| self.shows_a_mixture) {
+                value.wrap(IF_UNLIKE, width, &literals);
+            }
+            self.literals.push(literals);
+            return Kind::CharOrLiteral(width, self.literals.len() - 1);
+        }
+        for value in others {
             match value.kind {
-                Kind::Char(width) if self.shows_a_mixture => value.wrap(IF_FULL, Some(width)),
+                Kind::Char(width) if self.shows_a_mixture => value.wrap(IF_FULL, width, &[]),
+                Kind::CharOrLiteral(width, at) if self.shows_a_mixture => {
+                    value.wrap(IF_FULL, width, &self.literals[at])
+                }
                 _ => value.forbid_trailing_space(),
             }
         }
@@ -251,7 +274,7 @@ impl Pass {
     }
 
     fn set_operation(
-        &self,
+        &mut self,
         node: LogicalPlan,
         inputs: &[Vec<Kind>],
     ) -> Result<(LogicalPlan, Vec<Kind>)> {
@@ -530,31 +553,50 @@ pub(super) const CUT_ITEMS: Function = Function {
     },
 };
 
+/// Of a text, a width, and the literals that are left as they are.
 pub(super) const PADDED: Function = Function {
     name: "char_padded",
     returns: |types| Ok(types[0].clone()),
     kernel: |arguments| {
-        each_text(arguments, |text, width| {
-            Ok(text.to_owned() + &" ".repeat(width.saturating_sub(text.chars().count())))
+        each_text(arguments, |text, width| match is_listed(text, arguments) {
+            true => Ok(text.to_owned()),
+            false => Ok(text.to_owned() + &" ".repeat(width.saturating_sub(text.chars().count()))),
         })
     },
 };
 
+/// Of the same. It refuses a `CHAR` that needs padding.
 pub(super) const IF_FULL: Function = Function {
     name: "char_if_full",
     returns: |types| Ok(types[0].clone()),
-    kernel: |arguments| {
-        each_text(arguments, |text, width| {
-            match text.chars().count() < width {
-                true => Err(unsupported(
-                    "padding a CHAR that is mixed with other texts, as by CASE, coalesce or UNION,",
-                    CAST_TO_TEXT,
-                )),
-                false => Ok(text.to_owned()),
-            }
-        })
-    },
+    kernel: |arguments| refuse_short(arguments, false),
 };
+
+/// Of the same. It refuses a `CHAR` that needs padding, and would be taken for one of the literals.
+pub(super) const IF_UNLIKE: Function = Function {
+    name: "char_if_unlike",
+    returns: |types| Ok(types[0].clone()),
+    kernel: |arguments| refuse_short(arguments, true),
+};
+
+fn refuse_short(arguments: &[ArrayRef], if_listed: bool) -> Result<ArrayRef> {
+    each_text(arguments, |text, width| {
+        match text.chars().count() < width && is_listed(text, arguments) == if_listed {
+            true => Err(unsupported(
+                "padding a CHAR that is mixed with other texts, as by CASE, coalesce or UNION,",
+                CAST_TO_TEXT,
+            )),
+            false => Ok(text.to_owned()),
+        }
+    })
+}
+
+fn is_listed(text: &str, arguments: &[ArrayRef]) -> bool {
+    let mut literals = arguments[2..]
+        .iter()
+        .filter_map(|it| it.as_string_opt::<i32>());
+    literals.any(|it| it.iter().next() == Some(Some(text)))
+}
 
 pub(super) const IF_TRIMMED: Function = Function {
     name: "text_if_trimmed",
@@ -571,7 +613,10 @@ pub(super) const IF_TRIMMED: Function = Function {
 };
 
 /// Edits the texts of the first argument, within lists too. The second, if there is one, is a constant width.
-fn each_text(arguments: &[ArrayRef], edit: fn(&str, usize) -> Result<String>) -> Result<ArrayRef> {
+fn each_text(
+    arguments: &[ArrayRef],
+    edit: impl Fn(&str, usize) -> Result<String>,
+) -> Result<ArrayRef> {
     let widths = arguments
         .get(1)
         .and_then(|it| it.as_primitive_opt::<Int64Type>());

@@ -4,23 +4,24 @@
 //! again with a `NAMED_CAST` around each operand in parentheses. But in a sort key and in an argument of
 //! `unnest` it takes the one for the other, so such a pair is looked for beforehand.
 //!
-//! A subquery is called after its output alone. So among the arguments of `unnest`, each further one with a
-//! subquery gets one more pair of parentheses.
+//! A subquery is called after its output alone, and the cast of a constant after that constant. So where an
+//! argument of `unnest` has either, each further one gets one more pair of parentheses.
 
 use std::{collections::HashMap, ops::ControlFlow};
 
 use datafusion::{
     common::Result,
     sql::sqlparser::ast::{
-        Expr, FunctionArguments, GroupByExpr, Query, Select, SelectItem, SetExpr, Statement,
-        TableFactor, Visit, VisitMut, Visitor, VisitorMut, visit_expressions,
-        visit_expressions_mut,
+        Expr, FunctionArguments, GroupByExpr, OrderByExpr, OrderByKind, Query, Select, SelectItem,
+        SetExpr, Statement, TableFactor, UnaryOperator, Visit, VisitMut, Visitor, VisitorMut,
+        visit_expressions, visit_expressions_mut,
     },
 };
 
 use super::{
     cast_names::NAMED_CAST,
-    syntax::{call, plain, take},
+    syntax::{call, names_a_column, plain, take, text_of},
+    times::text::beyond_range,
     unsupported,
 };
 
@@ -40,6 +41,89 @@ pub(crate) fn name_parentheses(statement: &mut Statement) {
     });
 }
 
+/// A name leaves out the cast of a constant too, so `a / 2` and `a / CAST(2 AS DOUBLE)` are called alike.
+pub(crate) fn name_constant_casts(statement: &mut Statement) {
+    let _ = VisitMut::visit(statement, &mut ConstantCasts { in_all: true });
+}
+
+/// Names them in the clauses of a query whose expressions are found by their names. Unless `in_all`, that is
+/// only in a query with a constant in a sort key.
+struct ConstantCasts {
+    in_all: bool,
+}
+
+impl ConstantCasts {
+    fn name(within: &mut impl VisitMut) -> ControlFlow<()> {
+        visit_expressions_mut(within, |expr| {
+            // A time beyond the range must stay in sight of the comparison that reads it.
+            let is_far = |it: &Expr| match it {
+                Expr::TypedString(it) => it
+                    .value
+                    .clone()
+                    .into_string()
+                    .as_deref()
+                    .and_then(beyond_range),
+                Expr::Cast { expr, .. } => text_of(expr).and_then(beyond_range),
+                _ => None,
+            };
+            if is_constant_cast(expr) && is_far(expr).is_none() {
+                *expr = call(NAMED_CAST, [take(expr)]);
+            }
+            ControlFlow::Continue(())
+        })
+    }
+
+    fn name_in(select: &mut Select) -> ControlFlow<()> {
+        Self::name(&mut select.distinct)?;
+        Self::name(&mut select.projection)?;
+        Self::name(&mut select.group_by)?;
+        Self::name(&mut select.having)?;
+        Self::name(&mut select.named_window)?;
+        Self::name(&mut select.qualify)
+    }
+}
+
+impl VisitorMut for ConstantCasts {
+    type Break = ();
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        match self.in_all {
+            true => Self::name_in(select),
+            false => ControlFlow::Continue(()),
+        }
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        let has_constant = |key: &OrderByExpr| {
+            let stop_at_one = |it: &Expr| match it {
+                Expr::Value(_) | Expr::TypedString(_) => ControlFlow::Break(()),
+                _ => ControlFlow::Continue(()),
+            };
+            !matches!(key.expr, Expr::Value(_)) && visit_expressions(key, stop_at_one).is_break()
+        };
+        if self.in_all {
+            return Self::name(&mut query.order_by);
+        }
+        if let Some(OrderByKind::Expressions(keys)) = query.order_by.as_ref().map(|it| &it.kind)
+            && keys.iter().any(has_constant)
+        {
+            Self::name(&mut query.order_by)?;
+            let mut body = &mut *query.body;
+            while let SetExpr::Query(inner) = body {
+                body = &mut inner.body;
+            }
+            if let SetExpr::Select(select) = body {
+                Self::name_in(select)?;
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn is_constant_cast(expr: &Expr) -> bool {
+    matches!(expr, Expr::Cast { .. } | Expr::TypedString(_)) && !names_a_column(expr)
+}
+
 fn is_operation(expr: &mut Expr) -> bool {
     match expr {
         Expr::Nested(inner) => is_operation(inner),
@@ -49,7 +133,8 @@ fn is_operation(expr: &mut Expr) -> bool {
 
 /// Does that only if a sort key or an argument of `unnest` could be taken for another expression.
 pub(crate) fn tell_twins_apart(statement: &mut Statement) {
-    let _ = VisitMut::visit(statement, &mut UnnestedSubqueries);
+    let _ = VisitMut::visit(statement, &mut UnnestedTwins);
+    let _ = VisitMut::visit(statement, &mut ConstantCasts { in_all: false });
     let mut exposed = Exposed::default();
     let _ = VisitMut::visit(statement, &mut exposed);
     let has_twin = |expr: &mut Expr| match Texts::of(expr) {
@@ -70,6 +155,13 @@ fn parts(expr: &mut Expr) -> Option<(Option<&mut Expr>, String, Option<&mut Expr
         BinaryOp { left, op, right } => (Some(&mut **left), op.to_string(), Some(&mut **right)),
         UnaryOp { op, expr } => (None, op.to_string(), Some(&mut **expr)),
         IsDistinctFrom(left, right)
+        | AnyOp { left, right, .. }
+        | AllOp { left, right, .. }
+        | Between {
+            expr: left,
+            high: right,
+            ..
+        }
         | IsNotDistinctFrom(left, right)
         | Like {
             expr: left,
@@ -89,8 +181,7 @@ fn parts(expr: &mut Expr) -> Option<(Option<&mut Expr>, String, Option<&mut Expr
         | IsNotTrue(expr)
         | IsFalse(expr)
         | IsNotFalse(expr)
-        | InList { expr, .. }
-        | Between { expr, .. } => (Some(&mut **expr), "is".to_owned(), None),
+        | InList { expr, .. } => (Some(&mut **expr), "is".to_owned(), None),
         _ => return None,
     })
 }
@@ -112,7 +203,12 @@ impl Texts {
     fn write(&mut self, expr: &mut Expr) -> Option<()> {
         match expr {
             _ if self.grouped.len() > TEXT_BYTES_MAX => return None,
-            Expr::Nested(inner) => return self.write(inner),
+            // The planner drops a plus sign.
+            Expr::Nested(inner)
+            | Expr::UnaryOp {
+                op: UnaryOperator::Plus,
+                expr: inner,
+            } => return self.write(inner),
             Expr::Identifier(name) => self.push(&name.value.to_lowercase()),
             Expr::CompoundIdentifier(names) => self.push(&names.last()?.value.to_lowercase()),
             _ => {}
@@ -177,34 +273,46 @@ fn unnested(expr: &mut Expr) -> Vec<&mut Expr> {
     Vec::new()
 }
 
-struct UnnestedSubqueries;
+struct UnnestedTwins;
 
-impl UnnestedSubqueries {
+impl UnnestedTwins {
     fn set_apart(argument: &mut Expr, earlier: &mut Vec<Expr>) {
-        if unnested(argument).is_empty() && !subqueries_of(argument).is_empty() {
+        if unnested(argument).is_empty() {
             let place = earlier.iter().position(|it| *it == *argument);
             let place = place.unwrap_or_else(|| {
                 earlier.push(argument.clone());
                 earlier.len() - 1
             });
-            for _ in 0..place {
-                *argument = call(NAMED_CAST, [take(argument)]);
+            if earlier[..=place].iter().any(Self::has_unnamed_part) {
+                for _ in 0..place {
+                    *argument = call(NAMED_CAST, [take(argument)]);
+                }
             }
         }
     }
+
+    fn has_unnamed_part(argument: &Expr) -> bool {
+        let stop_at_cast = |it: &Expr| match is_constant_cast(it) {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        };
+        visit_expressions(argument, stop_at_cast).is_break() || !subqueries_of(argument).is_empty()
+    }
 }
 
-impl VisitorMut for UnnestedSubqueries {
+impl VisitorMut for UnnestedTwins {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         let mut earlier = Vec::new();
-        visit_expressions_mut(&mut select.projection, |expr| {
+        let mut each = |expr: &mut Expr| {
             for argument in unnested(expr) {
                 Self::set_apart(argument, &mut earlier);
             }
             ControlFlow::Continue(())
-        })
+        };
+        visit_expressions_mut(&mut select.projection, &mut each)?;
+        visit_expressions_mut(&mut select.group_by, each)
     }
 
     fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<()> {

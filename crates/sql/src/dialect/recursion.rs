@@ -1,5 +1,6 @@
 //! Refuses the recursions that DataFusion would get wrong.
 
+use arrow::datatypes::DataType;
 use datafusion::{
     catalog::cte_worktable::CteWorkTable,
     common::{Result, tree_node::TreeNodeRecursion},
@@ -40,17 +41,29 @@ fn check_types(recursion: &RecursiveQuery) -> Result<()> {
     };
     // A cast that was written is inside a function, and so not at the top.
     let loses_fraction = |output: &Expr| match output.clone().unalias_nested().data {
-        Expr::Cast(cast) if cast.field.data_type().is_integer() && cast.expr.any_column_refs() => {
+        Expr::Cast(cast) if cast.expr.any_column_refs() => {
             let from = cast.expr.get_type(round.input.schema());
-            from.is_ok_and(|it| it.is_floating() || it.is_decimal())
+            let kept = places(cast.field.data_type());
+            kept < NUMERIC_PLACES && from.is_ok_and(|it| it.is_numeric() && places(&it) > kept)
         }
         _ => false,
     };
     match round.expr.iter().any(loses_fraction) {
         true => Err(unsupported(
-            "a recursion that starts a column with an integer and goes on with fractions",
-            "cast the first value to DOUBLE",
+            "a recursion that starts a column with an integer and goes on with fractions, or with a decimal and goes on with more places,",
+            "cast the first value to DOUBLE or NUMERIC",
         )),
         false => Ok(()),
+    }
+}
+
+/// Those of `NUMERIC` alone, to which a value is always rounded.
+const NUMERIC_PLACES: i8 = 10;
+
+fn places(data_type: &DataType) -> i8 {
+    match data_type {
+        DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) => *scale,
+        _ if data_type.is_integer() => 0,
+        _ => i8::MAX,
     }
 }

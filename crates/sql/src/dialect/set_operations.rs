@@ -1,6 +1,6 @@
-//! `EXCEPT` and `INTERSECT`.
+//! `EXCEPT` and `INTERSECT`, and the `UNION` that would make texts of numbers.
 //!
-//! DataFusion plans them as an anti join and a semi join on all columns. Those keep the left's types, so
+//! DataFusion plans the first two as an anti join and a semi join on all columns. Those keep the left's types, so
 //! `names::set_types` casts the left to the [`common_types`]. They also keep every copy of a
 //! row or none. For `ALL` we number the copies of each row on both sides, and join on that number as well:
 //! the third copy on the left then has a partner only if the right has three.
@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::{
-    common::{NullEquality, Result, alias::AliasGenerator, tree_node::Transformed},
+    common::{
+        DataFusionError, NullEquality, Result, alias::AliasGenerator, tree_node::Transformed,
+    },
     config::ConfigOptions,
     functions_window::expr_fn::row_number,
     logical_expr::{
@@ -34,7 +36,48 @@ pub(super) fn correct(
         let construct = "EXCEPT or INTERSECT of different types in this place";
         return Err(unsupported(construct, "cast both sides to one type"));
     }
+    if let LogicalPlan::Union(union) = &plan {
+        let has_number =
+            |at| (union.inputs.iter()).any(|it| it.schema().field(at).data_type().is_numeric());
+        let mut columns = 0..union.schema.fields().len();
+        if columns.any(|at| has_number(at) && has_unquoted_text(&plan, at)) {
+            return Err(text_beside_number("UNION"));
+        }
+    }
     count_copies(plan, names)
+}
+
+pub(super) fn text_beside_number(place: &str) -> DataFusionError {
+    unsupported(
+        format_args!("a text beside a number in {place}"),
+        "cast the text to a number, or the number to TEXT",
+    )
+}
+
+/// Whether a column has any text but quoted literals, and the numbers that a union has made texts of.
+fn has_unquoted_text(rows: &LogicalPlan, at: usize) -> bool {
+    match rows {
+        LogicalPlan::Union(_)
+        | LogicalPlan::Distinct(Distinct::All(_))
+        | LogicalPlan::SubqueryAlias(_) => rows.inputs().iter().any(|it| has_unquoted_text(it, at)),
+        _ if !rows.schema().field(at).data_type().is_string() => false,
+        LogicalPlan::Projection(it) => {
+            let value = match it.expr[at].clone().unalias_nested().data {
+                Expr::ScalarFunction(mut call) if call.name() == "arrow_cast" => {
+                    call.args.remove(0)
+                }
+                other => other,
+            };
+            match value
+                .try_as_col()
+                .and_then(|own| it.input.schema().maybe_index_of_column(own))
+            {
+                Some(at) => has_unquoted_text(&it.input, at),
+                None => text_of(&value).is_none(),
+            }
+        }
+        _ => !is_quoted(rows, at),
+    }
 }
 
 /// A union or a `CASE` has its true type only once it is coerced.

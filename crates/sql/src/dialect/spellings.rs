@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::ast::{
     SelectItem, Statement, TableFactor, VisitMut, VisitorMut,
 };
 
-use super::syntax::{number, within_parentheses};
+use super::syntax::{number, plain, take, within_parentheses};
 
 /// Gives each function's name one spelling, since the corrections go by that and so does the planner in
 /// `FROM`: `"round"(x)` is `round(x)`, and `RANGE(3)` is `range(3)`.
@@ -50,6 +50,25 @@ impl VisitorMut for SpellAlike {
         | TableFactor::Function { name, .. } = table
         {
             Self::name(name);
+        }
+        // `unnest` is lateral without that word.
+        if let TableFactor::Function {
+            name,
+            args,
+            alias,
+            with_ordinality,
+            ..
+        } = table
+            && name.to_string() == "unnest"
+            && plain(args).len() == args.len()
+        {
+            *table = TableFactor::UNNEST {
+                alias: alias.take(),
+                array_exprs: plain(args).into_iter().map(take).collect(),
+                with_offset: false,
+                with_offset_alias: None,
+                with_ordinality: *with_ordinality,
+            };
         }
         ControlFlow::Continue(())
     }

@@ -4,19 +4,20 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, BinaryOperator, CaseWhen, CastKind, CharacterLength, DataType,
-    ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, Interval, ObjectName, Statement, Subscript, TableFactor,
-    TimezoneInfo, UnaryOperator, Value, VisitMut, VisitorMut,
+    ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
+    FunctionArgumentList, FunctionArguments, Ident, Interval, ObjectName, Query, Statement,
+    Subscript, TableFactor, TimezoneInfo, UnaryOperator, Value, VisitMut, VisitorMut,
     helpers::attached_token::AttachedToken, visit_expressions, visit_expressions_mut,
 };
 use itertools::Itertools;
 
 use super::{
     cast_names::NAMED_CAST,
-    dimensions, lists,
+    dimensions, like_patterns, lists, literals,
     padding::{AS_CHAR, CUT_ITEMS},
-    rows,
+    planned_types, rows, series,
     times::{fields::ROUND_TIME, text},
+    widths,
 };
 
 /// Their results are unsigned, and with a signed integer would make a decimal.
@@ -43,6 +44,7 @@ pub(crate) fn restate(statement: &mut Statement) {
     let _ = statement.visit(&mut Restate);
     let _ = visit_expressions_mut(statement, |expr| {
         dimensions::mark(expr);
+        planned_types::mark(expr);
         ControlFlow::<()>::Continue(())
     });
 }
@@ -57,52 +59,26 @@ impl VisitorMut for Restate {
         if let Some(test) = quoted_list(expr) {
             *expr = test;
         }
+        like_patterns::restate(expr);
+        literals::exact_integer(expr);
         restate_top(expr);
         ControlFlow::Continue(())
     }
 
-    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<()> {
-        if let TableFactor::Table {
-            args: Some(call), ..
-        } = table
-            && let [start, end, _] = &mut plain(&mut call.args)[..]
-        {
-            match_bounds([start, end]);
-        }
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        widths::mark_written_casts(&mut query.body);
         ControlFlow::Continue(())
     }
-}
 
-/// The bounds of a series must be of one type, and a date plus an interval is a timestamp. So if one
-/// bound is such a sum, the other gets an interval of no length.
-fn match_bounds(mut bounds: [&mut Expr; 2]) {
-    fn adds_interval(expr: &Expr) -> bool {
-        match expr {
-            Expr::Interval(_)
-            | Expr::Cast {
-                data_type: DataType::Interval { .. },
-                ..
-            } => true,
-            Expr::Nested(inner) => adds_interval(inner),
-            Expr::BinaryOp { left, right, .. } => adds_interval(right) || adds_interval(left),
-            _ => false,
+    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<()> {
+        match table {
+            TableFactor::Table {
+                args: Some(call), ..
+            } => series::restate(plain(&mut call.args)),
+            TableFactor::Function { args, .. } => series::restate(plain(args)),
+            _ => {}
         }
-    }
-    bounds.sort_by_key(|it| adds_interval(it));
-    let [other, sum] = bounds;
-    if adds_interval(sum) && !adds_interval(other) && !matches!(other, Expr::Value(_)) {
-        let nothing = Expr::Interval(Interval {
-            value: number(0).into(),
-            leading_field: None,
-            leading_precision: None,
-            last_field: None,
-            fractional_seconds_precision: None,
-        });
-        *other = Expr::BinaryOp {
-            left: take(other).into(),
-            op: BinaryOperator::Plus,
-            right: nothing.into(),
-        };
+        ControlFlow::Continue(())
     }
 }
 
@@ -234,6 +210,7 @@ fn restate_top(expr: &mut Expr) {
             }
         }
         Expr::Function(function) => {
+            drop_numbered_keys(function);
             let name = function.name.to_string().to_lowercase();
             match (&*name, &mut arguments(function)[..]) {
                 ("date_trunc" | "datetrunc", [unit, time, rest @ ..]) => {
@@ -242,12 +219,16 @@ fn restate_top(expr: &mut Expr) {
                         *expr = truncated_in_zone(take(unit), take(time), take(zone));
                     }
                 }
-                ("concat" | "concat_ws", all) => all.iter_mut().for_each(|it| as_decimal_text(it)),
+                ("concat" | "concat_ws", all) => {
+                    all.iter_mut().for_each(|it| literals::as_text(it))
+                }
                 ("date", [time]) => {
                     *expr = cast(take(time), DataType::Date);
                     restate_cast(expr);
                 }
-                ("generate_series" | "range", [start, end, _]) => match_bounds([start, end]),
+                ("generate_series" | "range", [start, end, _]) => {
+                    series::match_bounds([start, end])
+                }
                 ("make_time", [hour, minute, _]) => {
                     whole_fields(hour);
                     whole_fields(minute);
@@ -277,19 +258,29 @@ fn restate_top(expr: &mut Expr) {
                     *expr = call("coalesce", [take(value), take(other)])
                 }
                 ("nvl2", [tested, result, other]) => {
-                    let (condition, result) = (Expr::IsNotNull(take(tested).into()), take(result));
-                    *expr = Expr::Case {
-                        case_token: AttachedToken::empty(),
-                        end_token: AttachedToken::empty(),
-                        operand: None,
-                        conditions: vec![CaseWhen { condition, result }],
-                        else_result: Some(take(other).into()),
-                    };
+                    *expr = case(
+                        Expr::IsNotNull(take(tested).into()),
+                        take(result),
+                        take(other),
+                    );
                 }
                 _ => {}
             }
         }
         _ => {}
+    }
+}
+
+/// In `string_agg(a, ',' ORDER BY 1, b)` the 1 is a constant. The planner would take it for the table's first column.
+fn drop_numbered_keys(function: &mut Function) {
+    if let FunctionArguments::List(list) = &mut function.args {
+        list.clauses.retain_mut(|clause| {
+            let FunctionArgumentClause::OrderBy(keys) = clause else {
+                return true;
+            };
+            keys.retain(|key| !matches!(&key.expr, Expr::Value(it) if matches!(it.value, Value::Number(..))));
+            !keys.is_empty()
+        });
     }
 }
 
@@ -304,25 +295,6 @@ fn whole_fields(argument: &mut Expr) {
         }
         _ if is_field(argument) => *argument = signed(call("trunc", [take(argument)])),
         _ => {}
-    }
-}
-
-/// As a text, `1.50` keeps its places and `1e3` has none. Their floats would be `1.5` and `1000.0`.
-fn as_decimal_text(expr: &mut Expr) {
-    if let Expr::Value(literal) = within_parentheses(expr)
-        && let Value::Number(digits, _) = &literal.value
-        && digits.contains(['.', 'e', 'E'])
-        && let Ok(float) = digits.parse::<f64>()
-    {
-        let (mantissa, power) = digits.split_once(['e', 'E']).unwrap_or((digits, "0"));
-        let places = mantissa.split_once('.').map_or(0, |it| it.1.len()) as i64;
-        let places = places
-            .saturating_sub(power.parse().unwrap_or(0))
-            .clamp(0, 1000) as usize;
-        let shortest = float.to_string();
-        let (whole, fraction) = shortest.split_once('.').unwrap_or((&shortest, ""));
-        let point = if places > 0 { "." } else { "" };
-        *expr = quoted(format!("{whole}{point}{fraction:0<places$}"));
     }
 }
 
@@ -380,7 +352,7 @@ fn quoted_list(test: &Expr) -> Option<Expr> {
     })
 }
 
-fn quoted(text: String) -> Expr {
+pub(super) fn quoted(text: String) -> Expr {
     Expr::value(Value::SingleQuotedString(text))
 }
 
@@ -417,7 +389,7 @@ fn opposite(comparison: &BinaryOperator) -> Option<BinaryOperator> {
     })
 }
 
-fn restate_cast(cast: &mut Expr) {
+pub(super) fn restate_cast(cast: &mut Expr) {
     let Expr::Cast {
         expr, data_type, ..
     } = cast
@@ -430,7 +402,17 @@ fn restate_cast(cast: &mut Expr) {
     };
     let (mut cut, is_named) = (None, names_a_column(expr));
     if matches!(data_type, DataType::Text | DataType::Varchar(_)) {
-        as_decimal_text(expr);
+        literals::as_text(expr);
+    }
+    if matches!(data_type, DataType::Numeric(_) | DataType::Decimal(_)) {
+        literals::keep_digits(expr);
+    }
+    // In PostgreSQL `date_part` gives a float, whose half is rounded to even, and `extract` a decimal.
+    if is_integer(data_type) && has_part_with_fraction(expr) {
+        **expr = call(
+            NAMED_CAST,
+            [self::cast(take(expr), DataType::DoublePrecision)],
+        );
     }
     match *data_type {
         DataType::Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..)) => {
@@ -476,6 +458,23 @@ fn restate_cast(cast: &mut Expr) {
     }
 }
 
+fn has_part_with_fraction(expr: &mut Expr) -> bool {
+    match expr {
+        Expr::Nested(inner) => has_part_with_fraction(inner),
+        Expr::BinaryOp { left, right, .. } => {
+            has_part_with_fraction(right) || has_part_with_fraction(left)
+        }
+        Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("date_part") => {
+            let unit = arguments(call)
+                .first()
+                .and_then(|it| text_of(it))
+                .map(unit_in_full);
+            unit.is_some_and(|it| matches!(&*it.to_lowercase(), "epoch" | "millisecond" | "second"))
+        }
+        _ => false,
+    }
+}
+
 /// PostgreSQL ignores the 3 of `INT[3]`.
 fn drop_sizes(data_type: &mut DataType) {
     if let DataType::Array(ArrayElemTypeDef::SquareBracket(item, size)) = data_type {
@@ -506,7 +505,7 @@ fn has_length(data_type: &DataType) -> bool {
     )
 }
 
-fn names_a_column(expr: &Expr) -> bool {
+pub(super) fn names_a_column(expr: &Expr) -> bool {
     let stop_at_one = |it: &Expr| match it {
         Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Function(_) => {
             ControlFlow::Break(())
@@ -544,6 +543,24 @@ pub(super) fn cast(value: Expr, data_type: DataType) -> Expr {
     }
 }
 
+pub(super) fn case(condition: Expr, result: Expr, other: Expr) -> Expr {
+    Expr::Case {
+        case_token: AttachedToken::empty(),
+        end_token: AttachedToken::empty(),
+        operand: None,
+        conditions: vec![CaseWhen { condition, result }],
+        else_result: Some(other.into()),
+    }
+}
+
+pub(super) fn is_integer(data_type: &DataType) -> bool {
+    use DataType::{BigInt, Int, Int2, Int4, Int8, Integer, SmallInt, TinyInt};
+    matches!(
+        data_type,
+        BigInt(_) | Int(_) | Int2(_) | Int4(_) | Int8(_) | Integer(_) | SmallInt(_) | TinyInt(_)
+    )
+}
+
 pub(super) fn number(number: u64) -> Expr {
     Expr::value(Value::Number(number.to_string(), false))
 }
@@ -559,7 +576,7 @@ pub(super) fn take(expr: &mut Expr) -> Expr {
     std::mem::replace(expr, Expr::value(Value::Null))
 }
 
-fn arguments(function: &mut Function) -> Vec<&mut Expr> {
+pub(super) fn arguments(function: &mut Function) -> Vec<&mut Expr> {
     match &mut function.args {
         FunctionArguments::List(list) => plain(&mut list.args),
         _ => Vec::new(),

@@ -1,7 +1,7 @@
-//! Refuses arithmetic that could wrap around in the arguments of a table function, such as `range`.
+//! Refuses arithmetic that could overflow in the arguments of a table function, such as `range`.
 //!
-//! DataFusion folds those while it plans, before `overflow` can check them. So they may only add,
-//! subtract and multiply literal integers, which is checked here, and intervals.
+//! DataFusion folds those while it plans, and does not say that an overflow kept it from that. So they may only add,
+//! subtract and multiply literal integers, which is checked here, and intervals, and add days to today.
 
 use std::ops::ControlFlow;
 
@@ -39,7 +39,13 @@ impl Visitor for Tables {
 fn check_one(expr: &Expr) -> ControlFlow<DataFusionError> {
     use BinaryOperator::{Minus, Multiply, Plus};
     let is_interval = |it: &Expr| matches!(it, Expr::Interval(_));
+    let is_today = |it: &Expr| matches!(it, Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("current_date"));
     let is_safe = match expr {
+        Expr::BinaryOp {
+            left,
+            op: Plus | Minus,
+            right,
+        } if is_today(left) && integer(right).is_some_and(|it| i16::try_from(it).is_ok()) => true,
         Expr::BinaryOp {
             left,
             op: Plus | Minus | Multiply,

@@ -10,7 +10,7 @@ use datafusion::{
     },
     config::ConfigOptions,
     logical_expr::{Expr, LogicalPlan, expr_rewriter::NamePreserver, utils::merge_schema},
-    optimizer::AnalyzerRule,
+    optimizer::{AnalyzerRule, analyzer::type_coercion::TypeCoercion},
 };
 
 use super::{
@@ -43,9 +43,7 @@ const BEFORE_COERCION: &[Correction] = &[
     unions::dates_beside_instants,
     casts::quoted_results,
     keys::order_windows,
-    numbers::widen_averages,
     numbers::widen_mixed_reals,
-    numbers::widen_products,
 ];
 const AFTER_COERCION: &[Correction] = &[
     signatures::check,
@@ -56,6 +54,7 @@ const AFTER_COERCION: &[Correction] = &[
     keys::compare,
     calls::correct,
     floats::correct,
+    numbers::keep_rounded_type,
     regexes::correct,
     calls::null_flags,
     aggregates::correct,
@@ -71,6 +70,13 @@ pub(super) fn before_coercion(node: LogicalPlan) -> Result<Transformed<LogicalPl
     let corrected = expressions(node, BEFORE_COERCION)?.transform_data(unions::of_dates)?;
     // A correction may have changed a type, which the operators above it must know of.
     corrected.map_data(LogicalPlan::recompute_schema)
+}
+
+/// For a plan of one operator, which is not a part of the statement's.
+pub(super) fn all_stages(node: LogicalPlan) -> Result<LogicalPlan> {
+    let options = ConfigOptions::default();
+    let node = as_written(node)?.transform_data(before_coercion)?.data;
+    TypedCorrections.analyze(TypeCoercion::new().analyze(node, &options)?, &options)
 }
 
 #[derive(Debug)]

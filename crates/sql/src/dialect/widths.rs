@@ -19,15 +19,19 @@ use datafusion::{
         Expr, ExprSchemable, Join, LogicalPlan, Operator, cast, lit,
         utils::{merge_schema, split_conjunction},
     },
+    sql::sqlparser::ast,
 };
 use stratum_model::Signal;
 
 use super::{
-    cast_names::NAMED_CAST, function::Function, simplifier::rewrite_keeping_names, unsupported,
+    cast_names::NAMED_CAST,
+    function::Function,
+    planned_types::is_implied,
+    simplifier::rewrite_keeping_names,
+    syntax::{call, is_integer, take, within_parentheses},
+    unsupported,
 };
 
-/// In place of a width.
-const IN_DOUBT: i64 = 0;
 /// A column that is used twice in each of many subqueries would take exponential time to follow.
 const STEPS_MAX: usize = 1000;
 
@@ -45,6 +49,13 @@ pub(super) fn correct(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     }
     let schema = merge_schema(&plan.inputs());
     let width = |it: &Expr| Search { steps: 0 }.width(it, &plan);
+    // In place of a width: the least that it may be, with a minus sign.
+    let in_doubt = |it: &Expr| {
+        -(it.get_type(&schema).ok())
+            .and_then(|it| bits_of(&it))
+            .unwrap_or(32)
+            .min(32)
+    };
     let wide = |it: &Expr| cast(it.clone(), DataType::Int64);
     let correct = |mut node: Expr| {
         if is_shift(&node)
@@ -58,20 +69,46 @@ pub(super) fn correct(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
                 Operator::BitwiseShiftLeft => SHIFT_LEFT,
                 _ => SHIFT_RIGHT,
             };
-            let bits = lit(bits.unwrap_or(IN_DOUBT));
+            let bits = lit(bits.unwrap_or_else(|| in_doubt(&shift.left)));
             let shifted = function.call([wide(&shift.left), wide(&shift.right), bits]);
             node = cast(shifted, result);
         } else if is_to_hex(&node)
             && let Expr::ScalarFunction(call) = &mut node
             && let [number] = &mut call.args[..]
-            && matches!(number.get_type(&schema), Ok(DataType::Int64))
+            && matches!(
+                number.get_type(&schema),
+                Ok(DataType::Int16 | DataType::Int64)
+            )
         {
-            let bits = lit(width(number).unwrap_or(IN_DOUBT));
+            let bits = lit(width(number).unwrap_or_else(|| in_doubt(number)));
             *number = OWN_BITS.call([wide(number), bits]);
         }
         Ok(Transformed::yes(node))
     };
     rewrite_keeping_names(plan.clone(), |it| Ok(it.transform_down(correct)?.data))
+}
+
+/// The planner casts the cells of `VALUES` to the types of their columns. So a cast to an integer that was
+/// written there is wrapped, to tell it from those.
+pub(super) fn mark_written_casts(body: &mut ast::SetExpr) {
+    match body {
+        ast::SetExpr::SetOperation { left, right, .. } => {
+            mark_written_casts(left);
+            mark_written_casts(right);
+        }
+        ast::SetExpr::Values(table) => {
+            for cell in table.rows.iter_mut().flat_map(|row| row.iter_mut()) {
+                if let ast::Expr::Cast { data_type, .. }
+                | ast::Expr::TypedString(ast::TypedString { data_type, .. }) =
+                    within_parentheses(cell)
+                    && is_integer(data_type)
+                {
+                    *cell = call(NAMED_CAST, [take(cell)]);
+                }
+            }
+        }
+        _ => {}
+    }
 }
 
 fn is_shift(expr: &Expr) -> bool {
@@ -107,6 +144,7 @@ impl Search {
             }
             // The dialect has made that cast, of a count.
             Expr::Cast(it) if type_of(&it.expr)?.is_unsigned_integer() => vec![&it.expr],
+            Expr::Cast(it) if is_implied(it) => vec![&it.expr],
             Expr::Cast(_) | Expr::TryCast(_) => return bits_of(&type_of(expr)?),
             Expr::ScalarSubquery(it) => return self.width_of_output(&it.subquery, 0),
             Expr::Alias(it) => vec![&it.expr],
@@ -159,7 +197,7 @@ impl Search {
                 widest(rows.inputs().iter().map(|it| self.width_of_output(it, at)))
             }
             LogicalPlan::Values(it) => widest(it.values.iter().map(|row| match &row[at] {
-                // That is the planner's, since a cast that is written lies in a `NAMED_CAST`.
+                // That is the planner's, since `mark_written_casts` has wrapped any other.
                 Expr::Cast(it) => self.width(&it.expr, rows),
                 other => self.width(other, rows),
             })),
@@ -254,8 +292,13 @@ fn by_width(arguments: &[ArrayRef], result: fn(i64, i64, i64) -> i64) -> Result<
         match bits {
             // PostgreSQL's `INT` would have overflowed before.
             _ if i32::try_from(value).is_err() => Ok(wide),
-            IN_DOUBT if result(value, count, 32) == wide => Ok(wide),
-            IN_DOUBT => Err(unsupported(
+            ..0 if [-bits, 32]
+                .iter()
+                .all(|it| result(value, count, *it) == wide) =>
+            {
+                Ok(wide)
+            }
+            ..=0 => Err(unsupported(
                 format_args!("a shift or to_hex of {value} whose result depends on its type"),
                 "cast that operand to BIGINT or to INT",
             )),

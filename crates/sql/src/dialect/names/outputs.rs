@@ -211,9 +211,16 @@ impl Resolver<'_> {
                     self.resolve(key)?;
                     // A key that repeats the expression of an output is that output.
                     if !matches!(key, Expr::Value(_))
-                        && let Some(output) = outputs.iter().find(|it| it.expr == *key)
+                        && let Some(at) = outputs.iter().position(|it| it.expr == *key)
                     {
-                        *key = output.reference();
+                        // Above `DISTINCT` the planner no longer has the expression's inputs.
+                        if is_distinct {
+                            self.name_sorted_expression(&mut outputs, at, &select.group_by);
+                        }
+                        *key = match outputs[at].reference() {
+                            same if same == *key && is_distinct => number(at as u64 + 1),
+                            reference => reference,
+                        };
                     }
                 }
             }

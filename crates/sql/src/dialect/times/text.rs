@@ -12,12 +12,16 @@ use arrow::{
 };
 use chrono::{DateTime, NaiveDate, NaiveDateTime, Timelike, Utc};
 use datafusion::common::{Result, exec_datafusion_err};
+use itertools::Itertools;
 use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND};
 
 use super::{
     INTERVAL, arithmetic::with_fractions, converted, intervals, is_interval, nanoseconds, zones,
 };
-use crate::dialect::{casts::edit_texts, function::Function};
+use crate::dialect::{
+    casts::{edit_texts, without_exponent},
+    function::Function,
+};
 
 /// `2027-01-02 03:04:05.6+00`, or `1 day 02:03:04.5`.
 pub(in crate::dialect) const TO_TEXT: Function = Function {
@@ -184,7 +188,9 @@ pub(in crate::dialect) fn with_units(text: &str) -> String {
 /// Amounts with their units, and a time of day, as in `1 day -02:30` and `1h30m ago`. A bare number
 /// counts seconds, or days if a time follows.
 fn read_interval(text: &str) -> Option<IntervalMonthDayNano> {
-    let text = text.to_ascii_lowercase();
+    // A small float that is joined to its unit has an exponent: `1e-06 seconds`.
+    let plain = |word: &str| without_exponent(word).unwrap_or_else(|| word.to_ascii_lowercase());
+    let text = text.split(' ').map(plain).join(" ");
     let before_ago = text.trim_end().strip_suffix(" ago");
     let (mut rest, mut sum) = (
         before_ago.unwrap_or(&text).trim(),
@@ -245,6 +251,9 @@ fn read_amount(amount: &str, unit: &str) -> Option<IntervalMonthDayNano> {
 
 /// A timestamp as Arrow reads it, if Arrow would refuse or misread it as it is.
 pub(in crate::dialect) fn for_arrow(text: &str) -> Option<String> {
+    if text.trim().eq_ignore_ascii_case("epoch") {
+        return Some("1970-01-01 00:00:00".to_owned());
+    }
     let whole = with_seconds(text);
     with_offset(whole.as_deref().unwrap_or(text)).or(whole)
 }

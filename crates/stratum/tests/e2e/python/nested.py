@@ -39,7 +39,7 @@ def is_ordered(sql):
 
 def verdict(sql, reference, ask):
     """The outcome, and what was seen."""
-    count = reference.rows(f"SELECT count(*) FROM ({sql})")
+    count = reference.rows(f"SELECT count(*) FROM ({sql}) AS whole")
     if count is None or count[0][0] > ROWS_MAX or (expected := reference.rows(sql)) is None:
         return "skipped", None
     response = ask(sql)
@@ -51,8 +51,11 @@ def verdict(sql, reference, ask):
     return "agreed", None
 
 
-def main(url, first, count):
-    reference = Reference(TRACES, (int(time.time()) // 86400 - 2) * 86400 - HOURS * 3600)
+def start():
+    return (int(time.time()) // 86400 - 2) * 86400 - HOURS * 3600
+
+
+def compare(reference, url, first, count):
     reference.load(url, random.Random(first))
     session, tally = requests.Session(), collections.Counter()
     ask = lambda sql: session.post(f"{url}/api/v1/sql", json={"sql": sql, "timeout_ms": 300_000})
@@ -66,4 +69,4 @@ def main(url, first, count):
 
 
 if __name__ == "__main__":
-    main(sys.argv[1], int(sys.argv[2]), int(sys.argv[3]))
+    compare(Reference(TRACES, start()), sys.argv[1], int(sys.argv[2]), int(sys.argv[3]))

@@ -132,6 +132,12 @@ async fn nested_statements_over_many_files_agree_with_duckdb() {
 }
 
 #[tokio::test]
+async fn nested_statements_over_many_files_agree_with_postgresql() {
+    let tally = compare(&Bed::single().await, "nested_postgres.py", scaled(200), &[]);
+    assert_few_are_refused(&tally);
+}
+
+#[tokio::test]
 async fn ambiguous_names_agree_with_postgresql() {
     let tally = compare(&Bed::single().await, "postgres_names.py", scaled(500), &[]);
     assert_few_are_refused(&tally);

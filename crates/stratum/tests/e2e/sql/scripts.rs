@@ -150,10 +150,15 @@ macro_rules! scripts {
 }
 
 scripts!(
+    aggregate_orders,
     attributes,
+    calls_made_alike,
+    case_types,
     clauses,
     correlated,
     decimal_powers,
+    digits,
+    everyday_forms,
     except_of_dates,
     expressions,
     functions,
@@ -170,6 +175,7 @@ scripts!(
     map_keys,
     null_lists,
     nulls,
+    numbers_as_times,
     optimizer,
     orders,
     outer_items,
@@ -182,6 +188,7 @@ scripts!(
     regrouping,
     rollup_keys,
     rollup_parentheses,
+    rounded_decimals,
     rows,
     samples,
     set_types,
@@ -205,25 +212,7 @@ async fn known_issue_a_draw_within_two_correlated_subqueries_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "Unnest should be rewritten")]
-async fn known_issue_unnest_beside_distinct_on_fails_unnamed() {
-    run("unnest_beside_distinct_on").await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "Divide by zero")]
 async fn known_issue_a_test_with_a_subquery_guards_nothing_within_a_correlated_one() {
     run("nested_guards").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "Projections require unique")]
-async fn known_issue_aggregates_that_differ_in_a_constants_type_fail_unnamed() {
-    run("calls_made_alike").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_to_hex_of_a_case_is_too_wide() {
-    run("width_of_case").await;
 }

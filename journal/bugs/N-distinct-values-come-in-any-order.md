@@ -1,0 +1,18 @@
+# N: `array_agg(DISTINCT x)` lists equal sets differently
+
+- **State:** fixed
+- **Found by:** a developer, who put statements to 831e09a and to PostgreSQL
+- **Test:** `sql::scripts::aggregate_orders`, which was seen to fail on the server of 831e09a
+
+## How it showed
+`string_agg(DISTINCT service, ',')` gave `web,api` for one trace and `api,web` for another, so a count of traces by their services split each group. PostgreSQL sorts the values.
+And `string_agg(a, ',' ORDER BY 1, b)` sorted by the table's first column, where the 1 is a constant.
+
+## Cause
+DataFusion keeps distinct values in a hash set. Its planner takes a number in an aggregate's `ORDER BY` for a position.
+
+## Fix
+The values are sorted as the result is made (`sql::dialect::aggregates`). Such a number is dropped (`syntax`).
+
+## Cost
+A statement with such an aggregate is not shuffled. Lists of lists, of maps and of structs still come in any order.
