@@ -60,8 +60,8 @@ mod watched;
 mod world;
 
 pub use catalog::{
-    Catalog, Claim, Clock, CommitOutcome, Committed, DataFiles, Holder, InDoubt, Now, Opened,
-    Progress, Recovery, Status, SwapOutcome, recover,
+    Catalog, Claim, Clock, CommitOutcome, Committed, DataFiles, Equality, Holder, InDoubt, Now,
+    Opened, Progress, Recovery, Status, SwapOutcome, recover,
 };
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
@@ -69,4 +69,4 @@ pub use protocol::{Node, Sought};
 pub use rebuild::{Doubt, Lineages, Upload};
 pub use settings::Settings;
 pub use state::{Fingerprint, Revision, Snapshot, Totals};
-pub use stratum_dedup::{Ids, NamedIds};
+pub use stratum_dedup::{Ids, StoredRowIds};

@@ -6,7 +6,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use stratum_dedup::{Ids, Known};
 use stratum_model::{
-    Entry, Nanos, ObjectName, Signal, SnapshotNumber, Tenant, TimeRanges, Version,
+    Entry, Nanos, ObjectName, Signal, SnapshotNumber, Tenant, TimeRange, TimeRanges, Version,
 };
 use stratum_wire::{message, oneof};
 
@@ -237,6 +237,8 @@ pub struct Heartbeat {
     pub names_holders: bool,
     /// How far the number of `version` is ahead of it.
     pub numbers_skipped: u64,
+    /// As in the [`Baseline`](crate::provenance::Baseline).
+    pub times_of_row_ids: Option<TimeRange>,
 }
 // Field 8 said whether single records got ids.
 message!(Heartbeat {
@@ -268,6 +270,7 @@ message!(Heartbeat {
     112 still_commits,
     130 names_holders,
     131 numbers_skipped,
+    170 times_of_row_ids,
 });
 
 impl Heartbeat {

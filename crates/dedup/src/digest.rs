@@ -23,6 +23,8 @@ pub(crate) enum Tag {
     Request = 10,
     HalfPair = 11,
     Line = 20,
+    Key = 30,
+    Row = 31,
 }
 
 /// In which order the entries of maps are hashed.
@@ -83,6 +85,12 @@ impl Hasher {
         for word in words {
             self.word(word);
         }
+        self.finish()
+    }
+
+    /// Of a stored row, which `write` adds to the bytes that it is given.
+    pub fn row(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> u128 {
+        write(&mut self.begin(Tag::Row).input);
         self.finish()
     }
 

@@ -107,13 +107,22 @@ pub(crate) fn has_identity(rows: &[Row]) -> bool {
 
 /// For `rows` that have an identity, and came without a key.
 pub(crate) fn is_certain(rows: &[Row]) -> bool {
+    rows.iter().any(|row| row.names_itself) || has_certain_times(rows)
+}
+
+pub(crate) fn has_certain_times(rows: &[Row]) -> bool {
     let is_fine =
         |time| (MICROSECOND + 1..MILLISECOND - MICROSECOND).contains(&(time % MILLISECOND));
     let has_nanoseconds = |time| is_fine(time) && time % 100 != 0;
     let fine_rows = rows.iter().filter(|row| !row.is_on_a_tick);
-    rows.iter().any(|row| row.names_itself)
-        || has_different_times(fine_rows.clone(), NANOSECOND_TIMES_NEEDED, has_nanoseconds)
+    has_different_times(fine_rows.clone(), NANOSECOND_TIMES_NEEDED, has_nanoseconds)
         || has_different_times(fine_rows, TIMES_NEEDED, is_fine)
+}
+
+/// Whether the `equal` rows of a block of so many `rows`, each of which equals a stored one, are a retry.
+/// One log out of a larger block never is, since threads that log one line do get the same nanosecond.
+pub(crate) fn are_a_retry(equal: &[Row], rows: usize) -> bool {
+    equal.len() == rows || equal.len() > 1 && has_identity(equal)
 }
 
 /// Whether a block shows that its `pieces` may equal stored ones by chance, whatever their times. One

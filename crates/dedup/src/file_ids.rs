@@ -31,7 +31,7 @@ use stratum_wire::{Error, convert, message};
 
 use crate::{
     Id, IdKind, Identity, Ids, Part, Receipt, Selection, Shape,
-    evidence::{Row, has_identity, runs_of, spare_surplus},
+    evidence::{Row, are_a_retry, has_identity, runs_of, spare_surplus},
     set::{join_hashes, split_hashes, steps, sums},
 };
 
@@ -48,8 +48,10 @@ pub struct FileIds {
     requests: Vec<RequestIds>,
     /// The receipts that its commit revises. They cover rows of earlier files too.
     revised: Ids,
+    /// Whether its rows have their deliveries. Those of releases up to commit 831e09a do not.
+    pub has_deliveries: bool,
 }
-message!(FileIds { 1 asked_after, 2 requests, 3 revised });
+message!(FileIds { 1 asked_after, 2 requests, 3 revised, 4 has_deliveries });
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct RequestIds {
@@ -266,6 +268,7 @@ impl FileIds {
         let requests = izip!(requests, &selection.kept_rows, &selection.equal_rows);
         Self {
             asked_after,
+            has_deliveries: true,
             requests: requests.map(of_request).collect(),
             revised: Ids::from_fn(|kind| {
                 let items = selection.ids[kind].iter();
@@ -362,6 +365,30 @@ impl FileIds {
                     .is_none_or(|(stored, own)| stored.takes_in(&own))
                 {
                     rows[part.range()].fill(true);
+                }
+            }
+            let rows = rows.into_iter().enumerate();
+            all.extend(rows.filter(|it| request.is_kept(it.0)).map(|it| it.1));
+        }
+        all
+    }
+
+    /// For each of the file's rows, whether it is a record that is stored elsewhere, given which of them
+    /// are `equal` to such a row, with their deliveries.
+    pub fn same_records(&self, equal: &[bool]) -> Vec<bool> {
+        let equal = if self.has_deliveries { equal } else { &[] };
+        let (mut all, mut equal) = (Vec::new(), equal.iter());
+        for request in &self.requests {
+            let is_equal = |row| request.is_kept(row) && equal.next() == Some(&true);
+            let mut rows = Vec::from_iter((0..request.rows as usize).map(is_equal));
+            let (details, parts) = (&request.details.0, request.ids.0.iter());
+            let is_block = |it: &&Part| matches!(it.shape, Shape::Block { .. });
+            for block in parts.filter(is_block).filter(|it| it.kind == IdKind::Block) {
+                let unnamed = block.range().filter(|&at| !details[at].names_itself);
+                let places = Vec::from_iter(unnamed.clone().filter(|&at| rows[at]));
+                let evidence = Vec::from_iter(places.iter().map(|&at| details[at]));
+                if !are_a_retry(&evidence, unnamed.count()) {
+                    places.into_iter().for_each(|at| rows[at] = false);
                 }
             }
             let rows = rows.into_iter().enumerate();

@@ -36,13 +36,14 @@ use crate::{
     legacy::LegacyIds,
 };
 
+mod deliveries;
 mod former;
 mod pairs;
 
 pub(crate) const UID_KEY: &str = "log.record.uid";
 const INSTANCE_KEY: &str = "service.instance.id";
 /// Of one request, so that its ids fit in a commit.
-const PARTS_MAX: usize = 1_100_000;
+pub(crate) const PARTS_MAX: usize = 1_100_000;
 
 /// A request cannot be stored with all its ids, and so is not stored at all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,7 +63,12 @@ pub struct Identity {
     pub(crate) former_parts: Vec<Part>,
     pub(crate) legacy_request: Option<Id>,
     pub(crate) legacy_parts: Vec<Part>,
+    /// See `row_ids`. Each follows its row.
+    pub(crate) row_ids: Vec<(u32, Id)>,
     pub(crate) has_idempotency_key: bool,
+    key_hash: Option<u64>,
+    /// In order.
+    weak_blocks: Vec<deliveries::WeakBlock>,
     pub(crate) rows: Vec<Row>,
     /// For each record that was too old or too new, the rows before it. Another try of the request
     /// may have a row for it.
@@ -154,6 +160,8 @@ impl Identity {
         capacity_bytes(&self.parts)
             + capacity_bytes(&self.former_parts)
             + capacity_bytes(&self.legacy_parts)
+            + capacity_bytes(&self.row_ids)
+            + capacity_bytes(&self.weak_blocks)
             + capacity_bytes(&self.rows)
             + capacity_bytes(&self.refused)
             + capacity_bytes(&self.ranks)
@@ -275,7 +283,8 @@ impl IdentityBuilder {
         )
     }
 
-    fn of(hasher: Hasher, legacy: LegacyIds, has_idempotency_key: bool) -> Self {
+    fn of(mut hasher: Hasher, legacy: LegacyIds, has_idempotency_key: bool) -> Self {
+        let key_hash = has_idempotency_key.then(|| hasher.combine(Tag::Key, []) as u64);
         Self {
             hasher,
             legacy,
@@ -291,7 +300,10 @@ impl IdentityBuilder {
                 former_parts: Vec::new(),
                 legacy_request: None,
                 legacy_parts: Vec::new(),
+                row_ids: Vec::new(),
                 has_idempotency_key,
+                key_hash,
+                weak_blocks: Vec::new(),
                 rows: Vec::new(),
                 refused: Vec::new(),
                 ranks: Vec::new(),
@@ -440,6 +452,7 @@ impl IdentityBuilder {
         }
         self.identity.parts.shrink_to_fit();
         self.identity.rows.shrink_to_fit();
+        self.identity.weak_blocks.shrink_to_fit();
         Ok(self.identity)
     }
 
@@ -490,6 +503,11 @@ impl IdentityBuilder {
         self.add_aliases(block)?;
         let rows = self.take_accepted(block);
         self.legacy.end_block(rows.clone(), block_has_identity);
+        self.note_weakness(
+            rows.clone(),
+            &block.rows,
+            block_has_identity.then_some(hash),
+        );
         let group = if self.identity.has_idempotency_key {
             0
         } else {
@@ -576,7 +594,7 @@ fn first_bytes(uid: &Value) -> u64 {
     u64::from_be_bytes(first)
 }
 
-fn value_of<'v, 'a>(attributes: &'v Attributes<'a>, key: &str) -> Option<&'v Value<'a>> {
+pub(crate) fn value_of<'v, 'a>(attributes: &'v Attributes<'a>, key: &str) -> Option<&'v Value<'a>> {
     attribute(attributes, key).filter(|value| !is_blank(value))
 }
 

@@ -24,10 +24,11 @@ mod identity;
 mod index;
 mod legacy;
 mod matches;
-mod named;
 mod receipt;
+mod row_ids;
 mod selection;
 mod set;
+mod stored_rows;
 
 pub use file_ids::{FileIds, HeldRows, LatestStamps};
 pub use holds::{HOLD_LIFETIME_MAX, Holds};
@@ -39,7 +40,8 @@ pub use index::{
 };
 pub use legacy::LegacyDigest;
 pub use matches::Match;
-pub use named::NamedIds;
 pub use receipt::{Notes, Receipt};
+pub use row_ids::RowIds;
 pub use selection::{Known, Selection};
 pub use set::{IdSet, Ids, Item};
+pub use stored_rows::StoredRowIds;

@@ -34,6 +34,11 @@ impl Known {
                 visit_rows(identity, all.clone(), receipt, &mut visit);
             }
         }
+        for &(row, id) in &identity.row_ids {
+            if self.stored[IdKind::Record].contains(id) {
+                visit_rows(identity, row as usize..row as usize + 1, None, &mut visit);
+            }
+        }
         for part in identity.all_parts().chain(&identity.legacy_parts) {
             let Some(receipt) = receipt_of(part.kind, part.id) else {
                 continue;

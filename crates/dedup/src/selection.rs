@@ -14,7 +14,7 @@ use stratum_wire::message;
 
 use crate::{
     Id, IdKind, IdSet, Identity, Ids, Item, Part, Receipt, Shape,
-    evidence::{Row, has_identity, may_match_by_chance, runs_of, spare_surplus},
+    evidence::{Row, are_a_retry, has_identity, may_match_by_chance, runs_of, spare_surplus},
     legacy,
 };
 
@@ -117,6 +117,10 @@ impl Selection {
                 ids[kind] = ids[kind].merged(&legacy);
             }
         }
+        let of_rows = IdSet::from_ids(requests.iter().flat_map(|it| &it.row_ids).map(|it| it.1));
+        if !of_rows.is_empty() {
+            ids[IdKind::Record] = ids[IdKind::Record].merged(&of_rows);
+        }
         ids
     }
 }
@@ -218,6 +222,51 @@ fn leave_out_pieces(request: &Identity, mut known: Vec<&Part>, fates: &mut [Fate
     }
 }
 
+/// Judges the rows that equal live ones, whose other ids a recovery has lost (`row_ids`). In a block they
+/// count together with those that are left out already.
+fn leave_out_equal_rows(request: &Identity, stored: &IdSet, fates: &mut [Fate]) {
+    let found = request.row_ids.iter().filter(|it| stored.contains(it.1));
+    let mut found = found.map(|it| it.0 as usize).peekable();
+    let (rows, blocks) = (&request.rows, request.parts.iter());
+    let blocks = blocks.filter(|it| matches!(it.shape, Shape::Block { .. }));
+    let with_twins = AHashSet::from_iter(request.twins.iter().map(|it| it.1 as usize));
+    let fate_of_request = found.peek().map(|_| request.fate_of_match(rows));
+    for block in blocks.map(Part::range).chain(Some(rows.len()..rows.len())) {
+        // Outside such blocks, the id covers the request, or the key of a record that names itself.
+        while let Some(at) = found.next_if(|&at| at < block.start) {
+            fates[at] = fates[at].max(fate_of_request.expect("a row was found"));
+        }
+        let mut new = Vec::new();
+        while let Some(at) = found.next_if(|&at| at < block.end) {
+            match rows[at].names_itself {
+                true => fates[at] = Fate::Retry,
+                false => new.push(at),
+            }
+        }
+        if new.is_empty() {
+            continue;
+        }
+        let is_equal = |at: &usize| fates[*at] != Fate::Kept || new.binary_search(at).is_ok();
+        let places = Vec::from_iter(block.clone().filter(is_equal));
+        let mut evidence = Vec::from_iter(places.iter().map(|&at| rows[at]));
+        if evidence.len() < block.len() {
+            // A stored record with a name says nothing of a line that merely travels with it now.
+            evidence.retain(|row| !row.names_itself);
+        }
+        if !are_a_retry(&evidence, block.len()) {
+            continue;
+        }
+        let pieces = places.chunk_by(|a, b| a + 1 == *b).count();
+        let has_twins = block.clone().any(|at| with_twins.contains(&at));
+        if evidence.len() < block.len() && may_match_by_chance(pieces, has_twins) {
+            evidence.clear();
+        }
+        let fate = request.fate_of_match(&evidence);
+        new.into_iter()
+            .for_each(|at| fates[at] = fates[at].max(fate));
+    }
+}
+
 /// A batch in which some ids are stored, or come twice. Its requests are taken in turn.
 struct Batch<'a> {
     stored: &'a Ids,
@@ -287,6 +336,9 @@ impl Batch<'_> {
             }
         }
         leave_out_pieces(request, known_pairs, &mut fates);
+        if !request.row_ids.is_empty() {
+            leave_out_equal_rows(request, &self.stored[IdKind::Record], &mut fates);
+        }
 
         let count = |fate| fates.iter().filter(|it| **it == fate).count() as u32;
         let left_out = rows.len() as u32 - count(Fate::Kept);

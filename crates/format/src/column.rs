@@ -115,7 +115,8 @@ fixed_columns! {
     24 DroppedLinks "dropped_links" Integer;
     25 ScopeName "scope_name" Label;
     26 ScopeVersion "scope_version" Label;
-    /// The signatures that turn a record's texts back into typed values.
+    /// The signatures that turn a record's texts back into typed values, and then its
+    /// [`Delivery`](stratum_model::Delivery), if it has one.
     27 Types "_types" Label;
     /// The resource's signature, and what else of the resource and scope has no column.
     28 Origin "_origin" Label;

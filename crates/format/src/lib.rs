@@ -29,12 +29,12 @@ pub use column::{AttributeMap, Column, Fixed, Storage};
 pub use data::{
     Described, EqualRows, Footer, Group, GroupReader, MergeOptions, RowHashes, Segment, check_file,
     describe, encode_file, encode_flush, index_and_roll_up, lineage_in, merge_files,
-    rows_by_service, sample_times, verify_checksums, visit_file, visit_named, without_repeats,
+    rows_by_service, sample_times, verify_checksums, visit_file, visit_rows, without_repeats,
 };
 pub use encoded::EncodedFile;
 pub use error::FormatError;
 pub use index::{IndexFooter, IndexHit, merge_indexes};
 pub use keys::{Key, KeyClass};
 pub use rollup::{Counts, Grain, RollupBlock, RollupFooter, merge_rollups};
-pub use rows::{Named, Row, Rows, RowsBuilder, SERVICE_BYTES_MAX};
+pub use rows::{Likeness, Named, Row, Rows, RowsBuilder, SERVICE_BYTES_MAX};
 pub use severity::{Severities, Severity};

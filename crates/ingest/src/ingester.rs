@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::{Either, ready};
 use stratum_catalog::Catalog;
-use stratum_dedup::IdentityBuilder;
+use stratum_dedup::{IdentityBuilder, RowIds};
 use stratum_model::{DAY, Signal, Tenant, nanos};
 use stratum_store::Store;
 use stratum_telemetry::span;
@@ -208,11 +208,14 @@ impl Ingester {
         )
         .with_legacy_parts(self.batcher.flusher.catalog.has_legacy_ids())
         .with_former_ids(self.batcher.flusher.catalog.former_ids_before());
-        let signal = envelope.signal;
+        let (signal, catalog) = (envelope.signal, &self.batcher.flusher.catalog);
+        let times = catalog.times_of_row_ids();
+        let row_ids = times.map(|times| (RowIds::new(&envelope.tenant, signal), times));
+        let random = catalog.random() as u32;
         let job = move || {
             let mut intake = Intake::new(signal, clock, identity, memory);
             decode(&mut intake)?;
-            intake.finish()
+            intake.finish(random, row_ids)
         };
         let request = self.decoding.run(&envelope.tenant, job).await??;
         metrics::counter!("stratum_ingest_doubtful_records_total")

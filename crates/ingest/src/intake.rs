@@ -2,9 +2,9 @@
 //! they come.
 
 use stratum_catalog::Clock;
-use stratum_dedup::{Identity, IdentityBuilder, LegacyDigest, TooManyIds};
-use stratum_format::{Rows, RowsBuilder};
-use stratum_model::{Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span};
+use stratum_dedup::{Identity, IdentityBuilder, LegacyDigest, RowIds, TooManyIds};
+use stratum_format::{Likeness, Rows, RowsBuilder};
+use stratum_model::{Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span, TimeRange};
 
 use crate::{Reservation, WriteError, cpu_limit::CpuLimit};
 
@@ -154,7 +154,13 @@ impl Intake {
     }
 
     /// The decoder's buffers must be gone by now.
-    pub(crate) fn finish(mut self) -> Result<Request, WriteError> {
+    ///
+    /// `random` stands for a request that has no id. Rows get their `row_ids` within the times beside those.
+    pub(crate) fn finish(
+        mut self,
+        random: u32,
+        row_ids: Option<(RowIds, TimeRange)>,
+    ) -> Result<Request, WriteError> {
         if !self.builder.is_empty() {
             self.end_part();
         }
@@ -163,8 +169,7 @@ impl Intake {
         let Self {
             signal,
             identity,
-            parts,
-            part_bytes,
+            mut parts,
             rejections,
             mut memory,
             clock,
@@ -172,7 +177,16 @@ impl Intake {
             unstamped_logs,
             ..
         } = self;
-        let identity = identity.finish().map_err(too_many_ids)?;
+        let mut identity = identity.finish().map_err(too_many_ids)?;
+        if let Some(mut deliveries) = identity.deliveries(random) {
+            parts = Vec::from_iter(parts.into_iter().map(|it| it.delivered(&mut deliveries)));
+        }
+        if let Some((ids, times)) = row_ids {
+            let rows = parts.iter().flat_map(Rows::iter);
+            let writers = rows.map(|row| move |bytes: &mut _| row.write(Likeness::Retry, bytes));
+            ids.give_to(&mut identity, times, writers);
+        }
+        let part_bytes: usize = parts.iter().map(Rows::memory_bytes).sum();
         // A request that fits at all is let through, if need be with the whole budget to itself.
         let bytes = ((part_bytes + identity.memory_bytes()) * FLUSH_FACTOR).min(memory.bytes_max());
         memory.expect(0);

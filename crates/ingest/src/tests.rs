@@ -107,7 +107,7 @@ impl Cluster {
         for &time in times {
             push(&mut intake, "a", time).unwrap();
         }
-        let request = intake.finish().unwrap();
+        let request = intake.finish(0, None).unwrap();
         let (reply, promise) = Arc::<Copies>::default().enter(&request);
         (
             Member {

@@ -191,6 +191,32 @@ impl ServiceRange {
                 || self.max.len() + 3 >= Self::BYTES_MAX && service.starts_with(&*self.max))
     }
 
+    /// `None` if a name is so long that the range would stand for others too.
+    pub fn exact(min: &str, max: &str) -> Option<Self> {
+        let range = Self::new(min, max);
+        range.is_exact().then_some(range)
+    }
+
+    fn is_exact(&self) -> bool {
+        (self.bounds().iter()).all(|it| it.len() + 3 < Self::BYTES_MAX)
+    }
+
+    /// Whether `service` lies within it. Only if it is not [`Self::exact`] can that be true of others.
+    pub fn contains(&self, service: &str) -> bool {
+        !self.is_exact() || (&*self.min..=&*self.max).contains(&service)
+    }
+
+    pub fn may_overlap(&self, other: &Self) -> bool {
+        self.may_contain(&other.min) || other.may_contain(&self.min)
+    }
+
+    /// Of two that are [`Self::exact`]. `None` if no name is in both.
+    pub fn intersection(&self, other: &Self) -> Option<Self> {
+        let min = Ord::max(&self.min, &other.min).clone();
+        let max = Ord::min(&self.max, &other.max).clone();
+        (min <= max).then_some(Self { min, max })
+    }
+
     /// For comparing ranges with each other. To test a name, use [`Self::may_contain`].
     pub fn bounds(&self) -> [&str; 2] {
         [&self.min, &self.max]

@@ -2,6 +2,7 @@
 //!
 //! Plain data and pure functions. Nothing here knows of Arrow, the bucket or the network.
 
+mod delivery;
 mod digest;
 mod entry;
 mod ids;
@@ -14,6 +15,7 @@ mod time;
 pub mod token;
 mod value;
 
+pub use delivery::Delivery;
 pub use digest::Digest;
 pub use entry::{Derivatives, Entry, Part, Rederiving, ServiceRange, Setback};
 pub use ids::{InvalidTenant, SnapshotNumber, SpanId, Tenant, TraceId, Version};

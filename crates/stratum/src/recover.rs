@@ -8,11 +8,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use stratum_catalog::{
-    CatalogError, DataFiles, Ids, InDoubt, Lineages, NamedIds, Opened, Progress, Recovery, Result,
-    Upload,
+    CatalogError, DataFiles, Equality, Ids, InDoubt, Lineages, Opened, Progress, Recovery, Result,
+    StoredRowIds, Upload,
 };
-use stratum_format::{EqualRows, FormatError, Named, RowHashes, verify_checksums};
-use stratum_model::{Entry, Extent, Kind, ObjectName, Origin, TimeRange};
+use stratum_format::{EqualRows, FormatError, Likeness, Named, Row, RowHashes, verify_checksums};
+use stratum_model::{Entry, Extent, Kind, ObjectName, TimeRange};
 use stratum_store::{Reads, Store, without_echo};
 use tokio::time::Instant;
 
@@ -26,6 +26,7 @@ const HASHED_ROWS_MAX: u64 = 1 << 23;
 /// A file with more rows is compared in several passes, each of which takes up to 100 bytes a row.
 const SHARE_ROWS: u64 = 1 << 23;
 const COMPARED_AT_ONCE_MAX: usize = 8;
+const KNOWN_BY_ROWS: &str = "Records that are sent again are known by their rows instead, but a log that has no time of its own may be stored twice.";
 /// The store can be served, but may lack records or hold some twice.
 const EXIT_IN_DOUBT: u8 = 3;
 
@@ -61,7 +62,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Progress::Writing => eprintln!("Writing the catalog."),
         Progress::Hashing { files } => {
-            eprintln!("Reading {files} data files, for the ids of their spans and uids.")
+            eprintln!("Reading {files} data files, to know their records if those are sent again.")
         }
         Progress::CopyingIds { segments } => eprintln!(
             "The catalog is written. Copying {segments} files of ids that have lost a copy. If that takes too long, interrupt it and start the nodes: the leader goes on with it."
@@ -129,12 +130,12 @@ fn report(recovery: &Recovery) {
     }
     if let Some(version) = recovery.ids_lost_before {
         println!(
-            "ids/ and id-copies/ lack ids, so a log without a uid, or a request with a key, from before snapshot {version} may be stored twice if it is sent again. If there is a backup of either folder, put it back and run this again before a node starts."
+            "ids/ and id-copies/ lack ids from before snapshot {version}. {KNOWN_BY_ROWS} If there is a backup of either folder, put it back and run this again before a node starts."
         );
     }
     if recovery.has_forgotten_ids {
         println!(
-            "Some ids are forgotten, because their records may be missing. Send those again: what is missing is then stored. Spans and logs with a uid that are not missing stay single, unless their request has a key. Other logs may be stored twice."
+            "Some ids are forgotten, because their records may be missing. Send those again: what is missing is then stored. {KNOWN_BY_ROWS}"
         );
     }
     if let Some(error) = &recovery.copying_error {
@@ -188,7 +189,7 @@ struct Files {
 
 #[derive(Default)]
 struct Hashed {
-    files: HashMap<(ObjectName, TimeRange), RowHashes>,
+    files: HashMap<(ObjectName, TimeRange, [String; 2], Likeness), RowHashes>,
     rows: u64,
 }
 
@@ -206,9 +207,15 @@ impl Files {
         whole.map_err(unavailable)
     }
 
-    async fn find(&self, rows: &mut EqualRows, others: &[Arc<Entry>]) -> Result<()> {
+    async fn find(
+        &self,
+        rows: &mut EqualRows,
+        others: &[Arc<Entry>],
+        likeness: Likeness,
+    ) -> Result<()> {
         let (mut unread, key) = (Vec::new(), |it: &Entry| {
-            (it.object.clone(), it.times.hull())
+            let services = it.services.bounds().map(str::to_owned);
+            (it.object.clone(), it.times.hull(), services, likeness)
         });
         for other in others {
             match self.hashed.lock().files.get(&key(other)) {
@@ -226,7 +233,7 @@ impl Files {
                 rows.find_in(&other, &whole).map_err(unusable)?;
                 continue;
             }
-            let hashes = RowHashes::of(&other, &whole).map_err(unusable)?;
+            let hashes = RowHashes::of(&other, &whole, likeness).map_err(unusable)?;
             rows.find_among(&hashes);
             hashed.rows += other.rows;
             hashed.files.insert(key(&other), hashes);
@@ -281,27 +288,40 @@ impl DataFiles for Files {
         Ok(Opened { upload, is_damaged })
     }
 
-    async fn repeats(&self, file: &Entry, others: &[Arc<Entry>]) -> Result<Vec<bool>> {
+    async fn repeats(
+        &self,
+        file: &Entry,
+        others: &[Arc<Entry>],
+        by: Equality,
+    ) -> Result<Vec<bool>> {
+        let likeness = match by {
+            Equality::Content => Likeness::Content,
+            Equality::Record => Likeness::Record,
+        };
         let (whole, shares) = (self.get(file).await?, file.rows.div_ceil(SHARE_ROWS));
         let mut repeats = vec![false; file.rows as usize];
         for share in 0..shares {
-            let mut rows = EqualRows::of_share(file, &whole, share, shares).map_err(unusable)?;
-            self.find(&mut rows, others).await?;
+            let mut rows =
+                EqualRows::of_share(file, &whole, likeness, share, shares).map_err(unusable)?;
+            self.find(&mut rows, others, likeness).await?;
             std::iter::zip(&mut repeats, rows.repeats()).for_each(|(all, it)| *all |= it);
         }
         Ok(repeats)
     }
 
-    async fn named_ids(&self, file: &Entry) -> Result<Vec<Ids>> {
+    async fn row_ids(&self, file: &Entry) -> Result<Vec<Ids>> {
         let (whole, mut ids) = (
             self.get(file).await?,
-            NamedIds::new(&file.object.tenant, file.signal),
+            StoredRowIds::new(&file.object.tenant, file.signal),
         );
-        let add = &mut |origin: &Origin<'_>, record| match record {
-            Named::Log(log) => ids.add_log(origin, log),
-            Named::Span(span) => ids.add_span(origin, &span),
+        let add = |row: Row| match row.named(StoredRowIds::UID_KEY) {
+            Some((origin, Named::Span(span))) => ids.add_span(&origin, &span),
+            Some((origin, Named::Log(log))) if StoredRowIds::names_itself(&log) => {
+                ids.add_log(&origin, log)
+            }
+            _ => ids.add_row(row.time(), |bytes| row.write(Likeness::Retry, bytes)),
         };
-        match stratum_format::visit_named(file, &whole, NamedIds::UID_KEY, add) {
+        match stratum_format::visit_rows(file, &whole, add) {
             Ok(()) => Ok(ids.finish()),
             // None of its rows can be counted on.
             Err(FormatError::Damaged { .. }) => Ok(Vec::new()),

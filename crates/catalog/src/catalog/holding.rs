@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use stratum_dedup::{Ids, Known};
-use stratum_model::{Entry, Nanos};
+use stratum_model::{Entry, Nanos, TimeRange};
 
 use super::{handle::Catalog, writing::ATTEMPT_TIMEOUT};
 use crate::{
@@ -19,7 +19,17 @@ pub struct Holder(u64);
 
 impl Catalog {
     pub fn new_holder(&self) -> Holder {
-        Holder(self.link.around.host.random())
+        Holder(self.random())
+    }
+
+    pub fn random(&self) -> u64 {
+        self.link.around.host.random()
+    }
+
+    /// The times at which a recovery has given rows their own ids, for want of those of their requests.
+    /// Until a leader has been heard, they may be any.
+    pub fn times_of_row_ids(&self) -> Option<TimeRange> {
+        (self.latest()).map_or(Some(TimeRange::ALL), |it| it.heartbeat.times_of_row_ids)
     }
 
     /// Whether to ask about the ids that an earlier release gave to blocks and records too, as for

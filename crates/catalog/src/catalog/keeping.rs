@@ -2,12 +2,13 @@
 
 use std::{collections::HashSet, sync::Arc};
 
+use futures::TryStreamExt;
 use itertools::Itertools;
 use stratum_model::{Entry, Kind, ObjectName};
 
 use super::{
     named_repeats::named_repeats,
-    recovering::{DataFiles, Recovery},
+    recovering::{DataFiles, Equality, Recovery},
     remains::Remains,
     stored_before::StoredBefore,
 };
@@ -15,7 +16,7 @@ use crate::{
     error::Result,
     leader::Surroundings,
     provenance::{Vouched, has_file},
-    rebuild::{Plan, Upload, may_share_rows},
+    rebuild::{Plan, Upload, ids_of, may_share_rows},
 };
 
 impl Recovery {
@@ -56,8 +57,7 @@ impl Recovery {
         Ok(())
     }
 
-    /// Keeps their rows that equal none of the files so far. A flush has ids too, so its row gives
-    /// way only if that of its record has been stored, or if this history is known to have replaced it.
+    /// Keeps their rows that equal none of the files so far.
     pub(super) async fn add_strangers(
         &mut self,
         strangers: Plan<'_>,
@@ -82,7 +82,8 @@ impl Recovery {
         for file in strangers.files {
             let (entry, mut repeats) = (file.entry, file.repeats);
             if !file.overlaps.is_empty() {
-                self.add_repeats(&mut repeats, files.repeats(&entry, &file.overlaps).await?);
+                let found = files.repeats(&entry, &file.overlaps, Equality::Record);
+                self.add_repeats(&mut repeats, found.await?);
             }
             let others = own
                 .iter()
@@ -90,22 +91,42 @@ impl Recovery {
                 .cloned()
                 .collect_vec();
             if !others.is_empty() {
-                let mut found = files.repeats(&entry, &others).await?;
-                let mut flushes = remains
-                    .strangers
-                    .uploads
-                    .iter()
-                    .filter(|it| it.is_flushed() && !was_replaced(&it.entry));
-                if let Some(upload) = flushes.find(|it| it.entry.object == entry.object) {
-                    let mut stored = stored.rows_of(upload, files).await?.into_iter();
-                    (found.iter_mut()).for_each(|it| *it &= stored.next() == Some(true));
-                }
+                let mut uploads = remains.strangers.uploads.iter();
+                let flush = uploads.find(|it| it.is_flushed() && it.entry.object == entry.object);
+                let found = match flush {
+                    None => files.repeats(&entry, &others, Equality::Record).await?,
+                    Some(_) if was_replaced(&entry) => {
+                        files.repeats(&entry, &others, Equality::Content).await?
+                    }
+                    Some(flush) => repeats_of_flush(flush, &others, &stored, files).await?,
+                };
                 self.add_repeats(&mut repeats, found);
             }
             self.keep(cut(entry, &repeats, remains, around, files).await?, true);
         }
         Ok(())
     }
+}
+
+/// For each row of a stranger, whether one of the `others` has its record. An equal row shows that only
+/// together with its id, or with the deliveries and the other rows of its block.
+async fn repeats_of_flush(
+    flush: &Upload,
+    others: &[Arc<Entry>],
+    stored: &StoredBefore,
+    files: &dyn DataFiles,
+) -> Result<Vec<bool>> {
+    let ids = ids_of(files, &[flush]).try_next().await?;
+    let ids = ids.unwrap_or_default();
+    let by = match ids.has_deliveries {
+        true => Equality::Record,
+        false => Equality::Content,
+    };
+    let equal = files.repeats(&flush.entry, others, by).await?;
+    let mut stored = stored.rows_of(flush, files).await?.into_iter();
+    let mut same = ids.same_records(&equal).into_iter();
+    let is_proven = |it: bool| it & ((stored.next() == Some(true)) | (same.next() == Some(true)));
+    Ok(equal.into_iter().map(is_proven).collect())
 }
 
 /// What is left of a file without its `repeats`.

@@ -26,6 +26,6 @@ pub use handle::Catalog;
 pub use holding::Holder;
 #[cfg(test)]
 pub(crate) use recovering::recover_in;
-pub use recovering::{DataFiles, InDoubt, Opened, Progress, Recovery, recover};
+pub use recovering::{DataFiles, Equality, InDoubt, Opened, Progress, Recovery, recover};
 pub use status::Status;
 pub use writing::{CommitOutcome, Committed, SwapOutcome};

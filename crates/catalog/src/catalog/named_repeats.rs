@@ -55,7 +55,7 @@ pub(super) async fn named_repeats(
             if candidates.is_empty() {
                 continue;
             }
-            for named in files.named_ids(file).await? {
+            for named in files.row_ids(file).await? {
                 for &at in &candidates {
                     let found = repeats[at].iter_mut().zip(ids[at].rows_named_in(&named));
                     found.for_each(|(is_repeat, is_found)| *is_repeat |= is_found);

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt};
 use stratum_dedup::{Archiver, IdIndex, IdKind, IdSet, Ids, Manifest, NextPack, Now, SegmentStore};
-use stratum_model::{Entry, Kind, Nanos, SECOND, TimeRange, Version};
+use stratum_model::{Entry, Kind, MINUTE, Nanos, TimeRange, Version};
 use tokio::time::sleep;
 
 use super::{
@@ -36,7 +36,7 @@ pub struct Sources {
     pub forgotten: Manifest,
     /// The checkpoint's.
     saved: Vec<Ids>,
-    /// The files whose records may have lost their ids. Those that name themselves get them back.
+    /// The files whose records may have lost their ids. They get others, from their rows.
     pub to_hash: Vec<Arc<Entry>>,
     pub forgets_any: bool,
 }
@@ -65,9 +65,14 @@ impl Sources {
         let may_lack_any = recovery.ids_lost_before.is_some() || is_unwitnessed || lacks_a_lineage;
         let oldest = [
             may_lack_any.then_some(Nanos::MIN),
-            forgotten.oldest_named_row(),
-            lost.map(|it| it.min.saturating_sub(SECOND)),
-            new_loss.map(|it| it.min.saturating_sub(SECOND)),
+            forgotten.oldest_id(),
+            lost.map(|it| it.min),
+            new_loss.map(|it| it.min),
+            // In doubt, a flush loses the ids that also stand for rows of other files.
+            (remains.survey.uploads.iter())
+                .filter(|it| it.is_flushed() && !recovery.doubts.is_empty())
+                .map(|it| it.entry.times.hull().min)
+                .min(),
             // Their own history's segments may be missing.
             (remains.strangers.uploads.iter())
                 .map(|it| it.entry.times.hull().min)
@@ -80,7 +85,9 @@ impl Sources {
             .map(|it| it.times.hull().min)
             .min(),
         ];
+        // An id has the time of its newest row. Neighbours that lie further apart have ids of their own.
         let oldest = oldest.into_iter().flatten().min();
+        let oldest = oldest.map(|it| it.saturating_sub(MINUTE));
         let mut to_hash = recovery.live.clone();
         to_hash.retain(|it| {
             it.object.kind == Kind::Data
@@ -157,7 +164,7 @@ impl RecoveredIds {
         }
         self.add_flushed(flushed, files).await?;
         for file in &sources.to_hash {
-            for ids in files.named_ids(file).await? {
+            for ids in files.row_ids(file).await? {
                 self.add(&ids).await?;
             }
         }

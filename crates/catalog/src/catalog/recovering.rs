@@ -26,7 +26,7 @@ use async_trait::async_trait;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use stratum_dedup::{Ids, Manifest, Pack};
-use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, Version, nanos};
+use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, TimeRange, Version, nanos};
 use stratum_net::Peers;
 use stratum_store::Store;
 use tokio::time::sleep;
@@ -69,12 +69,22 @@ pub trait DataFiles: Lineages {
     /// Reads all of the file.
     async fn open(&self, file: &ObjectName) -> Result<Opened>;
     /// For each row of `file`, whether an equal row of the `others` is left to cancel it.
-    async fn repeats(&self, file: &Entry, others: &[Arc<Entry>]) -> Result<Vec<bool>>;
-    /// The ids of its spans and its logs with a uid, as if they had come without a key.
-    async fn named_ids(&self, file: &Entry) -> Result<Vec<Ids>>;
+    async fn repeats(&self, file: &Entry, others: &[Arc<Entry>], by: Equality)
+    -> Result<Vec<bool>>;
+    /// The ids that follow from its rows. See [`stratum_dedup::StoredRowIds`].
+    async fn row_ids(&self, file: &Entry) -> Result<Vec<Ids>>;
     /// Uploads as `output` the rows of `input` that are not `repeats`. Its lineage must be that of
     /// a merge.
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry>;
+}
+
+/// When two rows are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Equality {
+    /// They say the same. That is for a file which is known to hold no record of its own.
+    Content,
+    /// They also have the same [`Delivery`](stratum_model::Delivery), or none.
+    Record,
 }
 
 /// What reading a data file showed.
@@ -238,7 +248,7 @@ pub(crate) async fn recover_in(
         // Retries are acknowledged on the strength of these files from now on.
         let (markers, live) = (&remains.survey.markers, &rebuilt.recovery.live);
         markers.remove_of(bucket, live).await?;
-        let baseline = Arc::new(rebuilt.baseline(&remains, epoch));
+        let baseline = Arc::new(rebuilt.baseline(&remains, epoch, &sources.to_hash));
         let history = Provenance {
             epochs: Vec::new(),
             baseline: baseline.clone(),
@@ -371,9 +381,15 @@ impl<'a> Rebuilt<'a> {
             let entry = file.entry;
             let mut repeats = file.repeats;
             if !file.overlaps.is_empty() {
-                let mut found = files.repeats(&entry, &file.overlaps).await?;
+                // Its retry had another delivery, unless the request has an id.
+                let is_set_aside = plan.flushed.set_aside.contains_key(&entry.object);
+                let by = match is_set_aside {
+                    true => Equality::Content,
+                    false => Equality::Record,
+                };
+                let mut found = files.repeats(&entry, &file.overlaps, by).await?;
                 if let Some(stored) = &stored_before
-                    && plan.flushed.set_aside.contains_key(&entry.object)
+                    && is_set_aside
                 {
                     let mut uploads = survey.uploads.iter();
                     let upload = uploads.find(|it| it.entry.object == entry.object);
@@ -422,10 +438,17 @@ impl<'a> Rebuilt<'a> {
         })
     }
 
-    /// `epoch` is that of the segments that it writes.
-    fn baseline(&self, remains: &Remains, epoch: u64) -> Baseline {
+    /// `epoch` is that of the segments that it writes. The rows of the `hashed` files have been given ids.
+    fn baseline(&self, remains: &Remains, epoch: u64, hashed: &[Arc<Entry>]) -> Baseline {
         let Recovery { version, live, .. } = &self.recovery;
+        let earlier = remains
+            .checkpoints
+            .iter()
+            .filter_map(|it| it.history.as_ref());
+        let earlier = earlier.filter_map(|it| it.baseline.times_of_row_ids);
+        let hashed = hashed.iter().map(|it| it.times.hull());
         let mut baseline = Baseline {
+            times_of_row_ids: hashed.chain(earlier).reduce(TimeRange::hull),
             version: *version,
             seen: remains.seen.clone(),
             ids: self.vouched.clone(),

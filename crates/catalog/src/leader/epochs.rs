@@ -32,7 +32,7 @@ const VERSIONS_BETWEEN_CALLS_MAX: u64 = 1000;
 pub struct Epochs {
     /// Oldest first.
     earlier: Vec<Epoch>,
-    baseline: Arc<Baseline>,
+    pub baseline: Arc<Baseline>,
     pub own_id: u64,
     own_first: Version,
     /// See [`Epoch::untagged_before`]. Clones share it.

@@ -270,6 +270,7 @@ impl Leader {
             still_commits: self.leadership.still_commits(),
             peers_digest: self.membership.lock().peers_digest,
             has_legacy_ids: self.ids.has_legacy_parts(),
+            times_of_row_ids: self.epochs.baseline.times_of_row_ids,
             ..stored
         }
     }
@@ -308,6 +309,7 @@ impl Heartbeat {
             former_ids_before: head.former_ids_before,
             stamped_until: head.clock.stamped_until,
             names_holders: true,
+            times_of_row_ids: None,
             numbers_skipped: head.number().0.saturating_sub(head.version.0),
         }
     }

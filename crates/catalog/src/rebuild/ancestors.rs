@@ -30,7 +30,7 @@ impl<'a> Kin<'a> {
         }
     }
 
-    /// Each is narrowed to the times of which the merge that made `file` had all its rows. No two share
+    /// Each is narrowed to the times and services of which the merge that made `file` had all its rows. No two share
     /// a row.
     pub fn ancestors(
         &self,
@@ -44,26 +44,37 @@ impl<'a> Kin<'a> {
             let files = group.files.iter().filter_map(|it| self.by_unique.get(it));
             for ancestor in files.filter(|_| input.is_some_and(&is_lost)) {
                 let times = ancestor.times.hull().intersection(group.times);
+                let services = group.services.as_ref().unwrap_or(&ancestor.services);
                 if !times.is_empty() && may_share_rows(file, ancestor) {
-                    found.push((group.input, ancestor, times));
+                    let narrowed = Entry {
+                        times: times.into(),
+                        services: services.clone(),
+                        ..Entry::clone(ancestor)
+                    };
+                    found.push((group.input, &ancestor.services, Arc::new(narrowed)));
                 }
             }
         }
         // The rows of one that was merged into another of them must not count twice.
-        let merged = found.iter().filter_map(|(input, file, times)| {
+        let merged = found.iter().filter_map(|(input, services, file)| {
             let lineage = self.lineages.get(&file.object);
-            Some((input, lineage.filter(|it| !it.inputs.is_empty())?, times))
+            Some((
+                input,
+                lineage.filter(|it| !it.inputs.is_empty())?,
+                services,
+                file,
+            ))
         });
         let merged = merged.collect_vec();
-        let nearest = found.iter().filter(|(input, file, times)| {
-            !merged.iter().any(|(other, lineage, span)| {
-                input == *other && span.overlaps(*times) && lineage.names(&file.object)
+        let nearest = found.iter().filter(|(input, _, file)| {
+            !merged.iter().any(|(other, lineage, services, later)| {
+                input == *other
+                    && later.times.hull().overlaps(file.times.hull())
+                    && later.services.may_overlap(&file.services)
+                    && services.may_overlap(&file.services)
+                    && lineage.names(&file.object)
             })
         });
-        let narrowed = nearest.map(|(_, file, times)| Entry {
-            times: (*times).into(),
-            ..Entry::clone(file)
-        });
-        narrowed.map(Arc::new).collect()
+        nearest.map(|it| it.2.clone()).collect()
     }
 }

@@ -8,7 +8,7 @@ use std::{
 
 use itertools::Itertools;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use stratum_model::{Entry, Lineage, ObjectName, TimeRange};
+use stratum_model::{Entry, Lineage, ObjectName, ServiceRange, TimeRange};
 
 use super::{
     Survey, Upload,
@@ -18,10 +18,16 @@ use super::{
 /// Its row, and what tells it from others with that row.
 pub(super) type Record = (u8, usize);
 
+fn service_of(record: &Record) -> &'static str {
+    ["even", "odd"][usize::from(record.0 % 2)]
+}
+
 #[derive(Default)]
 pub(super) struct History {
     pub uploads: Vec<Upload>,
     pub records: HashMap<ObjectName, Vec<Record>>,
+    /// Whether two merges in three give each service its own outputs.
+    divides_services: bool,
 }
 
 impl History {
@@ -35,6 +41,10 @@ impl History {
         let rows = String::from_iter(records.iter().map(|it| char::from(it.0)));
         let mut entry = entry(&format!("{at}:{rows}"));
         Arc::make_mut(&mut entry).object.unique = self.uploads.len() as u64;
+        let services = records.iter().map(service_of).minmax().into_option();
+        if let Some((min, max)) = services.filter(|_| self.divides_services) {
+            Arc::make_mut(&mut entry).services = ServiceRange::new(min, max);
+        }
         self.records.insert(entry.object.clone(), records);
         self.uploads.push(Upload {
             entry: entry.clone(),
@@ -52,25 +62,36 @@ impl History {
             Lineage::of_merge(inputs).with_ancestors(&inputs.iter().map(parent).collect_vec());
         let windows = [TimeRange::until(b'b'.into()), TimeRange::since(b'c'.into())];
         let outputs = std::iter::zip([early, late], windows).filter(|it| !it.0.is_empty());
-        let upload = |(records, window)| {
+        let divides = self.divides_services && !at.is_multiple_of(3);
+        let outputs = outputs.flat_map(|(records, window)| {
+            let parts = records
+                .into_iter()
+                .into_group_map_by(|it| divides.then(|| service_of(it)));
+            let parts = parts.into_iter().sorted();
+            parts.map(move |(service, records)| (records, window, service))
+        });
+        let upload = |(records, window, service): (_, _, Option<&str>)| {
             let entry = self.upload(records, inputs, at);
-            let lineage = lineage.of_output(window, Some(window));
+            let services = service.map(|it| ServiceRange::new(it, it));
+            let lineage = lineage.of_output(window, Some(window), services);
             self.uploads.last_mut().unwrap().lineage = lineage;
             entry
         };
         outputs.map(upload).collect()
     }
 
-    /// Within the times of that entry.
+    /// Within the times and services of that entry.
     pub fn records_of(&self, file: &Entry) -> Vec<Record> {
         let mut records = self.records[&file.object].clone();
         records.retain(|it| file.times.hull().contains(it.0.into()));
+        records.retain(|it| !self.divides_services || file.services.contains(service_of(it)));
         records
     }
 
     /// Every other merge is committed.
-    fn random(random: &mut SmallRng) -> Self {
+    fn random(random: &mut SmallRng, divides_services: bool) -> Self {
         let (mut history, mut live) = (Self::default(), Vec::new());
+        history.divides_services = divides_services;
         for file in 0..random.random_range(2..6_usize) {
             let record = |at| (random.random_range(b'a'..=b'd'), 4 * file + at);
             let records = (0..file % 3 + 1).map(record).collect();
@@ -112,9 +133,9 @@ impl History {
 
 #[test]
 fn each_row_is_kept_at_least_as_often_as_the_sound_files_have_records_with_it() {
-    for seed in 0..20_000 {
+    for (seed, divides) in (0..20_000).cartesian_product([false, true]) {
         let mut random = SmallRng::seed_from_u64(seed);
-        let (history, mut survey) = (History::random(&mut random), Survey::default());
+        let (history, mut survey) = (History::random(&mut random, divides), Survey::default());
         for upload in &history.uploads {
             let file = &upload.entry.object;
             if random.random_bool(0.7) {
@@ -135,9 +156,9 @@ fn each_row_is_kept_at_least_as_often_as_the_sound_files_have_records_with_it() 
 /// A listing of a running store can miss any file that is written meanwhile.
 #[test]
 fn a_copy_that_has_every_flush_and_only_some_merges_has_each_record_once() {
-    for seed in 0..20_000 {
+    for (seed, divides) in (0..20_000).cartesian_product([false, true]) {
         let mut random = SmallRng::seed_from_u64(seed);
-        let (history, mut survey) = (History::random(&mut random), Survey::default());
+        let (history, mut survey) = (History::random(&mut random, divides), Survey::default());
         for upload in &history.uploads {
             if upload.is_flushed() || random.random_bool(0.5) {
                 survey.present.insert(upload.entry.object.clone());

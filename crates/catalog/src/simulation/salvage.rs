@@ -30,7 +30,7 @@ use super::{
     universe::Universe,
 };
 use crate::{
-    CatalogError, DataFiles, InDoubt, Lineages, Opened, Recovery, Result, Upload,
+    CatalogError, DataFiles, Equality, InDoubt, Lineages, Opened, Recovery, Result, Upload,
     catalog::recover_in,
     leader::{CopyName, rows},
     provenance::Baseline,
@@ -385,14 +385,14 @@ impl DataFiles for Files {
         })
     }
 
-    async fn repeats(&self, file: &Entry, others: &[Arc<Entry>]) -> Result<Vec<bool>> {
+    async fn repeats(&self, file: &Entry, others: &[Arc<Entry>], _: Equality) -> Result<Vec<bool>> {
         let objects = &self.0.oracle.lock().objects;
         let rows = others.iter().flat_map(|it| &objects[&it.object]);
         let is_repeat = |row| rows.clone().contains(row);
         Ok(objects[&file.object].iter().map(is_repeat).collect())
     }
 
-    async fn named_ids(&self, _: &Entry) -> Result<Vec<stratum_dedup::Ids>> {
+    async fn row_ids(&self, _: &Entry) -> Result<Vec<stratum_dedup::Ids>> {
         Ok(Vec::new())
     }
 

@@ -12,7 +12,7 @@ use futures::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use stratum_model::{Extent, Nanos, SECOND, TimeRange, Version};
+use stratum_model::{Extent, Nanos, TimeRange, Version};
 use stratum_wire::Error;
 
 use super::{
@@ -94,15 +94,14 @@ impl Manifest {
         })
     }
 
-    /// No record that names itself, and has its id here, is older. `None` if there is no such id.
-    pub fn oldest_named_row(&self) -> Option<Nanos> {
+    /// The time of the newest row under the id for which that is the earliest. `None` if it has no ids.
+    pub fn oldest_id(&self) -> Option<Nanos> {
         let oldest = |it: &Segment| match it.kind {
-            IdKind::Request => None,
-            _ if it.first.is_timeless() || it.is_legacy() => Some(Nanos::MIN),
-            IdKind::Block => None,
-            IdKind::Record => Some(it.first.coarse_time_end().saturating_sub(SECOND)),
+            _ if it.first.is_timeless() || it.is_legacy() => Nanos::MIN,
+            IdKind::Request => it.first.time,
+            IdKind::Block | IdKind::Record => it.first.coarse_times().min,
         };
-        self.segments.iter().filter_map(oldest).min()
+        self.segments.iter().map(oldest).min()
     }
 
     /// The ids of each segment, but for those that may stand for a row of the `lost` times. An id

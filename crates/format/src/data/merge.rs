@@ -7,7 +7,7 @@ use std::{
 
 use arrow::{array::AsArray, datatypes::TimestampNanosecondType};
 use bytes::Bytes;
-use stratum_model::{DAY, Entry, Lineage, Nanos, Signal, TimeRange};
+use stratum_model::{DAY, Entry, Lineage, Nanos, ServiceRange, Signal, TimeRange};
 
 use super::{
     copy::CopiedGroup,
@@ -305,9 +305,14 @@ impl Outputs<'_> {
     }
 
     fn seal(&mut self, window: TimeRange, writer: FileWriter) -> Result<(), FormatError> {
-        let has_all = window != MergeOptions::LEFT_UNCOVERED && !self.divided.contains(&window);
+        let is_divided = self.divided.contains(&window);
+        let services = writer
+            .services()
+            .filter(|_| is_divided && self.options.file_bytes_max == u64::MAX);
+        let services = services.and_then(|[min, max]| ServiceRange::exact(min, max));
+        let has_all = window != MergeOptions::LEFT_UNCOVERED && (!is_divided || services.is_some());
         let kept = window.intersection(TimeRange::since(self.options.keep_since));
-        let lineage = (self.lineage).of_output(window, has_all.then_some(kept));
+        let lineage = (self.lineage).of_output(window, has_all.then_some(kept), services);
         let sealed = lineage::seal(&lineage, 0, std::iter::empty())?;
         self.finished.push(writer.finish(&sealed)?);
         Ok(())

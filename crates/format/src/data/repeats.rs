@@ -6,7 +6,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
-use stratum_model::{Entry, Lineage, Origin, TimeRange};
+use stratum_model::{Entry, Lineage};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
@@ -16,14 +16,15 @@ use super::{
     writer::{FileWriter, Purpose},
 };
 use crate::{
-    AttributeMap, EncodedFile, Fixed, FormatError, Storage,
-    rows::{Named, Source, Table, sorted},
+    EncodedFile, FormatError, Likeness, Row,
+    rows::{Source, sorted},
 };
 
-/// Which rows of one file equal some row of others, in every column that came from its sender. A row
+/// Which rows of one file are like some row of others. A row
 /// of those stands for one of this file. It holds about 70 bytes for each row that it follows, and nothing of the others.
 pub struct EqualRows {
     rows: usize,
+    likeness: Likeness,
     /// Of each row that it follows, with its place among the `repeats`, and in that order.
     hashes: Vec<(usize, u128)>,
     times_found: HashMap<u128, u64>,
@@ -32,21 +33,27 @@ pub struct EqualRows {
 impl EqualRows {
     /// With none found yet.
     pub fn of(entry: &Entry, whole: &Bytes) -> Result<Self, FormatError> {
-        Self::of_share(entry, whole, 0, 1)
+        Self::of_share(entry, whole, Likeness::Record, 0, 1)
     }
 
     /// Follows only one of so many `shares` of the rows, to bound its memory. Equal rows are in the same.
     pub fn of_share(
         entry: &Entry,
         whole: &Bytes,
+        likeness: Likeness,
         share: u64,
         shares: u64,
     ) -> Result<Self, FormatError> {
         let (mut positions, mut hashes) = (positions(entry, whole)?, Vec::new());
-        for_each_hash(entry, whole, TimeRange::ALL, |hash| {
-            let position = positions.next().filter(|_| hash as u64 % shares == share);
-            hashes.extend(position.map(|it| (it, hash)));
-        })?;
+        for_each_hash(
+            (entry, whole),
+            |_| true,
+            likeness,
+            |hash| {
+                let position = positions.next().filter(|_| hash as u64 % shares == share);
+                hashes.extend(position.map(|it| (it, hash)));
+            },
+        )?;
         hashes.sort_unstable();
         let mut times_found = HashMap::new();
         for (_, hash) in &hashes {
@@ -54,17 +61,21 @@ impl EqualRows {
         }
         Ok(Self {
             rows: entry.rows as usize,
+            likeness,
             hashes,
             times_found,
         })
     }
 
-    /// Looks for them in another file, within the times of its `entry`, which may have been narrowed.
+    /// Looks for them in another file, within the times and services of its `entry`, which may have been narrowed.
     pub fn find_in(&mut self, entry: &Entry, whole: &Bytes) -> Result<(), FormatError> {
-        for_each_hash(entry, whole, entry.times.hull(), |hash| self.count(hash))
+        let likeness = self.likeness;
+        for_each_hash((entry, whole), is_within(entry), likeness, |hash| {
+            self.count(hash)
+        })
     }
 
-    /// The same, in one that has been read before.
+    /// The same, in one that has been read before, for the same likeness.
     pub fn find_among(&mut self, other: &RowHashes) {
         other.0.iter().for_each(|hash| self.count(*hash));
     }
@@ -90,9 +101,11 @@ impl EqualRows {
 pub struct RowHashes(Vec<u128>);
 
 impl RowHashes {
-    pub fn of(entry: &Entry, whole: &Bytes) -> Result<Self, FormatError> {
+    pub fn of(entry: &Entry, whole: &Bytes, likeness: Likeness) -> Result<Self, FormatError> {
         let mut hashes = Vec::new();
-        for_each_hash(entry, whole, entry.times.hull(), |hash| hashes.push(hash))?;
+        for_each_hash((entry, whole), is_within(entry), likeness, |hash| {
+            hashes.push(hash)
+        })?;
         hashes.shrink_to_fit();
         Ok(Self(hashes))
     }
@@ -129,16 +142,15 @@ pub fn without_repeats(
     writer.finish(&lineage::seal(&lineage, 0, std::iter::empty())?)
 }
 
-/// Visits each of a file's spans, or each of its logs that has a `uid_key`.
-pub fn visit_named(
+/// Visits each row of a file, in its order.
+pub fn visit_rows(
     entry: &Entry,
     whole: &Bytes,
-    uid_key: &str,
-    visit: &mut dyn FnMut(&Origin, Named),
+    mut visit: impl FnMut(Row),
 ) -> Result<(), FormatError> {
     let file = WholeFile::open(entry, whole)?;
     for group in 0..file.footer.groups().len() {
-        file.whole_rows(group)?.table().visit_named(uid_key, visit);
+        file.whole_rows(group)?.iter().for_each(&mut visit);
     }
     Ok(())
 }
@@ -152,52 +164,23 @@ fn positions(
     Ok((0..).map(move |row| given.get(row).map_or(row, |it| *it as usize)))
 }
 
-fn for_each_hash(
-    entry: &Entry,
-    whole: &Bytes,
-    times: TimeRange,
-    mut visit: impl FnMut(u128),
-) -> Result<(), FormatError> {
-    let (file, mut bytes) = (WholeFile::open(entry, whole)?, Vec::new());
-    for group in 0..file.footer.groups().len() {
-        let rows = file.whole_rows(group)?;
-        let time = |row: &usize| rows.table().integer(Fixed::Time, *row);
-        let is_wanted = |row: &usize| time(row).is_none_or(|it| times.contains(it));
-        for row in (0..rows.len()).filter(is_wanted) {
-            bytes.clear();
-            write_row(rows.table(), row, &mut bytes);
-            visit(xxh3_128(&bytes));
-        }
-    }
-    Ok(())
+fn is_within(entry: &Entry) -> impl Fn(Row) -> bool {
+    let times = entry.times.hull();
+    move |row| times.contains(row.time()) && entry.services.contains(row.service())
 }
 
-/// Only equal rows give the same bytes, whichever files they are from.
-fn write_row(table: &Table, row: usize, bytes: &mut Vec<u8>) {
-    fn write(value: Option<impl AsRef<[u8]>>, bytes: &mut Vec<u8>) {
-        let value = value.as_ref().map(AsRef::as_ref);
-        bytes.extend(value.map_or(usize::MAX, <[u8]>::len).to_le_bytes());
-        bytes.extend(value.unwrap_or_default());
-    }
-    let columns = Fixed::of(table.signal).iter().copied();
-    for column in columns.filter(|it| *it != Fixed::Template) {
-        match column.storage() {
-            Storage::Time | Storage::Integer => {
-                write(table.integer(column, row).map(i64::to_le_bytes), bytes)
-            }
-            Storage::Label | Storage::Prose => write(table.text_at(column, row), bytes),
-            Storage::Id(_) => bytes.extend(table.id(column, row).to_le_bytes()),
+fn for_each_hash(
+    (entry, whole): (&Entry, &Bytes),
+    is_wanted: impl Fn(Row) -> bool,
+    likeness: Likeness,
+    mut visit: impl FnMut(u128),
+) -> Result<(), FormatError> {
+    let mut bytes = Vec::new();
+    visit_rows(entry, whole, |row| {
+        if is_wanted(row) {
+            bytes.clear();
+            row.write(likeness, &mut bytes);
+            visit(xxh3_128(&bytes));
         }
-    }
-    for map in AttributeMap::ALL.map(|it| table.attribute_map(it)) {
-        let pairs = map.of_row(row).iter();
-        let pairs = pairs.map(|it| (table.str(map.keys[it.key as usize]), table.get(it.value)));
-        let mut pairs: Vec<_> = pairs.collect();
-        pairs.sort_unstable();
-        bytes.extend(pairs.len().to_le_bytes());
-        for (key, value) in pairs {
-            write(Some(key), bytes);
-            write(value, bytes);
-        }
-    }
+    })
 }

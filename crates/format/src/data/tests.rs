@@ -472,7 +472,8 @@ fn an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it() {
         rows.find_in(entry, bytes).unwrap();
         let (repeats, mut in_shares) = (rows.repeats(), vec![0; 3000]);
         for share in 0..3 {
-            let mut rows = EqualRows::of_share(&input.0, &input.1, share, 3).unwrap();
+            let mut rows =
+                EqualRows::of_share(&input.0, &input.1, crate::Likeness::Record, share, 3).unwrap();
             rows.find_in(entry, bytes).unwrap();
             let found = rows.repeats();
             assert!(found.contains(&true) && found != repeats);

@@ -121,6 +121,12 @@ impl FileWriter {
         self
     }
 
+    /// The first and the last so far.
+    pub fn services(&self) -> Option<[&str; 2]> {
+        let last = self.services.len().checked_sub(1)?;
+        Some([0, last as u32].map(|it| self.services.get(it)))
+    }
+
     pub fn bytes_written(&self) -> u64 {
         self.chunk_bytes
     }

@@ -3,6 +3,7 @@
 
 mod builder;
 mod details;
+mod likeness;
 mod order;
 mod restore;
 mod row;
@@ -11,6 +12,7 @@ mod source;
 mod table;
 
 pub use builder::{RowsBuilder, SERVICE_BYTES_MAX};
+pub use likeness::Likeness;
 pub(crate) use order::{RowRef, SortKey, sorted};
 pub use restore::Named;
 pub use row::Row;

@@ -6,7 +6,7 @@ use stratum_model::{
     Attributes, Log, Origin, Signal, Span, SpanId, SpanKind, SpanStatus, StoredSpan, TraceId, Value,
 };
 
-use super::{Table, details};
+use super::{Row, Table, details};
 use crate::{AttributeMap, Fixed, column::HOST_KEY};
 
 /// A record that names itself.
@@ -14,6 +14,19 @@ pub enum Named {
     /// With only its times, uid, body and event's name.
     Log(Log<'static>),
     Span(Span<'static>),
+}
+
+impl Row<'_> {
+    /// If it is a span or a log with a `uid_key`, and is not known to have come under a key.
+    pub fn named(self, uid_key: &str) -> Option<(Origin<'static>, Named)> {
+        let Self { table, number } = self;
+        let record = match table.signal {
+            _ if table.came_under_a_key(number) => None,
+            Signal::Logs => table.log_with_uid(number, uid_key).map(Named::Log),
+            Signal::Spans => table.span(number).map(Named::Span),
+        }?;
+        Some((table.origin(number)?, record))
+    }
 }
 
 impl Table {
@@ -47,19 +60,6 @@ impl Table {
             event_name: self.owned(Fixed::EventName, row),
             ..Log::default()
         })
-    }
-
-    /// Visits each span, or each log with a `uid_key`, that can be restored.
-    pub(crate) fn visit_named(&self, uid_key: &str, visit: &mut dyn FnMut(&Origin, Named)) {
-        for row in 0..self.len() {
-            let record = match self.signal {
-                Signal::Logs => self.log_with_uid(row, uid_key).map(Named::Log),
-                Signal::Spans => self.span(row).map(Named::Span),
-            };
-            if let Some((record, origin)) = record.and_then(|it| Some((it, self.origin(row)?))) {
-                visit(&origin, record);
-            }
-        }
     }
 
     fn origin(&self, row: usize) -> Option<Origin<'static>> {

@@ -8,8 +8,8 @@ use crate::{AttributeMap, Fixed, Severity};
 /// One of some [`Rows`].
 #[derive(Clone, Copy)]
 pub struct Row<'a> {
-    table: &'a Table,
-    number: usize,
+    pub(super) table: &'a Table,
+    pub(super) number: usize,
 }
 
 impl Rows {

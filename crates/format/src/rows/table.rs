@@ -11,7 +11,7 @@ use stratum_model::{Nanos, Signal};
 use crate::{AttributeMap, Fixed, Severity, Storage};
 
 #[derive(Clone, Debug)]
-pub struct Rows(Arc<Table>);
+pub struct Rows(pub(super) Arc<Table>);
 
 impl Rows {
     pub fn signal(&self) -> Signal {

@@ -28,11 +28,11 @@ impl DataFiles for Flushes {
         })
     }
 
-    async fn repeats(&self, _: &Entry, _: &[Arc<Entry>]) -> Result<Vec<bool>> {
+    async fn repeats(&self, _: &Entry, _: &[Arc<Entry>], _: Equality) -> Result<Vec<bool>> {
         unreachable!()
     }
 
-    async fn named_ids(&self, _: &Entry) -> Result<Vec<Ids>> {
+    async fn row_ids(&self, _: &Entry) -> Result<Vec<Ids>> {
         Ok(Vec::new())
     }
 

@@ -12,12 +12,12 @@ use crate::bed::{Bed, eventually, node};
 use crate::operation::starting::check_refusal;
 use crate::records::{DAY, attributes, census_of, log, logs_of, now, numbered, span, spans_of};
 
-const UNMERGING: &str = "ingest,query,catalog";
-const STRANGER: &str = "is of another copy of the store";
+pub(super) const UNMERGING: &str = "ingest,query,catalog";
+pub(super) const STRANGER: &str = "is of another copy of the store";
 
 /// Waits until all that has been stored is merged, and what that replaced is deleted. Its ids are then
 /// under `ids/`, and a checkpoint lists the files.
-async fn settle(bed: &Bed) {
+pub(super) async fn settle(bed: &Bed) {
     let look = async || {
         let status = bed.client(0).status().await.unwrap();
         let (files, checkpoints) = (copy_of(bed, "data/").await, copy_of(bed, "spare/").await);
@@ -33,7 +33,11 @@ async fn settle(bed: &Bed) {
 }
 
 /// Runs a node on these objects for the `story`, and returns what it leaves.
-async fn going_on(objects: &Objects, roles: &str, story: impl AsyncFnOnce(&Bed)) -> Objects {
+pub(super) async fn going_on(
+    objects: &Objects,
+    roles: &str,
+    story: impl AsyncFnOnce(&Bed),
+) -> Objects {
     let mut bed = holding(objects).await;
     bed.cluster.nodes[0].spec = node_with_grace(roles, "1s");
     bed.cluster.start_stopped().await.unwrap();
@@ -42,14 +46,14 @@ async fn going_on(objects: &Objects, roles: &str, story: impl AsyncFnOnce(&Bed))
     copy_of(&bed, "").await
 }
 
-async fn with_batch(objects: &Objects, batch: u64) -> Objects {
+pub(super) async fn with_batch(objects: &Objects, batch: u64) -> Objects {
     going_on(objects, UNMERGING, async |bed| {
         store_batch(bed, batch).await
     })
     .await
 }
 
-async fn with_merged_batch(objects: &Objects, batch: u64) -> Objects {
+pub(super) async fn with_merged_batch(objects: &Objects, batch: u64) -> Objects {
     let story = async |bed: &Bed| {
         store_batch(bed, batch).await;
         settle(bed).await;
@@ -58,7 +62,7 @@ async fn with_merged_batch(objects: &Objects, batch: u64) -> Objects {
 }
 
 /// As after a sync that deletes nothing.
-fn synced(target: &Objects, source: &Objects) -> Objects {
+pub(super) fn synced(target: &Objects, source: &Objects) -> Objects {
     target
         .iter()
         .chain(source)
@@ -66,14 +70,14 @@ fn synced(target: &Objects, source: &Objects) -> Objects {
         .collect()
 }
 
-fn only(objects: &Objects, prefixes: &[&str]) -> Objects {
+pub(super) fn only(objects: &Objects, prefixes: &[&str]) -> Objects {
     let mut objects = objects.clone();
     objects.retain(|path, _| prefixes.iter().any(|it| path.starts_with(it)));
     objects
 }
 
 /// Ten spans, and ten logs with a uid for each way of giving them a time.
-fn named(first: u64, time: u64) -> [Export; 2] {
+pub(super) fn named(first: u64, time: u64) -> [Export; 2] {
     let numbers = first..first + 10;
     let lines = numbers.clone().flat_map(|number| {
         [(time, 0), (0, time), (0, 0)].map(|(stated, observed)| LogRecord {
@@ -86,7 +90,7 @@ fn named(first: u64, time: u64) -> [Export; 2] {
     [logs_of("shop", lines), spans_of("shop", spans)]
 }
 
-async fn store_all(bed: &Bed, exports: &[Export]) {
+pub(super) async fn store_all(bed: &Bed, exports: &[Export]) {
     for export in exports {
         bed.store(export).await;
     }
@@ -315,10 +319,11 @@ async fn a_flush_gives_no_record_up_to_a_namesake_in_an_older_merged_file() {
 
 /// As if the merge had begun after the flush, and left it for later.
 #[tokio::test]
-#[should_panic(expected = "the flush gives way")]
-async fn known_issue_a_flush_gives_way_to_namesakes_that_came_under_a_key() {
-    let spans = recovered_namesakes(|name| name.began = Version(1)).await;
-    assert!(spans == 20, "the flush gives way");
+async fn a_flush_gives_no_record_up_to_a_namesake_that_came_under_a_key() {
+    assert_eq!(
+        recovered_namesakes(|name| name.began = Version(1)).await,
+        20
+    );
 }
 
 #[tokio::test]
@@ -541,10 +546,12 @@ async fn no_record_is_acknowledged_by_a_file_that_is_lost_or_damaged() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "one of two records is left out")]
-async fn known_issue_equal_records_of_two_histories_are_kept_once() {
+async fn equal_records_of_two_histories_are_both_kept() {
     let line = logs_of("shop", [log(now() / DAY * DAY, "equal")]);
-    let shared = with_batch(&Objects::new(), 0).await;
+    let shared = going_on(&Objects::new(), UNMERGING, async |bed| {
+        bed.store(&line).await
+    })
+    .await;
     let history = async || {
         let story = async |bed: &Bed| {
             bed.store(&line).await;
@@ -557,6 +564,5 @@ async fn known_issue_equal_records_of_two_histories_are_kept_once() {
     let mut bed = holding(&synced(&other, &this)).await;
     recover_in_doubt(&bed, STRANGER).await;
     bed.cluster.start_stopped().await.unwrap();
-    let kept = bed.count("logs WHERE body = 'equal'").await;
-    assert!(kept == 2, "one of two records is left out");
+    assert_eq!(bed.count("logs WHERE body = 'equal'").await, 3);
 }

@@ -10,6 +10,7 @@ mod lifecycle;
 mod power_cut;
 mod present;
 mod recovery;
+mod resending;
 mod salvage;
 
 use std::{cell::Cell, collections::BTreeMap};

@@ -1,22 +1,29 @@
-//! Works out again the ids of stored records that name themselves, for a recovery that has lost them.
+//! Works out ids from the rows of a data file, for a recovery that has lost their own. A record that names
+//! itself gets its id back. Any other gets that of its row (`row_ids`).
 
 use stratum_model::{Log, Nanos, Origin, Signal, Span, Tenant, Value};
 
-use crate::{IdentityBuilder, Ids, LegacyDigest, Shape, identity::line};
+use crate::{
+    Id, IdKind, IdentityBuilder, Ids, LegacyDigest, RowIds, Shape,
+    identity::{line, value_of},
+};
 
 /// Far fewer than a request may have ids.
 const RECORDS_PER_SET: usize = 50_000;
 
-/// The ids that records get in a request without a key.
-pub struct NamedIds {
+/// Takes the rows in the order of their file.
+pub struct StoredRowIds {
     tenant: Tenant,
     signal: Signal,
     builder: IdentityBuilder,
+    row_ids: RowIds,
+    of_rows: Vec<Id>,
+    last_time: Nanos,
     records: usize,
     sets: Vec<Ids>,
 }
 
-impl NamedIds {
+impl StoredRowIds {
     /// The attribute by which a log names itself.
     pub const UID_KEY: &str = crate::identity::UID_KEY;
 
@@ -25,9 +32,27 @@ impl NamedIds {
             tenant: tenant.clone(),
             signal,
             builder: IdentityBuilder::new(tenant, signal, None),
+            row_ids: RowIds::new(tenant, signal),
+            of_rows: Vec::new(),
+            last_time: 0,
             records: 0,
             sets: Vec::new(),
         }
+    }
+
+    /// Whether a `log` that came without a key is one for [`Self::add_log`].
+    pub fn names_itself(log: &Log) -> bool {
+        value_of(&log.attributes, Self::UID_KEY).is_some()
+    }
+
+    /// For a record that has no name, or came under a key. `write` adds its bytes to those that it is given.
+    pub fn add_row(&mut self, time: Nanos, write: impl FnOnce(&mut Vec<u8>)) {
+        // Where equal rows lie apart, too few are known, and a retry is doubled.
+        if std::mem::replace(&mut self.last_time, time) != time {
+            self.row_ids.forget_rows();
+        }
+        self.of_rows.push(self.row_ids.next(time, write));
+        self.end_record();
     }
 
     pub fn add_span(&mut self, origin: &Origin, span: &Span) {
@@ -74,7 +99,10 @@ impl NamedIds {
         self.sets.push(Ids::from_fn(|kind| {
             let parts = identity.parts.iter();
             let named = parts.filter(|it| it.kind == kind && it.shape == Shape::Named);
-            named.map(|it| it.item(&identity.rows)).collect()
+            let of_rows = self.of_rows.iter().filter(|_| kind == IdKind::Record);
+            let named = named.map(|it| it.item(&identity.rows));
+            named.chain(of_rows.map(|&id| (id, None))).collect()
         }));
+        self.of_rows.clear();
     }
 }

@@ -1,0 +1,50 @@
+//! The [`Delivery`] of each row of a request.
+//!
+//! A row needs none if an equal one is the same record for certain: it names itself, or its block has
+//! certain times, and it came without a key. Nor does one that was stamped on arrival, whose time no
+//! other row has.
+
+use std::ops::Range;
+
+use stratum_model::Delivery;
+
+use super::{Identity, IdentityBuilder};
+use crate::evidence::{Row, has_certain_times};
+
+/// A block whose rows need more than the request's key.
+#[derive(Clone, Debug)]
+pub(crate) struct WeakBlock {
+    rows: Range<u32>,
+    /// If it has an identity.
+    hash: Option<u32>,
+}
+
+impl IdentityBuilder {
+    /// For the block that has just been given these `rows`, and whose `records` include the refused.
+    pub(super) fn note_weakness(&mut self, rows: Range<u32>, records: &[Row], hash: Option<u128>) {
+        let is_strong = self.identity.has_idempotency_key || has_certain_times(records);
+        let needs_any = records.iter().any(|it| !it.names_itself && !it.is_stamped);
+        if needs_any && !(hash.is_some() && is_strong) {
+            let hash = hash.map(|it| it as u32);
+            self.identity.weak_blocks.push(WeakBlock { rows, hash });
+        }
+    }
+}
+
+impl Identity {
+    /// `None` if no row has one. `random` must be drawn anew for each request.
+    pub fn deliveries(&self, random: u32) -> Option<impl Iterator<Item = Option<Delivery>>> {
+        let of_request = Delivery::Request(self.request.map_or(random, |it| it.hash as u32));
+        let of_key = self.key_hash.map(Delivery::Key);
+        let mut blocks = self.weak_blocks.iter().peekable();
+        let rows = (0..).zip(&self.rows).map(move |(at, row)| {
+            while blocks.next_if(|it| it.rows.end <= at).is_some() {}
+            let block = blocks.peek().filter(|it| it.rows.contains(&at));
+            match block.filter(|_| !row.names_itself && !row.is_stamped) {
+                Some(block) => Some(block.hash.map_or(of_request, Delivery::Block)),
+                None => of_key,
+            }
+        });
+        (of_key.is_some() || !self.weak_blocks.is_empty()).then_some(rows)
+    }
+}

@@ -1,0 +1,35 @@
+//! What a row keeps of how it was sent, so that equal rows of different records differ in their files.
+
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+
+/// A row has one only if all that it says could also be said by another record. It goes with the row
+/// through every merge, and no query shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// It came under the idempotency key of this hash. An equal record under another key is another.
+    Key(u64),
+    /// Its block has no identity, so only a retry of its whole request has the same record. This is a
+    /// hash of that request, or random if that has no identity either.
+    Request(u32),
+    /// Its block has an identity that chance could repeat, and this hash.
+    Block(u32),
+}
+
+impl Delivery {
+    /// Begins its text, and is in no signature of a value.
+    pub const SEPARATOR: char = '@';
+    /// After the separator, in the text of a [`Self::Key`].
+    pub const KEY_LETTER: char = 'k';
+    /// The same, of a [`Self::Block`].
+    pub const BLOCK_LETTER: char = 'b';
+
+    pub fn write(self, out: &mut String) {
+        let (letter, bytes) = match self {
+            Self::Key(hash) => (Self::KEY_LETTER, &hash.to_le_bytes()[..]),
+            Self::Request(hash) => ('r', &hash.to_le_bytes()[..]),
+            Self::Block(hash) => (Self::BLOCK_LETTER, &hash.to_le_bytes()[..]),
+        };
+        out.extend([Self::SEPARATOR, letter]);
+        URL_SAFE_NO_PAD.encode_string(bytes, out);
+    }
+}

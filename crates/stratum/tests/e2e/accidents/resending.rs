@@ -1,0 +1,146 @@
+//! Everything is sent again after a recovery that has lost ids. What is live must stay single, and what
+//! is missing must be stored.
+
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use stratum_lab::client::Export;
+use stratum_model::ObjectName;
+
+use super::histories::{STRANGER, UNMERGING, going_on, named, only, settle, store_all, synced};
+use super::salvage::{holding, recover, recover_in_doubt, without};
+use super::{Objects, copy_of, put_all, stop};
+use crate::bed::Bed;
+use crate::records::{DAY, attributes, log, logs_of, now, numbered};
+
+const IDS: [&str; 2] = ["ids/", "id-copies/"];
+const MILLISECOND: u64 = 1_000_000;
+
+async fn merged(objects: &Objects, exports: &[Export]) -> Objects {
+    let story = async |bed: &Bed| {
+        store_all(bed, exports).await;
+        settle(bed).await;
+    };
+    going_on(objects, "all", story).await
+}
+
+/// Whatever the replies say of records that equal stored ones.
+async fn send_all(bed: &Bed, exports: &[Export]) {
+    for export in exports {
+        bed.client(0).send(export).await.unwrap();
+    }
+}
+
+async fn counts(bed: &Bed) -> [u64; 2] {
+    [bed.count("logs").await, bed.count("spans").await]
+}
+
+/// 170 logs and 10 spans, with each kind of identity that no row shows.
+fn of_every_kind(time: u64) -> Vec<Export> {
+    let coarse = time / MILLISECOND * MILLISECOND;
+    let with_attributes = |number| LogRecord {
+        attributes: attributes(&[("z", ""), ("a", "1")]),
+        observed_time_unix_nano: time + 1001 * number + 7,
+        ..log(0, "")
+    };
+    let [_, spans] = named(1, time);
+    vec![
+        numbered(time, 0..100),
+        logs_of("web", (0..20).map(with_attributes)),
+        logs_of(
+            "node",
+            (0..40).map(|it| log(coarse + it / 2 * MILLISECOND, "twin")),
+        ),
+        logs_of("job", (0..10).map(|_| log(coarse, "equal"))).with_key("first"),
+        spans.with_key("second"),
+    ]
+}
+
+#[tokio::test]
+async fn records_whose_ids_are_lost_are_known_by_their_rows() {
+    let time = now();
+    let exports = of_every_kind(time);
+    let mut bed = holding(&without(&merged(&Objects::new(), &exports).await, &IDS)).await;
+    assert!(recover(&bed).await.contains("lack ids"));
+    // A later recovery, which lacks nothing, hands that on.
+    assert!(!recover(&bed).await.contains("lack ids"));
+    bed.cluster.start_stopped().await.unwrap();
+    bed.store(&numbered(time, 90..110)).await;
+    assert_eq!(counts(&bed).await, [180, 10]);
+    send_all(&bed, &exports).await;
+    assert_eq!(counts(&bed).await, [180, 10]);
+
+    // These equal stored records, and are new.
+    let line = || log(time / MILLISECOND * MILLISECOND, "equal");
+    let [_, spans] = named(1, time);
+    let new = [
+        logs_of("job", [line()]),
+        logs_of("job", (0..10).map(|_| line())).with_key("third"),
+        spans,
+    ];
+    store_all(&bed, &new).await;
+    assert_eq!(counts(&bed).await, [191, 20]);
+}
+
+/// The backup read `ids/` last, after the segments of its own records had been merged with later ones.
+#[tokio::test]
+async fn a_backup_whose_ids_are_newer_than_its_files_stores_just_what_it_lacks() {
+    let (old, new) = (numbered(now(), 0..100), numbered(now(), 100..150));
+    let earlier = merged(&Objects::new(), std::slice::from_ref(&old)).await;
+    let later = merged(&earlier, std::slice::from_ref(&new)).await;
+    let mut segments = only(&later, &IDS);
+    segments.retain(|path, _| !earlier.contains_key(path));
+    let mut bed = holding(&synced(&without(&earlier, &IDS), &segments)).await;
+    assert!(recover(&bed).await.contains("Some ids are forgotten"));
+    bed.cluster.start_stopped().await.unwrap();
+    store_all(&bed, &[old, new]).await;
+    assert_eq!(bed.count("logs").await, 150);
+}
+
+#[tokio::test]
+async fn a_lost_file_costs_the_records_of_later_ones_nothing() {
+    let exports = [numbered(now() - 3 * DAY, 0..100), numbered(now(), 100..150)];
+    let mut store = merged(&Objects::new(), &exports).await;
+    store.retain(|path, bytes| {
+        let name = ObjectName::parse(path).filter(|_| path.starts_with("data/"));
+        let file = name.map(|it| stratum_format::describe(&it, &bytes.clone().into()));
+        file.is_none_or(|it| it.unwrap().entry.rows != 100)
+    });
+    let mut bed = holding(&store).await;
+    recover_in_doubt(&bed, "is not in the bucket").await;
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(bed.count("logs").await, 50);
+    store_all(&bed, &exports).await;
+    assert_eq!(bed.count("logs").await, 150);
+}
+
+/// The backup has a merged file, and lacks the flushes that it was made of, with their ids. Those come later.
+#[tokio::test]
+async fn a_flush_that_is_put_back_beside_its_merged_file_doubles_nothing() {
+    let mut exports = of_every_kind(now());
+    exports.push(logs_of("cron", [log(now() / DAY * DAY, "no identity")]));
+    let story = async |bed: &Bed| store_all(bed, &exports).await;
+    let flushed = going_on(&Objects::new(), UNMERGING, story).await;
+    let store = only(&merged(&flushed, &[]).await, &["data/"]);
+    let mut bed = holding(&store).await;
+    recover_in_doubt(&bed, "commits/").await;
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(counts(&bed).await, [171, 10]);
+
+    stop(&mut bed).await;
+    let mut bed = holding(&copy_of(&bed, "").await).await;
+    put_all(&bed, &only(&flushed, &["data/"])).await;
+    recover_in_doubt(&bed, STRANGER).await;
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(counts(&bed).await, [171, 10]);
+}
+
+/// Its row has the time of its first arrival, which the retry does not know.
+#[tokio::test]
+#[should_panic(expected = "it is stored twice")]
+async fn known_issue_a_log_without_a_time_is_doubled_once_the_id_of_its_key_is_lost() {
+    let export = [logs_of("shop", [log(0, "paid")]).with_key("first")];
+    let mut bed = holding(&without(&merged(&Objects::new(), &export).await, &IDS)).await;
+    recover(&bed).await;
+    bed.cluster.start_stopped().await.unwrap();
+    store_all(&bed, &export).await;
+    assert!(bed.count("logs").await == 1, "it is stored twice");
+}
