@@ -31,7 +31,7 @@ use stratum_wire::{Error, convert, message};
 
 use crate::{
     Id, IdKind, Identity, Ids, Part, Receipt, Selection, Shape,
-    evidence::{Row, are_a_retry, has_identity, runs_of, spare_surplus},
+    evidence::{Row, has_certain_times, has_identity, may_match_by_chance, runs_of, spare_surplus},
     set::{join_hashes, split_hashes, steps, sums},
 };
 
@@ -81,8 +81,10 @@ struct RequestIds {
     former_ids: Parts,
     /// As in [`Identity::former_ranks`].
     former_ranks: Vec<u32>,
+    /// Whether it is known to have come under an idempotency key.
+    has_key: bool,
 }
-message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus, 13 former_ids, 14 former_ranks });
+message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus, 13 former_ids, 14 former_ranks, 15 has_key });
 
 /// A request's parts, after its own id as if that were a block's. Their groups are not kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -263,6 +265,7 @@ impl FileIds {
                 surplus: twins_in_stored_pairs(request, &selection.ids),
                 former_ids: Parts(former_parts.collect()),
                 former_ranks: request.former_ranks.clone(),
+                has_key: request.has_idempotency_key,
             }
         };
         let requests = izip!(requests, &selection.kept_rows, &selection.equal_rows);
@@ -374,7 +377,7 @@ impl FileIds {
     }
 
     /// For each of the file's rows, whether it is a record that is stored elsewhere, given which of them
-    /// are `equal` to such a row, with their deliveries.
+    /// are `equal` to such a row, with their deliveries. In a block, that takes all its logs or a certain piece.
     pub fn same_records(&self, equal: &[bool]) -> Vec<bool> {
         let equal = if self.has_deliveries { equal } else { &[] };
         let (mut all, mut equal) = (Vec::new(), equal.iter());
@@ -387,7 +390,10 @@ impl FileIds {
                 let unnamed = block.range().filter(|&at| !details[at].names_itself);
                 let places = Vec::from_iter(unnamed.clone().filter(|&at| rows[at]));
                 let evidence = Vec::from_iter(places.iter().map(|&at| details[at]));
-                if !are_a_retry(&evidence, unnamed.count()) {
+                let pieces = places.chunk_by(|a, b| a + 1 == *b).count();
+                let is_piece = has_certain_times(&evidence)
+                    && !may_match_by_chance(pieces, !request.twins.is_empty());
+                if places.len() < unnamed.count() && !is_piece {
                     places.into_iter().for_each(|at| rows[at] = false);
                 }
             }
@@ -399,7 +405,7 @@ impl FileIds {
 
     /// For each of the file's rows, whether it names itself by one of the `named` ids, at whatever time.
     pub fn rows_named_in(&self, named: &Ids) -> Vec<bool> {
-        self.rows_in(|part| part.shape == Shape::Named && named[part.kind].contains(part.id))
+        self.rows_in(|_, part| part.shape == Shape::Named && named[part.kind].contains(part.id))
     }
 
     /// Whether any record that names itself could be stored under another time.
@@ -409,20 +415,22 @@ impl FileIds {
     }
 
     /// Whether a commit of it can neither double a row, however that is sent again, nor vouch for one
-    /// that it lacks: it has all rows of its requests, and each has an id of its own or of its block.
+    /// that it lacks: it has all rows of its requests, and each has a key, or an id of its own or of its block.
     pub fn stands_alone(&self) -> bool {
-        let is_known = |it: &Part| it.kind != IdKind::Request && it.shape != Shape::Pair;
+        let is_known = |request: &RequestIds, it: &Part| {
+            (request.has_key || it.kind != IdKind::Request) && it.shape != Shape::Pair
+        };
         !self.requests.is_empty()
             && self.revised.is_empty()
             && self.requests.iter().all(|it| it.kept.is_empty())
             && !self.rows_in(is_known).contains(&false)
     }
 
-    fn rows_in(&self, counts: impl Fn(&Part) -> bool) -> Vec<bool> {
+    fn rows_in(&self, counts: impl Fn(&RequestIds, &Part) -> bool) -> Vec<bool> {
         let mut all = Vec::new();
         for request in &self.requests {
             let mut rows = vec![false; request.rows as usize];
-            for part in request.strong_ids().filter(|it| counts(it)) {
+            for part in request.strong_ids().filter(|it| counts(request, it)) {
                 rows[part.range()].fill(true);
             }
             let rows = rows.into_iter().enumerate();

@@ -7,9 +7,9 @@ use itertools::Itertools;
 use stratum_model::{Entry, Kind, ObjectName};
 
 use super::{
-    named_repeats::named_repeats,
     recovering::{DataFiles, Equality, Recovery},
     remains::Remains,
+    retried_records::retried_records,
     stored_before::StoredBefore,
 };
 use crate::{
@@ -48,7 +48,7 @@ impl Recovery {
         let flushes: HashSet<_> = flushes.map(|it| &it.entry.object).collect();
         merged.retain(|it| it.object.kind == Kind::Data && !flushes.contains(&it.object));
         let found =
-            named_repeats(&uploads.iter().map(|it| it.0).collect_vec(), &merged, files).await?;
+            retried_records(&uploads.iter().map(|it| it.0).collect_vec(), &merged, files).await?;
         for ((upload, mut repeats, is_doubtful), found) in uploads.into_iter().zip(found) {
             self.add_repeats(&mut repeats, found);
             let kept = cut(upload.entry.clone(), &repeats, remains, around, files).await?;

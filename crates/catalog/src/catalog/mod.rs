@@ -8,10 +8,10 @@ mod health;
 mod holding;
 mod keeping;
 mod last_commit;
-mod named_repeats;
 mod recovered_ids;
 mod recovering;
 mod remains;
+mod retried_records;
 mod status;
 mod stored_before;
 #[cfg(test)]

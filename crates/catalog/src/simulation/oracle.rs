@@ -292,21 +292,21 @@ impl Oracle {
         );
     }
 
-    /// Checks what a recovery has kept, and goes on from its version.
-    pub fn recovered(&mut self, head: &Head, recovery: &Recovery, has_lost_ids: bool) {
-        let (version, is_sure) = (head.version, recovery.doubts.is_empty());
-        let dropped_before = head.timeline.dropped_before();
+    /// Checks that a recovery has kept every event, or named a file that has it. Returns the time from
+    /// which it had to, and the latest stamp of each event in those files.
+    pub fn check_recovery(&self, head: &Head, recovery: &Recovery) -> (Nanos, HashMap<u64, Nanos>) {
+        let (is_sure, dropped_before) =
+            (recovery.doubts.is_empty(), head.timeline.dropped_before());
         let last = self.versions.values().next_back().expect("nodes have run");
         assert!(
             dropped_before <= last.expired_before,
             "dropped rows that had not expired"
         );
         let kept_since = (dropped_before.max(last.dropped_before)).max(self.ever_dropped_before);
-        self.ever_dropped_before = kept_since;
-        let rows = recovery
-            .live
-            .iter()
-            .flat_map(|it| &self.objects[&it.object]);
+        let files = recovery.live.iter().map(|it| &it.object);
+        let rows = files
+            .chain(&recovery.unreadable)
+            .flat_map(|it| &self.objects[it]);
         let rows = rows.sorted_by_key(|row| row.time).collect_vec();
         let copies = rows.iter().filter(|row| row.time >= kept_since);
         let copies = copies.counts_by(|row| row.event);
@@ -326,7 +326,16 @@ impl Oracle {
                 );
             }
         }
+        (kept_since, newest)
+    }
 
+    /// Checks a recovery that has given up no file, and goes on from its version.
+    pub fn recovered(&mut self, head: &Head, recovery: &Recovery, has_lost_ids: bool) {
+        assert_eq!(recovery.unreadable, []);
+        let (version, is_sure) = (head.version, recovery.doubts.is_empty());
+        let dropped_before = head.timeline.dropped_before();
+        let (kept_since, newest) = self.check_recovery(head, recovery);
+        self.ever_dropped_before = kept_since;
         self.stored
             .retain(|event, (time, _)| *time < kept_since || newest.contains_key(event));
         for (&event, &time) in &newest {

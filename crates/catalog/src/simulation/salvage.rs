@@ -279,6 +279,8 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
         "the retention is {retention:?}, and was one of {retentions:?}"
     );
     if put_back_unreadable(universe, &recovery, &intact, backups) {
+        let head = rows::decode(&universe.stored.lock().ledger[&rows::HEAD_KEY]).unwrap();
+        universe.oracle.lock().check_recovery(&head, &recovery);
         (universe.oracle.lock().put_back).extend(recovery.unreadable);
         recovery = recover(cluster, InDoubt::KeepAll).await.unwrap();
     }

@@ -57,6 +57,7 @@ fn a_repeat_is_known_across_an_upgrade_though_its_keys_are_unsorted() {
     for (retry, expected) in [
         (request, "------"),
         ("map@1002 a@1003 b@1004 map@1005 map@1006", "----+"),
+        ("map@1005 a@1003 map@1001 b@1004 map@1002", "-----"),
     ] {
         for (first, second) in [(former, newer), (newer, former)] {
             let files = [file(first(request)), file(second(retry))];

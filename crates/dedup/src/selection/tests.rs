@@ -1,5 +1,5 @@
 use itertools::Itertools;
-use stratum_model::{Nanos, SECOND, Signal, Tenant};
+use stratum_model::{Nanos, SECOND, Signal, Tenant, TimeRange};
 
 use super::*;
 use crate::{
@@ -38,6 +38,41 @@ fn check(requests: &[&str], expected: &[&str]) {
     let one_by_one = requests.chunks(1).flat_map(|it| store(&mut stored, it));
     assert_eq!(one_by_one.collect_vec(), expected, "one by one");
     assert_eq!(store(&mut Ids::default(), &requests), expected, "together");
+}
+
+/// The `live` rows have no ids but their own. Each row here is its text.
+#[track_caller]
+fn check_after_a_recovery(live: &str, retry: &str, expected: &str) {
+    let (tenant, signal) = (Tenant::default(), Signal::Logs);
+    let write = |row: &str| {
+        let row = row.to_owned();
+        move |bytes: &mut Vec<u8>| bytes.extend(row.bytes())
+    };
+    let mut ids = crate::StoredRowIds::new(&tenant, signal);
+    for row in live.split_whitespace() {
+        ids.add_row(row.split_once('@').unwrap().1.parse().unwrap(), write(row));
+    }
+    let (mut stored, mut request) = (ids.finish().remove(0), identity(retry));
+    let rows = retry.split_whitespace().filter(|it| *it != "|").map(write);
+    crate::RowIds::new(&tenant, signal).give_to(&mut request, TimeRange::ALL, rows);
+    assert_eq!(store(&mut stored, &[request]), [expected]);
+}
+
+#[test]
+fn rows_that_have_lost_their_ids_make_a_retry_by_the_same_rule() {
+    let (check, live) = (check_after_a_recovery, "a@1001 b@1002 c@1003 d@1004 e@1005");
+    check(live, live, "-----");
+    check(live, "c@1003 a@1001 e@1005 | x@1006", "---+");
+    check(live, "c@1003 d@1004 e@1005 f@1006", "---+");
+    // Chance could explain these, so the sender is told.
+    check(live, "a@1001", "-1");
+    check(live, "a@1001 b@1002 x@1003", "--+2");
+    check(live, "a@1001 x@1002 c@1003 x@1004 e@1005", "-+-+-3");
+    // And these are no retries.
+    check(live, "a@1001 x@1002", "++");
+    check("a@1000 b@2000", "a@1000 b@2000", "++");
+    check("a@1000 b@2000", "a@1000 b@2000 x@2001", "+++");
+    check(live, "a@1001 a@1001 b@1002", "-+-2");
 }
 
 #[test]

@@ -800,15 +800,28 @@ async fn check_without_commits() {
 }
 
 /// `ids/` is lost too. Nothing then shows that no flush is lost, of which the upload would have the last
-/// copy.
+/// copy, so only the rows can tell that it has none.
+async fn kept_without_checkpoints_commits_and_ids(export: &Export) -> u64 {
+    let bed = with_an_upload_that_outlived_its_retry(export).await;
+    kept_of_the_data_files(&holding(&data_and_markers(&bed).await).await).await[0]
+}
+
+#[tokio::test]
+async fn an_upload_that_outlived_its_retry_is_known_by_its_rows() {
+    let line = logs_of("shop", [log(now() / SECOND * SECOND, "equal")]);
+    let exports = [numbered(now(), 0..100), line.with_key("first")];
+    let kept = exports
+        .each_ref()
+        .map(kept_without_checkpoints_commits_and_ids);
+    assert_eq!(futures::future::join_all(kept).await, [100, 1]);
+}
+
 #[tokio::test]
 #[should_panic(expected = "the upload is kept beside its retry")]
-async fn known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_commits_and_ids()
- {
-    let bed = with_an_upload_that_outlived_its_retry(&numbered(now(), 0..100)).await;
-    let bed = holding(&data_and_markers(&bed).await).await;
-    let [logs, _] = kept_of_the_data_files(&bed).await;
-    assert!(logs != 200, "the upload is kept beside its retry");
+async fn known_issue_an_upload_without_times_that_outlived_its_retry_is_doubled_without_ids() {
+    let export = logs_of("shop", [log(0, "paid")]).with_key("first");
+    let logs = kept_without_checkpoints_commits_and_ids(&export).await;
+    assert!(logs != 2, "the upload is kept beside its retry");
 }
 
 /// Each try is stamped with the time of its arrival.
@@ -848,6 +861,20 @@ async fn a_lost_commit_of_records_with_an_identity_is_made_again() {
     eventually("it is adopted", census, |it| *it == census_of(20)).await;
     bed.store(&last).await;
     assert_eq!(bed.rows(CENSUS).await, census_of(20));
+}
+
+#[tokio::test]
+async fn so_is_one_of_a_request_with_a_key() {
+    let last = logs_of("shop", [LogRecord::default()]).with_key("first");
+    let bed = started_without_the_commit_of(&last).await;
+    eventually(
+        "it is adopted",
+        async || bed.count("logs").await,
+        |it| *it == 11,
+    )
+    .await;
+    bed.store(&last).await;
+    assert_eq!(bed.count("logs").await, 11);
 }
 
 #[tokio::test]

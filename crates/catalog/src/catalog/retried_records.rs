@@ -1,8 +1,9 @@
-//! Finds the spans and the logs with a uid that an upload shares with merged files.
+//! Finds the records that an upload shares with merged files.
 //!
 //! A recovery in doubt may keep an upload that was never committed, beside a merged file that has its
 //! retry. That file has no ids. But those of records that name themselves follow from its rows, so they
-//! can be compared even if the two tries were stamped or changed differently.
+//! can be compared even if the two tries were stamped or changed differently. Other records must be
+//! equal, and have the same deliveries.
 //!
 //! A merged file that is older than the upload cannot have its retry: the leader knew that file's ids when
 //! it was asked about the upload's. Its records of the same names had expired, or came under a key.
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use stratum_model::Entry;
 
-use super::recovering::DataFiles;
+use super::recovering::{DataFiles, Equality};
 use crate::{
     error::Result,
     rebuild::{Upload, ids_of, may_share_rows},
@@ -21,9 +22,9 @@ use crate::{
 /// Of the uploads whose ids are in memory together, which then take up to 200 MB.
 const BATCH_ROWS_MAX: u64 = 1 << 20;
 
-/// For each row of each of the `uploads`, whether one of the `merged` files has a record of that name.
+/// For each row of each of the `uploads`, whether one of the `merged` files has its record.
 /// Those must be sound, and be kept as they are.
-pub(super) async fn named_repeats(
+pub(super) async fn retried_records(
     uploads: &[&Upload],
     merged: &[Arc<Entry>],
     files: &dyn DataFiles,
@@ -42,6 +43,7 @@ pub(super) async fn named_repeats(
         let ids: Vec<_> = ids_of(files, batch).try_collect().await?;
         let is_timeless = Vec::from_iter(ids.iter().map(|it| it.has_timeless_names()));
         let mut repeats = Vec::from_iter(batch.iter().map(none));
+        let mut rivals = vec![Vec::new(); batch.len()];
         for file in merged {
             let may_share = |&at: &usize| {
                 let upload = &batch[at].entry;
@@ -55,11 +57,24 @@ pub(super) async fn named_repeats(
             if candidates.is_empty() {
                 continue;
             }
+            for &at in candidates.iter().filter(|&&at| ids[at].has_deliveries) {
+                rivals[at].push(file.clone());
+            }
             for named in files.row_ids(file).await? {
                 for &at in &candidates {
                     let found = repeats[at].iter_mut().zip(ids[at].rows_named_in(&named));
                     found.for_each(|(is_repeat, is_found)| *is_repeat |= is_found);
                 }
+            }
+        }
+        for (at, rivals) in rivals.iter_mut().enumerate() {
+            rivals.retain(|it| may_share_rows(it, &batch[at].entry));
+            if !rivals.is_empty() && repeats[at].contains(&false) {
+                let equal = files.repeats(&batch[at].entry, rivals, Equality::Record);
+                let found = repeats[at]
+                    .iter_mut()
+                    .zip(ids[at].same_records(&equal.await?));
+                found.for_each(|(is_repeat, is_found)| *is_repeat |= is_found);
             }
         }
         all.extend(repeats);
