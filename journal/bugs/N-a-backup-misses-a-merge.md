@@ -16,12 +16,13 @@ A lineage named only its direct inputs. With one of those gone, nothing tied a f
 ## Fix
 A merged file names its ancestors, each with the times of which it has all their rows, and gives way to those that are sound (`rebuild/ancestors.rs`).
 To give way to every older file would have needed no new field, but would have taken equal lines of unrelated files for one.
+An output of a merge that divides services has all rows only of its own range of those. So an ancestor has a range of services too, which earlier releases do not see. Both random tests now run with such merges as well, and the second fails without that range.
 
 ## Cost
 Up to 20 KiB in a merged file, and 5 KiB in a small one.
 
 ## Still open
-Where a file does not name an ancestor, their shared rows are still kept twice, with exit 3 (`known_issue_a_missing_merge_that_had_no_window_doubles_its_rows`): beyond 512 to 2,048 ancestors, and across a merge that an earlier build made, that divided its rows by service, or that joined files of different retention rules.
+Where a file does not name an ancestor, their shared rows are still kept twice, with exit 3 (`known_issue_a_missing_merge_that_had_no_window_doubles_its_rows`): beyond 512 to 2,048 ancestors, and across a merge that an earlier build made, that divided its rows at a service whose name has over 44 bytes, or that joined files of different retention rules.
 
 ## Review
 A further engineer read how ancestors pass through windows and classes, and ran six random histories of backups on real nodes. No recovery lost or doubled a record.

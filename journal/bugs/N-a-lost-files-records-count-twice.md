@@ -20,4 +20,5 @@ A file that is put back is read only after another recovery. The sound row group
 
 ## Review
 A second engineer had every data file given up, put them back under a running node, sent some records again, waited past the grace and recovered again. None was deleted or doubled by that.
-The two tests of `histories` that changed are stricter. The salvage simulation now judges such a store only after a second recovery, which is looser: that one could mend what the first had left out.
+The two tests of `histories` that changed are stricter. The salvage simulation then judged such a store only after a second recovery, which was looser: that one could mend what the first had left out.
+It now judges the first too, as it once did: every event must be in a file that this lists or names (`Oracle::check_recovery`).

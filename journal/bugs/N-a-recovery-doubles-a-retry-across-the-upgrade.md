@@ -16,5 +16,5 @@ A file keeps the former ids too, and a recovery matches by either (`dedup/src/fi
 ## Cost
 A flushed file's lineage gains a field, which earlier releases skip. It is empty but for logs that have former ids.
 
-## Limits
-The former id of a sorted block is not kept. So a recovery does not match such an upload with a retry whose logs come in another order.
+## Review
+The former id of a sorted block was thought to be missing from the file. It is there, and the test now has a retry whose logs come in another order.

@@ -1,7 +1,7 @@
 # N: Without checkpoints, a recovery doubles an upload that has outlived its retry
 
 - **State:** partly fixed
-- **Test:** `accidents::salvage::an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints`, `rebuild::tests::an_upload_whose_committed_twin_is_deleted_gives_way_if_it_is_marked`, `a_marked_file_keeps_the_rows_that_no_other_has`, `an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one`, `a_request_that_gave_way_to_equal_rows_does_not_count_as_stored`, `last_commit::tests`, `rebuild::chain_tests`, `known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_commits_and_ids`, `an_upload_with_a_uid_gives_way_to_a_merged_retry_that_has_other_rows` (which failed on 79a50df0 as a known issue), `known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_marker`
+- **Test:** `accidents::salvage::an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints`, `rebuild::tests::an_upload_whose_committed_twin_is_deleted_gives_way_if_it_is_marked`, `a_marked_file_keeps_the_rows_that_no_other_has`, `an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one`, `a_request_that_gave_way_to_equal_rows_does_not_count_as_stored`, `last_commit::tests`, `rebuild::chain_tests`, `an_upload_that_outlived_its_retry_is_known_by_its_rows` (which failed on 831e09a as a known issue), `known_issue_an_upload_without_times_that_outlived_its_retry_is_doubled_without_ids`, `an_upload_with_a_uid_gives_way_to_a_merged_retry_that_has_other_rows` (which failed on 79a50df0 as a known issue), `known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_marker`
 
 ## How it showed
 In the check from outside, seed 54015. 88 batches of spans and of logs with an identity, written in 7 s of a slow bucket and concurrent retries, were each stored once. 70 s later the catalog, `commits/` and both copies of the checkpoint were lost.
@@ -37,8 +37,8 @@ For a merge those are all. For a flush they are the rows under an id in a segmen
 They are what that sweep would write, from the same durable state, so they put no more at risk.
 The first test has both cases, and with 646a48f finds 2 logs for 1, and 200 for 100. The simulation of recoveries lost no event on 600 new seeds (70000 to 70599), though it never harms `unlisted/`, and its equal rows are always one record.
 
-**Spans and logs with a uid** need no marker. A recovery in doubt works out their ids from the rows of the merged files that it keeps, and an upload in question gives up each record of such a name, [unless that file is the older](N-recover-drops-namesakes.md) (`catalog/named_repeats.rs`).
-That holds whatever else is lost, and however the tries were stamped. It reads those merged files once more. A request with a key has other ids, and is left to the rules above.
+**Spans and logs with a uid** need no marker. A recovery in doubt works out their ids from the rows of the merged files that it keeps, and an upload in question gives up each record of such a name, [unless that file is the older](N-recover-drops-namesakes.md) (`catalog/retried_records.rs`).
+That holds whatever else is lost, and however the tries were stamped. It reads those merged files once more. Since rows keep [their deliveries](RC3-recover-drops-one-of-two-histories.md#fix), a flush gives up its other records too, if those files have equal rows for a whole block or for a certain piece of it.
 
 The markers were at first under `data/`, where they misled whatever takes each object there for a data file.
 
@@ -49,7 +49,7 @@ While there are markers, each sweep has one more PUT, of about 50 bytes for each
 A recovery makes a PUT for each data file that it leaves out. Commit 646a48f cannot read a list that has a version, and then ignores the markers.
 
 ## Still open
-With both copies of the checkpoint lost, such an upload U is still kept beside its retry in the cases below, if its logs have no uid or it came under a key. In each, one history has U as a first try of the record that the merged file M holds.
+With both copies of the checkpoint lost, such an upload U is still kept beside its retry in the cases below, if it is a merge, or if its rows cannot tell: they have no identity, were stamped or changed between tries, or were stored by 831e09a or earlier. In each, one history has U as a first try of the record that the merged file M holds.
 The other leaves the same objects, but M's row is another record, and U has the last copy of an acknowledged one. So to drop U there would lose it.
 
 | case | the other history |

@@ -27,9 +27,7 @@ Two more listings in a recovery. After the loss of a folder it also reads and wr
 If both copies of a segment are lost before a leader or a recovery has mended the first, the retries that it knew are stored twice. A recovery rebuilds ids from the lineage of the flushed files that it opens, about the last quarter of an hour's.
 It does not open older flushed files, which compaction has mostly replaced by then. It [now notices](RC1-lost-records-are-acknowledged.md) if segments that the checkpoint names are gone, unless a newer one overlaps them.
 
-For merged files no fix exists in this format. Their lineage has no ids, and their rows have neither the key of their request nor the bounds of their block. Take a store that got some logs under the `Idempotency-Key` A, and one that got the same logs under B, at the same times.
-Once the flushed file is deleted and the segments are lost, nothing in either bucket tells A from B. Those logs, with whole milliseconds and no uid, now come under A. To the first store that is a retry, and to the second new events. To leave them out would lose records in the second, so they are stored.
-A third copy of the ids, in the merged files, would only raise the number of losses that it takes. Ids that follow from a row alone, as a span's does, are now worked out again, by reading every data file.
+When it does notice, records are [known by their rows](N-forgotten-ids-double-retries.md) from then on, with the limits that are listed there. Until a recovery has run, the retries are doubled.
 
 Keep versions in the bucket, or a backup. Put back either folder, and run `stratum recover` again.
 

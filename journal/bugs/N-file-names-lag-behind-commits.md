@@ -1,7 +1,7 @@
 # N: A backup of all but `data/` is served without the newer records
 
 - **State:** partly fixed
-- **Test:** `catalog::tests::names::a_file_is_named_by_the_version_of_its_nodes_last_commit`, `catalog::tests::names::a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone`, `accidents::salvage::a_lost_commit_of_records_with_an_identity_is_made_again` (which failed on 79a50df0 as a known issue); open: `accidents::salvage::known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served`
+- **Test:** `catalog::tests::names::a_file_is_named_by_the_version_of_its_nodes_last_commit`, `catalog::tests::names::a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone`, `accidents::salvage::a_lost_commit_of_records_with_an_identity_is_made_again` (which failed on 79a50df0 as a known issue), `so_is_one_of_a_request_with_a_key` (which failed on 831e09a); open: `accidents::salvage::known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served`
 
 ## How it showed
 In the check from outside, seeds 58032, 58126 and 58132. `catalog/`, `cluster/`, `watermark/` and `commits/` were put back from a copy that lacked the last 1 to 20 commits, and `data/` stayed as it was.
@@ -20,7 +20,7 @@ The two were always equal before this fix. With it, the simulated one can be the
 A first attempt failed 2 of 40 seeds with that doubt. It was not reproduced on this code: 440 seeds passed with the old line, and 240 with the new.
 
 Names cannot show a single commit, or those in flight together. So a node that leads as it starts now commits each upload that an earlier leader of its history left undecided (`ingest/src/adoption.rs`).
-It takes only a sound flush that has all the rows of its requests, each under the id of a record or a block, none of which is stored. If that was acknowledged, it must be served. If not, its sender was told that it may be stored, and a retry is recognised.
+It takes only a sound flush that has all the rows of its requests, each under a key or the id of a record or a block, none of which is stored. If that was acknowledged, it must be served. If not, its sender was told that it may be stored, and a retry is recognised.
 The commit has the upload's name for its id, so if the ingester is still trying, the two get one outcome.
 
 ## Cost
@@ -30,9 +30,10 @@ A catalog that lacks only its last commit is refused, and not mended from `commi
 With such a backup, `stratum recover` now sees that `commits/` is old, and asks for `--keep-all`. With that, copies that lacked 2, 5 and 20 commits had every record once.
 
 ## Still open
-Such a copy is still served without the files that cannot be adopted, chiefly those with a log without an identity, if no newer file's name has a later version: if it lacks a single commit, or only commits whose files were named before their node had heard of any of them, as when several are in flight at once. Their files are deleted after the grace, if the leader of the backup's last version named them. Those of any later leader [now stay](RC2-a-second-sync-is-lost.md), and a recovery takes them in at any time. So a backup of a stopped store loses nothing for good.
+Such a copy is still served without the files that cannot be adopted, chiefly those with a log that has neither an identity nor a key, if no newer file's name has a later version: if it lacks a single commit, or only commits whose files were named before their node had heard of any of them, as when several are in flight at once. Their files are deleted after the grace, if the leader of the backup's last version named them. Those of any later leader [now stay](RC2-a-second-sync-is-lost.md), and a recovery takes them in at any time. So a backup of a stopped store loses nothing for good.
 No name can cure that. The bucket is the same, object for object, as if the copy were current and those ingesters had died before their commits, which happens at any crash and must not stop a start.
 Nor may a leader adopt every such file. Let it hold one log without an identity. If the copy lacks its commit, the log was acknowledged and must be served. If its ingester refused the client and died, it [must never be committed](N-a-refused-write-is-committed-later.md), since the retry stores it.
+Only a further object under `data/`, written with each such commit, could tell the two apart. That was designed and not built. It is a PUT more for each commit, it is lost with the rest when only the Parquet files are spared, and [objects of another kind there](N-an-upload-outlives-its-retry.md#fix) have already had to be moved, since they mislead whatever reads that folder.
 After putting back anything but the whole store, run `stratum recover` before any node starts. It keeps those files, and asks for `--keep-all` if their names show that `commits/` is old.
 Once nodes have served the copy and saved a checkpoint, a plain recovery passes over them. Within the grace, stop every node, move `checkpoints/`, `spare/` and `unlisted/` away, and run `stratum recover --keep-all`, which may double other records.
 

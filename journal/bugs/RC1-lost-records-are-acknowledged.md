@@ -14,7 +14,7 @@ A recovery took every segment under `ids/`. An id does not say which file holds 
 A segment's name now tells which leader wrote it ([RC2](RC2-a-second-sync-is-lost.md)), and it holds only what that history had stored by then. It counts only if a checkpoint or a commit's copy of that history is as late, and that one's files are kept (`catalog/src/catalog/vouching.rs`).
 If a checkpoint's file is lost, the segments are written again without the ids that may stand for rows of its times. A flush's id counts, when anything is in doubt, only if that file is sound and has all its rows. The verdict is kept in the catalog and its checkpoints, so a segment that comes back later stays forgotten.
 
-A checkpoint now names the top of the list of segments, so their loss shows too. Whenever ids are forgotten or lost, those of spans and of logs with a uid are worked out again from the rows (`dedup/src/named.rs`), and the command says that other logs may be doubled.
+A checkpoint now names the top of the list of segments, so their loss shows too. Whenever ids are forgotten or lost, those of spans and of logs with a uid are worked out again from the rows (`dedup/src/stored_rows.rs`). Other logs were at first doubled, and are now [known by their rows](N-forgotten-ids-double-retries.md).
 
 ## Before a recovery
 A node that ran on a store which lacked a listed file still counted that file's ids. Now no row is left out as a retry until the ingester has looked (`ingest/src/audit.rs`).

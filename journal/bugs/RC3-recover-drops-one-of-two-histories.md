@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `accidents::histories::two_histories_that_merged_the_same_records_are_recovered_with_each_once`; open: `known_issue_equal_records_of_two_histories_are_kept_once`. It was seen to fail with the server of c796b1d.
+- **Test:** `accidents::histories::two_histories_that_merged_the_same_records_are_recovered_with_each_once`, which was seen to fail with the server of c796b1d, and `equal_records_of_two_histories_are_both_kept`, with that of 831e09a; open: `accidents::resending::known_issue_lines_of_two_histories_that_are_equal_to_the_nanosecond_are_kept_once`
 
 ## How it showed
 Nodes ran on a copy, and the rest of the original was then synced into it. The recovery that the refusal advised lacked all that the original had taken meanwhile.
@@ -14,17 +14,26 @@ It passed over every file below the newest checkpoint's floor.
 It passes over only those that the checkpoint [accounts for](RC2-a-second-sync-is-lost.md), and that no checkpoint or commit of another history names. Each other sound file is a doubt, so a plain recovery refuses.
 With `--keep-all` the strangers are planned for by their own lineage, and keep the rows that the other files lack (`catalog/src/rebuild/strangers.rs`). A flush gives up a row only if its id is stored too. No stranger is deleted before it expires.
 
+Both histories may have merged what they shared with their own records, so a merged stranger gives up each row that equals one of the other files. At first that left out one of two records that were equal in every field.
+No recovery could tell: the files `s e x` and `s e y` are the same whether `e` was stored before the fork, or once by each history. So a row now keeps its *delivery* (`dedup/src/identity/deliveries.rs`), and rows are equal only if that is too:
+
+| the row | its delivery |
+|---|---|
+| a log in a block without an identity | a hash of its request, or a random number if that has no id |
+| any other record that came under a key | a hash of the key |
+| a log in a block whose identity chance could repeat | a hash of the block |
+| a span, a log with a uid, a log that was stamped on arrival, or one in a block with certain times | none |
+
+It follows the signatures in the column `_types`. So the store's format stays 4, and earlier releases read such files, and keep the deliveries when they merge them.
+
+## Cost
+A row group has 8 more bytes for each such block or request that it has rows of, 13 for a key, times the different signatures among them, before compression. Its rows need wider codes for those.
+Logs without an identity that are sent again after their file was lost are there twice if that file is put back.
+
 ## Still open
-Both histories may have merged what they shared with their own records, so a merged stranger gives up each row that equals one of the other files. If each history stored a record of its own, and the two are equal in every field, one is left out.
-This concerns only logs without an identity. Equal ones with an identity are one record, which a client sent to both.
-
-No recovery can be right here. Let the merged files hold the rows `s e x` and `s e y`, and let each have been merged twice, so that its lineage names only files from after the fork.
-
-1. `s` and `e` were stored before the fork. There is one record `e`.
-2. Only `s` was, and each history then stored an `e` of its own. There are two.
-
-The files are the same, and `e` left no id. To keep both rows is right in the second, and in the first doubles every log without an identity that the histories share, which can be the whole store. So one is kept, the command exits with 3, and the other file stays until it expires.
-Only a column that names each row's flush could tell, at a cost to every stored row, and no file that exists has one.
+One of two equal records is still left out if neither has a delivery: both were stored by 831e09a or earlier, for which no fix is possible, or both are logs in different blocks with certain times.
+The latter takes two histories that each got the same line from the same resource, at the same microsecond or nanosecond. A delivery for every block would tell those apart. But it would cost every store room for most of its logs, and double what a client has sent to both histories in different cuts, which is the likelier cause of such rows.
+The command exits with 3, and the other file stays until it expires.
 
 ## Review
 A second engineer's 126 random recoveries had restores, syncs of several histories and files that were put back. None left out a record of a sound file, and only those that exited with 3 doubled any.

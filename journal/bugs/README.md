@@ -146,7 +146,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-an-order-is-taken-for-an-argument.md) | An aggregate takes the keys of its `ORDER BY` for arguments | fixed | `sql::scripts::functions` |
 | [N](N-an-unanswered-probe-waits-a-period.md) | A leader acknowledges for 13 s after conditional PUTs have stopped | fixed | `simulation::suspension::a_probe_of_the_conditions_that_had_no_answer_is_soon_sent_again` |
 | [N](N-an-unknown-enum-name-is-dropped.md) | A status, kind or severity with an unknown name is dropped unsaid | fixed | `otlp::tests::an_unknown_name_of_an_enum_is_named_in_the_warning` |
-| [N](N-an-upload-outlives-its-retry.md) | Without checkpoints, a recovery doubles an upload that has outlived its retry | partly fixed | `known_issue_an_upload_that_outlived_its_retry_is_doubled_without_checkpoints_commits_and_ids` |
+| [N](N-an-upload-outlives-its-retry.md) | Without checkpoints, a recovery doubles an upload that has outlived its retry | partly fixed | `known_issue_an_upload_without_times_that_outlived_its_retry_is_doubled_without_ids` |
 | [N](N-array-agg-takes-quadratic-time.md) | A large `array_agg` runs out of time, not memory, and a test fails now and then | fixed | `tests::hostile::memory::a_large_constant_that_is_copied_for_every_row_ends_alone` |
 | [N](N-block-without-identity-is-doubled.md) | A block without an identity is doubled if its 200 is lost | open | `known_issue_a_block_without_an_identity_is_doubled_if_its_ack_is_lost` |
 | [N](N-both-copies-of-ids-are-lost.md) | Retries are doubled once `ids/` and `id-copies/` have both been lost | partly fixed | `known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once` |
@@ -389,7 +389,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-resolving-links-doubles-rotated-files.md) | The Collector stores rotated files twice if it resolves links | fixed | `go::collector::rotation::beside_links_a_file_that_is_renamed_as_it_is_opened_keeps_its_position` |
 | [N](N-small-requests-outgrow-the-collectors-reserve.md) | Small requests outgrow the room that the Collector's script reserves | fixed | `go::collector::outages::on_a_full_disk_tiny_requests_are_held_up_before_they_outgrow_their_room` |
 | [N](N-the-collectors-script-miscounts-and-misses-a-stop.md) | The Collector's script miscounts a queue that has grown, and can miss a SIGINT | fixed | `go::collector::outages::the_script_takes_half_of_the_free_room_though_one_queue_has_grown` |
-| [N](N-recover-drops-namesakes.md) | `recover --keep-all` drops records whose names a merged file has | partly fixed | `accidents::histories::a_flush_gives_no_record_up_to_a_namesake_in_an_older_merged_file` |
+| [N](N-recover-drops-namesakes.md) | `recover --keep-all` drops records whose names a merged file has | fixed | `accidents::histories::a_flush_gives_no_record_up_to_a_namesake_in_an_older_merged_file` |
 | [N](N-an-adopted-upload-doubles-an-old-nodes-retry.md) | In an upgrade, an adopted upload doubles a retry that an old node takes | fixed | `file_ids::tests::a_file_gives_all_the_ids_of_its_commit_the_former_ones_too` |
 | [N](N-recover-forgets-how-far-logs-were-stamped.md) | After a recovery, a search up to `now` misses logs that a later clock stamped | fixed | `accidents::present::a_recovery_remembers_that_logs_were_stamped_by_a_later_clock` |
 | [N](N-a-sparse-retry-reads-too-much.md) | A retry whose rows lie days apart reads all that is stored between them | fixed | `tests::a_retry_reads_nothing_that_lies_between_its_rows` |
@@ -425,3 +425,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [KT7](KT7-tests-of-sql-were-loosened.md) | Tests of SQL were loosened, or passed unrun (KT6 and KT7) | fixed | `sql::expressions_and_queries_agree_with_postgresql_or_are_refused_by_name` |
 | [N](N-a-cast-in-values-has-no-width.md) | A `BIGINT` in `VALUES` is shifted as an `INT` | fixed | `sql::scripts::widths` |
 | [N](N-numbers-become-texts-in-a-case.md) | Beside an attribute, a `CASE` makes texts of numbers | fixed | `sql::scripts::case_types` |
+| [N](N-forgotten-ids-double-retries.md) | After a recovery, logs without a uid are doubled when they are sent again | partly fixed | `accidents::resending::records_whose_ids_are_lost_are_known_by_their_rows` |
+| [N](N-a-flush-that-is-put-back-is-doubled.md) | A flushed file that is put back after a recovery doubles its records | fixed | `accidents::resending::a_flush_that_is_put_back_beside_its_merged_file_doubles_nothing` |
+| [N](N-a-lost-list-is-passed-over-for-any-segment.md) | An unreadable list of ids is passed over because an unrelated segment is | fixed | `a_lost_list_is_waited_for_though_a_segment_elsewhere_is_passed_over` |

@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::{
     array::{Array, AsArray},
@@ -604,5 +604,40 @@ fn a_merged_rollup_counts_every_row_once_at_each_grain() {
             }
         }
         assert_eq!(totals, [errors, sent.len(), sent.len(), sent.len()]);
+    }
+}
+
+#[test]
+fn a_row_and_its_delivery_are_alike_in_their_request_and_after_a_merge() {
+    let (spans, batches) = random_batches(7, 3000);
+    let kinds = [Delivery::Key(1), Delivery::Request(2), Delivery::Block(3)];
+    let mut deliveries = (0..).map(|at: usize| kinds.get(at / 7 % 4).copied());
+    let delivered = batches
+        .iter()
+        .map(|it| it.clone().delivered(&mut deliveries));
+    let delivered = Vec::from_iter(delivered);
+    let flushed = stored(&encode_file(&delivered).unwrap());
+    let merged = data_of(merge_files(&[flushed], &MergeOptions::BY_DAY).unwrap());
+    assert_same(read_spans(&merged[0]), spans);
+
+    let cases = [
+        (Likeness::Content, 3000),
+        (Likeness::Retry, 1498),
+        (Likeness::Record, 749),
+    ];
+    for (likeness, as_if_undelivered) in cases {
+        let write = |row: Row| {
+            let mut bytes = Vec::new();
+            row.write(likeness, &mut bytes);
+            bytes
+        };
+        let all = |rows: &[Rows]| BTreeSet::from_iter(rows.iter().flat_map(Rows::iter).map(write));
+        let mut read = BTreeSet::new();
+        visit_rows(&merged[0].0, &merged[0].1, |row| {
+            _ = read.insert(write(row))
+        })
+        .unwrap();
+        assert!(read == all(&delivered));
+        assert_eq!(read.intersection(&all(&batches)).count(), as_if_undelivered);
     }
 }

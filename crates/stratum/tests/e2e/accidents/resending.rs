@@ -5,7 +5,10 @@ use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use stratum_lab::client::Export;
 use stratum_model::ObjectName;
 
-use super::histories::{STRANGER, UNMERGING, going_on, named, only, settle, store_all, synced};
+use super::histories::{
+    STRANGER, UNMERGING, going_on, named, only, settle, store_all, synced, with_batch,
+    with_merged_batch,
+};
 use super::salvage::{holding, recover, recover_in_doubt, without};
 use super::{Objects, copy_of, put_all, stop};
 use crate::bed::Bed;
@@ -36,7 +39,7 @@ async fn counts(bed: &Bed) -> [u64; 2] {
 /// 170 logs and 10 spans, with each kind of identity that no row shows.
 fn of_every_kind(time: u64) -> Vec<Export> {
     let coarse = time / MILLISECOND * MILLISECOND;
-    let with_attributes = |number| LogRecord {
+    let with_attributes = |number: u64| LogRecord {
         attributes: attributes(&[("z", ""), ("a", "1")]),
         observed_time_unix_nano: time + 1001 * number + 7,
         ..log(0, "")
@@ -143,4 +146,24 @@ async fn known_issue_a_log_without_a_time_is_doubled_once_the_id_of_its_key_is_l
     bed.cluster.start_stopped().await.unwrap();
     store_all(&bed, &export).await;
     assert!(bed.count("logs").await == 1, "it is stored twice");
+}
+
+/// Each history has stored a block with certain times, and the two have one line in common.
+#[tokio::test]
+#[should_panic(expected = "one of two records is left out")]
+async fn known_issue_lines_of_two_histories_that_are_equal_to_the_nanosecond_are_kept_once() {
+    let (time, shared) = (now(), with_batch(&Objects::new(), 0).await);
+    let exports = [1, 2].map(|history: u64| {
+        let own = (1..5).map(|it| log(time / DAY * DAY + 1001 * it + 7, &history.to_string()));
+        [logs_of(
+            "web",
+            own.chain([log(time / DAY * DAY + 9007, "equal")]),
+        )]
+    });
+    let (this, other) = tokio::join!(merged(&shared, &exports[0]), merged(&shared, &exports[1]));
+    let mut bed = holding(&synced(&other, &with_merged_batch(&this, 1).await)).await;
+    recover_in_doubt(&bed, STRANGER).await;
+    bed.cluster.start_stopped().await.unwrap();
+    let kept = bed.count("logs WHERE body = 'equal'").await;
+    assert!(kept != 1, "one of two records is left out");
 }

@@ -1,0 +1,27 @@
+# N: After a recovery, logs without a uid are doubled when they are sent again
+
+- **State:** partly fixed
+- **Found by:** the random histories of copies, on b6755203. It came of [an earlier fix](RC1-lost-records-are-acknowledged.md)
+- **Test:** `accidents::resending::records_whose_ids_are_lost_are_known_by_their_rows`, `a_backup_whose_ids_are_newer_than_its_files_stores_just_what_it_lacks`, `a_lost_file_costs_the_records_of_later_ones_nothing`, `selection::tests::rows_that_have_lost_their_ids_make_a_retry_by_the_same_rule`. The first three were seen to fail with the server of 831e09a. Open: `known_issue_a_log_without_a_time_is_doubled_once_the_id_of_its_key_is_lost`
+
+## How it showed
+A running store was backed up ten times. Each copy was recovered, and every request was sent again. On 831e09a that doubled 18,740 records in five of the copies, all of which had needed `--keep-all`.
+
+## Cause
+A recovery keeps only the ids whose rows it can show to be there, and it judges whole segments. A backup that reads `ids/` after `commits/` has segments that no witness covers, and those have been merged with all the older ones. One lost file costs the ids of every later time.
+Only the ids of spans and uids were worked out again. Those of requests, blocks and pairs cannot be, since a merged file does not say which rows came together.
+
+## Fix
+The recovery gives every other live row of those times an id that follows from the row alone, and the leader tells the ingesters which times they are (`dedup/src/row_ids.rs`). A request with rows of those times asks for their ids too.
+Such an id is made from a row that was read, so it cannot vouch for a missing one, and the look at the files before an ack covers it as it does the others. The rows that are found are judged by the usual rule: they must have an identity together, and the sender is told unless the match is certain.
+A row keeps [a hash of its key](RC3-recover-drops-one-of-two-histories.md#fix), and its id covers that, so requests with a key are known too.
+
+To keep the doubtful segments, and check their matches against the rows, would not have helped where the backup has missed them altogether.
+
+## Cost
+Such a recovery hashes every row from the oldest affected time on, and stores an id for each log without a uid. Until those rows expire, a request with their times is hashed once more, and asks for about twice as many ids. Other requests cost nothing.
+For those times, a block also counts as a retry if its logs equal stored ones that never came together.
+
+## Still open
+A log that states no time and has no observed time is stamped anew at each try, so its row cannot be found. It is stored twice unless it has a uid and came without a key.
+So is a record that was stored under a key by 831e09a or earlier, whose row does not name that key; one that came under a key and was changed between its tries; and the only log that is left of a larger block.
