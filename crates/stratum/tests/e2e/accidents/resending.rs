@@ -66,7 +66,7 @@ async fn records_whose_ids_are_lost_are_known_by_their_rows() {
     // A later recovery, which lacks nothing, hands that on.
     assert!(!recover(&bed).await.contains("lack ids"));
     bed.cluster.start_stopped().await.unwrap();
-    bed.store(&numbered(time, 90..110)).await;
+    bed.store(&numbered(time, 91..110)).await;
     assert_eq!(counts(&bed).await, [180, 10]);
     send_all(&bed, &exports).await;
     assert_eq!(counts(&bed).await, [180, 10]);
