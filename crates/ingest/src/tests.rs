@@ -755,11 +755,14 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
     let cluster = Cluster::new().await;
     let ingester = cluster.ingester(Duration::ZERO);
     let admitted = ingester.admit(&Tenant::default()).unwrap();
-    let file = |_| Entry {
-        object: cluster
-            .catalog
-            .new_object(&Tenant::default(), Kind::Data)
-            .unwrap(),
+    // So many names of one version, each with 40 random bits, would clash in one run of fifty.
+    let first = cluster.catalog.new_object(&Tenant::default(), Kind::Data);
+    let first = first.unwrap();
+    let file = |number: u64| Entry {
+        object: stratum_model::ObjectName {
+            unique: first.unique ^ number << 32,
+            ..first.clone()
+        },
         signal: Signal::Logs,
         bytes: 100,
         rows: 1,

@@ -206,7 +206,7 @@ impl Folder {
                 if directory.parent() == Some(&root.path) {
                     folder_links::claim(&root.path)?;
                 }
-                match fs::create_dir(&directory) {
+                match crate::folder_owner::create_directory(&directory) {
                     Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
                     _ => directory.parent().map_or(Ok(()), sync_directory),
                 }

@@ -44,7 +44,7 @@ fn stage(path: &Path) -> io::Result<(File, PathBuf)> {
     loop {
         let mut staged = path.as_os_str().to_owned();
         staged.push(format!("#{number}"));
-        match File::create_new(&staged) {
+        match crate::folder_owner::create_file(staged.as_ref()) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
             file => return Ok((file?, staged.into())),
         }

@@ -20,6 +20,7 @@ pub mod faulty;
 mod folder;
 mod folder_links;
 mod folder_listing;
+pub mod folder_owner;
 mod folder_write;
 mod foreign;
 mod hedge;

@@ -209,7 +209,7 @@ pub(crate) async fn recover_in(
 
         progress(Progress::Writing);
         let now;
-        (rebuilt.recovery.version, now) = first_version(bucket, remains.newest).await?;
+        (rebuilt.recovery.version, now) = first_version(bucket, remains.highest_number()).await?;
         let state = rebuilt.state(&remains, &around, settings, now);
         let (version, epoch) = (state.version(), around.host.random());
         leadership.until_valid().await?;
@@ -291,8 +291,8 @@ pub(crate) async fn recover_in(
 
 /// Returns it, and the bucket's time. No catalog has a million versions in a second, so none that was
 /// recovered earlier has come this far, unless the clock has gone back since.
-async fn first_version(bucket: &dyn Bucket, newest: Version) -> Result<(Version, Nanos)> {
-    let least = newest.0.saturating_add(Version::RECOVERY_GAP);
+async fn first_version(bucket: &dyn Bucket, highest: u64) -> Result<(Version, Nanos)> {
+    let least = highest.saturating_add(Version::RECOVERY_GAP);
     let mut now = bucket.now().await?;
     let behind = Duration::from_micros(least.saturating_sub(microseconds(now)));
     if !behind.is_zero() && behind <= CLOCK_WAIT_MAX {

@@ -276,6 +276,14 @@ impl Remains {
             && checkpoint.recent.iter().any(|it| !known.contains(it))
     }
 
+    /// No snapshot of which there is a trace had a higher number. Those run ahead of the time if a
+    /// leader has begun while the bucket's clock did.
+    pub fn highest_number(&self) -> u64 {
+        let copied = self.last_commit.copies.iter().map(|it| it.number);
+        let saved = self.checkpoints.iter().map(|it| it.number);
+        copied.chain(saved).fold(self.newest.0, Ord::max)
+    }
+
     /// They never change.
     pub fn settings(&self) -> Option<Settings> {
         let copied = self.last_commit.copies.first().map(|it| it.settings);

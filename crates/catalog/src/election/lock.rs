@@ -35,6 +35,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_model::Version;
+use stratum_store::folder_owner::{create_directory, create_file};
 use tokio::time::{Instant, sleep};
 
 use super::elector::{Claim, Elector, Found};
@@ -134,7 +135,8 @@ impl Lock {
 
     fn open(&self) -> io::Result<File> {
         // It is usually there. The folder itself must never be made again.
-        fs::create_dir(self.folder.join("cluster")).ok();
+        create_directory(&self.folder.join("cluster")).ok();
+        create_file(&self.path).ok();
         File::options().append(true).create(true).open(&self.path)
     }
 
@@ -143,7 +145,7 @@ impl Lock {
     fn replace(&self, is_due: impl FnOnce() -> bool) -> io::Result<File> {
         let path = self.path.with_extension("new");
         fs::remove_file(&path).ok();
-        let mut file = File::options().append(true).create_new(true).open(&path)?;
+        let mut file = create_file(&path)?;
         file.try_lock()?;
         file.write_all(&fs::read(&self.path)?)?;
         if !is_due() {

@@ -91,8 +91,10 @@ pub struct CommitCopy {
     pub epochs: Vec<Epoch>,
     /// Logs may have been stamped up to this time. Format 3 says 0.
     pub stamped_until: Nanos,
+    /// By which clients know the version. Releases up to commit 831e09a say 0.
+    pub number: u64,
 }
-message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until });
+message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until, 16 number });
 
 impl CommitCopy {
     /// With no operations or files.
@@ -113,6 +115,7 @@ impl CommitCopy {
             is_of_recovery: false,
             epochs: Vec::new(),
             stamped_until: head.clock.latest_stamp(head.uptime),
+            number: head.number().0,
         }
     }
 }

@@ -67,6 +67,8 @@ pub struct Checkpoint {
     pub replaced: Vec<u64>,
     /// The top of the list of `ids/`, by which a recovery notices that some are lost.
     pub segments: Option<Manifest>,
+    /// By which clients know the version. Releases up to commit 831e09a say 0.
+    pub number: u64,
 }
 message!(Checkpoint {
     1 version,
@@ -80,6 +82,7 @@ message!(Checkpoint {
     21 history,
     22 replaced,
     23 segments,
+    24 number,
 });
 
 impl Checkpoint {
@@ -133,6 +136,7 @@ impl Checkpoint {
             settings: Some(settings),
             history: Some(history),
             segments: Some(segments.clone()),
+            number: head.number().0,
             ..Self::default()
         };
         rest.put_fields(&mut bytes);

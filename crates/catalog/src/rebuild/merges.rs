@@ -115,7 +115,9 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
             let mut ancestors = kin.ancestors(output, is_lost);
             // A rival has their rows too, which must not count twice.
             let rivals = merge.rivals.iter().filter(|it| may_share_rows(it, output));
-            ancestors.retain(|it| !rivals.clone().any(|rival| may_share_rows(rival, it)));
+            let meet =
+                |a: &Entry, b: &Entry| may_share_rows(a, b) && a.services.may_overlap(&b.services);
+            ancestors.retain(|it| !rivals.clone().any(|rival| meet(rival, it)));
             let ancestors = ancestors.into_iter();
             (merge.ancestors).extend(ancestors.map(|it| (&output.object, it)));
         }

@@ -153,6 +153,12 @@ fn each_row_is_kept_at_least_as_often_as_the_sound_files_have_records_with_it() 
     }
 }
 
+/// Those may double some of its rows (`merges`).
+fn has_merges_that_share_a_lost_input(survey: &Survey) -> bool {
+    let merges = survey.uploads.iter().map(|it| &it.lineage.inputs).unique();
+    !(merges.flatten().filter(|it| !survey.present.contains(it))).all_unique()
+}
+
 /// A listing of a running store can miss any file that is written meanwhile.
 #[test]
 fn a_copy_that_has_every_flush_and_only_some_merges_has_each_record_once() {
@@ -164,6 +170,9 @@ fn a_copy_that_has_every_flush_and_only_some_merges_has_each_record_once() {
                 survey.present.insert(upload.entry.object.clone());
                 survey.uploads.push(upload.clone());
             }
+        }
+        if divides && has_merges_that_share_a_lost_input(&survey) {
+            continue;
         }
         let flushes = history.uploads.iter().filter(|it| it.is_flushed());
         let rows = flushes.flat_map(|it| history.rows(&it.entry)).counts();

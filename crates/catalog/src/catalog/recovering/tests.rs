@@ -92,6 +92,26 @@ async fn a_checkpoint_from_before_a_recovery_hides_no_file_that_it_listed() {
 }
 
 #[tokio::test]
+async fn a_recovery_numbers_its_snapshot_above_one_that_a_wrong_clock_gave() {
+    let (store, files) = (Store::in_memory(), Flushes(Vec::new()));
+    let bucket = &StoreBucket::new(store.clone());
+    let object = &flush_with_key("1:a", b"key", 1).entry.object;
+    store
+        .put(object, Bytes::from_static(b"rows"))
+        .await
+        .unwrap();
+    let (mut head, now) = (Head::default(), bucket.now().await.unwrap());
+    head.version = Version(5);
+    let skip = crate::state::Skip::new(now + 40 * DAY, now, 0);
+    head.numbering.skip(head.version, skip, Version(0));
+    let (version, epoch) = (head.version, 1);
+    let copy = CommitCopy::of(&head, Settings::default(), 0);
+    (CopyName { version, epoch }.write(bucket, &copy).await).unwrap();
+    let recovery = recover(store, &files, InDoubt::KeepAll, &drop).await;
+    assert!(recovery.unwrap().version.0 > head.number().0);
+}
+
+#[tokio::test]
 async fn a_replaced_flush_that_is_gone_may_have_taken_ids_with_it() {
     let bucket = StoreBucket::new(Store::in_memory());
     let mut remains = Remains::find(&bucket, Version(0)).await.unwrap();
