@@ -348,7 +348,9 @@ The second column's server was built just before b6755203 was rebased, with the 
 | without a uid, doubled when sent again | 120 | 14,715 |
 
 125 histories lost or left out records on c796b1d. The last row is the price of [forgetting the ids that cannot be vouched for](bugs/RC1-lost-records-are-acknowledged.md), and came of 83 histories.
-The 185 came of four (1046, 1133, 1160 and 1192), in each of which a lost file was put back after a recovery. Their cause was not traced.
+The 185 came of four (1046, 1133, 1160 and 1192), in each of which a lost file was put back after a recovery. Their cause [was found later](bugs/N-a-flush-that-is-put-back-is-doubled.md).
+
+The same 200 seeds ran again once [records were known by their rows](bugs/N-forgotten-ids-double-retries.md). Of 222,290 records none was deleted, left out, falsely acknowledged or doubled, by a recovery or by being sent again.
 
 On b6755203 each history then lost or overwrote every data file under the running node, and sent five requests again. None of the 1,000 got a plain 200.
 No history had spans, keys, or logs without an identity.

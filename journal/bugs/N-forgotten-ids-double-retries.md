@@ -18,6 +18,8 @@ A row keeps [a hash of its key](RC3-recover-drops-one-of-two-histories.md#fix), 
 
 To keep the doubtful segments, and check their matches against the rows, would not have helped where the backup has missed them altogether.
 
+With the fix, the ten backups doubled nothing, and nor did [the 200 histories](../outside-checks.md#random-histories-of-copies-and-recoveries), which had doubled 14,715 records.
+
 ## Cost
 Such a recovery hashes every row from the oldest affected time on, and stores an id for each log without a uid. Until those rows expire, a request with their times is hashed once more, and asks for about twice as many ids. Other requests cost nothing.
 For those times, a block also counts as a retry if its logs equal stored ones that never came together.

@@ -183,12 +183,6 @@ impl Lineage {
             ..Self::default()
         }
     }
-
-    /// Whether it names `file` as an input or an ancestor.
-    pub fn names(&self, file: &ObjectName) -> bool {
-        let mut ancestors = self.ancestors.iter();
-        self.inputs.contains(file) || ancestors.any(|it| it.files.contains(&file.unique))
-    }
 }
 
 #[cfg(test)]

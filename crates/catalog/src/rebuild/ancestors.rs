@@ -72,9 +72,19 @@ impl<'a> Kin<'a> {
                     && later.times.hull().overlaps(file.times.hull())
                     && later.services.may_overlap(&file.services)
                     && services.may_overlap(&file.services)
-                    && lineage.names(&file.object)
+                    && names(lineage, file)
             })
         });
         nearest.map(|it| it.2.clone()).collect()
     }
+}
+
+/// Whether `file` is an input, or an ancestor for any of its services.
+fn names(lineage: &Lineage, file: &Entry) -> bool {
+    let mut groups = lineage.ancestors.iter();
+    lineage.inputs.contains(&file.object)
+        || groups.any(|it| {
+            (it.services.as_ref()).is_none_or(|it| it.may_overlap(&file.services))
+                && it.files.contains(&file.object.unique)
+        })
 }
