@@ -427,6 +427,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-numbers-become-texts-in-a-case.md) | Beside an attribute, a `CASE` makes texts of numbers | fixed | `sql::scripts::case_types` |
 | [N](N-forgotten-ids-double-retries.md) | After a recovery, logs without a uid are doubled when they are sent again | partly fixed | `accidents::resending::records_whose_ids_are_lost_are_known_by_their_rows` |
 | [N](N-a-flush-that-is-put-back-is-doubled.md) | A flushed file that is put back after a recovery doubles its records | fixed | `accidents::resending::a_flush_that_is_put_back_beside_its_merged_file_doubles_nothing` |
-| [N](N-a-lost-list-is-passed-over-for-any-segment.md) | An unreadable list of ids is passed over because an unrelated segment is | fixed | `a_lost_list_is_waited_for_though_a_segment_elsewhere_is_passed_over` |
 | [N](N-numbers-fall-at-a-recovery.md) | Snapshots' numbers fall at a recovery if the bucket's clock was once ahead | fixed | `a_recovery_numbers_its_snapshot_above_one_that_a_wrong_clock_gave` |
 | [N](N-sudo-locks-a-node-out.md) | After `sudo stratum retention` on a folder, its node cannot lead | fixed | `what_root_makes_in_a_users_directory_is_that_users` |
+| [N](N-recover-forgets-a-named-twin.md) | A recovery gives one id to the equal spans or uids of a block | fixed | `accidents::resending::so_is_each_of_the_equal_named_records_of_a_block` |

@@ -40,12 +40,15 @@ impl RowIds {
     /// `write` adds the row's bytes to those that it is given.
     pub(crate) fn next(&mut self, time: Nanos, write: impl FnOnce(&mut Vec<u8>)) -> Id {
         let hash = self.hasher.row(write);
+        Id::new(IdKind::Record, time, self.next_occurrence(hash))
+    }
+
+    pub(crate) fn next_occurrence(&mut self, hash: u128) -> u128 {
         let before = self.occurrences.entry(hash).or_default();
-        let hash = match std::mem::replace(before, *before + 1) {
+        match std::mem::replace(before, *before + 1) {
             0 => hash,
             before => self.hasher.combine(Tag::Occurrence, [hash, before.into()]),
-        };
-        Id::new(IdKind::Record, time, hash)
+        }
     }
 
     /// For the rows of a `request` within `times` that could be retries. `writers` has one for each row.

@@ -226,7 +226,21 @@ fn leave_out_pieces(request: &Identity, mut known: Vec<&Part>, fates: &mut [Fate
 /// count together with those that are left out already.
 fn leave_out_equal_rows(request: &Identity, stored: &IdSet, fates: &mut [Fate]) {
     let found = request.row_ids.iter().filter(|it| stored.contains(it.1));
-    let mut found = found.map(|it| it.0 as usize).peekable();
+    let found = Vec::from_iter(found.map(|it| it.0 as usize));
+    // A live row that has cancelled one of several equal logs by another id cancels no second.
+    let mut surplus = AHashSet::new();
+    for of_line in request.twins.chunk_by(|a, b| a.0 == b.0) {
+        let rows = of_line.iter().map(|it| it.1 as usize);
+        let live = rows.clone().filter(|it| found.binary_search(it).is_ok());
+        let (kept, left_out): (Vec<_>, Vec<_>) =
+            rows.clone().partition(|&at| fates[at] == Fate::Kept);
+        let spare = live.count().saturating_sub(left_out.len());
+        surplus.extend(kept.into_iter().skip(spare));
+    }
+    let mut found = found
+        .into_iter()
+        .filter(|it| !surplus.contains(it))
+        .peekable();
     let (rows, blocks) = (&request.rows, request.parts.iter());
     let blocks = blocks.filter(|it| matches!(it.shape, Shape::Block { .. }));
     let with_twins = AHashSet::from_iter(request.twins.iter().map(|it| it.1 as usize));

@@ -1,6 +1,7 @@
 //! Works out ids from the rows of a data file, for a recovery that has lost their own. A record that names
 //! itself gets its id back. Any other gets that of its row (`row_ids`).
 
+use itertools::Itertools;
 use stratum_model::{Log, Nanos, Origin, Signal, Span, Tenant, Value};
 
 use crate::{
@@ -96,11 +97,18 @@ impl StoredRowIds {
         let next = IdentityBuilder::new(&self.tenant, self.signal, None);
         let identity = std::mem::replace(&mut self.builder, next).finish();
         let identity = identity.expect("a set is small");
+        // A block may have had a record several times, and each occurrence has an id of its own.
+        let mut occurrences = RowIds::new(&self.tenant, self.signal);
+        let named = identity.parts.iter().filter(|it| it.shape == Shape::Named);
+        let named = named.unique_by(|it| (it.id, it.rows.start)).map(|part| {
+            let (Id { time, hash }, receipt) = part.item(&identity.rows);
+            let hash = occurrences.next_occurrence(hash);
+            (part.kind, (Id { time, hash }, receipt))
+        });
+        let named = Vec::from_iter(named);
         self.sets.push(Ids::from_fn(|kind| {
-            let parts = identity.parts.iter();
-            let named = parts.filter(|it| it.kind == kind && it.shape == Shape::Named);
             let of_rows = self.of_rows.iter().filter(|_| kind == IdKind::Record);
-            let named = named.map(|it| it.item(&identity.rows));
+            let named = named.iter().filter(|it| it.0 == kind).map(|it| it.1);
             named.chain(of_rows.map(|&id| (id, None))).collect()
         }));
         self.of_rows.clear();

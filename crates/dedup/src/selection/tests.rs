@@ -40,9 +40,9 @@ fn check(requests: &[&str], expected: &[&str]) {
     assert_eq!(store(&mut Ids::default(), &requests), expected, "together");
 }
 
-/// The `live` rows have no ids but their own. Each row here is its text.
-#[track_caller]
-fn check_after_a_recovery(live: &str, retry: &str, expected: &str) {
+/// The marks of a `retry`, if the `live` rows have ids of their own, and no others are stored but those of the
+/// request that is `known`. Each row here is its text.
+fn after_a_recovery(live: &str, known: &str, retry: &str) -> String {
     let (tenant, signal) = (Tenant::default(), Signal::Logs);
     let write = |row: &str| {
         let row = row.to_owned();
@@ -55,12 +55,14 @@ fn check_after_a_recovery(live: &str, retry: &str, expected: &str) {
     let (mut stored, mut request) = (ids.finish().remove(0), identity(retry));
     let rows = retry.split_whitespace().filter(|it| *it != "|").map(write);
     crate::RowIds::new(&tenant, signal).give_to(&mut request, TimeRange::ALL, rows);
-    assert_eq!(store(&mut stored, &[request]), [expected]);
+    store(&mut stored, &[identity(known)]);
+    store(&mut stored, &[request]).remove(0)
 }
 
 #[test]
 fn rows_that_have_lost_their_ids_make_a_retry_by_the_same_rule() {
-    let (check, live) = (check_after_a_recovery, "a@1001 b@1002 c@1003 d@1004 e@1005");
+    let check = |live, retry, expected| assert_eq!(after_a_recovery(live, "", retry), expected);
+    let live = "a@1001 b@1002 c@1003 d@1004 e@1005";
     check(live, live, "-----");
     check(live, "c@1003 a@1001 e@1005 | x@1006", "---+");
     check(live, "c@1003 d@1004 e@1005 f@1006", "---+");
@@ -73,6 +75,8 @@ fn rows_that_have_lost_their_ids_make_a_retry_by_the_same_rule() {
     check("a@1000 b@2000", "a@1000 b@2000", "++");
     check("a@1000 b@2000", "a@1000 b@2000 x@2001", "+++");
     check(live, "a@1001 a@1001 b@1002", "-+-2");
+    let retry = format!("c@1003 {live}");
+    assert_eq!(after_a_recovery(live, live, &retry), "+-----5");
 }
 
 #[test]

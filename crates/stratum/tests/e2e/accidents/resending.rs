@@ -12,7 +12,7 @@ use super::histories::{
 use super::salvage::{holding, recover, recover_in_doubt, without};
 use super::{Objects, copy_of, put_all, stop};
 use crate::bed::Bed;
-use crate::records::{DAY, attributes, log, logs_of, now, numbered};
+use crate::records::{DAY, attributes, log, logs_of, now, numbered, span, spans_of};
 
 const IDS: [&str; 2] = ["ids/", "id-copies/"];
 const MILLISECOND: u64 = 1_000_000;
@@ -81,6 +81,24 @@ async fn records_whose_ids_are_lost_are_known_by_their_rows() {
     ];
     store_all(&bed, &new).await;
     assert_eq!(counts(&bed).await, [191, 20]);
+}
+
+#[tokio::test]
+async fn so_is_each_of_the_equal_named_records_of_a_block() {
+    let time = now();
+    let line = |time| LogRecord {
+        attributes: attributes(&[("log.record.uid", "1")]),
+        ..log(time, "paid")
+    };
+    let exports = [
+        logs_of("shop", [time, time, 0, 0].map(line)),
+        spans_of("shop", [1, 2, 2, 2].map(|it| span(1, it, "pay", time))),
+    ];
+    let mut bed = holding(&without(&merged(&Objects::new(), &exports).await, &IDS)).await;
+    recover(&bed).await;
+    bed.cluster.start_stopped().await.unwrap();
+    store_all(&bed, &exports).await;
+    assert_eq!(counts(&bed).await, [4, 4]);
 }
 
 /// The backup read `ids/` last, after the segments of its own records had been merged with later ones.
