@@ -424,4 +424,5 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | While it loads a pipe, `stratum ingest` takes up to 9 s to obey a first Ctrl-C or SIGTERM | [N](bugs/N-ctrl-c-drops-the-end-of-a-pipe.md) |
 | In SQL, a text column beside a number in `CASE` or `UNION` [is a 400](bugs/N-numbers-become-texts-in-a-case.md). `concat` writes a boolean as `t` or `f`, and the text of `round(x, n)` has all its places. An integer literal beyond 64 bits is a decimal. `round(decimal, n)` has `n` places in every plan, and an average of a wide decimal has 16. `array_agg(DISTINCT …)` and `string_agg(DISTINCT …)` sort, and their statements are not shuffled | [N](bugs/N-numbers-have-other-digits.md), [N](bugs/N-a-rounded-decimal-changes-its-type.md), [N](bugs/N-distinct-values-come-in-any-order.md) |
 | A row that came under a key, or a log without a uid whose block has no certain times, has 8 or 13 more characters in `_types`. Earlier releases pass over them. A flush's lineage and a merge's gain fields, and so do heartbeats | [RC3](bugs/RC3-recover-drops-one-of-two-histories.md#cost), [N](bugs/N-a-backup-misses-a-merge.md) |
+| A row that came under a key, or a log without a uid whose block has no certain times, has 8 or 13 more characters in `_types`, which came to about one byte once compressed. Earlier releases pass over them. A flush's lineage and a merge's gain fields, and so do heartbeats | [RC3](bugs/RC3-recover-drops-one-of-two-histories.md#cost), [N](bugs/N-a-backup-misses-a-merge.md) |
 | A recovery that forgets ids stores one for each live log without a uid of those times. Requests with such times then ask for about twice as many ids | [N](bugs/N-forgotten-ids-double-retries.md#cost) |

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of 831e09a
-- **Test:** `accidents::resending::so_is_each_of_the_equal_named_records_of_a_block`
+- **Test:** `accidents::resending::so_is_each_of_the_equal_named_records_of_a_block`. The case that showed the bug fails on 831e09a, and holds with the fix.
 
 ## How it showed
 A block had one span twice. A recovery worked out its ids again, the request was sent again, and there were three.

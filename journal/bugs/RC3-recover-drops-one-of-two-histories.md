@@ -28,6 +28,7 @@ It follows the signatures in the column `_types`. So the store's format stays 4,
 
 ## Cost
 A row group has 8 more bytes for each such block or request that it has rows of, 13 for a key, times the different signatures among them, before compression. Its rows need wider codes for those.
+Of 50,000 short logs with milliseconds, merged, each took 12.3 bytes before. It takes 12.9 if they came in blocks of 5, and 13.3 in blocks of 50 whose times interleave.
 Logs without an identity that are sent again after their file was lost are there twice if that file is put back.
 
 ## Still open
