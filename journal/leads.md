@@ -4,6 +4,7 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 **Seen, with no test**
 - `stddev` in a sliding window takes about eight times as long.
+- A recovery that is killed after it has written a segment of ids, and is run again, says that some ids are forgotten and reads the files of their times, though nothing is missing. No retry was doubled.
 - Up to three pasted words that are no valid query get a 400.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.
 
