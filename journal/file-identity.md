@@ -50,6 +50,17 @@ Other kinds of history found [losses](bugs/N-ingest-takes-peers-for-copies.md#a-
 
 In 400 more, c796b1d made every load and this loader one more. It added rows in 8, all of text without times that `copy` or `copytruncate` had rotated. In another 400, half of them with times of day alone, it added rows in 4, all in mirrors and without dates. c796b1d keeps no note of a file that it took for a copy, so such a file counts as new, and the command says so.
 
+After [the third pass](bugs/N-equal-openings-of-a-file.md#a-third-pass), on new seeds. The two losses of that run are the last two that it describes, and were fixed afterwards.
+
+| histories that lost / doubled lines | histories | now | 831e09a | c796b1d |
+|---|--:|--:|--:|--:|
+| mirrors without times | 200 | 0 / 17 | 0 / 30 | 0 / 14 |
+| text that could recur | 300 | 0 / 14 | 0 / 14 | 7 / 22 |
+| with chores | 200 | 1 / 23 | 1 / 26 | 2 / 38 |
+| three replicas | 60 | 1 / 1 | 0 / 1 | 31 / 4 |
+
+Of the mirrors' 17, 14 have only times of day, and 3 are java.util.logging's. In 300 histories each, an upgrade midway from 831e09a or from c796b1d lost no line.
+
 `ingest::identity::tests::sweep` is a smaller one without a node.
 
 ## Cost

@@ -45,6 +45,10 @@ Truncation keeps a file's inode and birth, but frees its blocks. So on ext4 a no
 The price is that a short file without dates which has grown, and is fetched into its place without its time, is stored again, as an unchanged one already was.
 `zeros_that_a_program_allocates_ahead_are_no_text` now writes into its file as such a program does, where it truncated it. The `known_issue_` test of `copytruncate` does likewise, to stand for a file system that shows nothing.
 
+Random histories, in which each generation repeats the last one's text, found two more losses of long files. Their tests are in `peers`.
+- A longer file that was renamed to the counter of a deleted one passed for that one, grown. It is now the next generation, unless it is a copy with its time.
+- Another machine's file passed for one that had moved, while the noted one was only rotated. Its inode is now looked for in its folder, and replicas' folders show no move.
+
 ## Still open
 In each row, a run sees the same files, notes and replies in both histories. So no loader is right in both.
 

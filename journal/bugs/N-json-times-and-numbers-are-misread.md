@@ -10,6 +10,7 @@
 |---|---|---|
 | JSON of nginx, Grafana, Envoy, loguru, Google Cloud or Kubernetes' audit | the time of arrival, unsaid, since only 13 names were looked at | these are read. Any other member that looks like a time is counted as unread |
 | `{"version": 2.0}` | `2`, since it was sent as a float if serde would print it alike | it is sent as its text |
+| a string with half a surrogate pair | its quotes and escapes, undecoded | that half is U+FFFD |
 | `{severity=critical} INFO` | `FATAL` | a level in capitals outranks a `severity` in small letters |
 
 The tester's two scripts failed on 831e09a, and pass.

@@ -464,11 +464,9 @@ fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
     let has_all = file.begins_with(old);
     if new.folder != old.folder {
         let has_moved =
-            has_all && !note.is_taken && new.name == old.name && old.current().is_none();
-        return has_moved
-            || (new.opening.has_clock
-                && new.seed == old.seed
-                && !names::are_folders_of_replicas(&new.folder, &old.folder));
+            || has_all && !note.is_taken && new.name == old.name && old.has_left_its_folder();
+        return !names::are_folders_of_replicas(&new.folder, &old.folder)
+            && (has_moved() || (new.opening.has_clock && new.seed == old.seed));
     }
     // The shorter was copied from a file that was there before it, and has gone on growing.
     let is_snapshot = |shorter: &Sighting, longer: &Sighting| {
@@ -497,7 +495,11 @@ fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
         && new.name == new.seed
         && names::adds_to(&old.name, &new.name)
         && new.written <= old.written;
-    (has_all && new.name == old.name && note.is_free())
+    // A file hardly grows once it has a counter, so a longer one that is renamed to that is the next.
+    let is_next_generation = new.opening.bytes > old.opening.bytes
+        && names::counter(&new.name).is_some_and(|it| it > 0)
+        && !(file.may_be_live() || new.has_inode_of(old) || new.is_copy_with_time());
+    (has_all && new.name == old.name && note.is_free() && !is_next_generation)
         || is_left_behind
         || (new.is_named_as_copy_of(old) && note.is_free())
         || (names::without_backup_suffix(&new.name) == old.name && new.name != old.name)

@@ -1,6 +1,11 @@
 //! What the file system shows of a file, or of two. `evidence` draws the conclusions.
 
-use std::{cmp::Ordering, fs::Metadata, os::unix::fs::MetadataExt, path::Path};
+use std::{
+    cmp::Ordering,
+    fs::{self, Metadata},
+    os::unix::fs::MetadataExt,
+    path::Path,
+};
 
 use super::{
     names,
@@ -81,8 +86,18 @@ impl Sighting {
 
     /// Whether its path still has its inode, as after a rotation that copies.
     pub fn is_in_place(&self) -> bool {
-        let identity = |it: Metadata| (it.ino(), it.created().ok().map(notes::nanos));
-        self.current().map(identity) == Some((self.inode, self.born))
+        self.current().is_some_and(|it| self.is_of(&it))
+    }
+
+    /// Whether its path has no file, and rotation has not just given it another name there.
+    pub fn has_left_its_folder(&self) -> bool {
+        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let mut files = entries.filter_map(|it| it.metadata().ok());
+        self.current().is_none() && !files.any(|it| self.is_of(&it))
+    }
+
+    fn is_of(&self, file: &Metadata) -> bool {
+        (file.ino(), file.created().ok().map(notes::nanos)) == (self.inode, self.born)
     }
 
     /// Whether it was renamed or deleted. In a mirror each fetch may do that, so it shows nothing.

@@ -1,7 +1,12 @@
 //! The members of a line of JSON as a flat list, from which some are then taken for the row.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    borrow::Cow,
+    collections::{HashMap, HashSet},
+    sync::LazyLock,
+};
 
+use regex::{Captures, Regex};
 use serde_json::Value;
 
 use crate::ingest::{members::Members, source::LINE_BYTES_MAX};
@@ -20,8 +25,23 @@ fn scalar(json: &str) -> Value {
         // A node shows `2.0` as `2`, and has its own way with exponents.
         Some(Value::Number(_)) if json.ends_with(".0") || json.contains('e') => json.into(),
         Some(value) => value,
+        None if json.starts_with('"') => {
+            serde_json::from_str(&without_half_characters(json)).unwrap_or_else(|_| json.into())
+        }
         None => json.into(),
     }
+}
+
+/// JavaScript and Java leave half a surrogate pair when they cut a string. It becomes U+FFFD.
+fn without_half_characters(json: &str) -> Cow<'_, str> {
+    static ESCAPE: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?i)\\ud[89ab]..\\ud[c-f]..|(?<half>\\ud[89a-f]..)|\\.")
+            .expect("the pattern is valid")
+    });
+    ESCAPE.replace_all(json, |escape: &Captures| match escape.name("half") {
+        Some(_) => char::REPLACEMENT_CHARACTER.to_string(),
+        None => escape[0].to_owned(),
+    })
 }
 
 /// In the order of the line, with nested keys joined by dots.

@@ -249,6 +249,33 @@ fn an_earlier_generation_is_no_snapshot_of_a_file_that_has_been_emptied_since() 
 }
 
 #[test]
+fn a_long_file_that_is_rotated_or_deleted_has_not_moved_to_another_machines_folder() {
+    let long = text(0..300, untimed);
+    for (names, away) in [
+        (["ash/job.log", "elm/job.log"], "ash/job.log.1"),
+        (["web-1/job.log", "web-2/job.log"], "deleted"),
+    ] {
+        let mut disk = Disk::new();
+        disk.load_each(&names[..1], &long);
+        disk.rename(names[0], away);
+        assert_eq!(disk.load_each(&names[1..], &long), 600, "{names:?}");
+    }
+}
+
+#[test]
+fn a_longer_generation_may_take_the_counter_of_a_deleted_one() {
+    let mut disk = Disk::new();
+    for lines in [300, 400] {
+        tick();
+        disk.append("job.log", text(0..lines, untimed));
+        disk.rename("job.log", "job.log.1");
+        disk.append("job.log", "");
+        disk.load(&["job.log.1"]);
+    }
+    assert_eq!(disk.stored.len(), 700);
+}
+
+#[test]
 fn the_age_of_a_file_in_a_mirror_shows_no_snapshot() {
     let mut disk = Disk::new();
     for (name, lines) in [("job.log", 1), ("job.log.1", 300), ("job.log", 400)] {
