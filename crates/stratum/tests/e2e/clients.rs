@@ -256,7 +256,10 @@ async fn check_cut_off_on_a_folder(can_challenge: bool) {
     }
     let is_ready = async || cluster.nodes[1].client().is_ready().await;
     link.lose_replies();
-    eventually("it steps aside", is_ready, |ready| !ready).await;
+    // An idle leader commits only after longer than this, which would also show that it runs.
+    let steps_aside = eventually("it steps aside", is_ready, |ready| !ready);
+    let steps_aside = tokio::time::timeout(std::time::Duration::from_secs(40), steps_aside);
+    steps_aside.await.expect("it stays ready");
     link.heal();
     eventually("it returns", is_ready, |ready| *ready).await;
 }
