@@ -2,6 +2,18 @@
 
 Every run of `stratum-lab check` since the fixes in [bugs/](bugs/README.md) began, but for [overload](overload.md). Earlier ones are in [checker.md](checker.md).
 
+## The scenario `oddities`
+| build | seeds | faults | outcome |
+|---|---|--:|---|
+| 831e09a, with `--kinds gateway-pages` | 70002 | 4 | **failed**: [files were lost](bugs/N-a-gateways-page-acknowledges-a-put.md) |
+| with that fix | 70001 | 24 | passed |
+| the same | 70010 | 120 | **failed** `FilesOutliveReaders`: a 503 quoted a gateway's "404 page not found", which reads as a lost file. None was lost, and the server no longer quotes it |
+| dd03403, at 1,500 records a second | 70010 to 70013 | 504 | passed, with 5.9M records and 68,157 answers |
+
+The simulation has these faults in `odd_buckets::story`. It sees only ids, so respelled retries are left to the checker and to tests of `dedup` and `api`.
+Its first form failed seed 737 of 1,200: it gave the cluster 25 s to serve while a request of the ledger's opening was still held for 30 s. The real client sends such a request again after 0.75 s.
+The story now runs twice: without dead connections and with the same limit, and with them, where the 25 s begin once their requests have ended. Both passed seeds 0 to 999.
+
 ## The test suite on a3c4220
 It ran at a load average of 100 to 145. Three of the `faults::` tests failed `QueryStatus` and `Recovers` before any fault was dealt: opening the catalog took 10 s.
 The same binary passed them when it was given priority over the machine's other work. `real_faults` failed too, for [a fix that was then replaced](bugs/README.md) (SE6).

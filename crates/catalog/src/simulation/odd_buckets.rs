@@ -14,8 +14,12 @@ use super::{
 };
 use crate::Settings;
 
-/// The random faults, and beside them each oddity a few times.
-pub async fn story(universe: Arc<Universe>) {
+/// The longest that the bucket's client waits for a reply to begin.
+const SILENCE: Duration = Duration::from_secs(30);
+
+/// The random faults, and beside them each oddity a few times. A dead connection is a fault until its
+/// request ends, so only a story that kills none shows how soon the others are overcome.
+pub async fn story(universe: Arc<Universe>, kills_connections: bool) {
     let (cluster, quiet) = faults::begin(universe.clone(), accidents::GRACE);
     let spells = async |oddity: u64| {
         for _ in 0..3 {
@@ -36,7 +40,12 @@ pub async fn story(universe: Arc<Universe>) {
         spells(0),
         spells(1),
         spells(2),
-        spells(3),
+        async {
+            if kills_connections {
+                spells(3).await;
+                sleep(SILENCE).await;
+            }
+        },
         accidents::jump_the_clock(&universe),
         faults::strike_all(&cluster, &quiet),
     );
@@ -60,7 +69,7 @@ async fn answer_as_a_gateway(universe: &Universe) {
 async fn kill_connections(universe: &Universe, node: Place) {
     let route = universe.pick(&[(node, Place::Bucket), (Place::Bucket, node)]);
     let route = route.expect("there are two");
-    (universe.network.lock().delays).insert(route, Duration::from_secs(30));
+    (universe.network.lock().delays).insert(route, SILENCE);
     sleep(universe.millis(1..750)).await;
     universe.network.lock().delays.remove(&route);
 }

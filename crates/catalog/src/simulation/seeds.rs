@@ -97,9 +97,12 @@ fn the_invariants_hold_while_links_are_slow_and_the_bucket_is_full() {
 
 #[test]
 fn the_invariants_hold_while_the_bucket_behaves_oddly() {
-    let play = |seed| (seed, simulate(seed, odd_buckets::story));
-    let runs: Vec<_> = seeds_or(0..200).into_par_iter().map(play).collect();
-    assert_all_passed(&runs);
+    for kills_connections in [false, true] {
+        let story = |universe| odd_buckets::story(universe, kills_connections);
+        let play = |seed| (seed, simulate(seed, story));
+        let runs: Vec<_> = seeds_or(0..200).into_par_iter().map(play).collect();
+        assert_all_passed(&runs);
+    }
 }
 
 #[test]
