@@ -50,7 +50,8 @@ Other kinds of history found [losses](bugs/N-ingest-takes-peers-for-copies.md#a-
 
 In 400 more, c796b1d made every load and this loader one more. It added rows in 8, all of text without times that `copy` or `copytruncate` had rotated. In another 400, half of them with times of day alone, it added rows in 4, all in mirrors and without dates. c796b1d keeps no note of a file that it took for a copy, so such a file counts as new, and the command says so.
 
-After [the third pass](bugs/N-equal-openings-of-a-file.md#a-third-pass), on new seeds. The two losses of that run are the last two that it describes, and were fixed afterwards.
+After [the third pass](bugs/N-equal-openings-of-a-file.md#a-third-pass), on new seeds. The two losses of that run are the last two that it describes, and were fixed afterwards: the same seeds then lost no line, and doubled as many.
+The tests of that pass, 18 in `copies`, `peers` and `rewrites`, were seen to fail with the rules of 831e09a.
 
 | histories that lost / doubled lines | histories | now | 831e09a | c796b1d |
 |---|--:|--:|--:|--:|
