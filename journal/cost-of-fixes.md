@@ -406,6 +406,7 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | **An export under overload or at a tenant's limit gets a 503,** where it got a 429 | [CL2](bugs/CL2-older-sdks-drop-a-batch-on-429.md) |
 | An export with a bad value beside readable records gets a 200 with `partial_success`, where it got a 400, and in JSON is read several times. `partial_success` has a new reason, for records that are older than some that were dropped | [CL8](bugs/CL8-one-bad-value-costs-the-batch.md), [WR8](bugs/WR8-a-longer-retention.md) |
 | More true retries are counted in `partial_success`: those of a block whose times show a cached clock, and cut ones that hold a log twice or match in over two places | [N](bugs/N-a-cached-clock-passes-for-certain.md), [N](bugs/N-one-stored-line-cancels-two.md) |
+| While the file of keys lists none, an export with a key gets a 503, where it got a 401. A change of keys or of the certificate is taken up half a second later | [N](bugs/N-a-rewritten-file-of-keys-drops-logs.md) |
 | An ack over HTTP has the header `Stratum-Ack`, and the reply to an export `Stratum-Age-Max` | [CL1](bugs/CL1-the-wrong-port-says-yes.md), [LI3](bugs/LI3-the-message-gives-the-time.md) |
 | Both ports answer every route. A request to a gRPC path that is not gRPC gets a 415. Without keys, `/metrics` and a change of the retention get a 403 on the port of `--grpc` | [CL1](bugs/CL1-the-wrong-port-says-yes.md), [N](bugs/N-the-port-for-grpc-administers.md) |
 | A query's body of over 20,000 JSON values is a 400. No route takes a tenth as many. A cursor of commit e3ae1b8 gets a 410, not a 400, and the 410 has other words | [AC4](bugs/AC4-requests-and-replies-pass-the-memory.md), [RC14](bugs/RC14-old-indexes-and-cursors-after-an-upgrade.md), [N](bugs/N-a-restore-reuses-snapshot-numbers.md) |

@@ -13,7 +13,7 @@ Since [CL5](CL5-the-collector-cuts-and-misses-lines.md), `include` has both name
 ## Fix
 `collector.sh` excludes a link for as long as its file is included under another name. It takes the patterns from the Collector's `print-config`, looks twice a second, and restarts the Collector when two looks in a row call for other exclusions. The first and third tests fail with the script of 831e09a.
 
-An earlier fix gave both readings the same uid. It covered only lines with times in files with dated names, could lose a line of an overwritten file, and [doubled rotated files](N-resolving-links-doubles-rotated-files.md). It is gone, and so is `STRATUM_HAS_LINKS`.
+An earlier fix gave both readings the same uid. It covered only lines with times in files with dated names, and a tester found that `app.log-20270104` was not among those. It could lose a line of an overwritten file, and [doubled rotated files](N-resolving-links-doubles-rotated-files.md). It is gone, and so is `STRATUM_HAS_LINKS`.
 
 ## Cost
 A restart for each new link of that kind. With 3,000 files the looks take about 8% of a core.

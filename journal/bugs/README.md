@@ -430,3 +430,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-numbers-fall-at-a-recovery.md) | Snapshots' numbers fall at a recovery if the bucket's clock was once ahead | fixed | `a_recovery_numbers_its_snapshot_above_one_that_a_wrong_clock_gave` |
 | [N](N-sudo-locks-a-node-out.md) | After `sudo stratum retention` on a folder, its node cannot lead | fixed | `what_root_makes_in_a_users_directory_is_that_users` |
 | [N](N-recover-forgets-a-named-twin.md) | A recovery gives one id to the equal spans or uids of a block | fixed | `accidents::resending::so_is_each_of_the_equal_named_records_of_a_block` |
+| [N](N-a-rewritten-file-of-keys-drops-logs.md) | A file of keys that is rewritten in under a second makes clients drop their data | fixed | `access::keys::an_export_is_told_to_retry_while_the_file_of_keys_is_empty` |

@@ -8,9 +8,9 @@ use std::{fs, path::PathBuf, thread, time::Duration};
 use anyhow::Context;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// In polls. A change is taken up once the files have stood still: one that is half written may be
-/// valid, and would lock clients out.
-const STILL_POLLS: u32 = 2;
+/// In polls. A change is taken up once the files have stood still for a second: one that is half written
+/// may be valid, and would lock clients out.
+const STILL_POLLS: u32 = 4;
 /// Files that go on changing are taken as they are after so many, or a revoked key would go on working.
 const UNSETTLED_POLLS_MAX: u32 = 6;
 /// Even then they must be the same after this pause, and not be empty, as in the middle of a rewrite.
@@ -128,6 +128,17 @@ mod tests {
             applied.recv_timeout(Duration::from_millis(100)).is_ok()
         });
         assert!(is_taken_up);
+    }
+
+    #[test]
+    fn a_file_has_a_second_to_be_written() {
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        let applied = applied(file.path().to_owned());
+        applied.recv().unwrap();
+        let began = std::time::Instant::now();
+        file.write_all(b"half of the keys\n").unwrap();
+        applied.recv().unwrap();
+        assert!(began.elapsed() >= Duration::from_secs(1));
     }
 
     #[test]

@@ -90,6 +90,13 @@ impl Gate {
 
 impl Keyed {
     fn admit(&mut self, secret: &[u8], scopes: &[Scope]) -> Result<Grant, Failure> {
+        // OTLP clients drop their data on a 401, and a file is mostly empty because its writer is slow or
+        // has failed.
+        if self.keys.count() == 0 && scopes == [Scope::Write] {
+            return Err(Failure::unavailable(
+                "this node's --keys lists no key just now",
+            ));
+        }
         let key = self
             .keys
             .find(secret)

@@ -173,6 +173,26 @@ async fn keys_are_added_and_revoked_without_a_restart() {
     assert_eq!(status_of(bed.client(0).sql("SELECT 1").await), 401);
 }
 
+/// As `program > keys.toml` leaves it, until the program has written it.
+#[tokio::test]
+async fn an_export_is_told_to_retry_while_the_file_of_keys_is_empty() {
+    let keys = KeyFile::new();
+    let key = keys.add("acme", "write");
+    let bed = Bed::start([keys.node("all")]).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let export = async |key: &str| {
+        let request = http.post(format!("{}/v1/logs", bed.client(0).url()));
+        status(request.bearer_auth(key).json(&json!({}))).await
+    };
+    let whole = std::fs::read(keys.path()).unwrap();
+    std::fs::write(keys.path(), "").unwrap();
+    let own = async || export(&key).await;
+    assert_eq!(eventually("it is refused", own, |it| *it != 200).await, 503);
+    std::fs::write(keys.path(), whole).unwrap();
+    assert_eq!(eventually("it is back", own, |it| *it != 503).await, 200);
+    assert_eq!(export("another").await, 401);
+}
+
 #[tokio::test]
 async fn a_key_is_known_by_its_sha256() {
     let keys = KeyFile::new();
