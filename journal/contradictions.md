@@ -9,7 +9,7 @@ A review of commit c796b1d found 28 pairs of sentences that could not both be tr
 | X1 | whether SIGTERM keeps the Collector from reading lines again | Reworded: it does not always. Those without fine times are [impossible](bugs/N-a-line-that-the-collector-reads-again.md) to recognise |
 | X2 | which of those lines are doubled, and `HOSTNAME` | Reworded: one rule, in collector.md. `deploy/collector.sh` sets `HOSTNAME` |
 | X3 | `recover` exits with 0, and an unacknowledged upload lies beside its retry | [Impossible](bugs/N-recover-keeps-a-refused-upload.md#still-open) to leave it out. The command names it, and the runbook says so |
-| X4 | one tenant's writes never stop another's | [Open](bugs/U11-floods-and-unfinished-bodies.md#still-open) at the leader, whose calls name no tenant |
+| X4 | one tenant's writes never stop another's | [Fixed](bugs/U11-floods-and-unfinished-bodies.md#fix): the leader shares its room for ids among tenants |
 | X5 | a retry is known however it is regrouped | Impossible for [a small piece](bugs/N-small-cut-piece-is-doubled.md), and open for [a sampled or mixed block](bugs/N-a-reordered-retry-is-doubled.md#still-open). The README says which regroupings are covered |
 | X6 | equal records are all kept | [Fixed](bugs/N-one-stored-line-cancels-two.md), but for a piece that equals part of another, which is open |
 | X7 | nothing is left out in silence if chance could explain it | [Fixed](bugs/N-a-cached-clock-passes-for-certain.md) where a block shows its clock's ticks, and open elsewhere |
@@ -23,7 +23,7 @@ A review of commit c796b1d found 28 pairs of sentences that could not both be tr
 | X15 | the exit code of `recover --keep-all` | Reworded: 3 only if some doubt is left |
 | X16 | `random()` in a nested correlated subquery | [Open](bugs/N-right-answers-became-refusals.md#still-open). The table of refusals now has it |
 | X17 | a tail has no gap, even after a restore | [Fixed](bugs/N-a-restore-reuses-snapshot-numbers.md#the-cure-of-bare-numbers) |
-| X18 | a node that is cut off refuses after 45 s | [Open](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md#still-open) for a machine that was frozen with all its clocks |
+| X18 | a node that is cut off refuses after 45 s | [Impossible](bugs/N-a-frozen-leader-confirms-an-old-snapshot.md#still-open) for a machine that was frozen with all its clocks, unless no cut-off node answers at all |
 | X19 | a node stays under `--memory` | Open for [128 MiB](bugs/N-smallest-node-passes-its-memory.md), [a small leader](bugs/U11-floods-and-unfinished-bodies.md#still-open) and [fragmentation](bugs/N-the-leader-grows-in-a-soak.md). guarantees.md names all three |
 | X20 | acks stay above 80% under overload | [Open](bugs/N-acks-fall-under-overload.md#still-open) on a busy machine |
 | X21 | a batch waits at most `--flush-interval` | Reworded everywhere: the 500 ms in an overload are [what a fix cost](bugs/N-acks-fall-under-overload.md#cost) |

@@ -399,6 +399,7 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | A flushed file's lineage lists its equal lines and its logs' former ids. A merged file's names its ancestors, in up to 20 KiB | [N](bugs/N-one-stored-line-cancels-two.md), [N](bugs/N-a-recovery-doubles-a-retry-across-the-upgrade.md), [N](bugs/N-a-backup-misses-a-merge.md) |
 | The bucket has `probe/anchor`. A folder has `cluster/challenge`, which any node writes that has lost a running leader, and `.stratum-owner` in each directory that it links to | [N](bugs/N-endpoint-pointed-at-a-copy.md), [AC2](bugs/AC2-a-cut-off-node-stays-ready.md), [N](bugs/N-a-copy-shares-a-linked-folder.md) |
 | The catalog's head, its epochs and members, a recovery's baseline, the heartbeat and the calls to the leader gain fields. A stale answer makes a new call to peers, which earlier releases refuse | [WR1](bugs/WR1-keys-in-another-order.md), [WR10](bugs/WR10-a-folders-clock-steps-back.md), [RC1](bugs/RC1-lost-records-are-acknowledged.md), [N](bugs/N-slow-puts-refuse-every-write.md), [N](bugs/N-a-name-gets-the-last-leaders-tag.md), [N](bugs/N-an-old-ingesters-upload-is-a-stranger.md), [N](bugs/N-a-clock-set-back-at-a-freeze.md) |
+| A look-up of ids at the leader names its tenant. One from an earlier release counts as the default tenant's | [U11](bugs/U11-floods-and-unfinished-bodies.md) |
 | The partial states of sums and statistics have changed, so old and new nodes do not help with each other's scans or shuffles. The web UI refuses an old node's answer to a search with filters | [SE8](bugs/SE8-sums-are-not-exact.md), [N](bugs/N-statistics-differ-between-runs.md), [UI2](bugs/UI2-a-click-finds-other-rows.md) |
 | `stratum ingest` sends files to the new `/v1/lines`, so nodes are upgraded first. Its uids and its notes, now in `files/`, are new | [FI1](bugs/FI1-equal-lines-of-different-files.md), [FI2](bugs/FI2-a-rotated-file-is-stored-again.md), [FI3](bugs/FI3-a-mirrored-or-copied-file-is-stored-again.md) |
 | `deploy/collector.yaml` sends only over gRPC, and its upgrade takes [four steps](../docs/collector.md#upgrading) | [CL4](bugs/CL4-the-collector-loses-its-queue.md), [CL5](bugs/CL5-the-collector-cuts-and-misses-lines.md), [CL6](bugs/CL6-the-collector-doubles-lines.md) |

@@ -95,7 +95,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [U08](U08-parse-and-relations-are-cut-unsaid.md) | `parse` reads only 64 KiB, and no answer says how far relations reach | fixed | `search_corners::parse_reads_the_whole_of_a_long_line` |
 | [U09](U09-unexplained-runs.md) | Results that the journal never explained | partly fixed | `accidents::power_cut::what_was_acknowledged_had_been_synced` |
 | [U10](U10-admitted-limits-of-leadership.md) | Limits of leadership that the documents admit | partly fixed | `simulation::two_leaders::known_issue_two_leaders_can_write_while_the_bucket_ignores_conditions` |
-| [U11](U11-floods-and-unfinished-bodies.md) | Many attribute keys, gzip bombs and an unfinished Flight body | partly fixed | `catalog::tests::known_issue_one_tenants_ids_can_fill_the_leaders_room` |
+| [U11](U11-floods-and-unfinished-bodies.md) | Many attribute keys, gzip bombs and an unfinished Flight body | partly fixed | `leader::ids::tests::known_issue_a_small_leader_admits_a_call_of_any_size` |
 | [U12](U12-zstd-bombs-and-forged-addresses.md) | zstd bombs take a small node past its memory; forged `X-Forwarded-For` | fixed | `otlp::compression::tests::a_large_window_is_charged` |
 | [N](N-a-bare-key-is-misread.md) | A bare key of `USING` is taken from an outer query, or has no type | fixed | `sql::scripts::joins` |
 | [N](N-a-cached-clock-passes-for-certain.md) | Equal lines of two writers on a cached clock are left out in silence | partly fixed | `known_issue_equal_lines_of_two_workers_on_a_cached_clock_are_left_out_in_silence` |

@@ -1,8 +1,8 @@
 # U11: Many attribute keys, gzip bombs and an unfinished Flight body
 
 - **State:** partly fixed
-- **Test:** `api::tests::a_flight_call_whose_body_never_ends_is_refused`; `catalog::tests::the_leader_takes_in_only_so_many_ids_at_once`, `the_leader_takes_in_one_huge_commit_at_a_time` and `a_huge_commit_and_small_calls_do_not_keep_each_other_out`; for the keys, those of M01;
-  open: `catalog::tests::known_issue_one_tenants_ids_can_fill_the_leaders_room` and `leader::ids::tests::known_issue_a_small_leader_admits_a_call_of_any_size`
+- **Test:** `api::tests::a_flight_call_whose_body_never_ends_is_refused`; `catalog::tests::the_leader_takes_in_only_so_many_ids_at_once`, `the_leader_takes_in_one_huge_commit_at_a_time` and `a_huge_commit_and_small_calls_do_not_keep_each_other_out`; `one_tenants_ids_do_not_keep_anothers_out_of_the_leaders_room`, which fails if no claim is made; for the keys, those of M01;
+  open: `leader::ids::tests::known_issue_a_small_leader_admits_a_call_of_any_size`
 
 ## How it showed
 2.25M different attribute keys took a node to 1,580 MiB of 1,024. Gzip bombs were never charged to a tenant's rate. An unfinished Flight body was still open after 70 s, where 30 are promised.
@@ -18,6 +18,8 @@ In nine exports, the keys took a node of 1 GiB to 537 MiB while it stored them, 
 - The leader bounded the commits that wait for it by their number, 4,096, and not by their ids. So one that fell behind held the ids of all that every ingester had in its memory, and then wrote them as one version, with several copies.
   Calls that are being answered may now hold a quarter of its memory for ids, and at least 32 MiB. Others are told to come back.
   A call must leave as much of that as it takes, and none counts as more than just over a third. So only one that is larger than that is in at a time, and the bound is passed by no more than the rest of that one.
+- One tenant whose calls were slow could keep that room full against another with batches as large. Each call now names its tenant. One that is refused for what others hold gets a claim, and they must leave its room free until it is in (`leader/id_room.rs`).
+  The known issue's test made one attempt while the room was full, which no bound could let in. Its successor asks as an ingester does, while the other tenant goes on.
 
 ## Cost
 A leader that is that far behind is sent the same ids again.
@@ -39,8 +41,6 @@ Leave a node's container room above `--memory`.
 A leader of 256 MiB or less reaches about 310 MiB when larger nodes send it exports of 900,000 records. Give it 512 MiB, or as much as the ingesters.
 Only the sender's memory bounds a call. The test shows that in bytes of ids, without the copies that the leader then makes of them: it admits one call that is larger than all its memory for ids.
 To refuse such a call would refuse that export for good, and to split it would take a commit in several parts. Neither was attempted.
-
-The leader does not know whose ids a call has. So a tenant whose look-ups are slow can fill that room against another whose batches are as large, though never against one whose batches count for under half as much.
 
 ## Review
 A second engineer attacked the bound on ids. A commit with as many as the bound needed the leader to be idle, so on a busy cluster it was refused for good, and once admitted it would have kept out every other call. The new test shows the first, and both are fixed.

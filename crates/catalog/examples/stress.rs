@@ -257,7 +257,7 @@ async fn blocks(catalog: &Catalog, rate: i64, seconds: Range<i64>) -> Result<()>
         );
         // As an ingester does, it goes on without an answer at first.
         let mut known = catalog
-            .hold(holder, ids.clone(), Duration::from_secs(1))
+            .hold(holder.clone(), ids.clone(), Duration::from_secs(1))
             .await;
         let was_new = loop {
             if known.is_ok_and(|known| known.stored == *ids) {
@@ -267,7 +267,7 @@ async fn blocks(catalog: &Catalog, rate: i64, seconds: Range<i64>) -> Result<()>
                 break true;
             }
             known = catalog
-                .hold(holder, ids.clone(), Duration::from_secs(4))
+                .hold(holder.clone(), ids.clone(), Duration::from_secs(4))
                 .await;
         };
         Ok(((began.elapsed(), sent.elapsed()), was_new))

@@ -58,6 +58,8 @@ pub enum Request {
     /// Asks which of a batch's ids are stored or held, and holds the others for it.
     Hold {
         holder: u64,
+        /// Releases up to commit 831e09a name none.
+        tenant: Option<Tenant>,
         ids: Arc<Ids>,
     },
     /// Some of the cluster's nodes, for a node to compare itself with.
@@ -90,7 +92,7 @@ oneof!(Request {
     6 Release { 1 id },
     7 Claimed,
     8 Totals(tenant),
-    9 Hold { 1 holder, 2 ids },
+    9 Hold { 1 holder, 2 ids, 3 tenant },
     10 Peers,
     11 PingLeader,
     12 TimeBucket { 1 is_large },

@@ -118,7 +118,7 @@ impl Flusher {
     /// Answers every member.
     pub async fn flush(&self, tenant: &Tenant, batch: Vec<Member>) {
         let mut flush = Flush {
-            holder: self.catalog.new_holder(),
+            holder: self.catalog.new_holder().of(tenant),
             started: Instant::now(),
             stalls: batch
                 .iter()
@@ -157,7 +157,7 @@ impl Flusher {
     async fn round(&self, object: ObjectName, flush: &mut Flush, members: Vec<Member>) {
         let all = select(&members, &Ids::default());
         let question = Arc::new(all.question(&identities(&members)));
-        let answer = self.catalog.hold(flush.holder, question, ASK_TIMEOUT);
+        let answer = self.catalog.hold(flush.holder.clone(), question, ASK_TIMEOUT);
         let Ok(known) = answer.await else {
             flush.groups.push(members);
             return sleep(ASK_PAUSE).await;

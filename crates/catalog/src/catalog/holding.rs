@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use stratum_dedup::{Ids, Known};
-use stratum_model::{Entry, Nanos, TimeRange};
+use stratum_model::{Entry, Nanos, Tenant, TimeRange};
 
 use super::{handle::Catalog, writing::ATTEMPT_TIMEOUT};
 use crate::{
@@ -14,12 +14,20 @@ use crate::{
 };
 
 /// Stands for one batch, so that it does not meet its own holds when it asks again.
-#[derive(Clone, Copy, Debug)]
-pub struct Holder(u64);
+#[derive(Clone, Debug)]
+pub struct Holder(u64, Option<Tenant>);
+
+impl Holder {
+    /// Says whose batch it is, so that the leader can share its room out.
+    #[must_use]
+    pub fn of(self, tenant: &Tenant) -> Self {
+        Self(self.0, Some(tenant.clone()))
+    }
+}
 
 impl Catalog {
     pub fn new_holder(&self) -> Holder {
-        Holder(self.random())
+        Holder(self.random(), None)
     }
 
     pub fn random(&self) -> u64 {
@@ -64,7 +72,7 @@ impl Catalog {
     /// makes one attempt. A commit is checked whether or not this was called.
     pub async fn hold(
         &self,
-        Holder(holder): Holder,
+        Holder(holder, tenant): Holder,
         ids: Arc<Ids>,
         timeout: Duration,
     ) -> Result<Known> {
@@ -73,7 +81,7 @@ impl Catalog {
         }
         // The timeout is not the link's, which would take a slow look-up for a sign that the leader
         // is gone.
-        let request = Request::Hold { holder, ids };
+        let request = Request::Hold { holder, tenant, ids };
         match within(
             timeout,
             "looking up ids",

@@ -760,21 +760,34 @@ async fn the_leader_takes_in_only_so_many_ids_at_once() {
     assert!(versions.chunk_by(Version::eq).all(is_small), "{versions:?}");
 }
 
-/// A call does not say whose its ids are, so the room for them is not shared out.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "another tenant was kept out")]
-async fn known_issue_one_tenants_ids_can_fill_the_leaders_room() {
+async fn one_tenants_ids_do_not_keep_anothers_out_of_the_leaders_room() {
     let (bucket, catalog) = over_a_faulty_bucket(128 << 20).await;
     let second = Duration::from_secs(1);
     bucket.fail_under(Some(("commits/", Fault::Delay(second * 3 / 2))));
+    // Ten megabytes each, of 32 MiB. Each that ends is followed by the next at once.
     let records = |at| records(i64::MAX - at, 650_000);
-    let own = (0..2).map(|at| catalog.commit(entry(&catalog, 0), records(at)));
+    let own = async |sender: i64| {
+        for round in 1..8 {
+            let commit = catalog.commit(entry(&catalog, 0), records(2 * round + sender));
+            commit.await.unwrap();
+        }
+    };
     let other = async {
         tokio::time::sleep(second / 10).await;
-        let known = catalog.hold(catalog.new_holder(), records(2), second);
-        known.await.expect("another tenant was kept out");
+        let holder = catalog.new_holder().of(&"other".parse().unwrap());
+        // As an ingester asks.
+        let ids = records(0);
+        for _ in 0..50 {
+            let known = catalog.hold(holder.clone(), ids.clone(), 4 * second);
+            if known.await.is_ok() {
+                return;
+            }
+            tokio::time::sleep(second * 2 / 25).await;
+        }
+        panic!("another tenant was kept out");
     };
-    tokio::join!(join_all(own), other);
+    tokio::join!(own(0), own(1), other);
 }
 
 #[tokio::test(start_paused = true)]

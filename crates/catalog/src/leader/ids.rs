@@ -9,13 +9,13 @@ use stratum_dedup::{
     Archiver, Holds, IdIndex, IdKind, Ids, Known, Lookup, Manifest, NextPack, Now, Unavailable,
     Update,
 };
-use stratum_model::{Nanos, Version};
+use stratum_model::{Nanos, Tenant, Version};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::Semaphore,
     time::{sleep, timeout},
 };
 
-use super::{clocks::Clocks, leadership::Leadership, rows, surroundings::Surroundings};
+use super::{clocks::Clocks, id_room::{Admitted, IdRoom}, leadership::Leadership, rows, surroundings::Surroundings};
 use crate::{
     error::{CatalogError, Result},
     protocol::{Change, Reply},
@@ -46,9 +46,7 @@ pub struct StoredIds {
     index: Arc<IdIndex>,
     around: Surroundings,
     holds: Mutex<Holds>,
-    in_flight_bytes_max: usize,
-    /// Has a permit for each of those bytes.
-    in_flight: Arc<Semaphore>,
+    in_flight: IdRoom,
     carrying_on: Arc<Semaphore>,
 }
 
@@ -63,8 +61,7 @@ impl StoredIds {
             )),
             around: around.clone(),
             holds: Mutex::default(),
-            in_flight_bytes_max,
-            in_flight: Arc::new(Semaphore::new(in_flight_bytes_max)),
+            in_flight: IdRoom::new(in_flight_bytes_max),
             carrying_on: Arc::new(Semaphore::new(1)),
         }
     }
@@ -99,19 +96,11 @@ impl StoredIds {
         Ok(())
     }
 
-    /// Lets a call with `ids` wait here, unless too many do. Otherwise a leader that fell behind would
-    /// hold the ids of all that every ingester has in its memory, and then several copies of them, as
-    /// they all went into one version.
-    ///
-    /// A call must leave as much room as it takes, so large ones whose look-ups are slow never keep
-    /// out a small one. And none counts as more than just over a third: it need not wait for the leader
-    /// to be idle, and yet no two that count for less than they hold are in at once.
-    pub fn admit(&self, ids: &Ids) -> Option<OwnedSemaphorePermit> {
+    /// Lets a call with `ids` wait here, unless too many do. One that names no tenant counts as the default's.
+    pub fn admit(&self, tenant: Option<&Tenant>, ids: &Ids) -> Option<Admitted> {
         let bytes = IdKind::ALL.map(|kind| ids[kind].memory_bytes());
-        let bytes = (self.in_flight_bytes_max / 3 + 1).min(bytes.iter().sum());
-        let room = self.in_flight.clone();
-        let mut twice = room.try_acquire_many_owned(2 * bytes as u32).ok()?;
-        twice.split(bytes)
+        let tenant = tenant.cloned().unwrap_or_default();
+        (self.in_flight).admit(tenant, bytes.iter().sum(), self.around.host.now())
     }
 
     /// For a commit of `ids`. `None` if they cannot be looked up just now.
@@ -120,8 +109,8 @@ impl StoredIds {
     }
 
     /// An id that another batch commits after the look-up is still held by that batch.
-    pub async fn hold(&self, holder: u64, ids: &Arc<Ids>, clocks: &Clocks) -> Reply {
-        let Some(_admitted) = self.admit(ids) else {
+    pub async fn hold(&self, holder: u64, tenant: Option<&Tenant>, ids: &Arc<Ids>, clocks: &Clocks) -> Reply {
+        let Some(_admitted) = self.admit(tenant, ids) else {
             return Reply::Overloaded;
         };
         let mut find = pin!(self.index.find(ids, self.dropped_before()));
@@ -307,7 +296,7 @@ mod tests {
         ids[IdKind::Record] = (0..2_700_000).map(id).collect();
         let bytes = ids[IdKind::Record].memory_bytes();
         assert!(
-            stored.admit(&ids).is_none() || bytes <= id_memory_bytes,
+            stored.admit(None, &ids).is_none() || bytes <= id_memory_bytes,
             "one call is larger than the leader's memory for ids: {bytes} bytes"
         );
     }

@@ -13,6 +13,7 @@ use stratum_dedup::{Lookup, NextPack};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::{
+    id_room::Admitted,
     collector::Garbage,
     ids::StoredIds,
     operation_locks::{OperationLock, OperationLocks},
@@ -34,7 +35,7 @@ pub struct Prepared {
     /// `None` unless it is a commit whose ids must be checked.
     lookup: Option<Lookup>,
     pub outcome: oneshot::Sender<Outcome>,
-    _held: Option<(OperationLock, Vec<OwnedSemaphorePermit>)>,
+    _held: Option<(OperationLock, OwnedSemaphorePermit, Option<Admitted>)>,
 }
 
 impl Prepared {
@@ -98,11 +99,11 @@ impl Intake {
         let Ok(permit) = self.room.clone().try_acquire_owned() else {
             return Ok(Reply::Overloaded);
         };
-        let mut permits = vec![permit];
-        if let Change::Commit { ids, .. } = &operation.change {
-            match self.ids.admit(ids) {
-                Some(permit) if self.ids.wait_for_room().await => permits.push(permit),
-                _ => return Ok(Reply::Overloaded),
+        let mut admitted = None;
+        if let Change::Commit { entry, ids } = &operation.change {
+            admitted = (self.ids).admit(entry.as_ref().map(|it| &it.object.tenant), ids);
+            if admitted.is_none() || !self.ids.wait_for_room().await {
+                return Ok(Reply::Overloaded);
             }
         }
         let locked = self.locks.lock(operation.id).await;
@@ -128,7 +129,7 @@ impl Intake {
             operation,
             lookup,
             outcome,
-            _held: Some((locked, permits)),
+            _held: Some((locked, permit, admitted)),
         };
         // A look-up never loses an id that it has found, so the sequencer is sure to refuse this.
         let is_repeat = prepared.has_stored_id(&NextPack::default());

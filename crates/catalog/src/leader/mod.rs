@@ -6,6 +6,7 @@ mod clocks;
 mod collector;
 mod commit_copy;
 mod epochs;
+mod id_room;
 mod ids;
 mod intake;
 mod leadership;

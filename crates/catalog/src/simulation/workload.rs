@@ -77,7 +77,7 @@ impl Worker {
                     .map(|it| it.heartbeat.version));
                 known = self
                     .catalog
-                    .hold(holder, ids, Duration::from_secs(4))
+                    .hold(holder.clone(), ids, Duration::from_secs(4))
                     .await?;
             }
             for request in requests.extract_if(.., |it| known.receipt(&it.0).is_some()) {
