@@ -5,7 +5,7 @@
 #
 # OTELCOL names the program. STRATUM_QUEUE_BYTES is what each of its three queues may hold.
 # It restarts the Collector when that needs other settings: for a link, or for a disk that is full.
-# Send SIGTERM only to this script, or SIGINT to all its processes: for systemd, KillSignal=SIGINT.
+# To stop it, send SIGTERM only to this script: for systemd, KillMode=mixed.
 set -eu
 
 # Without a trap, bash drops a SIGINT that comes while it waits for a command.
@@ -283,6 +283,7 @@ while $needs_start && ! $is_stopping; do
         [[ -z $name ]] || { is_excluded[$name]=true && say "excluding the link $name"; }
     done <<<"$links"
     STRATUM_EXCLUSION=$(exclusion)
+    if $is_stopping; then break; fi
     # A signal would end the Collector as it starts, perhaps with lines read and their positions not saved. But a Go
     # program that inherits SIGINT as ignored ignores it until it is ready for it. So that is sent until it works.
     (

@@ -7,6 +7,7 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - A recovery that is killed after it has written a segment of ids, and is run again, says that some ids are forgotten and reads the files of their times, though nothing is missing. No retry was doubled.
 - Up to three pasted words that are no valid query get a 400.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.
+- One of some 550 stops of `collector.sh` at random moments, under a load of 150, had not ended after 30 s. Bash may have dropped a SIGINT as one of its commands ended. Nothing is lost if it is then killed.
 
 **From reading**
 - A backup on top of the last one has two identities once a recovery has lost `cluster/` and `catalog/`. It is refused until its `catalog/` is moved away, and then had every record once.

@@ -47,7 +47,10 @@ async fn adopt(catalog: &Catalog, store: &Store, file: &ObjectName) -> Result<bo
     }
     stratum_format::verify_checksums(&described.entry, &whole)?;
     // A refusal would have the file deleted without its grace.
-    let (ids, holder) = (Arc::new(ids.to_ids()), catalog.new_holder().of(&file.tenant));
+    let (ids, holder) = (
+        Arc::new(ids.to_ids()),
+        catalog.new_holder().of(&file.tenant),
+    );
     let known = catalog.hold(holder, ids.clone(), ASK_TIMEOUT).await?;
     if !known.stored.is_empty() {
         return Ok(false);

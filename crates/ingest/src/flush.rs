@@ -157,7 +157,9 @@ impl Flusher {
     async fn round(&self, object: ObjectName, flush: &mut Flush, members: Vec<Member>) {
         let all = select(&members, &Ids::default());
         let question = Arc::new(all.question(&identities(&members)));
-        let answer = self.catalog.hold(flush.holder.clone(), question, ASK_TIMEOUT);
+        let answer = self
+            .catalog
+            .hold(flush.holder.clone(), question, ASK_TIMEOUT);
         let Ok(known) = answer.await else {
             flush.groups.push(members);
             return sleep(ASK_PAUSE).await;

@@ -81,7 +81,11 @@ impl Catalog {
         }
         // The timeout is not the link's, which would take a slow look-up for a sign that the leader
         // is gone.
-        let request = Request::Hold { holder, tenant, ids };
+        let request = Request::Hold {
+            holder,
+            tenant,
+            ids,
+        };
         match within(
             timeout,
             "looking up ids",

@@ -15,7 +15,13 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{clocks::Clocks, id_room::{Admitted, IdRoom}, leadership::Leadership, rows, surroundings::Surroundings};
+use super::{
+    clocks::Clocks,
+    id_room::{Admitted, IdRoom},
+    leadership::Leadership,
+    rows,
+    surroundings::Surroundings,
+};
 use crate::{
     error::{CatalogError, Result},
     protocol::{Change, Reply},
@@ -109,7 +115,13 @@ impl StoredIds {
     }
 
     /// An id that another batch commits after the look-up is still held by that batch.
-    pub async fn hold(&self, holder: u64, tenant: Option<&Tenant>, ids: &Arc<Ids>, clocks: &Clocks) -> Reply {
+    pub async fn hold(
+        &self,
+        holder: u64,
+        tenant: Option<&Tenant>,
+        ids: &Arc<Ids>,
+        clocks: &Clocks,
+    ) -> Reply {
         let Some(_admitted) = self.admit(tenant, ids) else {
             return Reply::Overloaded;
         };

@@ -13,8 +13,8 @@ use stratum_dedup::{Lookup, NextPack};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::{
-    id_room::Admitted,
     collector::Garbage,
+    id_room::Admitted,
     ids::StoredIds,
     operation_locks::{OperationLock, OperationLocks},
     rows,

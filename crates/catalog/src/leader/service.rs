@@ -152,7 +152,15 @@ impl Leader {
                     }
                 }
             }
-            Request::Hold { holder, tenant, ids } => self.ids.hold(holder, tenant.as_ref(), &ids, &self.clocks).await,
+            Request::Hold {
+                holder,
+                tenant,
+                ids,
+            } => {
+                self.ids
+                    .hold(holder, tenant.as_ref(), &ids, &self.clocks)
+                    .await
+            }
             Request::Holders(rows) => Reply::Files(self.holders(&rows)),
             Request::Heartbeat => Reply::Heartbeat(self.heartbeat(&self.state()), None),
             Request::Confirm => {
