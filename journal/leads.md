@@ -12,5 +12,3 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 **From reading**
 - A backup on top of the last one has two identities once a recovery has lost `cluster/` and `catalog/`. It is refused until its `catalog/` is moved away, and then had every record once.
 - Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.
-
-**Tests that are still looser than they once were**
