@@ -39,7 +39,7 @@ pub(super) fn restate(expr: &mut Expr) {
 
 /// Of a pattern and its escape character: the same pattern, with a backslash for that.
 pub(super) const WITH_BACKSLASHES: Function = Function {
-    name: "like_escape",
+    name: "with_backslashes",
     returns: |types| match types {
         [_, escape] if escape.is_string() => Ok(DataType::Utf8View),
         _ => plan_err!("write LIKE pattern ESCAPE character"),

@@ -189,7 +189,13 @@ pub(in crate::dialect) fn with_units(text: &str) -> String {
 /// counts seconds, or days if a time follows.
 fn read_interval(text: &str) -> Option<IntervalMonthDayNano> {
     // A small float that is joined to its unit has an exponent: `1e-06 seconds`.
-    let plain = |word: &str| without_exponent(word).unwrap_or_else(|| word.to_ascii_lowercase());
+    let plain = |word: &str| {
+        let small = word
+            .contains("e-")
+            .then(|| without_exponent(word))
+            .flatten();
+        small.unwrap_or_else(|| word.to_ascii_lowercase())
+    };
     let text = text.split(' ').map(plain).join(" ");
     let before_ago = text.trim_end().strip_suffix(" ago");
     let (mut rest, mut sum) = (
