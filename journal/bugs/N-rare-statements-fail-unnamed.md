@@ -58,6 +58,7 @@ Each is a 400.
 | | instead |
 |---|---|
 | Within another correlated subquery or a recursion, a test of `CASE` that has a subquery or `random()` does not guard a correlated subquery. The error is "Divide by zero", or that of the cast | Divide by `nullif(k, 0)`, or use `TRY_CAST` |
+| In a union of three or more, a later query that is grouped or sorted gives an output the name of an input, and types must be coerced. The error is "No field named" (`known_issue_a_namesake_of_an_input_in_a_nested_union_fails_unnamed`). No fix has been tried: the name that `names::outputs` gives it meanwhile seems to reach the inner union's schema | Give that output another alias, or none |
 | Seed 31011061 of `differential.py`: in the plan for little memory, the input of a merge join is not sorted as DataFusion's check requires. It is refused by name | Read fewer rows, so that the usual plan fits |
 
 About one in 1,000 statements of `postgres_names.py` used to fail with a "Schema error", and not all were traced. Of 4,000 from seed 41,000,000 none does, but nor does any with 3207f60.

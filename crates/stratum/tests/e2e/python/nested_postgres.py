@@ -37,6 +37,8 @@ class InPostgres(Reference):
             lines += [f"CREATE TABLE {table} ({', '.join(columns)});", f"INSERT INTO {table} VALUES {', '.join(rows)};", f"ANALYZE {table};"]
         postgres.run(psql, lines)
         self.psql = subprocess.Popen(psql, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8")
+        # It takes many minutes over one statement in some thousands, which is then skipped.
+        print("SET statement_timeout = '30s';", file=self.psql.stdin)
 
     def rows(self, sql):
         print(postgres.question(sql), file=self.psql.stdin, flush=True)

@@ -42,7 +42,7 @@ DECLARE found record; rows text[] := '{}';
 BEGIN
     FOR found IN EXECUTE sql LOOP rows := rows || to_json(found)::text; END LOOP;
     RETURN '[' || array_to_string(rows, ',') || ']';
-EXCEPTION WHEN OTHERS THEN RETURN NULL;
+EXCEPTION WHEN OTHERS OR query_canceled THEN RETURN NULL;
 END $$;"""
 # Of the functions that the dialect corrects, PostgreSQL lacks only this one.
 ARRAY_HAS = "CREATE FUNCTION array_has(anycompatiblearray, anycompatible) RETURNS boolean STRICT LANGUAGE sql AS 'SELECT array_position($1, $2) IS NOT NULL';"

@@ -216,3 +216,9 @@ async fn known_issue_a_draw_within_two_correlated_subqueries_is_refused() {
 async fn known_issue_a_test_with_a_subquery_guards_nothing_within_a_correlated_one() {
     run("nested_guards").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "No field named k")]
+async fn known_issue_a_namesake_of_an_input_in_a_nested_union_fails_unnamed() {
+    run("hidden_name_in_union").await;
+}
