@@ -65,7 +65,7 @@ These ran after 831e09a, on new seeds, on drafts of ce28d358.
 | generator | from seed | statements | what did not agree |
 |---|--:|--:|---|
 | `nested_postgres.py` | 592, 593 and 595 million | 46,000 | Two got a 400 for [a cast that was copied across a join](bugs/N-more-everyday-statements-are-refused.md), which is fixed. About 0.6% were skipped |
-| `postgres_random.py` | 594 million | 60,000 | Two [fail unnamed](bugs/N-rare-statements-fail-unnamed.md#still-open), as on c796b1d. In five, PostgreSQL 15 does not make NULL of a key of `ROLLUP` or `CUBE` that it has folded or rewritten, and we follow the standard. The run was stopped while it cut an eighth down, before its tally |
+| `postgres_random.py` | 594 million | 60,000 | Two [fail unnamed](bugs/N-rare-statements-fail-unnamed.md#still-open), as on c796b1d. In five, PostgreSQL 15 does not make NULL of a key of `ROLLUP` or `CUBE` that it has folded or rewritten, and we follow the standard. One had an answer over the limit of size. The run was stopped while it cut that down, so it gave no tally, and may have had failures of further kinds |
 | `nested_postgres.py`, on a build without the rules that move filters, limits, projections and look-ups, or reorder joins | 591 million | 3,600 | One lost a subquery's order, which it keeps with those rules. So `push_down_limit` is not optional |
 
 ## What the dropped rules cost
