@@ -12,3 +12,6 @@ A line that is no valid query is looked for with the punctuation at its ends. A 
 
 ## Fix
 The query is the line as it was typed, and then `| where` with the pattern. That text is read again, and is used only if the same line comes of it.
+
+## Review
+A second engineer pasted lines of real logs and pieces of them, with filters and steps. Of 3,876 queries of patterns, each without a `limit` found what was counted.

@@ -16,3 +16,6 @@ A first fix went on without the counts where they were too large. That missed st
 Rows are now counted by their *lot*, one of 65,536 that a hash of the line chooses. A storm makes its lot stand out, and only the rows of such lots are then read. `/difference` answers the tester's case on a node of 256 MiB.
 
 While testing this, suspects on 1 GiB said "try again" for ever for 980,000 lines with distinct patterns, which c796b1d answered. Each line outside a trace had room for four spans and four events. It now has room for one, and the peak fell from 900 MiB to 650.
+
+## Review
+A second engineer tried 1.9 million lines at whole seconds. `/difference` found the storm on 256 MiB, and suspects on 512 MiB, where 831e09a failed. Suspects can still be refused for the size of their sample, as on c796b1d ([leads](../leads.md)).

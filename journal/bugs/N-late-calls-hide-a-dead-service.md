@@ -12,3 +12,6 @@ No span was judged by its calls within the 99th percentile of the lag from the e
 
 ## Fix
 The spans far from the end show how many calls those near it should lack through lateness alone. If they lack over twice as many, and by more than chance, only the median lag is allowed for.
+
+## Review
+A second engineer tried ten kinds of healthy lag, each with 14 selections. Nine held, and [a consumer that works in batches was blamed](N-suspects-blame-a-batch-consumer.md).

@@ -12,3 +12,6 @@ The `m` that ends a colour code counted as part of a longer key, and a slash did
 
 ## Fix
 Colour codes are dropped first. `/` and `@` continue a key, as they do in a search's names.
+
+## Review
+A second engineer tried 19 forms of line, and nodes of earlier releases beside a new one. The colours held, but [831e09a's readings got into the answer](N-old-and-new-nodes-mix-their-readings.md).

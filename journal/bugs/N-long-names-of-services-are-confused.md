@@ -15,3 +15,5 @@ A name that may have been cut is compared with the resource's too. Counts by `se
 
 ## Review
 A second engineer tried twelve names, which held, and found that the values of `resource.service.name` were listed cut, and so found no row. They are now taken from the resource (`evidence::a_listed_value_of_a_long_service_name_finds_its_row`).
+
+A third found that [tests and values then followed two rules](N-the-resources-service-name-is-searched-apart.md).

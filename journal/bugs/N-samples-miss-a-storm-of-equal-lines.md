@@ -15,3 +15,5 @@ Logs are drawn by a hash of their time, host and, for `/difference`, body. So 40
 
 ## Review
 A second engineer tried 30 storms, which held, and found that beyond 250,000 matches only the slices that gave too few rows were counted. All are now. The counts also [failed whole requests](N-counts-of-storms-fail-a-request.md).
+
+A third tried 28 random mixtures of rates, ticks and up to 12 storms. Where they were answered, no storm was missed or invented, and each share was exact. Nodes of 831e09a and c796b1d beside a new one changed nothing.

@@ -431,3 +431,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-sudo-locks-a-node-out.md) | After `sudo stratum retention` on a folder, its node cannot lead | fixed | `what_root_makes_in_a_users_directory_is_that_users` |
 | [N](N-recover-forgets-a-named-twin.md) | A recovery gives one id to the equal spans or uids of a block | fixed | `accidents::resending::so_is_each_of_the_equal_named_records_of_a_block` |
 | [N](N-a-rewritten-file-of-keys-drops-logs.md) | A file of keys that is rewritten in under a second makes clients drop their data | fixed | `access::keys::an_export_is_told_to_retry_while_the_file_of_keys_is_empty` |
+| [N](N-old-and-new-nodes-mix-their-readings.md) | Old and new nodes mix their readings of a line in one answer | fixed | `wire::tests::other_readings_of_lines_take_another_version` |
+| [N](N-suspects-blame-a-batch-consumer.md) | Suspects blame a healthy consumer that works in batches | fixed | `lags::tests::a_consumer_that_works_in_batches_is_excused_until_its_next` |
+| [N](N-the-resources-service-name-is-searched-apart.md) | `resource.service.name` is listed by one rule and searched by another | fixed | `evidence::the_resources_service_name_is_searched_as_it_is_listed` |
+| [N](N-the-sidebar-counts-a-lines-own-keys.md) | After `parse json` the sidebar counts a line's own keys, and a click finds nothing | fixed | `evidence::the_sidebars_values_after_a_parse_are_those_that_its_filters_find` |
+| [N](N-a-waterfall-takes-a-tag-for-the-status.md) | `stratum trace` takes an attribute for a span's status, and a link for its parent | fixed | `cli::answers::a_waterfall_has_the_stored_statuses_and_parents_and_says_what_it_lacks` |

@@ -1,10 +1,11 @@
-//! `stratum trace`, from Jaeger's API.
+//! `stratum trace`, from version 3 of Jaeger's API, which gives spans as they were sent.
 
-use std::{collections::HashMap, io::Write};
+use std::{collections::HashSet, io::Write};
 
 use console::Term;
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
+use stratum_model::{Nanos, UNKNOWN_SERVICE};
 
 use crate::{
     client::{Client, Connection},
@@ -15,6 +16,8 @@ use crate::{
 
 /// In a pipe, which has none of its own.
 const WIDTH_DEFAULT: u16 = 120;
+/// In OTLP.
+const STATUS_ERROR: i64 = 2;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -30,33 +33,38 @@ pub struct Args {
 }
 
 #[derive(Deserialize)]
-struct Traces {
-    data: [Trace; 1],
-}
-
-#[derive(Deserialize)]
-struct Trace {
-    spans: Vec<JaegerSpan>,
-    processes: HashMap<String, Value>,
+struct OtlpTrace<T> {
+    result: T,
 }
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
-struct JaegerSpan {
-    #[serde(rename = "spanID")]
-    id: String,
-    #[serde(rename = "processID")]
-    process: String,
-    operation_name: String,
-    start_time: i64,
-    duration: i64,
-    references: Vec<Value>,
-    tags: Vec<Value>,
+struct Resources {
+    resource_spans: Vec<ResourceSpans>,
+}
+
+/// In OTLP JSON, a field that has its default value is left out.
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+struct ResourceSpans {
+    resource: Value,
+    scope_spans: Vec<ScopeSpans>,
 }
 
 #[derive(Deserialize)]
-struct OtlpTrace {
-    result: Box<RawValue>,
+struct ScopeSpans {
+    spans: Vec<OtlpSpan>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+struct OtlpSpan {
+    span_id: String,
+    parent_span_id: String,
+    name: String,
+    start_time_unix_nano: String,
+    end_time_unix_nano: String,
+    status: Value,
 }
 
 fn hexadecimal(id: &str) -> std::result::Result<String, &'static str> {
@@ -72,57 +80,65 @@ pub async fn run(args: Args) -> Result<()> {
     if !args.json {
         return draw(&client, &args.id).await;
     }
-    let trace: OtlpTrace = client.get(&format!("/api/v3/traces/{}", args.id)).await?;
+    let trace: OtlpTrace<Box<RawValue>> =
+        client.get(&format!("/api/v3/traces/{}", args.id)).await?;
     let mut out = output::stdout();
     writeln!(out, "{}", output::inert_json(&trace.result.to_string()))?;
     Ok(out.flush()?)
 }
 
 pub async fn draw(client: &Client, id: &str) -> Result<()> {
-    let Traces { data: [trace] } =
-        client
-            .get(&format!("/api/traces/{id}"))
-            .await
-            .map_err(|failure| match failure {
-                Failure::NothingFound(_) => {
-                    Failure::NothingFound(format!("no span has the trace id {id}"))
-                }
-                other => other,
-            })?;
-    let spans: Vec<_> = trace
-        .spans
-        .iter()
-        .map(|span| read(span, &trace.processes))
-        .collect();
+    let trace = client.get(&format!("/api/v3/traces/{id}")).await;
+    let trace: OtlpTrace<Resources> = trace.map_err(|failure| match failure {
+        Failure::NothingFound(_) => Failure::NothingFound(format!("no span has the trace id {id}")),
+        other => other,
+    })?;
+    let groups = &trace.result.resource_spans;
+    let services = Vec::from_iter(groups.iter().map(|it| service_of(&it.resource)));
+    let mut spans = Vec::new();
+    for (group, service) in groups.iter().zip(&services) {
+        let own = group.scope_spans.iter().flat_map(|it| &it.spans);
+        spans.extend(own.map(|span| read(span, service)));
+    }
     let width = Term::stdout()
         .size_checked()
         .map_or(WIDTH_DEFAULT, |(_, columns)| columns);
     let mut out = output::stdout();
     waterfall::write(&mut out, &spans, width.into())?;
-    Ok(out.flush()?)
+    out.flush()?;
+    let ids: HashSet<_> = spans.iter().map(|span| span.id).collect();
+    let parents = spans.iter().filter_map(|span| span.parent);
+    let orphans = parents.filter(|it| !ids.contains(it)).count();
+    if orphans > 0 {
+        let orphans = output::counted(orphans as u64, "span");
+        output::warn(format!(
+            "the parent of {orphans} is not stored: the trace may still be running"
+        ));
+    }
+    Ok(())
 }
 
-fn read<'t>(span: &'t JaegerSpan, processes: &'t HashMap<String, Value>) -> Span<'t> {
-    let tag = |key: &str| {
-        span.tags
-            .iter()
-            .rfind(|tag| tag["key"] == key)
-            .and_then(|tag| tag["value"].as_str())
-    };
+fn service_of(resource: &Value) -> String {
+    let mut attributes = resource["attributes"].as_array().into_iter().flatten();
+    let name = attributes.find(|it| it["key"] == "service.name");
+    match name.and_then(|it| it["value"].as_object()?.values().next()) {
+        Some(Value::String(name)) => name.clone(),
+        Some(other) => other.to_string(),
+        None => UNKNOWN_SERVICE.to_owned(),
+    }
+}
+
+fn read<'t>(span: &'t OtlpSpan, service: &'t str) -> Span<'t> {
+    let times = [&span.start_time_unix_nano, &span.end_time_unix_nano];
+    let [start, end] = times.map(|it| it.parse::<Nanos>().unwrap_or_default());
     Span {
-        id: &span.id,
-        parent: span
-            .references
-            .first()
-            .and_then(|reference| reference["spanID"].as_str()),
-        service: processes
-            .get(&span.process)
-            .and_then(|process| process["serviceName"].as_str())
-            .unwrap_or_default(),
-        name: &span.operation_name,
-        start: span.start_time.saturating_mul(1000),
-        duration: span.duration.saturating_mul(1000).max(0),
-        error: (tag("otel.status_code") == Some("ERROR"))
-            .then(|| tag("otel.status_description").unwrap_or_default()),
+        id: &span.span_id,
+        parent: Some(&*span.parent_span_id).filter(|it| !it.is_empty()),
+        service,
+        name: &span.name,
+        start,
+        duration: end.saturating_sub(start).max(0),
+        error: (span.status["code"] == STATUS_ERROR)
+            .then(|| span.status["message"].as_str().unwrap_or_default()),
     }
 }

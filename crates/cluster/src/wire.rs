@@ -13,8 +13,8 @@ use stratum_scan::{Result, Split};
 use stratum_wire::{message, oneof};
 
 /// Releases may differ in what a morsel yields, so only nodes of one release help each other.
-pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"), "-2");
-const _: () = assert!(stratum_scan::STATES_VERSION == 2, "the path must name it");
+pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"), "-3");
+const _: () = assert!(stratum_scan::STATES_VERSION == 3, "the path must name it");
 /// A task that yields more than this is read sooner than its yield is sent.
 pub(crate) const REPLY_BYTES_MAX: usize = 8 << 20;
 
@@ -104,5 +104,27 @@ impl TaskReply {
             requests: 0,
             bytes_read: 0,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, AsArray, StringViewArray};
+    use stratum_plan::{Extraction, Extractor, RegexBudget};
+
+    /// A peer that reads a line in another way would put its reading into this node's answer.
+    #[test]
+    fn other_readings_of_lines_take_another_version() {
+        let lines = ["\x1b[3mk\x1b[0m=1", "db/k=1 k=2", r#"k="D:\x86\bin""#];
+        let lines: ArrayRef = Arc::new(StringViewArray::from(lines.to_vec()));
+        let logfmt = Extractor::new(&Extraction::Logfmt("k".into()), &RegexBudget::default());
+        let found = logfmt.unwrap().apply(&lines);
+        let found = Vec::from_iter(found.as_string_view().iter().flatten());
+        assert_eq!(
+            (stratum_scan::STATES_VERSION, found),
+            (3, vec!["1", "2", r"D:\x86\bin"])
+        );
     }
 }

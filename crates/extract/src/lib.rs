@@ -64,6 +64,7 @@ pub enum Extraction {
     Lot,
 }
 
+// Nodes share scans, so whoever changes what one of these gives must raise `scan::STATES_VERSION`.
 stratum_wire::oneof!(Extraction {
     1 Pattern,
     2 Json(path),

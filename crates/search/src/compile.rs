@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use itertools::Itertools;
-use stratum_model::{Level, Signal, SpanKind, SpanStatus, TraceId, token::Needle};
+use stratum_model::{Level, Signal, SpanKind, SpanStatus, TraceId, UNKNOWN_SERVICE, token::Needle};
 use stratum_patterns::LINE_BREAK;
 use stratum_plan::{
     AttributeMap, Column, CompiledRegex, Extraction, Fixed, Literal, Pattern, Predicate,
@@ -11,7 +11,7 @@ use stratum_plan::{
 };
 
 use crate::{
-    field::{Field, Names, Prefix, text_column},
+    field::{Field, Names, Prefix, text_column, whole_service_name},
     mistake::{Mistake, Result},
     pasted,
     quantity::{self, Number},
@@ -137,7 +137,11 @@ fn in_any_place(field: Field, test: impl Fn(Scalar) -> Predicate) -> Predicate {
 }
 
 fn matches(field: Field, pattern: Pattern) -> Predicate {
-    in_any_place(field, |place| Predicate::Matches(place, pattern.clone()))
+    in_any_place(field, |place| {
+        let value = field.stored_in(place).into_iter().exactly_one();
+        let value = value.unwrap_or_else(|all| Scalar::Coalesce(all.collect()));
+        Predicate::Matches(value, pattern.clone())
+    })
 }
 
 fn has_wildcard(term: &Term) -> bool {
@@ -322,6 +326,16 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
 
 /// The column of services has only the start of a long name, and the resource has it whole.
 fn has_value(field: Field, place: Scalar, value: &str) -> Predicate {
+    // A name without a value is empty in the resource, and unknown in the column.
+    if field.stored_in(place.clone()).len() > 1 {
+        let is_empty = Predicate::equals(whole_service_name(), "");
+        if value.is_empty() {
+            return is_empty;
+        } else if value == UNKNOWN_SERVICE {
+            let is_unknown = Predicate::equals(place, value);
+            return Predicate::all([is_unknown, Predicate::NotTrue(is_empty.into())]);
+        }
+    }
     let whole_bytes_max = match field {
         Field::Column(_) => SERVICE_BYTES_MAX,
         // A longer name can be cut to this very value.
@@ -330,13 +344,12 @@ fn has_value(field: Field, place: Scalar, value: &str) -> Predicate {
     if !place.is(Fixed::Service) || value.len() <= whole_bytes_max {
         return Predicate::equals(place, value);
     }
-    let whole = Scalar::attribute(AttributeMap::Resource, "service.name");
     Predicate::all([
         Predicate::equals(
             place,
             &value[..value.floor_char_boundary(SERVICE_BYTES_MAX)],
         ),
-        Predicate::equals(whole, value),
+        Predicate::equals(whole_service_name(), value),
     ])
 }
 

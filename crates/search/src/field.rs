@@ -103,21 +103,18 @@ impl Names {
     /// From the first place that has it. Here `time` is a name too.
     pub fn value(&self, name: &str) -> Scalar {
         let field = self.field(name);
-        let mut places = field.places();
-        // The column of services has only the start of a long name, and the resource has it whole.
-        if let [.., last] = &places[..]
-            && last.is(Fixed::Service)
-            && !matches!(field, Field::Column(_))
-        {
-            let whole = Scalar::attribute(AttributeMap::Resource, "service.name");
-            places.insert(places.len() - 1, whole);
-        }
+        let places = field.places().into_iter();
+        let places = Vec::from_iter(places.flat_map(|it| field.stored_in(it)));
         match &places[..] {
             _ if name == "time" && !matches!(field, Field::Parsed(..)) => Fixed::Time.into(),
             [only] => only.clone(),
             places => Scalar::Coalesce(places.to_vec()),
         }
     }
+}
+
+pub(crate) fn whole_service_name() -> Scalar {
+    Scalar::attribute(AttributeMap::Resource, "service.name")
 }
 
 /// What a word is looked for in, and a `parse` reads.
@@ -199,6 +196,15 @@ impl<'a> Field<'a> {
                 let in_text = in_text.map(|it| Scalar::from(column).extract(it));
                 in_text.chain(stored.places()).collect()
             }
+        }
+    }
+
+    /// What holds its value for one of its [`Self::places`]: the first of these that is not NULL. The
+    /// column of services has only the start of a long name, and a default for one without a value.
+    pub fn stored_in(self, place: Scalar) -> Vec<Scalar> {
+        match place.is(Fixed::Service) && !matches!(self, Self::Column(_)) {
+            true => vec![whole_service_name(), place],
+            false => vec![place],
         }
     }
 

@@ -11,7 +11,7 @@ use stratum_plan::{
 use crate::{
     WholeLine, compile,
     cursor::Order,
-    field::{self, text_column},
+    field::{self, Field, text_column},
     hints::{self, Guess, Vocabulary},
     mistake::Result,
     parser::{parse, parse_filters},
@@ -425,8 +425,14 @@ impl Search {
             })) => value,
             _ => field.to_owned(),
         };
-        let value = match self.pipeline.names.value(&name) {
-            time if time.is(Fixed::Time) => self.pipeline.names.value("attributes.time"),
+        // Where parsed fields hide nothing, a map's key is what a filter would test.
+        let stored = field::Names::new(self.signal);
+        let names = match stored.field(&name) {
+            Field::Attribute(_) | Field::Resource(_) if self.qualifies_parsed => &stored,
+            _ => &self.pipeline.names,
+        };
+        let value = match names.value(&name) {
+            time if time.is(Fixed::Time) => names.value("attributes.time"),
             value => value,
         };
         let starts_so = || Pattern::LikeInAnyCase(compile::like([prefix, ""]));

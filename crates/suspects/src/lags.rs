@@ -2,7 +2,8 @@
 //!
 //! A span near the end of the times that were read may have calls beyond them, so it is not judged by
 //! its calls. But a few very late calls must not excuse all the others. So the spans near the end are
-//! excused only while lateness explains most of what they lack.
+//! excused only while lateness explains most of what they lack, or as many calls were once overdue
+//! together and still came.
 
 use stratum_model::Nanos;
 
@@ -48,9 +49,25 @@ impl Lags {
         let per_span = |calls: usize| calls as f64 / (self.rooms.len() - near.len()).max(1) as f64;
         let beyond = |&&room: &&Nanos| far_lags.len() - far_lags.partition_point(|&it| it <= room);
         let explained = per_span(near.iter().map(beyond).sum());
+        let explained = explained.max(self.longest_backlog() as f64);
         let seen = self.calls.len() - far_lags.len();
         let lacking = per_span(far_lags.len() * near.len()) - seen as f64;
         lacking <= 2.0 * explained + 4.0 * (explained + 1.0).sqrt()
+    }
+
+    /// The most calls that went on after their spans at one time. A consumer that works in batches
+    /// lacks that many before each, which is twice its average or more.
+    fn longest_backlog(&self) -> isize {
+        let late = self.calls.iter().filter(|it| it.1 > 0);
+        let changes = late.flat_map(|&(room, lag)| [(room.saturating_sub(lag), 1), (room, -1)]);
+        let mut changes = Vec::from_iter(changes);
+        changes.sort_unstable();
+        let (mut backlog, mut longest) = (0, 0);
+        for (_, change) in changes {
+            backlog += change;
+            longest = longest.max(backlog);
+        }
+        longest
     }
 }
 
@@ -73,6 +90,18 @@ mod tests {
     fn late_calls_excuse_only_as_many_as_they_explain() {
         assert_eq!([1, 3, 10, 80].map(|it| allowed(it, 0)), [150; 4]);
         assert_eq!([1, 10, 80].map(|it| allowed(it, 120)), [150, 1, 1]);
+    }
+
+    #[test]
+    fn a_consumer_that_works_in_batches_is_excused_until_its_next() {
+        for since_last in [10, 150, 280, 299] {
+            let mut lags = Lags::default();
+            for room in (0..720).flat_map(|second| [second; 50]) {
+                let lag = (room - since_last) % 300 + 1;
+                lags.add(room, (room > since_last).then_some(lag).into_iter());
+            }
+            assert!(lags.allowed() > 290, "{since_last}");
+        }
     }
 
     #[test]

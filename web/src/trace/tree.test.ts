@@ -66,3 +66,11 @@ test("folding hides what is below, and a filter keeps what is above", () => {
   expect(outline(visibleSpans(spans, new Set(["a"]), () => true))).toBe("r .a .c .d");
   expect(outline(visibleSpans(spans, new Set(), ({ id }) => id === "b"))).toBe("r .a ..b");
 });
+
+test("a service has the name that searches know it by", () => {
+  const services = [{}, { stringValue: "" }, { intValue: "7" }].map((value) => {
+    const resource = { attributes: [{ key: "service.name", value }] };
+    return buildTrace([{ resource, scopeSpans: [{ spans: [{ spanId: "a" }] }] }]).spans[0]!.service;
+  });
+  expect(services).toEqual(["unknown_service", "", "7"]);
+});

@@ -37,15 +37,18 @@ export interface Trace {
 export function buildTrace(resources: ResourceSpans[]): Trace {
   const stored = resources.flatMap((group) => {
     const resource = attributeTexts(group.resource?.attributes);
+    // As in the column, a name without a value is no name.
+    const name = group.resource?.attributes?.find(({ key }) => key === "service.name")?.value ?? {};
+    const service = Object.keys(name).length > 0 ? resource["service.name"]! : "unknown_service";
     return group.scopeSpans.flatMap(({ spans }) =>
-      spans.map((raw) => ({ raw, resource, nanos: BigInt(raw.startTimeUnixNano ?? 0) })),
+      spans.map((raw) => ({ raw, resource, service, nanos: BigInt(raw.startTimeUnixNano ?? 0) })),
     );
   });
   const startNanos = stored.reduce((first, { nanos }) => (nanos < first ? nanos : first), stored[0]?.nanos ?? 0n);
-  const all = stored.map(({ raw, resource, nanos }): Span => {
+  const all = stored.map(({ raw, resource, service, nanos }): Span => {
     const start = Number(nanos - startNanos);
     const end = Math.max(start, Number(BigInt(raw.endTimeUnixNano ?? 0) - startNanos));
-    const [service, failed] = [resource["service.name"] ?? "unknown_service", raw.status?.code === STATUS_ERROR];
+    const failed = raw.status?.code === STATUS_ERROR;
     return {
       id: raw.spanId,
       name: raw.name ?? "",

@@ -2,7 +2,9 @@
 //!
 //! Each test of a fix was seen to fail on the server of commit 79a50df0 or 831e09ac.
 
+use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
 use serde_json::{Value, json};
+use stratum_lab::client::Export;
 
 use crate::bed::{Bed, node};
 use crate::causes::child;
@@ -251,4 +253,43 @@ async fn a_listed_value_of_a_long_service_name_finds_its_row() {
     let query = json!(format!("resource.service.name:{value}"));
     let rows = total(&bed, during(start, 0, 10), "query", query).await;
     assert_eq!(rows, 1);
+}
+
+#[tokio::test]
+async fn the_resources_service_name_is_searched_as_it_is_listed() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    let long = format!("{}-eu", "s".repeat(300));
+    let named = |name: &str| resource_logs(&[("service.name", name)], vec![log(start, "served")]);
+    let (mut without_value, mut unnamed) = (named("x"), named("x"));
+    without_value.resource.as_mut().unwrap().attributes[0].value = None;
+    unnamed.resource = None;
+    let resource_logs = vec![without_value, unnamed, named(""), named(&long)];
+    let export = Export::logs(&ExportLogsServiceRequest { resource_logs });
+    bed.store(&export).await;
+    let mut request = during(start, 0, 1);
+    request["field"] = json!("resource.service.name");
+    let listed = ask(&bed, "/values", request).await["values"].take();
+    let listed = listed.as_array().unwrap().iter();
+    let listed = listed.map(|it| (it["value"].to_string(), it["count"].clone()));
+    for (value, rows) in listed.chain([("*-eu".into(), json!(1)), ("/s$/".into(), json!(0))]) {
+        let query = json!(format!("resource.service.name:{value}"));
+        let found = total(&bed, during(start, 0, 1), "query", query).await;
+        assert_eq!(found, rows, "{value}");
+    }
+}
+
+#[tokio::test]
+async fn the_sidebars_values_after_a_parse_are_those_that_its_filters_find() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    let body = r#"{"attributes":{"user":"bob"}}"#;
+    bed.store(&logs_of("web", [line(start, "", body, &[("user", "eve")])]))
+        .await;
+    for (qualifies, value) in [(true, "eve"), (false, "bob")] {
+        let mut request = during(start, 0, 1);
+        request["query"] = json!("| parse json");
+        request["field"] = json!("attributes.user");
+        request["qualify_parsed"] = json!(qualifies);
+        let listed = ask(&bed, "/values", request).await["values"].take();
+        assert_eq!(listed, json!([{ "value": value, "count": 1 }]));
+    }
 }

@@ -2,7 +2,10 @@
 
 use std::process::Stdio;
 
-use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use opentelemetry_proto::tonic::{
+    logs::v1::LogRecord,
+    trace::v1::{Status, span::Link},
+};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -219,4 +222,33 @@ async fn stored_text_in_json_cannot_command_the_terminal() {
         let row: serde_json::Value = serde_json::from_str(&outcome.out).unwrap();
         assert_eq!(row["body"], body);
     }
+}
+
+#[tokio::test]
+async fn a_waterfall_has_the_stored_statuses_and_parents_and_says_what_it_lacks() {
+    let (shell, time) = (Shell::new().await, now() - SECOND);
+    let [mut failed, mut tagged, mut orphan] =
+        [(1, "failed"), (2, "tagged"), (3, "orphan")].map(|(id, it)| span(9, id, it, time + id));
+    failed.attributes = attributes(&[("otel.status_code", "OK")]);
+    failed.status = Some(Status {
+        code: 2,
+        message: String::new(),
+    });
+    tagged.attributes = attributes(&[("otel.status_code", "ERROR")]);
+    tagged.links = vec![Link {
+        trace_id: failed.trace_id.clone(),
+        span_id: failed.span_id.clone(),
+        ..Link::default()
+    }];
+    orphan.parent_span_id = 8u64.to_be_bytes().into();
+    let spans = spans_of("pay", [failed, tagged, orphan]);
+    shell.bed.store(&spans).await;
+    let drawn = shell.run(&["trace", &trace_id(9)]).await;
+    let labels = drawn.out.lines().skip(1);
+    let labels = labels.map(|it| it.split_once("1.0ms").unwrap().0.trim_end());
+    assert_eq!(
+        Vec::from_iter(labels),
+        ["✗ pay failed", "pay tagged", "pay orphan"]
+    );
+    assert!(drawn.err.contains("the parent of 1 span is not stored"));
 }
