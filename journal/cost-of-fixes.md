@@ -429,3 +429,5 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | A row that came under a key, or a log without a uid whose block has no certain times, has 8 or 13 more characters in `_types`, which came to about one byte once compressed. Earlier releases pass over them. A flush's lineage and a merge's gain fields, and so do heartbeats | [RC3](bugs/RC3-recover-drops-one-of-two-histories.md#cost), [N](bugs/N-a-backup-misses-a-merge.md) |
 | A recovery that forgets ids stores one for each live log without a uid of those times. Requests with such times then ask for about twice as many ids | [N](bugs/N-forgotten-ids-double-retries.md#cost) |
 | Nodes of 831e09a share no scans or shuffles with newer ones. A wildcard or regular expression for `service.name` reads the resource, where one for `service` needs only the column. `stratum trace` reads `/api/v3/traces`, and warns of missing parents | [N](bugs/N-old-and-new-nodes-mix-their-readings.md), [N](bugs/N-the-resources-service-name-is-searched-apart.md), [N](bugs/N-a-waterfall-takes-a-tag-for-the-status.md) |
+| `stratum retention --store` and `verify --repair` fail where they cannot reach a lone leader's peer port. They used to succeed by deposing it | [N](bugs/N-a-command-deposes-a-lone-leader.md) |
+| `stratum verify` makes one more request for each object. With `--repair` it reports damage every five minutes, not every ten seconds | [N](bugs/N-verify-passes-a-lengthened-file.md), [N](bugs/N-repairs-take-the-lead-one-by-one.md) |

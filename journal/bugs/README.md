@@ -436,3 +436,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-the-resources-service-name-is-searched-apart.md) | `resource.service.name` is listed by one rule and searched by another | fixed | `evidence::the_resources_service_name_is_searched_as_it_is_listed` |
 | [N](N-the-sidebar-counts-a-lines-own-keys.md) | After `parse json` the sidebar counts a line's own keys, and a click finds nothing | fixed | `evidence::the_sidebars_values_after_a_parse_are_those_that_its_filters_find` |
 | [N](N-a-waterfall-takes-a-tag-for-the-status.md) | `stratum trace` takes an attribute for a span's status, and a link for its parent | fixed | `cli::answers::a_waterfall_has_the_stored_statuses_and_parents_and_says_what_it_lacks` |
+| [N](N-a-command-deposes-a-lone-leader.md) | `stratum retention --store` makes a lone leader resign | fixed | `scenarios::a_command_that_cannot_reach_a_lone_leader_leaves_it_alone` |
+| [N](N-repairs-take-the-lead-one-by-one.md) | `verify --repair` takes the lead once for each object | fixed | `operation::verify::the_repairs_of_a_stopped_store_take_the_lead_once` |
+| [N](N-verify-passes-a-lengthened-file.md) | `verify` passes a file with bytes after its end | fixed | `operation::verify::bytes_after_the_end_of_a_file_are_damage` |

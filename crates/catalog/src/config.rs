@@ -20,6 +20,9 @@ pub struct Config {
     /// counts the backlog must know.
     pub merge_memory_bytes: Option<u64>,
     pub may_lead: bool,
+    /// A command, which no node can reach. It leads only where no node does, and never asks one to
+    /// resign: that it cannot reach a leader says nothing of whether nodes can.
+    pub is_visitor: bool,
     /// Whether to keep the list of files in memory, which snapshots need. A node that may lead
     /// always does.
     pub holds_files: bool,
@@ -47,6 +50,7 @@ impl Default for Config {
             roles: Vec::new(),
             merge_memory_bytes: None,
             may_lead: true,
+            is_visitor: false,
             holds_files: true,
             new_store: Settings::default(),
             may_create_store: true,

@@ -82,13 +82,11 @@ async fn change(args: Args) -> anyhow::Result<()> {
     if !args.yes && io::stdin().is_terminal() {
         confirm(&way, *args.duration).await?;
     }
-    timeout(direct::TIMEOUT, way.set(*args.duration))
-        .await
-        .context("no answer; the retention may or may not have changed")??;
+    way.set(*args.duration).await?;
     tokio::time::sleep(SPREAD_TIME).await;
     println!(
         "The retention is now {}. Records that have been expired for longer than the grace period stay so.",
-        args.duration
+        in_words(*args.duration)
     );
     Ok(())
 }
@@ -96,9 +94,7 @@ async fn change(args: Args) -> anyhow::Result<()> {
 /// It visits the store twice, since a visitor may be leading the catalog and must not wait for a
 /// person meanwhile.
 async fn confirm(way: &Way, wanted: Duration) -> anyhow::Result<()> {
-    let current = timeout(direct::TIMEOUT, way.get())
-        .await
-        .context("no answer; the retention is unchanged")??;
+    let current = way.get().await?;
     let (Way::Node { url, .. } | Way::Store { url }) = way;
     let Some(question) = question(url, current, wanted, Utc::now()) else {
         return Ok(());
@@ -159,7 +155,9 @@ impl Way {
     async fn get(&self) -> anyhow::Result<Duration> {
         match self {
             Self::Node { client, .. } => {
-                let answer: Value = client.get(ROUTE).await?;
+                let answer: Value = timeout(direct::TIMEOUT, client.get(ROUTE))
+                    .await
+                    .context("no answer; the retention is unchanged")??;
                 Ok(humantime::parse_duration(
                     answer["retention"]
                         .as_str()
@@ -179,7 +177,8 @@ impl Way {
             Self::Node { client, .. } => {
                 let body =
                     json!({ "retention": humantime::format_duration(retention).to_string() });
-                Ok(client.put(ROUTE, &body).await?)
+                let answer = timeout(direct::TIMEOUT, client.put(ROUTE, &body)).await;
+                Ok(answer.context("no answer; the retention may or may not have changed")??)
             }
             Self::Store { url } => {
                 let store = Store::open_existing(url)?;

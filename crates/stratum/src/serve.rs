@@ -290,6 +290,7 @@ impl Server {
             advertise,
             roles: roles.map(Role::name).collect(),
             may_lead: flags.has(Role::Catalog),
+            is_visitor: false,
             may_create_store: true,
             may_raise_format: true,
             checks_uploads: true,

@@ -84,19 +84,20 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     // Otherwise it would chase the writes for ever.
     let end = files.last().map(|file| place(file));
+    // Each round that ends in repairs may take the lead.
+    let patience = if args.repair { ROUND } else { PROGRESS_PERIOD };
     let (mut found, mut left) = (0, 0);
     while !files.is_empty() {
-        let (checked, mut damages, outcome) = check_round(&store, &files, &mut progress).await;
+        let (checked, mut damages, outcome) =
+            check_round(&store, &files, patience, &mut progress).await;
         let next = files.get(checked).map(|file| place(file));
         files.clear();
         if !damages.is_empty() || outcome.is_ok() && next.is_some() {
             files = live_files(&current().await?, times);
             forget_replaced(&mut damages, &files);
         }
-        for damage in &damages {
-            found += 1;
-            left += usize::from(!report(&store, damage, args.repair).await?);
-        }
+        found += damages.len();
+        left += report(&store, &damages, args.repair).await?;
         let Some(next) = next else { break };
         outcome.with_context(|| format!("to carry on, add --from {}", resuming_at(next.0)))?;
         files.retain(|file| place(file) >= next && Some(place(file)) <= end);
@@ -137,26 +138,36 @@ fn forget_replaced(damages: &mut Vec<Damage>, live: &[Arc<Entry>]) {
     }
 }
 
-/// Returns whether it will be repaired.
-async fn report(store: &Store, damage: &Damage, repair: bool) -> anyhow::Result<bool> {
-    let Damage { file, problem } = damage;
-    println!("{problem}");
-    if file.object.kind == Kind::Data {
-        let TimeRange { min, max } = file.times.hull();
-        let [from, to] = [min, max].map(chrono::DateTime::from_timestamp_nanos);
-        println!(
-            "  It holds {} rows of {:?}, from {from} to {to}.",
-            file.rows, file.signal
-        );
-        return Ok(false);
+/// Returns how many will not be repaired.
+async fn report(store: &Store, damages: &[Damage], repair: bool) -> anyhow::Result<usize> {
+    let (repairs, left): (Vec<_>, Vec<_>) =
+        (damages.iter()).partition(|damage| repair && damage.file.object.kind != Kind::Data);
+    for Damage { file, problem } in &left {
+        println!("{problem}");
+        if file.object.kind == Kind::Data {
+            let TimeRange { min, max } = file.times.hull();
+            let [from, to] = [min, max].map(chrono::DateTime::from_timestamp_nanos);
+            println!(
+                "  It holds {} rows of {:?}, from {from} to {to}.",
+                file.rows, file.signal
+            );
+        } else {
+            println!("  No rows are lost: run this with --repair to have it built again.");
+        }
     }
-    if repair {
-        direct::with_catalog(store, async |catalog| catalog.rederive(file).await).await?;
-        println!("  A compactor will build it again.");
-    } else {
-        println!("  No rows are lost: run this with --repair to have it built again.");
+    if !repairs.is_empty() {
+        let repair_all = async |catalog: &Catalog| {
+            for Damage { file, problem } in &repairs {
+                println!("{problem}");
+                catalog.rederive(file).await?;
+                println!("  A compactor will build it again.");
+            }
+            Ok(())
+        };
+        (direct::with_catalog(store, repair_all).await)
+            .with_context(|| format!("repairing {} damaged objects", repairs.len()))?;
     }
-    Ok(repair)
+    Ok(left.len())
 }
 
 struct Progress {
@@ -180,12 +191,14 @@ impl Progress {
     }
 }
 
-/// Checks files in order for up to a round. Returns how many, and the damaged ones.
+/// Checks files in order for up to a round, or for `patience` if any is damaged. Returns how many,
+/// and the damaged ones.
 ///
 /// An outage, or a file of a newer release, says nothing about damage, and ends it with an error.
 async fn check_round(
     store: &Store,
     files: &[Arc<Entry>],
+    patience: Duration,
     progress: &mut Progress,
 ) -> (usize, Vec<Damage>, anyhow::Result<()>) {
     let memory = Semaphore::new(BYTES_AT_ONCE_MAX as usize);
@@ -208,9 +221,7 @@ async fn check_round(
     let (started, mut checked, mut damages) = (Instant::now(), 0, Vec::new());
     while let Some(outcome) = outcomes.next().await {
         let file = files[checked].clone();
-        if damages.is_empty() {
-            progress.show(&file);
-        }
+        progress.show(damages.first().map_or(&file, |it: &Damage| &it.file));
         progress.done += file.bytes;
         match outcome {
             Ok(problem) => damages.extend(problem.map(|problem| Damage { file, problem })),
@@ -218,11 +229,7 @@ async fn check_round(
         }
         checked += 1;
         // Damage is reported between rounds.
-        let lasts = if damages.is_empty() {
-            ROUND
-        } else {
-            PROGRESS_PERIOD
-        };
+        let lasts = if damages.is_empty() { ROUND } else { patience };
         if started.elapsed() >= lasts {
             break;
         }
@@ -242,7 +249,7 @@ async fn problem_of(
         let checked = tokio::task::spawn_blocking(move || check_object(&entry, &whole)).await?;
         drop(core);
         match checked {
-            Ok(()) => return Ok(None),
+            Ok(()) => return surplus_of(store, file).await,
             Err(FormatError::Damaged { object, reason }) => {
                 if store.confirms_damage(&file.object, reply).await? {
                     return Ok(Some(format!("{object} is damaged: {reason}")));
@@ -255,6 +262,17 @@ async fn problem_of(
         "replies for {} keep being damaged on their way",
         file.object
     )
+}
+
+/// Queries read no further than the catalog says. Other readers of Parquet begin at the end.
+async fn surplus_of(store: &Store, file: &Entry) -> anyhow::Result<Option<String>> {
+    let Entry { object, bytes, .. } = file;
+    let surplus = store.head(object).await?.bytes.saturating_sub(*bytes);
+    Ok((surplus > 0).then(|| {
+        format!(
+            "{object} is damaged: its first {bytes} bytes are sound, but {surplus} more follow them"
+        )
+    }))
 }
 
 #[cfg(test)]

@@ -79,6 +79,8 @@ pub async fn stand_by(link: Arc<Link>, cancel: CancellationToken) {
 
 async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadership {
     let (host, may_lead) = (&*link.around.host, link.around.config.may_lead);
+    let may_complain =
+        may_lead && !link.around.config.is_visitor && link.around.bucket.folder().is_none();
     let rested = host.now() + rest;
     let (mut search_began, mut complained) = (host.now(), host.now());
     let (mut found, mut read_only_since) = (None, None);
@@ -123,7 +125,7 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
                     link.lease_changed.update(|it| *it = Some(host.now()));
                 }
                 let is_due = host.since(complained) > election::COMPLAINT_PERIOD;
-                if may_lead && has_lasted && is_due && link.around.bucket.folder().is_none() {
+                if may_complain && has_lasted && is_due {
                     complained = host.now();
                     election::complain(host, &*link.around.bucket).await;
                 }

@@ -28,6 +28,8 @@ pub enum Role {
     All,
     Query,
     Ingest,
+    /// A command such as `stratum retention`.
+    Visitor,
 }
 
 #[derive(Clone)]
@@ -78,7 +80,9 @@ impl Cluster {
         let (process, mut around) = self.surroundings(node, is_new_store);
         let bucket = Arc::new(SimulatedBucket::new(self.universe.clone(), node));
         let config = Arc::make_mut(&mut around.config);
-        (config.may_lead, config.holds_files) = (role == Role::All, role != Role::Ingest);
+        config.is_visitor = role == Role::Visitor;
+        config.may_lead = role == Role::All || config.is_visitor;
+        config.holds_files = role != Role::Ingest;
         let catalog = Catalog::start_in(around, UNUSED_PEERS.clone(), &CancellationToken::new());
         self.listeners
             .lock()

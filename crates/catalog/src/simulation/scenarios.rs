@@ -205,6 +205,19 @@ fn a_leader_that_no_peer_reaches_resigns() {
 }
 
 #[test]
+fn a_command_that_cannot_reach_a_lone_leader_leaves_it_alone() {
+    check(5, |cluster| async move {
+        for node in [STANDBY, QUERY, INGEST] {
+            cluster.member(node).process.kill();
+        }
+        cluster.universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(LEADER));
+        cluster.start(STANDBY, Role::Visitor);
+        sleep(seconds(60)).await;
+        assert_eq!(cluster.universe.stored.lock().ledger_epoch, 1);
+    });
+}
+
+#[test]
 fn reads_stop_at_the_stale_limit_and_all_resumes_after_a_long_outage() {
     check(5, |cluster| async move {
         let worker = cluster.member(QUERY).worker;

@@ -1,14 +1,24 @@
 //! `stratum verify`.
 
-use stratum_lab::s3::{Family, Faults, Outage};
+use std::{fs, io::Write, path::Path};
+
+use stratum_lab::{
+    cluster::{Cluster, Store},
+    s3::{Family, Faults, Outage},
+};
 use stratum_model::ObjectName;
 
 use super::samples::{check_answers, fill};
-use crate::bed::{Bed, eventually, node};
+use crate::bed::{BINARY, Bed, eventually, node};
+use crate::records::{now, numbered};
 
 /// Whether it succeeded, and what it said.
 pub async fn verify(bed: &Bed, flags: &[&str]) -> (bool, String) {
-    let output = tokio::process::Command::from(bed.cluster.nodes[0].command("verify"))
+    verify_store_of(&bed.cluster, flags).await
+}
+
+async fn verify_store_of(cluster: &Cluster, flags: &[&str]) -> (bool, String) {
+    let output = tokio::process::Command::from(cluster.nodes[0].command("verify"))
         .args(flags)
         .output()
         .await;
@@ -131,4 +141,57 @@ async fn what_cannot_be_read_is_neither_sound_nor_damaged() {
         !is_sound && said.contains("unavailable") && !said.contains("will build it again"),
         "{said}"
     );
+}
+
+/// A stopped store in `folder`, with one data file, one index and one rollup.
+async fn indexed_folder(folder: &Path) -> Cluster {
+    let mut cluster = Cluster::start(BINARY, Store::folder(folder), [node("all")])
+        .await
+        .unwrap();
+    let export = numbered(now(), 0..1);
+    cluster.fleet("ingest").send(&export).await.unwrap();
+    let look = async || verify_store_of(&cluster, &[]).await.1;
+    eventually("it is indexed", look, |said| {
+        said.contains("1 data files, 1 indexes and 1 rollups")
+    })
+    .await;
+    cluster.nodes[0].terminate().await.unwrap();
+    cluster
+}
+
+fn lengthen_all_under(path: &Path) {
+    if path.is_dir() {
+        for entry in fs::read_dir(path).unwrap() {
+            lengthen_all_under(&entry.unwrap().path());
+        }
+    } else {
+        let mut file = fs::File::options().append(true).open(path).unwrap();
+        file.write_all(b"\r\n").unwrap();
+    }
+}
+
+#[tokio::test]
+async fn bytes_after_the_end_of_a_file_are_damage() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = indexed_folder(folder.path()).await;
+    for kind in ["data", "index", "rollup"] {
+        lengthen_all_under(&folder.path().join(kind));
+    }
+    let (is_sound, said) = verify_store_of(&cluster, &[]).await;
+    let found = said.matches("are sound, but 2 more follow").count();
+    assert!(!is_sound && found == 3, "{said}");
+}
+
+#[tokio::test]
+async fn the_repairs_of_a_stopped_store_take_the_lead_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut cluster = indexed_folder(folder.path()).await;
+    for kind in ["index", "rollup"] {
+        fs::remove_dir_all(folder.path().join(kind)).unwrap();
+    }
+    let logging = ("STRATUM_LOG".into(), "stratum=info".into());
+    cluster.nodes[0].spec.env.push(logging);
+    let (is_repaired, said) = verify_store_of(&cluster, &["--repair"]).await;
+    let counts = ["will build it again", "opening_took"].map(|it| said.matches(it).count());
+    assert!(is_repaired && counts == [2, 1], "{said}");
 }
