@@ -35,7 +35,7 @@ A second engineer ran `verify`, `retention` and `recover` on copies of a running
 All of that held, and takeovers took 1.7 to 1.9 s, as before. Three things broke, and are fixed:
 
 - A folder that was copied with hard links shared its lock with the original. A node on the copy wrote its version there, and the original then refused to start. A leader
-  now replaces a lock that is shared (`catalog::tests::a_copy_that_is_made_of_hard_links_has_a_lock_of_its_own`).
+  now replaces a lock that is shared (`catalog::tests::places::a_copy_that_is_made_of_hard_links_has_a_lock_of_its_own`).
 - A node that could not write, and so had taken a fresh copy for the original, kept the original's catalog after it found out. It now forgets it
   (`simulation::copies::a_node_that_took_a_full_copy_for_the_original_forgets_what_it_read`).
 - A node that could not write, and read the bucket a second later than the leader, took its own store for a copy. Its reading of the lease must now lie between two of the

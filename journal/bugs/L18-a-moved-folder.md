@@ -1,7 +1,7 @@
 # L18: A folder that is moved under a node is made again
 
 - **State:** fixed
-- **Test:** `folder::tests::nothing_is_done_at_the_path_while_the_folder_is_elsewhere`, `catalog::tests::a_leader_whose_folder_is_moved_stops_until_it_is_back`
+- **Test:** `folder::tests::nothing_is_done_at_the_path_while_the_folder_is_elsewhere`, `catalog::tests::places::a_leader_whose_folder_is_moved_stops_until_it_is_back`
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # M04: A few tiny or stalled exports stop every tenant's writes
 
 - **State:** fixed
-- **Test:** `ingest::tests::a_resource_is_stored_once_for_all_its_scopes`, `decoding_that_would_never_end_is_stopped`; `cpu_pool::tests::is_behind_only_while_the_queue_is_long_and_only_for_whose_it_is`; `access::floods::stalled_exports_keep_out_neither_another_tenant_nor_for_long_their_own`
+- **Test:** `ingest::tests::flushes::a_resource_is_stored_once_for_all_its_scopes`, `decoding_that_would_never_end_is_stopped`; `cpu_pool::tests::is_behind_only_while_the_queue_is_long_and_only_for_whose_it_is`; `access::floods::stalled_exports_keep_out_neither_another_tenant_nor_for_long_their_own`
 
 ## How it showed
 Four exports of 1 KB, each a resource of 500,000 attributes over 2,000 scopes, held every decoding thread for six minutes. Seven exports that stalled got every other tenant a 429 for a minute.

@@ -1,7 +1,7 @@
 # N: A leader whose clock is set back as it is frozen gives answers older than the stale limit
 
 - **State:** partly fixed: wholly for a node's own clock, and in part for the bucket's
-- **Test:** `simulation::suspension::a_step_of_its_own_clock_hides_no_freeze` and `a_step_back_of_the_buckets_clock_hides_no_freeze`, and the set `woken` of [the checks from outside](../outside-checks.md#runs-on-a35a660); open: `known_issue_the_buckets_clock_hides_a_freeze_during_which_nobody_led`
+- **Test:** `simulation::suspension::stale_limit::a_step_of_its_own_clock_hides_no_freeze` and `a_step_back_of_the_buckets_clock_hides_no_freeze`, and the set `woken` of [the checks from outside](../outside-checks.md#runs-on-a35a660); open: `known_issue_the_buckets_clock_hides_a_freeze_during_which_nobody_led`
 
 ## How it showed
 In seed 60001 of the check from outside, on a35a660. The leader's wall clock was 42 days ahead for 12 s. It was set right, and at once the node was frozen with all its clocks for 67 s. It woke half a second before its link to the bucket.

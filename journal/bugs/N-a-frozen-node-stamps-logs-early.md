@@ -1,7 +1,7 @@
 # N: A node that was frozen with all its clocks stamps its first logs early
 
 - **State:** fixed
-- **Test:** `ingest::tests::what_was_decoded_by_a_frozen_clock_is_refused_and_spares_the_rest_of_its_batch` and `no_record_is_rejected_by_a_time_or_a_retention_that_cannot_be_confirmed`; `simulation::suspension::a_stamp_is_found_to_lag_if_its_node_or_the_leader_was_frozen_with_all_its_clocks`, `a_frozen_leader_confirms_the_true_time_though_its_renewal_is_due` and `a_right_stamp_is_not_found_to_lag`
+- **Test:** `ingest::tests::times::what_was_decoded_by_a_frozen_clock_is_refused_and_spares_the_rest_of_its_batch` and `no_record_is_rejected_by_a_time_or_a_retention_that_cannot_be_confirmed`; `simulation::suspension::a_stamp_is_found_to_lag_if_its_node_or_the_leader_was_frozen_with_all_its_clocks`, `a_frozen_leader_confirms_the_true_time_though_its_renewal_is_due` and `a_right_stamp_is_not_found_to_lag`
 
 ## How it showed
 

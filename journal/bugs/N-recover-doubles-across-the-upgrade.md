@@ -1,7 +1,7 @@
 # N: `recover` doubles a request that was retried across the upgrade from e3ae1b8
 
 - **State:** partly fixed
-- **Test:** `accidents::salvage::an_upload_of_e3ae1b8_that_was_retried_after_the_upgrade_is_kept_once`, `known_issue_an_upload_of_e3ae1b8_whose_retry_was_cut_is_doubled_without_commits`, `rebuild::tests::a_legacy_try_that_was_never_committed_is_left_out_or_doubted`, `file_ids::tests::a_legacy_file_repeats_only_the_rows_that_a_newer_one_holds`
+- **Test:** `accidents::salvage::uploads::an_upload_of_e3ae1b8_that_was_retried_after_the_upgrade_is_kept_once`, `known_issue_an_upload_of_e3ae1b8_whose_retry_was_cut_is_doubled_without_commits`, `rebuild::tests::a_legacy_try_that_was_never_committed_is_left_out_or_doubted`, `file_ids::tests::a_legacy_file_repeats_only_the_rows_that_a_newer_one_holds`
 
 ## How it showed
 In a check from outside. A node of e3ae1b8 uploaded a request and was stopped before its commit. After the upgrade the retry was stored, once. `stratum recover` then kept both files, and exited with 0.

@@ -1,7 +1,7 @@
 # N: An ingester that was paused rejects records by a retention that has since been raised
 
 - **State:** fixed
-- **Test:** `retention::an_ingester_that_was_paused_rejects_nothing_by_the_old_retention` and `a_search_for_a_trace_goes_as_far_back_as_its_snapshot`; `ingest::tests::what_was_rejected_by_an_old_retention_is_refused`, `no_record_is_rejected_by_a_time_or_a_retention_that_cannot_be_confirmed` and `only_requests_with_rejections_are_checked_and_they_share_calls`
+- **Test:** `retention::an_ingester_that_was_paused_rejects_nothing_by_the_old_retention` and `a_search_for_a_trace_goes_as_far_back_as_its_snapshot`; `ingest::tests::times::what_was_rejected_by_an_old_retention_is_refused`, `no_record_is_rejected_by_a_time_or_a_retention_that_cannot_be_confirmed` and `only_requests_with_rejections_are_checked_and_they_share_calls`
 
 ## How it showed
 In a check from outside, seed 56014. An ingester was paused while the retention was 2 days, and that was then raised to 30. In its first 1.4 s awake it answered 17 logs of 5 days ago with a 200 that counted them as rejected.

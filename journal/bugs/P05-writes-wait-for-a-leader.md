@@ -22,7 +22,7 @@ A write that would have outlasted a longer gap between leaders is now refused, a
 ## Review
 
 The [outside check](../outside-checks.md) found another case: behind a leader that answered but could not commit, one write had no reply in 20 s, and 44 had theirs after 12 to 20 s. The timeouts of a flush's steps add up.
-So every write now gets a 503 once 17 s and the flush interval have passed since it was decoded, whatever it waits for (`ingest::tests::a_write_whose_flush_is_stuck_is_refused_within_twenty_seconds`). Its rows may still be stored, as after any timeout.
+So every write now gets a 503 once 17 s and the flush interval have passed since it was decoded, whatever it waits for (`ingest::tests::flushes::a_write_whose_flush_is_stuck_is_refused_within_twenty_seconds`). Its rows may still be stored, as after any timeout.
 
 Another engineer slowed uploads until none could end in time, and sent 100 logs twice, with an identity and without. Each first try had its 503 after about 17.5 s. Once the bucket was quick again, a third try was acknowledged, and each log was stored once.
 The limit has a cost, which was read and not run: a client that would wait longer now retries a commit that ends after 17 s, which doubles logs that have no identity.

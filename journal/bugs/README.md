@@ -69,7 +69,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [M01](M01-one-export-kills-every-compactor.md) | One accepted export kills every compactor | fixed | `tests::poison` |
 | [M02](M02-ordinary-queries-exhaust-the-node.md) | Ordinary queries take a node to 2 to 3 times `--memory` | fixed | `tests::memory::an_allocation_that_no_estimate_knows_of_stops_only_the_largest_query` |
 | [M03](M03-keyless-clients.md) | A client without a key exhausts a node, or locks everyone out | fixed | `access::floods::streams_that_never_end_stay_within_the_memory_with_or_without_a_key` |
-| [M04](M04-exports-stop-all-writes.md) | A few tiny or stalled exports stop every tenant's writes | fixed | `ingest::tests::a_resource_is_stored_once_for_all_its_scopes` |
+| [M04](M04-exports-stop-all-writes.md) | A few tiny or stalled exports stop every tenant's writes | fixed | `ingest::tests::flushes::a_resource_is_stored_once_for_all_its_scopes` |
 | [M05](M05-patterns-hold-every-query-thread.md) | A few patterns hold every query thread | fixed | `tests::bounds::all_the_patterns_of_a_request_have_one_budget` |
 | [M06](M06-hostile-queries-exhaust-the-node.md) | Single hostile queries, unfinished bodies and unread replies exhaust the node | fixed | `memory::a_query_that_outgrows_the_node_is_stopped_and_the_node_goes_on` |
 | [M07](M07-large-searches-get-small-ones-refused.md) | Large searches get other people's look-ups refused, and one tenant can hold every place | fixed | `memory_pool::tests::large_queries_cannot_get_a_small_one_refused` |
@@ -106,7 +106,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-floats-last-bit-shows.md) | SQL's functions of floats and casts of text are off on everyday values | fixed | `sql::scripts::functions` |
 | [N](N-a-flush-lost-with-the-commits.md) | `recover` exits with 0 though a flushed file is lost, if `commits/` is lost too | fixed | `accidents::salvage::a_flush_that_is_lost_with_the_copies_of_commits_is_not_passed_over` |
 | [N](N-a-frozen-leader-confirms-an-old-snapshot.md) | A leader that was frozen with all its clocks confirms an old snapshot | partly fixed | `known_issue_a_frozen_node_that_wakes_cut_off_from_everything_passes_the_stale_limit` |
-| [N](N-a-frozen-node-stamps-logs-early.md) | A node that was frozen with all its clocks stamps its first logs early | fixed | `ingest::tests::what_was_decoded_by_a_frozen_clock_is_refused_and_spares_the_rest_of_its_batch` |
+| [N](N-a-frozen-node-stamps-logs-early.md) | A node that was frozen with all its clocks stamps its first logs early | fixed | `ingest::tests::times::what_was_decoded_by_a_frozen_clock_is_refused_and_spares_the_rest_of_its_batch` |
 | [N](N-a-guard-does-not-guard.md) | `FILTER` and `CASE` do not keep a cast from the rows that they rule out | fixed | `sql::scripts::functions` |
 | [N](N-a-half-written-line-is-doubled.md) | `stratum ingest` stores half a line, and later the whole of it | partly fixed | `cli::files::known_issue_half_a_line_whose_writer_cannot_be_seen_is_stored_too` |
 | [N](N-a-killed-recovery-leaves-a-manifest.md) | A recovery that follows a killed one says that two stores were mixed | fixed | `simulation::recoveries::a_recovery_adopts_the_manifest_that_a_killed_one_had_sent` |

@@ -1,7 +1,7 @@
 # U10: Limits of leadership that the documents admit
 
 - **State:** partly fixed
-- **Test:** `simulation::sickness::two_nodes_that_cannot_reach_each_other_do_not_keep_taking_turns`, `nodes_answer_and_start_though_the_leader_dies_while_the_bucket_is_full` and `an_idle_node_that_has_lost_the_bucket_is_not_ready_within_five_seconds`; `sickness::a_bucket_at_its_quota_is_queried_though_every_node_is_restarted`; `catalog::tests::a_standby_takes_over_a_folder_from_a_paused_leader_which_then_follows` and `a_folders_leader_that_runs_keeps_the_lead`; open: `simulation::two_leaders::known_issue_two_leaders_can_write_while_the_bucket_ignores_conditions`
+- **Test:** `simulation::sickness::two_nodes_that_cannot_reach_each_other_do_not_keep_taking_turns`, `nodes_answer_and_start_though_the_leader_dies_while_the_bucket_is_full` and `an_idle_node_that_has_lost_the_bucket_is_not_ready_within_five_seconds`; `sickness::a_bucket_at_its_quota_is_queried_though_every_node_is_restarted`; `catalog::tests::places::a_standby_takes_over_a_folder_from_a_paused_leader_which_then_follows` and `a_folders_leader_that_runs_keeps_the_lead`; open: `simulation::two_leaders::known_issue_two_leaders_can_write_while_the_bucket_ignores_conditions`
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # U11: Many attribute keys, gzip bombs and an unfinished Flight body
 
 - **State:** partly fixed
-- **Test:** `api::tests::a_flight_call_whose_body_never_ends_is_refused`; `catalog::tests::the_leader_takes_in_only_so_many_ids_at_once`, `the_leader_takes_in_one_huge_commit_at_a_time` and `a_huge_commit_and_small_calls_do_not_keep_each_other_out`; `one_tenants_ids_do_not_keep_anothers_out_of_the_leaders_room`, which fails if no claim is made; for the keys, those of M01;
+- **Test:** `api::tests::a_flight_call_whose_body_never_ends_is_refused`; `catalog::tests::intake::the_leader_takes_in_only_so_many_ids_at_once`, `the_leader_takes_in_one_huge_commit_at_a_time` and `a_huge_commit_and_small_calls_do_not_keep_each_other_out`; `one_tenants_ids_do_not_keep_anothers_out_of_the_leaders_room`, which fails if no claim is made; for the keys, those of M01;
   open: `leader::ids::tests::known_issue_a_small_leader_admits_a_call_of_any_size`
 
 ## How it showed
