@@ -18,3 +18,6 @@ The tester's four scripts failed on 831e09a, and pass.
 ## Cost
 512 to 4,096 lines of another log without levels, over a day away, get borrowed times if the first log resumes after them. So do one or two such lines with levels. The command counts them.
 Of 619 real sample logs, one line's time was read by 831e09a and is now borrowed.
+
+## Review
+A second engineer compared 27 mixed logs with 831e09a. Beside [the cost above](N-a-second-log-gets-borrowed-times.md#still-open), a lone line in another layout that is minutes late gets a borrowed time, and one or two dated lines among undated ones lose theirs if the file is written a day later. The command counts them.

@@ -12,3 +12,6 @@ An inode counted as evidence only until another file was seen at the noted path.
 
 ## Fix
 It counts unless that file had the same inode. The tester's script failed on 831e09a, and passes.
+
+## Review
+A second engineer ran random histories on bindfs, which has no times of birth, and found [a loss](N-a-reused-inode-is-taken-for-a-rename.md).

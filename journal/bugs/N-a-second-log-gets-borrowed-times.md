@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester of the fix of LI3
-- **Test:** `ingest::reading::tests::a_second_log_in_one_stream_keeps_its_times`, whose cases fail on 79a50df; open: `known_issue_an_expired_line_after_another_log_in_one_stream_gets_a_borrowed_time`
+- **Test:** `ingest::reading::tests::a_second_log_in_one_stream_keeps_its_times`, whose cases fail on 79a50df; open: `known_issue_an_expired_line_after_another_log_in_one_stream_gets_a_borrowed_time`, `known_issue_another_days_log_without_levels_between_two_others_gets_borrowed_times`
 
 ## How it showed
 In `cat a.log b.log | stratum ingest`, `b.log` had another layout, with no level after its times. Its lines got the time of the line before, and were counted as unread, if they were from before the retention, were only one or two, or began with whole Unix seconds or another number. c796b1d obeyed their times.
@@ -18,6 +18,8 @@ Three or more expired dates in order, with words after them, that a program prin
 
 ## Still open
 One or two expired lines, or expired bare Unix times, get the time of the line before, and are counted. The same text is a date or an id that the first program printed, which [LI3](LI3-the-message-gives-the-time.md) must not lose. Files that are named one by one are each read by their own layout.
+
+So do up to 4,096 lines without levels between two logs of another layout, if they are over a day from those. They look like a listing, after which the log resumes. c796b1d obeyed their times, and 831e09a did where they crossed a 512th line.
 
 ## Review
 A second engineer found that the narrowed `known_issue_` test loses nothing, since its former lines are now in `a_second_log_in_one_stream_keeps_its_times`.

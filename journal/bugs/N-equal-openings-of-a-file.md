@@ -39,7 +39,7 @@ Conversely, a file that has grown is the same file though its time of last write
 ## A third pass
 Truncation keeps a file's inode and birth, but frees its blocks. So on ext4 a note has the file's first block (`ingest::blocks`), and the tests are in `ingest::identity::tests::rewrites`.
 - A block that has moved shows that the file was overwritten. A short one then keeps all its lines, and so does a long one after `copytruncate`. Of 450 overwrites of files up to 60 KB, all moved it. Of 300 of larger ones, 2 did.
-- So a block that has stayed proves little, and does not tell logrotate's `copy` from `copytruncate`. It shows a touch only in a small file that is rotated, or whose times of last read and last write are equal, as `touch` leaves them.
+- So a block that has stayed proves little, and does not tell logrotate's `copy` from `copytruncate`. Nor does it [show a touch](N-a-new-night-is-taken-for-a-touch.md).
 - File systems that copy on write move blocks at any write, and are not asked.
 
 The price is that a short file without dates which has grown, and is fetched into its place without its time, is stored again, as an unchanged one already was.
@@ -70,7 +70,7 @@ docs/cli.md promises, as it did at c796b1d, that none of the third column is dou
 
 | if | since it looks like |
 |---|---|
-| a short file is fetched again without its time, or touched where nothing shows that | a job that wrote the same again |
+| a short file is fetched again without its time, or touched | a job that wrote the same again |
 | text that is not distinctive is copied to another folder without its time, or with only the seconds | another machine's equal file |
 | [logrotate's `copy`](FI3-a-mirrored-or-copied-file-is-stored-again.md#still-open) rotates a file without dates | `copytruncate`, and the same lines again |
 | a short file that has not grown is rotated by `renamecopy` and packed at once | a job that wrote the same again |
@@ -81,3 +81,6 @@ docs/cli.md promises, as it did at c796b1d, that none of the third column is dou
 ## Review
 A second engineer found the tests that use `fine_lines_of` less strict: with its former text, two of the three store a copy again (700 rows for 400, and 27 for 18), which c796b1d and 79a50df did not.
 [That is mended](N-ingest-doubles-copies-that-it-knew.md), and `fine_lines_of` has its former text again.
+
+A further one fetched 13 kinds of history in 9 ways, on ext4. The moved block keeps the lines of a job that overwrites its file, which c796b1d and 831e09a lose in silence. It doubles, and says so, a short file that has grown and is written out whole by `cp`, `>`, `ed` or vim's `backupcopy=yes`.
+The loss is the worse, so that rule stays. The rule for a touch lost lines, and is gone. The two tests that now write in place are as strict as they were where blocks show nothing, and `rewrites` has the truncation.

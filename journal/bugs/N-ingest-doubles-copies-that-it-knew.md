@@ -28,3 +28,6 @@ Equal times of day at uneven steps are stored once, though a simulation with one
 ## Still open
 - A short log whose times of day begin in the first minute is the same bytes as a stopwatch's, and is stored again if it is fetched without its time. So is one with under 8 such times.
 - Without the notes, only the frozen measures count.
+
+## Review
+A second engineer ran 800 random histories on new seeds, also with `scp` and `rsync --inplace`. None lost a line that 831e09a keeps. The former `known_issue_` case of a shorter copy is covered by `cli::files`.

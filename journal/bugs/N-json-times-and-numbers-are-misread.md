@@ -14,3 +14,6 @@
 | `{severity=critical} INFO` | `FATAL` | a level in capitals outranks a `severity` in small letters |
 
 The tester's two scripts failed on 831e09a, and pass.
+
+## Review
+A second engineer compared some 180,000 lines of real logs with 831e09a: Grafana's differ, rightly, and one line that was refused is stored. Whole floats are still read as times. [Two of the new names got lines refused](N-a-member-t-gets-json-lines-refused.md).

@@ -18,3 +18,6 @@ In 80 histories on a real node, no replica with a number in its name or folder l
 
 ## Cost
 Copies without their times in folders such as `bundle-1` and `bundle-2`, of text that is short or could be a timer's, are stored once more at the upgrade, as a first load would store them. Notes that 831e09a has already taken over stay as they are.
+
+## Review
+A second engineer read the tester's corrected script. It demands all 8 lines where the former demanded the last 4, so it is stricter, and 831e09a fails it.

@@ -31,3 +31,6 @@ Bytes without a signature after some text, and an archive that is joined to an u
 
 ## Still open
 Where an archive ends is judged by its bytes. A line that begins with no word and no 16 characters of text, has a control character, and comes within 4 KiB after an archive is left out with it. The exit code is 5.
+
+## Review
+A second engineer tried archives, programs and encrypted files after some text, and lost no line. The replaced test is less strict by design, as the cost above says. Nothing tested the report of that, so `a_long_stretch_of_other_bytes_is_reported` was added.

@@ -439,3 +439,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-command-deposes-a-lone-leader.md) | `stratum retention --store` makes a lone leader resign | fixed | `scenarios::a_command_that_cannot_reach_a_lone_leader_leaves_it_alone` |
 | [N](N-repairs-take-the-lead-one-by-one.md) | `verify --repair` takes the lead once for each object | fixed | `operation::verify::the_repairs_of_a_stopped_store_take_the_lead_once` |
 | [N](N-verify-passes-a-lengthened-file.md) | `verify` passes a file with bytes after its end | fixed | `operation::verify::bytes_after_the_end_of_a_file_are_damage` |
+| [N](N-a-new-night-is-taken-for-a-touch.md) | A later night's equal lines are taken for a touch | fixed | `ingest::identity::tests::rewrites::a_later_nights_equal_line_may_be_written_over_the_last` |
+| [N](N-a-reused-inode-is-taken-for-a-rename.md) | Without times of birth, a reused inode is taken for a renamed file | fixed | `ingest::identity::tests::rewrites::without_births_an_inode_shows_a_rename_only_where_rotation_could_have_made_it` |
+| [N](N-a-second-signal-drops-the-end-of-a-pipe.md) | `timeout` or a hang-up drops the last second of a pipe | fixed | `cli::reading::a_pipe_keeps_its_last_lines_if_it_is_stopped_twice_as_timeout_does`, `a_pipe_keeps_its_last_lines_at_a_hang_up` |
+| [N](N-a-member-t-gets-json-lines-refused.md) | A member `t` or `Time` gets JSON lines refused | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly`, rows "a booking" and "a quote" |

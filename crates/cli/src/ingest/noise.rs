@@ -215,6 +215,17 @@ mod tests {
         assert_eq!(escaped(b"\x16\xfc\xc3\xbc").unwrap(), "\x16\\xfcü");
     }
 
+    #[test]
+    fn a_long_stretch_of_other_bytes_is_reported() {
+        for (length, is_reported) in [(1000, false), (300_000, true)] {
+            let mut sieve = Sieve::default();
+            for piece in random(length).split_inclusive(|it| *it == b'\n') {
+                sieve.push(piece.to_vec(), &mut |_: &[u8], _| {});
+            }
+            assert_eq!(sieve.has_kept_other_bytes, is_reported);
+        }
+    }
+
     /// The same bytes could be the archive's last.
     #[test]
     #[should_panic(expected = "the line is stored")]

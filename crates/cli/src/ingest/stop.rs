@@ -1,7 +1,8 @@
-//! Ctrl-C or SIGTERM while a pipe is loaded. Its lines cannot be read again, and its writer, which was
-//! probably stopped too, has some last ones. So the load goes on for a little while.
+//! Ctrl-C, SIGTERM or a hang-up while a pipe is loaded. Its lines cannot be read again, and its writer,
+//! which was probably stopped too, has some last ones. So the load goes on for a little while.
 
 use std::{
+    io::{self, Write},
     mem,
     sync::{
         Mutex, MutexGuard, Once,
@@ -11,17 +12,22 @@ use std::{
 };
 
 use nix::{libc, sys::signal::Signal};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    time::timeout_at,
+};
 
 /// The pipe is read for so long after the signal, unless it ends.
 const READING: Duration = Duration::from_secs(3);
 /// Then its lines have so long to be stored. Docker kills a program 10 s after it asks it to stop.
 const SENDING: Duration = Duration::from_secs(6);
+/// `timeout` and other wrappers send one signal twice. Only a later Ctrl-C is a person who will not wait.
+const ECHO: Duration = Duration::from_millis(250);
 
 static IS_LOADING: AtomicBool = AtomicBool::new(false);
 static RECEIVED: Mutex<Option<(Signal, Instant)>> = Mutex::new(None);
 
-/// While it lives, a first signal does not end the process at once.
+/// While it lives, a signal does not end the process at once.
 pub struct Grace;
 
 impl Grace {
@@ -29,7 +35,7 @@ impl Grace {
         static LISTENERS: Once = Once::new();
         IS_LOADING.store(true, Ordering::SeqCst);
         LISTENERS.call_once(|| {
-            [Signal::SIGINT, Signal::SIGTERM]
+            [Signal::SIGINT, Signal::SIGTERM, Signal::SIGHUP]
                 .into_iter()
                 .for_each(listen)
         });
@@ -65,12 +71,15 @@ fn listen(which: Signal) {
     };
     tokio::spawn(async move {
         listener.recv().await;
-        let is_first = received().replace((which, Instant::now())).is_none();
-        if is_first && IS_LOADING.load(Ordering::SeqCst) {
-            tokio::time::timeout(READING + SENDING, listener.recv())
-                .await
-                .ok();
-            eprintln!("Stopped before the last lines of the pipe were stored");
+        let (_, first) = *received().get_or_insert((which, Instant::now()));
+        if IS_LOADING.load(Ordering::SeqCst) {
+            let may_be_echo = || which != Signal::SIGINT || first.elapsed() < ECHO;
+            let insistence = async { while listener.recv().await.is_some() && may_be_echo() {} };
+            let deadline = first + READING + SENDING;
+            timeout_at(deadline.into(), insistence).await.ok();
+            // The terminal may be gone.
+            let message = "Stopped before the last lines of the pipe were stored";
+            writeln!(io::stderr(), "{message}").ok();
         }
         die(which)
     });

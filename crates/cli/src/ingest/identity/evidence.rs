@@ -16,13 +16,10 @@ use super::{
     notes::{Note, Sighting},
 };
 
-/// ext4 gives a file of fewer blocks the next free ones, and a larger one those that it has just freed.
-const SMALL_BLOCKS: u64 = 15;
-
 /// From the strongest to the weakest.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Evidence {
-    /// It has that inode, and is unchanged or only touched, or was renamed and has grown.
+    /// It has that inode, and is unchanged, or was renamed and has grown.
     Inode,
     /// They share text that could not recur.
     Text,
@@ -95,16 +92,6 @@ impl File {
     /// Whether one is the start of the other.
     pub fn agrees_with(&self, other: &Sighting) -> bool {
         self.begins_with(other) || self.is_start_of(other)
-    }
-
-    /// Whether only its times have changed. `touch` sets that of the last read too, and no write does.
-    fn is_touched(&self, old: &Sighting) -> bool {
-        let (new, now) = (&self.seen, &self.source.metadata);
-        let has_one_time = (now.atime(), now.atime_nsec()) == (now.mtime(), now.mtime_nsec());
-        new.block.is_some_and(|it| Some(it) == old.block)
-            && now.len() <= SMALL_BLOCKS * now.blksize()
-            && new.opening.digest == old.opening.digest
-            && (has_one_time || !self.may_be_live())
     }
 
     /// Whether rotation could have put it into its folder, as logrotate's `olddir` does, which has no
@@ -225,10 +212,18 @@ fn by_inode(file: &File, note: &Note) -> bool {
     let (new, old) = (&file.seen, &note.file);
     let has_grown = new.opening.bytes > old.opening.bytes || old.opening.is_distinctive;
     // Unless a later file has had that inode.
-    let is_its_last = note.has_made_way || note.until.is_none_or(|it| new.written < it);
-    let is_renamed = || !new.has_path_of(old) && !note.is_taken && is_its_last && has_grown;
-    let is_same = new.is_unchanged_from(old) || (note.is_free() && file.is_touched(old));
-    (new.has_inode_of(old) && is_same)
+    let is_before_next = note.until.is_none_or(|it| new.written < it);
+    let is_its_last = || match new.born {
+        Some(_) => is_before_next || note.has_made_way,
+        // Nothing else shows that the number was used again, once the noted file was deleted.
+        None => {
+            let is_from_0 =
+                names::has_counter_0(&old.name) && names::is_renumbered(&new.name, &old.name);
+            is_before_next && (is_from_0 || file.may_be_rotated_from(old))
+        }
+    };
+    let is_renamed = || !new.has_path_of(old) && !note.is_taken && has_grown && is_its_last();
+    (new.has_inode_of(old) && new.is_unchanged_from(old))
         || (new.continues(old) && is_renamed() && file.begins_with(old))
 }
 

@@ -111,14 +111,18 @@ impl Disk {
         fs::remove_file(self.path(old)).unwrap();
     }
 
-    /// Returns how many lines are stored in all.
-    fn load(&mut self, names: &[impl AsRef<str>]) -> usize {
-        let paths = names.iter().map(|it| self.path(it.as_ref())).collect_vec();
-        let owner = Owner {
+    fn owner(&self) -> Owner {
+        Owner {
             service: self.service.clone(),
             host: None,
             zone: FixedOffset::east_opt(0).unwrap(),
-        };
+        }
+    }
+
+    /// Returns how many lines are stored in all.
+    fn load(&mut self, names: &[impl AsRef<str>]) -> usize {
+        let paths = names.iter().map(|it| self.path(it.as_ref())).collect_vec();
+        let owner = self.owner();
         if !self.keeps_notes {
             fs::remove_dir_all(self.path("state")).ok();
         }

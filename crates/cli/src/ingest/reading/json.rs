@@ -315,8 +315,9 @@ fn seems_timed(flat: &Flat, calendar: Calendar) -> bool {
 
 fn time_offer(name: &'static str, stamp: Stamp, has_level: bool) -> Option<TimeOffer> {
     // These may as well be a birthday and a duration.
-    let is_weak = name == "date"
-        || (["time", "Time", "t"].contains(&name) && stamp.form == UNIX && stamp.bytes == 10);
+    let is_weak = name == "date" || (name == "time" && stamp.form == UNIX && stamp.bytes == 10);
+    // Programs use these for their own dates as often as loggers do, so they must get no line refused.
+    let is_guess = ["Time", "t"].contains(&name) || (is_weak && !has_level);
     Some(TimeOffer {
         time: stamp.time?,
         zone: Zone::None,
@@ -325,8 +326,8 @@ fn time_offer(name: &'static str, stamp: Stamp, has_level: bool) -> Option<TimeO
             has_fraction: false,
             before: 0,
         },
-        is_guess: is_weak && !has_level,
-        is_proved: has_level && !is_weak,
+        is_guess,
+        is_proved: has_level && !is_weak && !is_guess,
         has_level,
         is_tabular: false,
     })

@@ -366,6 +366,16 @@ fn known_issue_an_expired_line_after_another_log_in_one_stream_gets_a_borrowed_t
     );
 }
 
+/// The same text has a listing that the first log's program printed.
+#[test]
+#[should_panic(expected = "it has the time that it states")]
+fn known_issue_another_days_log_without_levels_between_two_others_gets_borrowed_times() {
+    let outer = ["2027-01-01 04:00:00 INFO up"; 9];
+    let (logs, _) = load(&[outer, ["2026/12/20 04:00:00 listening"; 9], outer].concat());
+    let time = time(&logs[9].0);
+    assert!(time.starts_with("2026"), "it has the time that it states");
+}
+
 #[test]
 fn a_time_after_a_level_counts_among_more_lines_that_have_none() {
     let untimed = [("INFO", "INFO: GET /"); 3];

@@ -1,6 +1,7 @@
 //! What `stratum ingest` makes of lines, where that depends on a node. The layouts have unit tests.
 
 use std::process::Stdio;
+use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -54,6 +55,20 @@ async fn lines_of_several_hosts_without_times_keep_their_order_and_are_stored_on
 
 #[tokio::test]
 async fn a_pipe_that_is_stopped_keeps_its_last_lines() {
+    stop_a_pipe(&[Signal::SIGTERM]).await;
+}
+
+#[tokio::test]
+async fn a_pipe_keeps_its_last_lines_if_it_is_stopped_twice_as_timeout_does() {
+    stop_a_pipe(&[Signal::SIGTERM; 2]).await;
+}
+
+#[tokio::test]
+async fn a_pipe_keeps_its_last_lines_at_a_hang_up() {
+    stop_a_pipe(&[Signal::SIGHUP]).await;
+}
+
+async fn stop_a_pipe(signals: &[Signal]) {
     let shell = Shell::new().await;
     let mut command = shell.command(BINARY, &["ingest"]);
     let mut ingest = command.stdin(Stdio::piped()).spawn().unwrap();
@@ -62,7 +77,11 @@ async fn a_pipe_that_is_stopped_keeps_its_last_lines() {
     let count = async || shell.bed.count("logs").await;
     eventually("the first line is stored", count, |&n| n == 1).await;
     pipe.write_all(b"failed\n").await.unwrap();
-    kill(Pid::from_raw(ingest.id().unwrap() as i32), Signal::SIGTERM).unwrap();
+    for (at, signal) in signals.iter().enumerate() {
+        // The kernel makes one of signals that come together.
+        tokio::time::sleep(Duration::from_millis(50 * at as u64)).await;
+        kill(Pid::from_raw(ingest.id().unwrap() as i32), *signal).unwrap();
+    }
     pipe.write_all(b"shutting down\n").await.unwrap();
     drop(pipe);
     ingest.wait().await.unwrap();

@@ -16,20 +16,6 @@ impl Disk {
             .zip(self.first_block(name))
             .is_some_and(|(old, new)| old != new)
     }
-
-    /// As the command does. Without `sets_read`, as a write of equal bytes would.
-    fn touch(&self, name: &str, sets_read: bool) {
-        tick();
-        let now = SystemTime::now();
-        let times = fs::FileTimes::new().set_modified(now);
-        let times = if sets_read {
-            times.set_accessed(now)
-        } else {
-            times
-        };
-        let file = fs::File::open(self.path(name)).unwrap();
-        file.set_times(times).unwrap();
-    }
 }
 
 #[test]
@@ -69,29 +55,65 @@ fn a_mirror_that_is_written_into_may_grow() {
     }
 }
 
+/// As `scp -p` and `rsync --inplace` fetch it. That leaves its blocks as `touch` would.
 #[test]
-fn a_short_file_that_is_touched_is_the_same_file() {
-    for (name, sets_read, stored) in [
-        ("job.log", true, 1),
-        ("job.log.1", false, 1),
-        ("job.log", false, 2),
-    ] {
+fn a_later_nights_equal_line_may_be_written_over_the_last() {
+    for name in ["job.log", "job.log.1"] {
         let mut disk = Disk::new();
         disk.append("job.log", "");
-        disk.load_each(&[name], "failed\n");
-        if disk.first_block(name).is_some() {
-            disk.touch(name, sets_read);
-            assert_eq!(disk.load(&[name]), stored, "{name}");
+        for night in 1..4 {
+            disk.write_over(name, "failed\n");
+            let written = SystemTime::now() - Duration::from_secs((4 - night) * 86_400);
+            let times = fs::FileTimes::new()
+                .set_modified(written)
+                .set_accessed(written);
+            fs::File::open(disk.path(name))
+                .unwrap()
+                .set_times(times)
+                .unwrap();
+            assert_eq!(disk.load(&[name]), night as usize, "{name}");
         }
     }
 }
 
 #[test]
-fn a_file_that_is_overwritten_and_then_touched_is_new() {
-    let mut disk = Disk::new();
-    disk.load_each(&["job.log"], "failed\n");
-    if disk.overwrite("job.log", "failed\n") {
-        disk.touch("job.log", true);
-        assert_eq!(disk.load(&["job.log"]), 2);
+fn without_births_an_inode_shows_a_rename_only_where_rotation_could_have_made_it() {
+    for (old, new, has_made_way, is_renamed) in [
+        ("job.log", "job.log.1", false, true),
+        ("job.log", "job.log.1", true, false),
+        ("job.log.0", "job.log.1", false, true),
+        ("job.log.1", "job.log", false, false),
+        ("job-20270101.log", "job-20270108.log", false, false),
+    ] {
+        let disk = Disk::new();
+        let open = |name| {
+            let path = disk.path(name);
+            let mut file = File::of(Source::open(&path).unwrap(), &path).unwrap();
+            file.seen.born = None;
+            file
+        };
+        disk.append(old, "started\n");
+        let noted = open(old).seen;
+        disk.rename(old, new);
+        disk.append(new, "failed\n");
+        let mut file = open(new);
+        file.digests = opening::digests(&file.source, [noted.opening.bytes].into()).unwrap();
+        let note = notes::Note {
+            label: labels::Label {
+                name: noted.seed.clone(),
+                mark: String::new(),
+                lines: 0,
+                former: None,
+            },
+            until: has_made_way.then_some(noted.written),
+            file: noted,
+            has_made_way,
+            is_taken: false,
+            is_new: false,
+            is_dropped: false,
+            day: 0,
+        };
+        let holds = evidence::Evidence::Inode.holds(&file, &note, &[], &disk.owner());
+        assert_eq!(holds, is_renamed, "{old} {new} {has_made_way}");
     }
 }
