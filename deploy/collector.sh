@@ -12,7 +12,7 @@ set -eu
 is_stopping=false
 trap is_stopping=true INT TERM
 
-# It may have nowhere to say it, on a full disk.
+# It may have nowhere to say it, on a full disk. Nor may it use a here-string, which bash can put in a file.
 say() { echo "collector.sh: $*" >&2 || true; }
 fail() {
     say "$@"
@@ -148,13 +148,17 @@ rewind() {
 
 rewind_queues() {
     local queue lock
+    is_rewound=true
     for queue in "$directory"/exporter_*; do
         [[ -s $queue ]] || continue
         # The Collector's own lock, which one that was just killed may still hold.
         exec {lock}<"$queue"
         flock --wait 30 "$lock" || fail "another Collector is using $queue"
         # A SIGINT to all processes must not cut a reading short.
-        (trap '' INT TERM && rewind) || say "cannot rewind $queue: do not kill the Collector before it listens"
+        (trap '' INT TERM && rewind) || {
+            is_rewound=false
+            say "cannot rewind $queue: do not kill the Collector before it listens"
+        }
         exec {lock}<&-
     done
 }
@@ -163,10 +167,10 @@ rewind_queues() {
 # file is read under another name. The patterns are the Collector's own account of them, with all its flags applied.
 otelcol=${OTELCOL:-otelcol-contrib}
 flags=(--config "$config" --feature-gates stanza.synchronousLogEmitter "${@:2}")
-export HOSTNAME STRATUM_EXCLUSION
+export HOSTNAME
 settings=$("$otelcol" print-config "${flags[@]}" 2>/dev/null) || say "cannot print the settings, so links are not excluded"
 # The lines of file_log's list $1.
-list() { sed -En "/^    file_log:/,/^ {0,4}[^ ]/{/^ {8}$1:/,/^ {0,8}[^ ]/{/^ {12}- /p}}" <<<"$settings"; }
+list() { printf '%s\n' "$settings" | sed -En "/^    file_log:/,/^ {0,4}[^ ]/{/^ {8}$1:/,/^ {0,8}[^ ]/{/^ {12}- /p}}"; }
 unquote() { sed -E "s/^ +- //; /^'/{s/^'|'\$//g; s/''/'/g}"; }
 mapfile -t include < <(list include | unquote)
 # To exclude too much here only leaves a link alone. So what bash would not understand stands for anything.
@@ -176,9 +180,10 @@ declare -A is_excluded=()
 # Prints the links to exclude. One that leads nowhere for the moment stays as it is.
 links_to_exclude() (
     trap '' INT TERM
-    shopt -s nullglob globstar
+    shopt -s nullglob globstar dotglob
     declare -A rank=() is_read=()
-    IFS=
+    # The settings can have only printable UTF-8.
+    { IFS= LC_ALL=C.UTF-8; } 2>/dev/null
     for pattern in "${include[@]}"; do
         for name in $pattern; do
             for other in "${exclude[@]}"; do [[ $name == $other ]] && continue 2; done
@@ -203,7 +208,10 @@ links_to_exclude() (
 exclusion() {
     [[ $links ]] || { echo '{}' && return; }
     printf 'receivers:\n  file_log:\n    exclude:\n'
-    { list exclude && sed -E "s/[][*?{}\\]/\\\\&/g; s/'/''/g; s/.*/            - '&'/" <<<"$links"; } | sed 's/\$/$$/g'
+    {
+        list exclude
+        printf '%s\n' "$links" | sed -E "s/[][*?{}\\]/\\\\&/g; s/'/''/g; s/.*/            - '&'/"
+    } | sed 's/\$/$$/g'
 }
 
 # A queue counts its requests' records, but stores their headers too, so tiny requests can outgrow any reservation.
@@ -271,6 +279,34 @@ watch() {
     done
 }
 
+run_collector() {
+    # A signal would end the Collector as it starts, perhaps with lines read and their positions not saved. But a Go
+    # program that inherits SIGINT as ignored ignores it until it is ready for it. So that is sent until it works.
+    trap '' INT
+    # Linux limits a variable to 128 KiB. But a pipe cannot be read again, as the Collector would after a SIGHUP.
+    if (($(printf %s "$exclusion" | wc --bytes) < 120 << 10)); then
+        export STRATUM_EXCLUSION=$exclusion && flags+=(--config env:STRATUM_EXCLUSION)
+    else
+        exec {pipe}< <(printf %s "$exclusion") && flags+=(--config "file:/dev/fd/$pipe")
+    fi
+    # It dies with this script, even if that has only just been killed.
+    exec setpriv --pdeathsig KILL sh -c '[ "$PPID" = "$0" ] && exec "$@"' $$ "$otelcol" "${flags[@]}"
+}
+
+# A Collector that stops no longer listens, but waits for the requests in flight, and for senders that it holds up.
+# In an outage that can take an hour. So for a restart it is killed: after 2 s if it has saved its positions in files and
+# closed them, and in any case after 12 s, by which time SDKs have hung up.
+stop() {
+    local began=$SECONDS
+    while kill -INT "$collector" 2>/dev/null; do
+        sleep 0.1 || true
+        $needs_start && $is_rewound && ((SECONDS - began > 2)) || continue
+        if ((SECONDS - began > 12)) || flock --nonblock "$directory/receiver_filelog_" true; then
+            kill -KILL "$collector" 2>/dev/null || true
+        fi
+    done
+}
+
 trap '' HUP
 needs_start=true is_short=false cramped=
 while $needs_start && ! $is_stopping; do
@@ -281,19 +317,12 @@ while $needs_start && ! $is_stopping; do
     links=$(links_to_exclude) is_excluded=()
     while IFS= read -r name; do
         [[ -z $name ]] || { is_excluded[$name]=true && say "excluding the link $name"; }
-    done <<<"$links"
-    STRATUM_EXCLUSION=$(exclusion)
+    done < <(printf '%s\n' "$links")
+    exclusion=$(exclusion)
     if $is_stopping; then break; fi
-    # A signal would end the Collector as it starts, perhaps with lines read and their positions not saved. But a Go
-    # program that inherits SIGINT as ignored ignores it until it is ready for it. So that is sent until it works.
-    (
-        trap '' INT
-        # It dies with this script, even if that has only just been killed.
-        exec setpriv --pdeathsig KILL sh -c '[ "$PPID" = "$0" ] && exec "$@"' $$ \
-            "$otelcol" "${flags[@]}" --config env:STRATUM_EXCLUSION
-    ) &
+    (run_collector) &
     collector=$!
     watch
-    while kill -INT "$collector" 2>/dev/null; do sleep 0.1 || true; done
-    wait "$collector"
+    stop
+    if $needs_start; then wait "$collector" || true; else wait "$collector"; fi
 done

@@ -2,7 +2,7 @@
 
 use std::fs::{File, Metadata};
 use std::io::Read;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -17,7 +17,7 @@ use super::Collector;
 use crate::balancer::Balancer;
 use crate::bed::{Bed, eventually, node};
 use crate::go::repository;
-use crate::records::{attributes, log, logs_of, now, resource_spans, span, spans_of};
+use crate::records::{SECOND, attributes, log, logs_of, now, resource_spans, span, spans_of};
 
 /// A port that no program may listen on without privileges.
 const NOWHERE: &str = "http://127.0.0.1:1";
@@ -298,6 +298,67 @@ async fn on_a_full_disk_tiny_requests_are_held_up_before_they_outgrow_their_room
     std::fs::remove_file(full).unwrap();
     let is_taken = async || queue_tiny_request(&collector, 1 << 32).await;
     eventually("it takes requests again", is_taken, |it| *it).await;
+}
+
+/// As Bash 5.0 and older would, for a here-string.
+#[test]
+fn the_script_needs_no_temporary_file() {
+    let full = r#"fallocate() { :; }; trap '' XFSZ; ulimit -f 0
+        BASH_COMPAT=50 OTELCOL=true STRATUM_QUEUE_BYTES=16; source "$0""#;
+    let collector = Collector::new("otlp_grpc");
+    let mut bash = Command::new("bash");
+    bash.args(["-c", full, "deploy/collector.sh"]);
+    bash.arg(collector.folder().join("0.yaml"));
+    let said = bash.current_dir(repository()).output().unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
+    assert!(
+        said.ends_with("BYTES=16\n") && !said.contains("temp file"),
+        "{said}"
+    );
+}
+
+async fn restart_for_a_link(collector: &Collector) {
+    collector.append("app-1", "");
+    symlink("app-1.log", collector.folder().join("app.log")).unwrap();
+    let starts = async || collector.output().matches("Everything is ready").count();
+    eventually("it listens again", starts, |it| *it > 1).await;
+}
+
+#[tokio::test]
+async fn a_restart_by_the_script_does_not_wait_for_a_silent_node() {
+    let bed = Bed::single().await;
+    let balancer = Balancer::start(vec![bed.cluster.nodes[0].grpc()]).await;
+    let mut collector = Collector::through_script(1 << 20);
+    collector.set(json!({ "exporters": { "otlp_grpc": { "keepalive": { "time": "1h" } } } }));
+    let collector = listening(collector, &format!("http://{}", balancer.address)).await;
+    queue_spans(&collector, 1, 10).await;
+    let sent = async || collector.sent_spans().await;
+    eventually("it is connected", sent, |it| *it == Some(1)).await;
+    balancer.lose_replies();
+    let line = logs_of("shop", [log(now() / SECOND * SECOND, "in flight")]);
+    collector.receiver().send(&line).await.unwrap();
+    let stored = async || bed.count("logs").await;
+    eventually("it awaits its ack", stored, |it| *it == 1).await;
+    restart_for_a_link(&collector).await;
+    balancer.heal();
+    let sent = async || collector.sent().await;
+    eventually("it is sent again", sent, |it| *it == Some(1)).await;
+    assert_eq!(bed.count("logs").await, 1);
+}
+
+#[tokio::test]
+async fn a_restart_by_the_script_does_not_wait_for_a_sender_that_is_held_up() {
+    let collector = listening(Collector::through_script(1 << 20), NOWHERE).await;
+    let body = spans_of("shop", [large_span(0, 2 << 20)]).body;
+    let head = format!(
+        "POST /v1/traces HTTP/1.1\r\nhost: a\r\ncontent-type: application/x-protobuf\r\n\
+         content-length: {}\r\n\r\n",
+        body.len()
+    );
+    let mut patient = TcpStream::connect(collector.http_address()).await.unwrap();
+    patient.write_all(head.as_bytes()).await.unwrap();
+    patient.write_all(&body).await.unwrap();
+    restart_for_a_link(&collector).await;
 }
 
 /// What a start logs before it deletes the requests that were in flight, and once it has written them

@@ -261,6 +261,24 @@ async fn lines_without_times_are_stored_once_though_their_file_has_a_link() {
     tokio::join!(check("app.log.20270104"), check("today.log"));
 }
 
+/// The script has no locale here, as under many a supervisor.
+#[tokio::test]
+async fn a_link_is_excluded_though_its_file_is_hidden_or_its_name_is_not_ascii() {
+    let check = |name| assert_a_linked_file_is_stored_once(through_script(), name, &["1", "2"]);
+    tokio::join!(check("café.log"), check(".today.log"));
+}
+
+/// A quote is doubled in the settings, so these take over 128 KiB.
+#[tokio::test]
+async fn more_links_are_excluded_than_a_variable_can_name() {
+    let collector = beside_a_link();
+    for number in 0..270 {
+        let name = format!("{number}{}.log", "'".repeat(240));
+        symlink("other-1.log", collector.folder().join(name)).unwrap();
+    }
+    assert_a_linked_file_is_stored_once(collector, "today.log", &["1", "2"]).await;
+}
+
 #[tokio::test]
 async fn a_link_is_excluded_only_while_its_file_is_read_under_another_name() {
     let mut tail = Tail::start(through_script()).await;
