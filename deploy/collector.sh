@@ -294,14 +294,16 @@ run_collector() {
 }
 
 # A Collector that stops no longer listens, but waits for the requests in flight, and for senders that it holds up.
-# In an outage that can take an hour. So for a restart it is killed: after 2 s if it has saved its positions in files and
-# closed them, and in any case after 12 s, by which time SDKs have hung up.
+# In an outage that can take an hour. So for a restart it is killed: after 2 s, once it has closed its positions in files
+# or has just saved them, and in any case after 12 s, by which time SDKs have hung up.
 stop() {
-    local began=$SECONDS
+    local began=$SECONDS positions=$directory/receiver_filelog_ saved= last
     while kill -INT "$collector" 2>/dev/null; do
         sleep 0.1 || true
-        $needs_start && $is_rewound && ((SECONDS - began > 2)) || continue
-        if ((SECONDS - began > 12)) || flock --nonblock "$directory/receiver_filelog_" true; then
+        $needs_start && $is_rewound || continue
+        last=$saved saved=$(stat --format %y "$positions") || true
+        ((SECONDS - began > 2)) || continue
+        if [[ $last && $saved != "$last" ]] || ((SECONDS - began > 12)) || flock --nonblock "$positions" true; then
             kill -KILL "$collector" 2>/dev/null || true
         fi
     done
