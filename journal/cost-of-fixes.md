@@ -391,7 +391,7 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | It also stores again a copy without its exact time, if its text could be a timer's and its name or folder a replica's; a copy in whole seconds that lies beside its file under a name that no rotation gives; and, without notes, a file that was rotated to a date with a two-digit year. If c796b1d loaded a file and its copy without the time in another folder, what both gain before they are distinctive is stored twice | [N](bugs/N-ingest-takes-peers-for-copies.md) |
 | It stores both of two copies of a timer's text in folders such as `bundle-1` and `bundle-2`, though both have the file's time | [N](bugs/N-rotated-replicas-are-stored-once.md) |
 | `stratum ingest` leaves out a stretch of bytes that are no text, with exit code 5, where it stored them. The Collector misses a file that equals its rotated predecessor | [FI4](bugs/FI4-what-is-not-text-is-stored.md), [CL5](bugs/CL5-the-collector-cuts-and-misses-lines.md) |
-| `collector.sh` restarts the Collector for a new link to an included file, and to lower its queues' size on a full disk. It takes about 2% of a core, and 8% with 3,000 files. After a start the Collector sends some empty requests. `STRATUM_HAS_LINKS` is gone: without the script, a link must be in `exclude` | [N](bugs/N-the-collector-reads-a-file-and-its-link.md), [N](bugs/N-small-requests-outgrow-the-collectors-reserve.md), [CL4](bugs/CL4-the-collector-loses-its-queue.md) |
+| `collector.sh` restarts the Collector for a new link to an included file, and to lower its queues' size on a full disk. It takes about 2% of a core, and 8% with 3,000 files. In an outage it kills the Collector for that, after 2 to 13 s. After a start the Collector sends some empty requests: 3,116 held the queue up for 6 s. `STRATUM_HAS_LINKS` is gone: without the script, a link must be in `exclude` | [N](bugs/N-the-collector-reads-a-file-and-its-link.md), [N](bugs/N-small-requests-outgrow-the-collectors-reserve.md), [CL4](bugs/CL4-the-collector-loses-its-queue.md) |
 | **Formats and protocols** | |
 | **The store's format is 4, and there is no way back.** A node with the `catalog` role raises it when it starts, and no earlier release starts on it from then on | [RC13](bugs/RC13-an-old-node-leads-an-upgraded-store.md) |
 | **Snapshots' numbers skip to 16 digits** after a recovery, and whenever a leader starts without having followed another. Nodes of c796b1d then refuse them | [RC8](bugs/RC8-snapshot-numbers-repeat-after-recover.md), [N](bugs/N-a-restore-reuses-snapshot-numbers.md) |

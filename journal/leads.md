@@ -9,8 +9,10 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - `parse logfmt` leaves a closing bracket in the last value of `span{took=5}` or `[took=5]`, and sees one pair in `a=1,took=5`.
 - Up to three pasted words that are no valid query get a 400.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.
-- One of some 550 stops of `collector.sh` at random moments, under a load of 150, had not ended after 30 s. Bash may have dropped a SIGINT as one of its commands ended. Nothing is lost if it is then killed.
+- One of some 550 stops of `collector.sh` at random moments, under a load of 150, had not ended after 30 s. Bash may have dropped a SIGINT as one of its commands ended. Nothing is lost if it is then killed. About 970 more, with a stand-in for the Collector, all ended.
 
 **From reading**
+- `collector.sh` excludes no link that is a folder, that only a pattern with braces includes, or that a second `file_log` reads. Such a file's first 16 KiB would be stored twice.
+- The leader's room for ids has one claim at a time. Three tenants whose slow calls each hold under half of a claim could keep it from being met, and it would hold up a fifth tenant's large batches meanwhile.
 - A backup on top of the last one has two identities once a recovery has lost `cluster/` and `catalog/`. It is refused until its `catalog/` is moved away, and then had every record once.
 - Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.

@@ -37,3 +37,4 @@ The request of short logs gets a 413 from the server of c796b1d. As one block it
 ## Review
 
 The reference had been narrowed to 500,000 records, though nothing shows that the promise cannot be kept. It states the promise again, and points here.
+Another engineer sent 63 MiB in twelve shapes, with records of 40 bytes to 1 MB, to a node of 512 MiB and then to one of 831e09a beside it. Their replies agreed, and each record was stored once. The new node peaked at 442 MiB.

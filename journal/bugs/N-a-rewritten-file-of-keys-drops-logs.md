@@ -15,3 +15,6 @@ A file must stand still for a second. And while it lists no key, for however lon
 
 ## Cost
 A change of keys or of the certificate takes 1 to 1.25 s, where it took half a second less.
+
+## Review
+A second engineer read the change and ran the case again, with rewrites of 0.8 s. All 3,270 logs were stored.

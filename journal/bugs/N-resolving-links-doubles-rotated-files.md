@@ -16,3 +16,6 @@ Links are no longer resolved. [The script excludes them](N-the-collector-reads-a
 
 ## Cost
 None of its own.
+
+## Review
+A second engineer read the two tests, which differ from the known issues only in that the script sees a real link, and found them as strict.

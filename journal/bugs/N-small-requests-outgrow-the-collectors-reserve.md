@@ -23,3 +23,6 @@ Up to five restarts as a disk fills, and one when it has room again. Meanwhile a
 
 ## Limits
 Writes can still fail if the room that is left goes within a second, as it can with a `STRATUM_QUEUE_BYTES` of a few MiB, or if headers take over 80 times what the records do.
+
+## Review
+A second engineer filled two more queues on a full tmpfs, with kills of the script, and all 139,573 spans were stored. But a restart [could last for as long as the outage](N-the-collectors-script-stops-listening.md).

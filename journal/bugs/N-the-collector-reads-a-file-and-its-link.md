@@ -25,3 +25,4 @@ Without dated names in `include`, lines are lost at the rotations of logrotate's
 
 ## Review
 A second engineer renamed files while they were polled, and after a kill. [Both doubled lines](N-resolving-links-doubles-rotated-files.md) on machines that had no link.
+A third tried 38 odd names, 1,000 links, upgrades and a frozen node. [The restart could take a minute](N-the-collectors-script-stops-listening.md), and [the script failed on some machines](N-the-collectors-script-fails-on-some-machines.md). Ten new links doubled 21 lines with times, where 831e09a, which had seen an earlier link, doubled none.

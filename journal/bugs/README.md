@@ -443,3 +443,5 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-reused-inode-is-taken-for-a-rename.md) | Without times of birth, a reused inode is taken for a renamed file | fixed | `ingest::identity::tests::rewrites::without_births_an_inode_shows_a_rename_only_where_rotation_could_have_made_it` |
 | [N](N-a-second-signal-drops-the-end-of-a-pipe.md) | `timeout` or a hang-up drops the last second of a pipe | fixed | `cli::reading::a_pipe_keeps_its_last_lines_if_it_is_stopped_twice_as_timeout_does`, `a_pipe_keeps_its_last_lines_at_a_hang_up` |
 | [N](N-a-member-t-gets-json-lines-refused.md) | A member `t` or `Time` gets JSON lines refused | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly`, rows "a booking" and "a quote" |
+| [N](N-the-collectors-script-stops-listening.md) | A restart by the Collector's script leaves it deaf during an outage | fixed | `go::collector::outages::a_restart_by_the_script_does_not_wait_for_a_silent_node` |
+| [N](N-the-collectors-script-fails-on-some-machines.md) | The Collector's script fails with many links, without a locale, or with an old Bash on a full disk | fixed | `go::collector::rotation::more_links_are_excluded_than_a_variable_can_name` |

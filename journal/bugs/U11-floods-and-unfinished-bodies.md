@@ -53,3 +53,4 @@ A fourth found that two huge calls fitted only because each counted as exactly a
 
 A fifth tried that on real nodes: three ingesters each sent four exports of 900,000 logs, half of them retries, to a leader with no other role. Each log was stored once, and small writes beside them waited 2.1 s at most.
 But one such call is itself too large for a small leader. With a `--memory` of 128, 256 and 512 MiB it peaked at 305, 308 and 326 MiB, and 646a48f at 368 of 128. The slowest export needed 137 s, with its retries, on a busy machine. So it did on 646a48f.
+A fourth had four tenants send batches of 10 to 650,000 uids to a leader of 512 MiB, with 831e09a as an ingester and then as the leader, and sent each batch twice. All were stored once, and with the new leader none waited over 3.5 s.
