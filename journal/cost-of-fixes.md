@@ -425,10 +425,10 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | It stores bytes that are no text and have no archive's signature, spelt `\xNN`, where it left them out. It sends `2.0` as text. After an upgrade from c796b1d it stores the replicas' lines that were left out | [N](bugs/N-text-is-left-out-as-noise.md), [N](bugs/N-json-times-and-numbers-are-misread.md), [N](bugs/N-replicas-lack-lines-after-the-upgrade.md) |
 | While it loads a pipe, `stratum ingest` takes up to 9 s to obey SIGTERM, SIGHUP or a first Ctrl-C | [N](bugs/N-ctrl-c-drops-the-end-of-a-pipe.md) |
 | In SQL, a text column beside a number in `CASE` or `UNION` [is a 400](bugs/N-numbers-become-texts-in-a-case.md). `concat` writes a boolean as `t` or `f`, and the text of `round(x, n)` has all its places. An integer literal beyond 64 bits is a decimal. `round(decimal, n)` has `n` places in every plan, and an average of a wide decimal has 16. `array_agg(DISTINCT …)` and `string_agg(DISTINCT …)` sort, and their statements are not shuffled | [N](bugs/N-numbers-have-other-digits.md), [N](bugs/N-a-rounded-decimal-changes-its-type.md), [N](bugs/N-distinct-values-come-in-any-order.md) |
-| A row that came under a key, or a log without a uid whose block has no certain times, has 8 or 13 more characters in `_types`. Earlier releases pass over them. A flush's lineage and a merge's gain fields, and so do heartbeats | [RC3](bugs/RC3-recover-drops-one-of-two-histories.md#cost), [N](bugs/N-a-backup-misses-a-merge.md) |
 | A row that came under a key, or a log without a uid whose block has no certain times, has 8 or 13 more characters in `_types`, which came to about one byte once compressed. Earlier releases pass over them. A flush's lineage and a merge's gain fields, and so do heartbeats | [RC3](bugs/RC3-recover-drops-one-of-two-histories.md#cost), [N](bugs/N-a-backup-misses-a-merge.md) |
 | A recovery that forgets ids stores one for each live log without a uid of those times. Requests with such times then ask for about twice as many ids | [N](bugs/N-forgotten-ids-double-retries.md#cost) |
 | Nodes of 831e09a share no scans or shuffles with newer ones. A wildcard or regular expression for `service.name` reads the resource, where one for `service` needs only the column. `stratum trace` reads `/api/v3/traces`, and warns of missing parents | [N](bugs/N-old-and-new-nodes-mix-their-readings.md), [N](bugs/N-the-resources-service-name-is-searched-apart.md), [N](bugs/N-a-waterfall-takes-a-tag-for-the-status.md) |
 | `stratum retention --store` and `verify --repair` fail where they cannot reach a lone leader's peer port. They used to succeed by deposing it | [N](bugs/N-a-command-deposes-a-lone-leader.md) |
 | `stratum verify` makes one more request for each object. With `--repair` it reports damage every five minutes, not every ten seconds | [N](bugs/N-verify-passes-a-lengthened-file.md), [N](bugs/N-repairs-take-the-lead-one-by-one.md) |
 | Where files have no time of birth, `stratum ingest` stores a short file again that has grown and got a name which rotation would not give | [N](bugs/N-a-reused-inode-is-taken-for-a-rename.md) |
+| A request that waited on an ingester through a recovery which lost ids gets a 503 | [N](bugs/N-an-overlooked-ingester-asks-for-no-rows.md) |

@@ -16,7 +16,7 @@ A lineage named only its direct inputs. With one of those gone, nothing tied a f
 ## Fix
 A merged file names its ancestors, each with the times of which it has all their rows, and gives way to those that are sound (`rebuild/ancestors.rs`).
 To give way to every older file would have needed no new field, but would have taken equal lines of unrelated files for one.
-An output of a merge that divides services has all rows only of its own range of those. So an ancestor has a range of services too, which earlier releases do not see. Both random tests now run with such merges as well. The one for doubles then leaves out [merges that share a lost input](N-keep-all-doubles-records.md).
+An output of a merge that divides services has all rows only of its own range of those. So an ancestor has a range of services too, which earlier releases do not see. Both random tests now run with such merges as well. The one for doubles then allows those of [merges that share a lost input](N-keep-all-doubles-records.md).
 
 ## Cost
 Up to 20 KiB in a merged file, and 5 KiB in a small one.
@@ -26,3 +26,4 @@ Where a file does not name an ancestor, their shared rows are still kept twice, 
 
 ## Review
 A further engineer read how ancestors pass through windows and classes, and ran six random histories of backups on real nodes. No recovery lost or doubled a record.
+Another read the random tests of merges that divide services. Their earlier cases are unchanged. Those that the test for doubles left out are now checked for losses.

@@ -15,3 +15,6 @@ Rows now keep [how they were delivered](RC3-recover-drops-one-of-two-histories.m
 
 ## Limits
 A flush that 831e09a or an earlier release wrote has no deliveries, and still needs its ids.
+
+## Review
+A second engineer lost half the files of six stores, merged or not, sent everything again and put the files back. No record was missing or doubled. 831e09a doubled some in four of them.

@@ -14,4 +14,7 @@ The only node restarted while the bucket's clock was 40 days ahead. The clock wa
 A commit's copy and a checkpoint have their snapshot's number, and a recovery begins above the highest.
 
 ## Limits
-If `commits/` is lost too, it misses a skip that came after the last checkpoint. Two restores of one backup can share numbers until the time has caught up with them.
+If `commits/` is lost too, it misses a skip that came after the last checkpoint.
+
+## Review
+A second engineer restored one such backup twice. The numbers rose, but [the two stores' lay close together](N-restores-share-numbers-that-are-ahead.md).

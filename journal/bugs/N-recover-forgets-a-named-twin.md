@@ -15,3 +15,6 @@ It counts the rows that have one name, and makes as many ids (`dedup/src/stored_
 
 ## Limits
 It counts within each 50,000 ids of a file, so that its memory is bounded. Equal rows are neighbours there, and are parted only by chance. Rows of one name that differ in their time or severity may lie further apart.
+
+## Review
+A second engineer's random recoveries had spans and uids up to three times in a block. Sending them again doubled none.

@@ -12,3 +12,6 @@ Whoever takes the lead puts a new lock file in place of the old, so root came to
 
 ## Fix
 A file or a directory that root makes in a store's folder is given to the owner of the directory that it is in (`store/src/folder_owner.rs`).
+
+## Review
+A second engineer ran `retention`, `verify --repair` and three kinds of recovery as root. None left anything of root's in a user's folder. [A group's folder](N-sudo-locks-a-group-out.md) was missed.

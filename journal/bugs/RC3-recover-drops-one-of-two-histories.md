@@ -38,3 +38,5 @@ The command exits with 3, and the other file stays until it expires.
 
 ## Review
 A second engineer's 126 random recoveries had restores, syncs of several histories and files that were put back. None left out a record of a sound file, and only those that exited with 3 doubled any.
+A third had nodes of c796b1d and 831e09a read and merge rows with deliveries, in a rolling upgrade. SQL, searches, Jaeger and Flight SQL answered as without them, and none showed one. They did cause [a double](N-deliveries-double-a-retry-in-another-history.md).
+The three known issues that became passing tests assert exact counts, and are stricter than they were.

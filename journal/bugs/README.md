@@ -445,3 +445,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-member-t-gets-json-lines-refused.md) | A member `t` or `Time` gets JSON lines refused | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly`, rows "a booking" and "a quote" |
 | [N](N-the-collectors-script-stops-listening.md) | A restart by the Collector's script leaves it deaf during an outage | fixed | `go::collector::outages::a_restart_by_the_script_does_not_wait_for_a_silent_node` |
 | [N](N-the-collectors-script-fails-on-some-machines.md) | The Collector's script fails with many links, without a locale, or with an old Bash on a full disk | fixed | `go::collector::rotation::more_links_are_excluded_than_a_variable_can_name` |
+| [N](N-an-overlooked-ingester-asks-for-no-rows.md) | An ingester that ran through a recovery doubles the retries that were waiting on it | fixed | `accidents::resending::an_ingester_that_was_overlooked_doubles_no_record_that_is_known_by_its_row` |
+| [N](N-deliveries-double-a-retry-in-another-history.md) | `recover --keep-all` doubles records that two histories got in different ways | partly fixed | `accidents::resending::known_issue_coarse_logs_that_two_histories_got_in_different_cuts_are_doubled` |
+| [N](N-sudo-locks-a-group-out.md) | After `sudo stratum recover`, a node that writes a folder through its group cannot lead | fixed | `what_root_makes_in_a_groups_directory_is_that_groups` |
+| [N](N-restores-share-numbers-that-are-ahead.md) | Two restores of one backup share snapshots' numbers that are ahead of the time | fixed | `a_recovery_numbers_its_snapshot_above_one_that_a_wrong_clock_gave` |

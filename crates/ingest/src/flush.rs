@@ -30,7 +30,7 @@ use stratum_catalog::{Catalog, CommitOutcome, Holder};
 use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Known, Selection};
 use stratum_format::{EncodedFile, Rows, encode_flush};
 use stratum_memory::job::Pool;
-use stratum_model::{Entry, Kind, Lineage, ObjectName, Tenant};
+use stratum_model::{Entry, Kind, Lineage, ObjectName, Tenant, TimeRange};
 use stratum_store::Store;
 use stratum_telemetry::span;
 use tokio::time::{Instant, sleep, timeout};
@@ -56,6 +56,7 @@ const ASK_PAUSE: Duration = Duration::from_millis(80);
 /// How long requests that repeat nothing wait for the audit of others, so as to share a file with them.
 const AUDIT_WAIT_MAX: Duration = Duration::from_millis(500);
 const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen behind");
+const RECOVERED: &str = "the catalog was recovered while this request was stored";
 /// What encoding may take: this for the open row group, and the next for the file and its copy.
 const ENCODER_BYTES: u64 = 96 << 20;
 const ENCODER_BYTES_PER_ROW_BYTE: u64 = 3;
@@ -95,9 +96,9 @@ impl Flush {
     /// doubled by building them again, as the `next` file, so the outcome counts as unknown.
     fn check_refusals_stand(&self, next: ObjectName) -> Result<ObjectName, WriteError> {
         match self.refused.first() {
-            Some(first) if next.began.may_be_recovered_since(first.began) => Err(
-                WriteError::unavailable("the catalog was recovered while this request was stored"),
-            ),
+            Some(first) if next.began.may_be_recovered_since(first.began) => {
+                Err(WriteError::unavailable(RECOVERED))
+            }
             _ => Ok(next),
         }
     }
@@ -154,7 +155,7 @@ impl Flusher {
     }
 
     /// Answers each member, or puts it into a later group.
-    async fn round(&self, object: ObjectName, flush: &mut Flush, members: Vec<Member>) {
+    async fn round(&self, object: ObjectName, flush: &mut Flush, mut members: Vec<Member>) {
         let all = select(&members, &Ids::default());
         let question = Arc::new(all.question(&identities(&members)));
         let answer = self
@@ -164,6 +165,13 @@ impl Flusher {
             flush.groups.push(members);
             return sleep(ASK_PAUSE).await;
         };
+        // If the `object` is named by a recovered catalog, this node has heard of that catalog's times.
+        let times = self.catalog.times_of_row_ids();
+        let outdated = Vec::from_iter(members.extract_if(.., |it| it.lacks_row_ids(times)));
+        if !outdated.is_empty() {
+            refuse(outdated, WriteError::unavailable(RECOVERED));
+            return flush.groups.push(members);
+        }
         if known.is_empty() {
             return self.store(object, flush, members, all).await;
         }
@@ -491,6 +499,12 @@ impl Member {
 
     fn has_no_id(&self) -> bool {
         self.request.identity.request.is_none()
+    }
+
+    /// Whether it was decoded before a recovery from which on records of these `times` are known by their rows.
+    fn lacks_row_ids(&self, times: Option<TimeRange>) -> bool {
+        let own = self.request.times_of_row_ids;
+        times.is_some_and(|times| !own.is_some_and(|it| it.covers(times)))
     }
 
     fn is_withdrawn(&self) -> bool {

@@ -54,6 +54,8 @@ pub(crate) struct Request {
     pub relies_on: Option<Clock>,
     /// The latest time of a record that was found too old.
     pub newest_too_old: Option<Nanos>,
+    /// Within which its rows were given ids of their own.
+    pub times_of_row_ids: Option<TimeRange>,
     _memory: Reservation,
 }
 
@@ -181,6 +183,7 @@ impl Intake {
         if let Some(mut deliveries) = identity.deliveries(random) {
             parts = Vec::from_iter(parts.into_iter().map(|it| it.delivered(&mut deliveries)));
         }
+        let times_of_row_ids = row_ids.as_ref().map(|it| it.1);
         if let Some((ids, times)) = row_ids {
             let rows = parts.iter().flat_map(Rows::iter);
             let writers = rows.map(|row| move |bytes: &mut _| row.write(Likeness::Retry, bytes));
@@ -199,6 +202,7 @@ impl Intake {
             parts,
             relies_on: is_relied_on.then_some(clock),
             newest_too_old,
+            times_of_row_ids,
             _memory: memory,
         })
     }

@@ -1,16 +1,22 @@
 //! What root makes in a folder belongs to the owner of the directory that it is in. Otherwise a command
 //! that is run with `sudo` would leave files and directories that the store's nodes may not write.
+//! If that directory is root's, and its group may write it, that group gets the same rights.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io,
-    os::unix::fs::{MetadataExt, OpenOptionsExt, fchown},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::Path,
 };
 
 use nix::{fcntl::AtFlags, libc, sys::stat::fstatat};
 
 const ROOT: u32 = 0;
+/// Bits of a mode.
+const STICKY: u32 = 0o1000;
+const GROUP: u32 = 0o070;
+const GROUP_WRITE: u32 = 0o020;
+const EXECUTE: u32 = 0o111;
 
 /// Makes a file that must not exist, and opens it for appending.
 pub fn create_file(path: &Path) -> io::Result<File> {
@@ -18,7 +24,7 @@ pub fn create_file(path: &Path) -> io::Result<File> {
     if file.metadata()?.uid() == ROOT
         && let Some(Ok(parent)) = path.parent().map(fs::metadata)
     {
-        hand_over(&file, parent.uid(), parent.gid());
+        hand_over(&file, parent.uid(), parent.gid(), parent.mode() & !EXECUTE);
     }
     Ok(file)
 }
@@ -31,15 +37,25 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
     if directory.metadata()?.uid() == ROOT
         && let Ok(parent) = fstatat(&directory, "..", AtFlags::empty())
     {
-        hand_over(&directory, parent.st_uid, parent.st_gid);
+        hand_over(&directory, parent.st_uid, parent.st_gid, mode_of(&parent));
     }
     Ok(())
 }
 
-/// Some mounts let nobody change an owner.
-fn hand_over(made: &File, user: u32, group: u32) {
+#[allow(clippy::useless_conversion, reason = "it has 16 bits on some systems")]
+fn mode_of(file: &libc::stat) -> u32 {
+    file.st_mode.into()
+}
+
+/// The owner and the `mode` are those of its directory. Some mounts let nobody change either.
+fn hand_over(made: &File, user: u32, group: u32, mode: u32) {
     if user != ROOT {
         fchown(made, Some(user), Some(group)).ok();
+    } else if mode & (GROUP_WRITE | STICKY) == GROUP_WRITE
+        && fchown(made, None, Some(group)).is_ok()
+        && let Ok(own) = made.metadata()
+    {
+        (made.set_permissions(Permissions::from_mode(own.mode() | (mode & GROUP)))).ok();
     }
 }
 
@@ -58,5 +74,20 @@ mod tests {
         crate::folder_write::write(&file, &"rows".into(), true).unwrap();
         let owners = [directory, file].map(|it| fs::metadata(it).unwrap().uid());
         assert_eq!(owners, [user; 2]);
+    }
+
+    #[test]
+    fn what_root_makes_in_a_groups_directory_is_that_groups() {
+        let (dir, group) = (tempfile::tempdir().unwrap(), 65534);
+        if std::os::unix::fs::chown(dir.path(), Some(ROOT), Some(group)).is_err() {
+            return println!("SKIPPED: it needs root");
+        }
+        fs::set_permissions(dir.path(), Permissions::from_mode(0o770)).unwrap();
+        let [directory, file] = ["cluster", "cluster/lock"].map(|it| dir.path().join(it));
+        create_directory(&directory).unwrap();
+        create_file(&file).unwrap();
+        let made = [directory, file].map(|it| fs::metadata(it).unwrap());
+        let rights = made.map(|it| (it.gid(), it.mode() & 0o070));
+        assert_eq!(rights, [(group, 0o070), (group, 0o060)]);
     }
 }

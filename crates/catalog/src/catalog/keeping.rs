@@ -118,15 +118,20 @@ async fn repeats_of_flush(
 ) -> Result<Vec<bool>> {
     let ids = ids_of(files, &[flush]).try_next().await?;
     let ids = ids.unwrap_or_default();
-    let by = match ids.has_deliveries {
-        true => Equality::Record,
-        false => Equality::Content,
-    };
-    let equal = files.repeats(&flush.entry, others, by).await?;
+    // Beside an id, deliveries do not count: the other try may have been stored by a release that kept none.
+    let equal = files
+        .repeats(&flush.entry, others, Equality::Content)
+        .await?;
     let mut stored = stored.rows_of(flush, files).await?.into_iter();
-    let mut same = ids.same_records(&equal).into_iter();
-    let is_proven = |it: bool| it & ((stored.next() == Some(true)) | (same.next() == Some(true)));
-    Ok(equal.into_iter().map(is_proven).collect())
+    let mut found = Vec::from_iter(equal.iter().map(|it| it & (stored.next() == Some(true))));
+    if ids.has_deliveries && found != equal {
+        let equal = files
+            .repeats(&flush.entry, others, Equality::Record)
+            .await?;
+        let same = found.iter_mut().zip(ids.same_records(&equal));
+        same.for_each(|(is_found, is_same)| *is_found |= is_same);
+    }
+    Ok(found)
 }
 
 /// What is left of a file without its `repeats`.

@@ -18,6 +18,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -61,6 +62,8 @@ const LEASE_WAIT: Duration = Duration::from_secs(8);
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
 /// How long it waits for the bucket's clock to pass the versions of an earlier recovery.
 const CLOCK_WAIT_MAX: Duration = Duration::from_secs(3);
+/// How far versions must be ahead of the time to skip by chance, and how far they then skip at most.
+const SKIPS: Range<u64> = 60_000_000..1 << 40;
 const RECORDS_PER_WRITE: usize = 50_000;
 
 /// What a recovery needs done to data files, of whose insides the catalog knows nothing.
@@ -208,10 +211,11 @@ pub(crate) async fn recover_in(
         let settings = settings.unwrap_or_default();
 
         progress(Progress::Writing);
-        let now;
-        (rebuilt.recovery.version, now) = first_version(bucket, remains.highest_number()).await?;
+        let (first, now) = first_version(bucket, remains.highest_number()).await?;
+        let epoch = around.host.random();
+        rebuilt.recovery.version = set_apart(first, now, epoch);
         let state = rebuilt.state(&remains, &around, settings, now);
-        let (version, epoch) = (state.version(), around.host.random());
+        let version = state.version();
         leadership.until_valid().await?;
         // It fails if the two copies are of different stores, so the old catalog must still work.
         let mut manifest = match manifest {
@@ -300,6 +304,14 @@ async fn first_version(bucket: &dyn Bucket, highest: u64) -> Result<(Version, Na
         now = bucket.now().await?;
     }
     Ok((Version(least.max(microseconds(now))), now))
+}
+
+/// A version that is ahead of the time follows from the backup alone, so each restore of that would get it.
+fn set_apart(first: Version, now: Nanos, random: u64) -> Version {
+    match first.0.saturating_sub(microseconds(now)) {
+        ahead if ahead < SKIPS.start => first,
+        ahead => Version(first.0.saturating_add(random % ahead.min(SKIPS.end))),
+    }
 }
 
 async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Result<Leadership> {

@@ -171,11 +171,12 @@ fn a_copy_that_has_every_flush_and_only_some_merges_has_each_record_once() {
                 survey.uploads.push(upload.clone());
             }
         }
-        if divides && has_merges_that_share_a_lost_input(&survey) {
-            continue;
-        }
         let flushes = history.uploads.iter().filter(|it| it.is_flushed());
         let rows = flushes.flat_map(|it| history.rows(&it.entry)).counts();
-        assert_eq!(history.kept(&survey), rows, "seed {seed}");
+        let mut kept = history.kept(&survey);
+        if divides && has_merges_that_share_a_lost_input(&survey) {
+            (kept.iter_mut()).for_each(|(row, count)| *count = rows[row].min(*count));
+        }
+        assert_eq!(kept, rows, "seed {seed}");
     }
 }

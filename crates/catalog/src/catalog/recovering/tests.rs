@@ -91,8 +91,8 @@ async fn a_checkpoint_from_before_a_recovery_hides_no_file_that_it_listed() {
     }
 }
 
-#[tokio::test]
-async fn a_recovery_numbers_its_snapshot_above_one_that_a_wrong_clock_gave() {
+/// Of a store whose numbers are 40 days ahead of `now`. Returns how far above them it begins.
+async fn skip_of_a_recovery(now: Nanos) -> u64 {
     let (store, files) = (Store::in_memory(), Flushes(Vec::new()));
     let bucket = &StoreBucket::new(store.clone());
     let object = &flush_with_key("1:a", b"key", 1).entry.object;
@@ -100,15 +100,29 @@ async fn a_recovery_numbers_its_snapshot_above_one_that_a_wrong_clock_gave() {
         .put(object, Bytes::from_static(b"rows"))
         .await
         .unwrap();
-    let (mut head, now) = (Head::default(), bucket.now().await.unwrap());
-    head.version = Version(5);
+    let mut head = Head {
+        version: Version(5),
+        ..Head::default()
+    };
     let skip = crate::state::Skip::new(now + 40 * DAY, now, 0);
     head.numbering.skip(head.version, skip, Version(0));
     let (version, epoch) = (head.version, 1);
     let copy = CommitCopy::of(&head, Settings::default(), 0);
     (CopyName { version, epoch }.write(bucket, &copy).await).unwrap();
     let recovery = recover(store, &files, InDoubt::KeepAll, &drop).await;
-    assert!(recovery.unwrap().version.0 > head.number().0);
+    recovery.unwrap().version.0.saturating_sub(head.number().0)
+}
+
+#[tokio::test]
+async fn a_recovery_numbers_its_snapshot_above_one_that_a_wrong_clock_gave() {
+    let now = nanos(std::time::UNIX_EPOCH.elapsed().unwrap());
+    let skips = futures::future::join_all([now; 3].map(skip_of_a_recovery)).await;
+    let (least, most) = skips.into_iter().minmax().into_option().unwrap();
+    assert!(least > 0);
+    assert!(
+        most - least > 1 << 20,
+        "restores of one backup share numbers"
+    );
 }
 
 #[tokio::test]

@@ -10,8 +10,8 @@ use super::histories::{
     with_merged_batch,
 };
 use super::salvage::{holding, recover, recover_in_doubt, without};
-use super::{Objects, copy_of, put_all, stop};
-use crate::bed::Bed;
+use super::{Objects, copy_of, lose_all, put_all, stop};
+use crate::bed::{Bed, node};
 use crate::records::{DAY, attributes, log, logs_of, now, numbered, span, spans_of};
 
 const IDS: [&str; 2] = ["ids/", "id-copies/"];
@@ -152,6 +152,68 @@ async fn a_flush_that_is_put_back_beside_its_merged_file_doubles_nothing() {
     recover_in_doubt(&bed, STRANGER).await;
     bed.cluster.start_stopped().await.unwrap();
     assert_eq!(counts(&bed).await, [171, 10]);
+}
+
+/// The retry reaches it while no node leads, and waits there for one.
+#[tokio::test]
+async fn an_ingester_that_was_overlooked_doubles_no_record_that_is_known_by_its_row() {
+    let exports = [numbered(now(), 0..100)];
+    let store = merged(&Objects::new(), &exports).await;
+    let mut bed = Bed::stopped([node("query,catalog"), node("ingest")]);
+    put_all(&bed, &without(&store, &["cluster/lease"])).await;
+    bed.cluster.start_stopped().await.unwrap();
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    for prefix in IDS {
+        lose_all(&bed, prefix).await;
+    }
+    assert!(recover(&bed).await.contains("lack ids"));
+    let (client, export) = (bed.client(1).clone(), exports[0].clone());
+    let reply = tokio::spawn(async move { client.send(&export).await });
+    bed.cluster.start_stopped().await.unwrap();
+    reply.await.unwrap().ok();
+    assert_eq!(bed.count("logs").await, 100);
+}
+
+/// Counts the logs of the service `web`, once the flush of one history has been put beside another that
+/// has merged its own `exports`.
+async fn kept_of_two_histories(flushed: Export, exports: &[Export]) -> u64 {
+    let shared = with_batch(&Objects::new(), 0).await;
+    let story = async |bed: &Bed| bed.store(&flushed).await;
+    let (other, this) = tokio::join!(
+        going_on(&shared, UNMERGING, story),
+        merged(&shared, exports)
+    );
+    let mut bed = holding(&synced(&only(&other, &["data/"]), &this)).await;
+    recover_in_doubt(&bed, STRANGER).await;
+    bed.cluster.start_stopped().await.unwrap();
+    bed.count("logs WHERE service = 'web'").await
+}
+
+/// Their times give them an identity, which is not certain.
+fn coarse_lines() -> Vec<LogRecord> {
+    let first = now() / MILLISECOND - 40;
+    Vec::from_iter((first..first + 40).map(|it| log(it * MILLISECOND, "paid")))
+}
+
+/// The order changes the block's delivery, as it does if a release that keeps none stores one of the tries.
+#[tokio::test]
+async fn a_flush_of_another_history_gives_way_to_a_stored_id_whatever_the_deliveries() {
+    let mut lines = coarse_lines();
+    lines[0].attributes = attributes(&[("log.record.uid", "1")]);
+    let reversed = [logs_of("web", lines.iter().rev().cloned())];
+    assert_eq!(
+        kept_of_two_histories(logs_of("web", lines), &reversed).await,
+        40
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "both tries are kept")]
+async fn known_issue_coarse_logs_that_two_histories_got_in_different_cuts_are_doubled() {
+    let lines = coarse_lines();
+    let halves = [&lines[..20], &lines[20..]].map(|it| logs_of("web", it.to_vec()));
+    let kept = kept_of_two_histories(logs_of("web", lines), &halves).await;
+    assert!(kept != 80, "both tries are kept");
 }
 
 /// Its row has the time of its first arrival, which the retry does not know.
