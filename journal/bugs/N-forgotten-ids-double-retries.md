@@ -29,5 +29,5 @@ A log that states no time and has no observed time is stamped anew at each try, 
 So is a record that was stored under a key by 831e09a or earlier, whose row does not name that key, or a log that it stored in a block without an identity; one that came under a key and was changed between its tries; and the only log that is left of a larger block.
 
 ## Review
-A second engineer ran 150 recoveries of stores that three releases had written, with folders lost, replaced or overlaid, and sent most requests again. No record was missing afterwards, and the resending doubled only rows of earlier releases. A request of 1,050,000 logs was known by its rows.
+A second engineer ran 150 recoveries of stores that three releases had written, with folders lost, replaced or overlaid, and sent most requests again. No record was missing afterwards, and the resending doubled only rows of earlier releases. One chain of recoveries that had lost files again and again doubled some by itself, with exit 3. A request of 1,050,000 logs was known by its rows.
 [An ingester that was not stopped](N-an-overlooked-ingester-asks-for-no-rows.md) was missed.
