@@ -115,7 +115,7 @@ async fn skip_of_a_recovery(now: Nanos) -> u64 {
 
 #[tokio::test]
 async fn a_recovery_numbers_its_snapshot_above_one_that_a_wrong_clock_gave() {
-    let now = nanos(std::time::UNIX_EPOCH.elapsed().unwrap());
+    let now = StoreBucket::new(Store::in_memory()).now().await.unwrap();
     let skips = futures::future::join_all([now; 3].map(skip_of_a_recovery)).await;
     let (least, most) = skips.into_iter().minmax().into_option().unwrap();
     assert!(least > 0);
