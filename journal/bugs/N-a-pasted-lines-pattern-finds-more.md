@@ -14,4 +14,4 @@ A line that is no valid query is looked for with the punctuation at its ends. A 
 The query is the line as it was typed, and then `| where` with the pattern. That text is read again, and is used only if the same line comes of it.
 
 ## Review
-A second engineer pasted lines of real logs and pieces of them, with filters and steps. Of 3,876 queries of patterns, each without a `limit` found what was counted.
+A second engineer tried 12,000 queries of patterns under real lines and pieces of them. Two found more than was counted: the term's quotes closed one that the line left open, so the line went back into quotes. The term is then written as regular expressions (`evidence::a_patterns_query_keeps_the_ends_of_a_line_that_leaves_a_quote_open`, which fails on the server from before).

@@ -19,6 +19,7 @@ use crate::{
     quantity::stated_nanoseconds,
     relation::Relation,
     spell::identifier,
+    spell::without_quotes,
     stats::Stats,
     syntax::{Form, Query, Statement, StepKind, Term},
     time::Steps,
@@ -183,8 +184,14 @@ impl Search {
             && (typed.trim_end()).ends_with(|it: char| it.is_alphanumeric() || it == '*')
             && !matches!(filter, Query::Any(_));
         // In quotes a line would be found whatever punctuation its ends have.
-        let line = self.line.as_ref().map(|it| format!("{it} | where {term}"));
-        let line = line.filter(|it| WholeLine::typed_in(self.signal, it) == self.line);
+        let after_line = |term: &str| {
+            let text = format!("{} | where {term}", self.line.as_ref()?);
+            (WholeLine::typed_in(self.signal, &text) == self.line).then_some(text)
+        };
+        // The term's quotes could close one that the line leaves open.
+        let line = self.line.as_ref().and_then(|_| {
+            after_line(term).or_else(|| after_line(&without_quotes(&parse(term).ok()?.filter)?))
+        });
         let mut text = match (typed.trim(), may_go_on) {
             ("", _) => term.to_owned(),
             (closed, true) => format!("{closed} {term}"),

@@ -3,6 +3,8 @@
 use itertools::Itertools;
 use stratum_patterns::LINE_BREAK;
 
+use crate::syntax::{Form, Query};
+
 /// Literal, whatever it holds.
 pub(crate) fn quote(text: &str) -> String {
     format!("\"{}\"", text.replace('\\', r"\\").replace('"', "\\\""))
@@ -38,6 +40,33 @@ pub fn spell_pattern(pattern: &str, exceptions: &[String]) -> String {
             term(pattern),
             exceptions.iter().map(|it| term(it)).join(" -")
         ),
+    }
+}
+
+/// What [`spell_pattern`] gave, as regular expressions without a quote. It can follow a text that
+/// leaves one open.
+pub(crate) fn without_quotes(patterns: &Query) -> Option<String> {
+    match patterns {
+        Query::All(parts) => {
+            let parts: Option<Vec<_>> = parts.iter().map(without_quotes).collect();
+            Some(parts?.join(" "))
+        }
+        Query::Not(part) => Some(format!("-({})", without_quotes(part)?)),
+        Query::Term(term)
+            if term.field.as_deref() == Some("pattern") && term.form == Form::Quoted =>
+        {
+            let pattern = term.value.replace(LINE_BREAK, "\n");
+            let spell = |it: char| match it.is_control() || "\"/".contains(it) {
+                true => format!(r"\x{{{:x}}}", u32::from(it)),
+                false => it.into(),
+            };
+            let regex = match stratum_patterns::regex_of(&pattern) {
+                Some(regex) => regex.chars().map(spell).collect(),
+                None => format!("^{}$", in_regex(&pattern)),
+            };
+            Some(format!("pattern:/{regex}/"))
+        }
+        _ => None,
     }
 }
 

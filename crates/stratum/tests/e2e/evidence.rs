@@ -279,6 +279,25 @@ async fn the_resources_service_name_is_searched_as_it_is_listed() {
 }
 
 #[tokio::test]
+async fn a_patterns_query_keeps_the_ends_of_a_line_that_leaves_a_quote_open() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
+    let pasted = r#"[11:19:06] failed: {"error":"no method (at /a.php:181)"#;
+    let by = |user: &str| format!("{pasted} on a/b for {user} again");
+    let bodies = [pasted.into(), by("ann"), by("bob"), by("eve"), by("joe")];
+    let cut = bodies.clone().map(|it| it.replace("181)", "181"));
+    let logs = bodies.iter().chain(&cut).map(|it| log(start, it));
+    bed.store(&logs_of("web", logs)).await;
+    let mut request = during(start, 0, 1);
+    request["query"] = json!(pasted);
+    let answer = ask(&bed, "/patterns", request).await;
+    assert_eq!(answer["total"], 5);
+    for it in answer["patterns"].as_array().unwrap() {
+        let found = total(&bed, during(start, 0, 1), "query", it["query"].clone()).await;
+        assert_eq!(found, it["count"], "{it}");
+    }
+}
+
+#[tokio::test]
 async fn the_sidebars_values_after_a_parse_are_those_that_its_filters_find() {
     let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
     let body = r#"{"attributes":{"user":"bob"}}"#;
