@@ -6,7 +6,6 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - `stddev` in a sliding window takes about eight times as long.
 - A recovery that is killed after it has written a segment of ids, and is run again, says that some ids are forgotten and reads the files of their times, though nothing is missing. No retry was doubled.
 - A node of 1 GiB with every role gives suspects a 400 for the size of their sample, on 540,000 short lines in ten minutes. So did c796b1d. The sample does not shrink with the node, so that every node gives the same answer.
-- `parse logfmt` leaves a closing bracket in the last value of `span{took=5}` or `[took=5]`, and sees one pair in `a=1,took=5`.
 - Up to three pasted words that are no valid query get a 400.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.
 - One of some 550 stops of `collector.sh` at random moments, under a load of 150, had not ended after 30 s. Bash may have dropped a SIGINT as one of its commands ended. Nothing is lost if it is then killed. About 970 more, with a stand-in for the Collector, all ended.

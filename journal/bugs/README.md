@@ -449,3 +449,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-deliveries-double-a-retry-in-another-history.md) | `recover --keep-all` doubles records that two histories got in different ways | partly fixed | `accidents::resending::known_issue_coarse_logs_that_two_histories_got_in_different_cuts_are_doubled` |
 | [N](N-sudo-locks-a-group-out.md) | After `sudo stratum recover`, a node that writes a folder through its group cannot lead | fixed | `what_root_makes_in_a_groups_directory_is_that_groups` |
 | [N](N-restores-share-numbers-that-are-ahead.md) | Two restores of one backup share snapshots' numbers that are ahead of the time | fixed | `a_recovery_numbers_its_snapshot_above_one_that_a_wrong_clock_gave` |
+| [N](N-logfmt-keeps-a-closing-bracket.md) | `parse logfmt` keeps a closing bracket in a value | fixed | `tests::a_value_ends_with_the_brackets_around_its_pair` |

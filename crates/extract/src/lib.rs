@@ -324,6 +324,20 @@ mod tests {
     }
 
     #[test]
+    fn a_value_ends_with_the_brackets_around_its_pair() {
+        for (line, expected) in [
+            ("INFO span{took=5}: paid", "5"),
+            ("outer{id=1}:inner{took=5}: paid", "5"),
+            ("Order(user=User(id=1, name=bob), took=5)", "5"),
+            ("[took=f(5)]", "f(5)"),
+            ("[main] took=(0,5]", "(0,5]"),
+            ("[main] why=\"(\" took=:)", ":)"),
+        ] {
+            check("logfmt_field", &["took"], line, Some(expected));
+        }
+    }
+
+    #[test]
     fn the_others() {
         check("regexp_match", &[r"\w+ (\d+)"], "it took 12 ms", Some("12"));
         check("regexp_match", &[r"(\d+)"], "it hung", None);

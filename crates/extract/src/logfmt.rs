@@ -48,15 +48,38 @@ fn starts_as_a_path(written: &str) -> bool {
 
 /// Each value as it is written, after the text between the last value and its `=`.
 fn pairs(mut text: &str) -> impl Iterator<Item = (&str, &str)> {
+    let mut open = 0;
     std::iter::from_fn(move || {
         let (before, after) = text.split_once('=')?;
+        open = before.chars().fold(open, still_open);
         let length = match after.strip_prefix('"') {
             Some(quoted) => 1 + quoted_length(quoted),
-            None => after.find(char::is_whitespace).unwrap_or(after.len()),
+            None => bare_length(after, &mut open),
         };
         text = &after[length..];
         Some((before, &after[..length]))
     })
+}
+
+/// Up to a space, or to the bracket that closes one which was `open` before it, as in `span{took=5}`.
+fn bare_length(text: &str, open: &mut usize) -> usize {
+    let around = *open;
+    let end = text.find(|it: char| {
+        let next = still_open(*open, it);
+        let is_end = it.is_whitespace() || next < around;
+        *open = if is_end { *open } else { next };
+        is_end
+    });
+    end.unwrap_or(text.len())
+}
+
+/// How many brackets are open after `character`.
+fn still_open(open: usize, character: char) -> usize {
+    match character {
+        '(' | '[' | '{' => open + 1,
+        ')' | ']' | '}' => open.saturating_sub(1),
+        _ => open,
+    }
 }
 
 /// Up to and with the closing quote, or all of it if there is none.
