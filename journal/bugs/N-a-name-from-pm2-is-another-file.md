@@ -1,7 +1,7 @@
 # N: `stratum ingest` stores a file again once pm2 has rotated it
 
 - **State:** fixed
-- **Test:** `ingest::rotation::tests::only_what_rotation_adds_is_taken_off`
+- **Test:** `ingest::identity::names::tests::only_what_rotation_adds_is_taken_off`
 
 ## How it showed
 A check from outside loaded `app.log`, gave it the names that 22 programs' rotation would, and loaded it again. As `app__2027-01-01_12-00-00.log` it made 20 rows of 10.

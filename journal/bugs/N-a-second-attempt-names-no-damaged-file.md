@@ -1,7 +1,7 @@
 # N: `recover --keep-all`, run again after a kill, lists a damaged file and does not name it
 
 - **State:** fixed
-- **Test:** `simulation::recoveries::a_second_attempt_names_the_damaged_files_that_the_first_listed`
+- **Test:** `simulation::recoveries::a_second_attempt_names_the_damaged_files_that_the_first_gave_up`
 
 ## How it showed
 A [new check](N-checks-of-simulated-recoveries.md) of the simulated recoveries failed in 3 runs of 2,500. The first attempt listed a damaged file, saved its checkpoint, and was killed before its report. The second reported doubts, but not the file for which queries would fail.

@@ -115,7 +115,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-line-that-the-collector-reads-again.md) | A line that the recommended Collector reads again after a kill is stored twice | partly fixed | `go::collector::known_issue_lines_without_fine_times_that_are_read_again_are_doubled` |
 | [N](N-a-long-phrase-misses-its-rows.md) | A phrase of over 64 bytes can miss the rows that have it | fixed | `search_corners::a_long_phrase_is_found_wherever_it_starts` |
 | [N](N-a-long-subquery-loses-its-order.md) | A sorted subquery of more than one batch loses its order | fixed | `sql::spills::a_long_subquery_keeps_its_order_under_a_filter` |
-| [N](N-a-name-from-pm2-is-another-file.md) | `stratum ingest` stores a file again once pm2 has rotated it | fixed | `ingest::rotation::tests::only_what_rotation_adds_is_taken_off` |
+| [N](N-a-name-from-pm2-is-another-file.md) | `stratum ingest` stores a file again once pm2 has rotated it | fixed | `ingest::identity::names::tests::only_what_rotation_adds_is_taken_off` |
 | [N](N-a-negation-takes-half-a-word.md) | A negation takes only the first term of a word or an object | fixed | `search_corners::a_negation_takes_the_whole_word_or_object` |
 | [N](N-a-paged-tail-seems-caught-up.md) | A tail's last page says that it has caught up, while rows wait and its snapshot expires | fixed | `the_last_page_of_a_tail_is_behind_or_else_of_the_newest_snapshot` |
 | [N](N-a-pasted-line-misses-itself.md) | A pasted line misses itself, and a comparison with spaces finds nothing | fixed | `search_corners::a_pasted_line_finds_itself` |
@@ -127,7 +127,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-reordered-retry-is-doubled.md) | Logs without a uid are doubled if a retry reorders or thins them | partly fixed | `known_issue_a_retry_whose_logs_are_thinned_is_doubled` |
 | [N](N-a-restore-reuses-snapshot-numbers.md) | After a restore of the whole store, a tail skips new records in silence | fixed | `accidents::copies::a_snapshots_number_outlasts_a_restart_but_not_a_restore` |
 | [N](N-a-retry-to-the-collector-is-doubled.md) | Logs that a program sends to the recommended Collector twice are stored twice | partly fixed | `go::collector::known_issue_a_batch_with_coarse_times_that_is_sent_to_the_collector_twice_is_doubled` |
-| [N](N-a-second-attempt-names-no-damaged-file.md) | `recover --keep-all`, run again after a kill, lists a damaged file and does not name it | fixed | `simulation::recoveries::a_second_attempt_names_the_damaged_files_that_the_first_listed` |
+| [N](N-a-second-attempt-names-no-damaged-file.md) | `recover --keep-all`, run again after a kill, lists a damaged file and does not name it | fixed | `simulation::recoveries::a_second_attempt_names_the_damaged_files_that_the_first_gave_up` |
 | [N](N-a-short-table-is-taken-for-an-outage.md) | A table of the catalog that is cut short is taken for an outage | fixed | `system::damage::tests::a_table_that_is_cut_short_is_not_taken_for_an_outage` |
 | [N](N-a-slow-bucket-moves-the-lead.md) | A bucket that takes a second for everyone makes the leader resign | fixed | `simulation::sickness::reads_that_take_about_as_long_as_their_timeout_move_no_lead` |
 | [N](N-a-slowed-leader-keeps-lapsing.md) | A leader whose bucket suddenly slows down keeps lapsing | fixed | `simulation::sickness::a_leader_whose_bucket_slows_down_at_once_does_not_keep_lapsing` |
@@ -399,7 +399,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-expressions-called-alike-are-confused.md) | In `unnest` and in a sort key, an expression is taken for another that is called alike | fixed | `sql::scripts::parentheses` |
 | [N](N-a-maintenance-page-doubles-retries.md) | A gateway's page passes for damaged ids, and retries are doubled | fixed | `a_gateways_page_never_passes_for_damaged_ids` |
 | [N](N-a-trace-lacks-disputed-records.md) | A search for a trace's id lacks records whose expiry is disputed, and is not stale | fixed | `accidents::present::an_answer_is_stale_if_only_one_of_two_clocks_hides_some_of_its_records` |
-| [N](N-counts-of-storms-fail-a-request.md) | The counts of storms make `/difference` and suspects run out of memory | partly fixed | none |
 | [N](N-replicas-lack-lines-after-the-upgrade.md) | Replicas that c796b1d took for one file go on lacking lines after the upgrade | fixed | `ingest::identity::tests::peers::workers_that_an_earlier_loader_took_for_one_keep_their_further_lines` |
 | [N](N-ingest-doubles-copies-that-it-knew.md) | `stratum ingest` stores copies again that c796b1d knew | partly fixed | `ingest::identity::tests::copies::fractions_that_could_not_recur_show_a_copy_wherever_it_lies` |
 | [N](N-a-renamed-file-is-doubled-after-its-successor.md) | A renamed file without dates is stored again if its successor was loaded first | fixed | `ingest::identity::tests::copies::a_renamed_file_may_be_loaded_after_its_successor` |
