@@ -8,22 +8,28 @@
 //! types or of an object that was copied in, is known once a listing has borne one reply out. A listing
 //! cannot be mistaken for a page (`absence`). Until then such a reply is an outage.
 
-use std::{collections::HashSet, fmt, sync::Arc};
+use std::{collections::HashSet, fmt};
 
 use async_trait::async_trait;
-use futures::{TryStreamExt, stream::BoxStream};
+use chrono::TimeDelta;
+use futures::stream::BoxStream;
 use object_store::{
     Attribute, CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    aws::AmazonS3,
     client::{HttpError, HttpErrorKind},
+    list::PaginatedListStore,
     path::Path,
+    prefix::PrefixStore,
 };
 use parking_lot::Mutex;
 
-use crate::error::without_echo;
+use crate::error::{is_unanswered, without_echo};
 
 /// An MD5 in hexadecimal.
 const USUAL_TAG_LENGTH: usize = 32;
+/// A header has whole seconds, and a listing may have more digits.
+const TIME_PRECISION: TimeDelta = TimeDelta::seconds(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Form {
@@ -65,7 +71,10 @@ fn bare(tag: Option<&str>) -> &str {
 /// Passes on only what the bucket itself has said of an object.
 #[derive(Debug)]
 pub(crate) struct Authentic {
-    objects: Arc<dyn ObjectStore>,
+    objects: PrefixStore<AmazonS3>,
+    /// Only it can list one name, which takes the `prefix`.
+    bucket: AmazonS3,
+    prefix: Path,
     /// Only the bucket's own replies add to it, and its forms are few.
     known: Mutex<HashSet<Form>>,
     /// So that a burst of replies of one form makes one listing.
@@ -73,13 +82,15 @@ pub(crate) struct Authentic {
 }
 
 impl Authentic {
-    pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
+    pub fn new(bucket: AmazonS3, prefix: Path) -> Self {
         let usual = Form {
             content_type: None,
             tag_length: USUAL_TAG_LENGTH,
         };
         Self {
-            objects,
+            objects: PrefixStore::new(bucket.clone(), prefix.clone()),
+            bucket,
+            prefix,
             known: Mutex::new([usual].into()),
             turn: Default::default(),
         }
@@ -95,31 +106,53 @@ impl Authentic {
         if is_known() {
             return Ok(());
         }
-        let doubt = match self.listed(path).await {
-            Ok(Some(listed)) if statement.agrees_with(&listed) => {
+        let doubt = match self.is_borne_out(path, &statement).await {
+            Ok(true) => {
                 self.known.lock().insert(form);
                 return Ok(());
             }
-            Ok(_) => "the bucket's listing does not bear it out".to_owned(),
+            Ok(false) => "the bucket's listing does not bear it out".to_owned(),
             Err(error) => without_echo(&error.to_string()).replace("status code: ", "status "),
         };
-        let error = format!("the reply for {path} may be a gateway's page: {doubt}");
-        Err(Error::Generic {
-            store: "S3",
-            source: HttpError::new_boxed(HttpErrorKind::Request, error.into()).into(),
-        })
+        Err(outage(path, &doubt))
     }
 
-    async fn listed(&self, path: &Path) -> Result<Option<ObjectMeta>> {
-        let mut before = path.to_string();
-        before.pop();
-        let mut listing = self.objects.list_with_offset(None, &Path::parse(before)?);
-        while let Some(object) = listing.try_next().await? {
-            if object.location >= *path {
-                return Ok(Some(object).filter(|it| it.location == *path));
-            }
+    /// It lists that one name, since its caller waits no longer than for a reply's first byte.
+    async fn is_borne_out(&self, path: &Path, statement: &Statement<'_>) -> Result<bool> {
+        let key = Path::from_iter(self.prefix.parts().chain(path.parts()));
+        let page = (self.bucket).list_paginated(Some(key.as_ref()), Default::default());
+        let mut objects = page.await?.result.objects.into_iter();
+        let Some(listed) = objects.find(|it| it.location == key) else {
+            return Ok(false);
+        };
+        if statement.agrees_with(&listed) {
+            return Ok(true);
         }
-        Ok(None)
+        // A proxy may change the tags in headers, and leave those in listings.
+        let head = self.objects.head(path).await?;
+        Ok(bare(head.e_tag.as_deref()) == bare(statement.tag)
+            && [head.size, statement.bytes] == [listed.size; 2]
+            && (head.last_modified - listed.last_modified).abs() <= TIME_PRECISION)
+    }
+}
+
+fn outage(path: &Path, doubt: &str) -> Error {
+    let error = format!("the reply for {path} may be a gateway's page: {doubt}");
+    Error::Generic {
+        store: "S3",
+        source: HttpError::new_boxed(HttpErrorKind::Request, error.into()).into(),
+    }
+}
+
+/// The client fails a reply that ignores its range or has no length, as a page may, before its form can
+/// be judged. Such an error has no status, and says nothing of the object.
+fn unless_refused_by_client(path: &Path, error: Error) -> Error {
+    let has_status = error.to_string().contains("status code: ");
+    match error {
+        Error::Generic { .. } if !has_status && !is_unanswered(&error) => {
+            outage(path, &without_echo(&error.to_string()))
+        }
+        error => error,
     }
 }
 
@@ -130,10 +163,21 @@ impl ObjectStore for Authentic {
             // A HEAD's 404 does not say whose it is. Should the object be there after all, the body of
             // this reply is left unread.
             Err(Error::NotFound { .. }) if options.head => {
-                (self.objects.get_opts(path, options.with_head(false))).await?
+                (self.objects.get_opts(path, options.with_head(false))).await
             }
-            reply => reply?,
+            // It shows that the object was cut short, or else that a gateway's page is shorter.
+            Err(error)
+                if is_unanswered(&error) && error.to_string().contains("status code: 416") =>
+            {
+                let bytes = self.head(path).await?.size;
+                match options.range.is_some_and(|it| it.as_range(bytes).is_ok()) {
+                    true => Err(outage(path, "it refuses a range that the object has")),
+                    false => Err(error),
+                }
+            }
+            reply => reply,
         };
+        let reply = reply.map_err(|error| unless_refused_by_client(path, error))?;
         let statement = Statement {
             content_type: (reply.attributes.get(&Attribute::ContentType)).map(AsRef::as_ref),
             tag: reply.meta.e_tag.as_deref(),

@@ -7,7 +7,6 @@ use object_store::{
     aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum},
     client::{HttpConnector, ReqwestConnector, SpawnedReqwestConnector},
     path::Path,
-    prefix::PrefixStore,
 };
 use tokio::runtime::Handle;
 
@@ -119,8 +118,8 @@ impl Backend {
         };
         let client =
             |builder: AmazonS3Builder, max_retries| -> object_store::Result<Arc<dyn ObjectStore>> {
-                let objects = PrefixStore::new(build(builder, max_retries)?, prefix.clone());
-                Ok(Arc::new(Authentic::new(Arc::new(objects))))
+                let bucket = build(builder, max_retries)?;
+                Ok(Arc::new(Authentic::new(bucket, prefix.clone())))
             };
         let builder = verifying_uploads(builder)
             .with_bucket_name(bucket)
@@ -377,6 +376,7 @@ mod tests {
             for client in [gateway.data, gateway.control] {
                 let errors = [
                     client.get(&path).await.unwrap_err(),
+                    client.get_range(&path, 0..1).await.unwrap_err(),
                     client.head(&path).await.unwrap_err(),
                     client.put(&path, "".into()).await.unwrap_err(),
                     client.list_with_delimiter(None).await.unwrap_err(),
@@ -410,6 +410,57 @@ mod tests {
             for (path, counts) in [("a/b", false), ("a/listed", is_own), ("a/b", is_own)] {
                 assert_eq!(client.get(&path.into()).await.is_ok(), counts, "{path}");
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_range_is_beyond_an_objects_end_only_if_the_bucket_says_so() {
+        let reply = |_, text: &str| Some((if text.starts_with("GET") { 416 } else { 200 }, "abc"));
+        let page = served_with("etag: \"6b3a-3\"".into(), reply).await;
+        let bucket = served_by(reply).await;
+        for (backend, start, is_cut) in [(&page, 3, false), (&bucket, 2, false), (&bucket, 3, true)]
+        {
+            let error = backend
+                .data
+                .get_range(&"a".into(), start..9)
+                .await
+                .unwrap_err();
+            assert_eq!(
+                error.to_string().contains("status code: 416"),
+                is_cut,
+                "{error}"
+            );
+        }
+    }
+
+    const LISTED_IN_2020: &str = "<ListBucketResult><Contents><Key>a/b</Key><Size>3</Size>\
+        <LastModified>2020-01-01T00:00:00.4Z</LastModified><ETag>\"1\"</ETag></Contents>\
+        </ListBucketResult>";
+
+    #[tokio::test]
+    async fn an_unusual_reply_waits_for_no_listing_of_other_objects() {
+        let reply = |_, text: &str| match text.contains("list-type") {
+            true if text.contains("prefix=a%2Fb ") => Some((200, LISTED_IN_2020)),
+            true => Some((503, "")),
+            false => Some((200, "abc")),
+        };
+        let client = served_with("etag: \"1\"".into(), reply).await.data;
+        client.get(&"a/b".into()).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_tag_that_listings_do_not_show_counts_if_its_object_has_the_listed_time() {
+        let reply = |_, text: &str| match &text[..3] {
+            "GET" if text.contains("list-type") => Some((200, LISTED_IN_2020)),
+            "GET" | "HEA" => Some((200, "abc")),
+            "PUT" => Some((200, "")),
+            _ => None,
+        };
+        for (day, is_own) in [("Wed, 01", true), ("Thu, 02", false)] {
+            let headers = format!("etag: \"opaque\"\r\nlast-modified: {day} Jan 2020 00:00:00 GMT");
+            let (backend, path) = (served_with(headers, reply).await, "a/b".into());
+            assert_eq!(backend.data.put(&path, "abc".into()).await.is_ok(), is_own);
+            assert_eq!(backend.control.get(&path).await.is_ok(), is_own);
         }
     }
 
