@@ -65,7 +65,9 @@ impl Relisting {
                     Ok(_) => troubles.remove(name),
                     Err(_) if name.is_for_list() => return Ok(None),
                     Err(error) => {
-                        troubles.note_failure(name, 0, reader.does_bucket_answer().await, error);
+                        let bucket_answers =
+                            !error.is_unanswered() && reader.does_bucket_answer().await;
+                        troubles.note_failure(name, 0, bucket_answers, error);
                         troubles.note_no_list(name);
                     }
                 }

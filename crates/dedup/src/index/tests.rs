@@ -31,6 +31,8 @@ struct Bucket {
     transfer_time: Mutex<Duration>,
     /// Reads of these fail until they are written again.
     unreadable: Mutex<Vec<SegmentName>>,
+    /// Reads of it get a 503.
+    throttled: Mutex<Option<SegmentName>>,
     copies: Option<Box<Bucket>>,
 }
 
@@ -86,6 +88,8 @@ impl SegmentStore for Bucket {
         }
         if *self.is_down.lock() || self.unreadable.lock().contains(&name) {
             Err(Unavailable("down".into()))
+        } else if *self.throttled.lock() == Some(name) {
+            Err(Unavailable::unanswered("503"))
         } else {
             Ok(self.page.lock().clone().or(bytes))
         }

@@ -337,3 +337,33 @@ async fn a_lost_list_whose_segment_is_unreadable_stops_no_write_for_long() {
         leader.now.uptime += Duration::from_secs(1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_list_waits_for_a_segment_that_gets_no_answer() {
+    let (mut leader, wanted) = (small_leader(), ids(0..1500));
+    leader.fill(0..1500).await;
+    let entries = leader.entries().await;
+    let list = entries.iter().find(|it| it.height() == 1).unwrap();
+    let footer = leader.index.reader.list(list, &|| true).await;
+    let beneath = footer.unwrap().unwrap().entries[0].name;
+    for bucket in leader.buckets() {
+        bucket.objects.lock().remove(&list.name);
+        *bucket.throttled.lock() = Some(beneath);
+    }
+    let mut leader = leader.restart();
+    for second in 0.. {
+        if leader.index.find(&wanted, 0).await.is_ok() {
+            assert!(second > 60, "stored ids are taken for new");
+            return;
+        }
+        assert!(second < 200, "writes are refused for good");
+        if second == 60 {
+            for bucket in leader.buckets() {
+                *bucket.throttled.lock() = None;
+            }
+        }
+        leader.archive().await.ok();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        leader.now.uptime += Duration::from_secs(1);
+    }
+}
