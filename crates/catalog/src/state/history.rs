@@ -105,8 +105,11 @@ impl State {
 
     /// Seals a version that a leader wrote. One of commit c796b1d drops the numbering, but clients
     /// hold its numbers, so it goes on here, and is written again when this node leads.
+    /// A newer leader's always counts, even if it is empty, or this node would differ from the rest for good.
     pub fn follow(&mut self, mut head: Arc<Head>) {
-        if head.numbering == Numbering::default() && head.numbering != self.head.numbering {
+        let is_of_old_release =
+            head.former_ids_before.is_none() && head.numbering == Numbering::default();
+        if is_of_old_release && head.numbering != self.head.numbering {
             Arc::make_mut(&mut head).numbering = self.head.numbering.clone();
         }
         self.seal(head);

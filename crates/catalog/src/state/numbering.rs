@@ -133,6 +133,20 @@ mod tests {
     }
 
     #[test]
+    fn a_newer_leader_that_has_no_numbering_is_followed_in_that_too() {
+        let mut state = State::default();
+        for (version, numbering) in [(3, skipping(&[(3, 100)], 0)), (5, Numbering::default())] {
+            state.follow(Arc::new(Head {
+                version: Version(version),
+                numbering,
+                former_ids_before: Some(0),
+                ..Head::default()
+            }));
+        }
+        assert_eq!(state.head().number(), SnapshotNumber(5));
+    }
+
+    #[test]
     fn a_number_of_a_forgotten_run_is_of_no_readable_version() {
         let numbering = skipping(&[(3, 100), (5, 200), (9, 300)], 6);
         assert_eq!(numbering.runs.len(), 2);
