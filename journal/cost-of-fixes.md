@@ -349,7 +349,7 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | A live record takes about 6% more CPU, and the largest node 6% more memory | mostly [WR1](bugs/WR1-keys-in-another-order.md) |
 | The keys of maps are sorted before they are hashed. In an upgraded or recovered store, logs from before two days after that are hashed twice, and have up to twice the ids. Neighbouring logs over a minute apart have two more ids | [WR1](bugs/WR1-keys-in-another-order.md), [WR12](bugs/WR12-a-cut-retry-and-the-horizon.md) |
 | **The ack of a retry reads the bucket:** a call to the leader, a HEAD and a GET for each live file of its times and services, and their row groups at most once a minute | [RC1](bugs/RC1-lost-records-are-acknowledged.md) |
-| A reply whose type or ETag is not S3's usual one costs a listing, once for each such form. A slow look at a retry's files goes on after its 503. The bucket has `cluster/anchor` | [N](bugs/N-a-gateways-page-acknowledges-a-put.md), [N](bugs/N-a-sparse-retry-reads-too-much.md), [N](bugs/N-endpoint-pointed-at-a-copy.md) |
+| A reply whose type or ETag is not S3's usual one costs a listing of its name, once for each such form. A slow look at a retry's files goes on after its 503. The bucket has `cluster/anchor` | [N](bugs/N-a-gateways-page-acknowledges-a-put.md), [N](bugs/N-a-sparse-retry-reads-too-much.md), [N](bugs/N-endpoint-pointed-at-a-copy.md) |
 | The id of a request or a block takes 64 bytes in the leader's memory, not 48. Its receipt may have a new field, which earlier releases drop | [N](bugs/N-a-receipt-has-one-range.md) |
 | A batch whose retries take over half a second to check is stored as two files. Ids that seem damaged cost up to three more GETs | [RC1](bugs/RC1-lost-records-are-acknowledged.md), [N](bugs/N-new-writes-wait-for-anothers-retry.md), [N](bugs/N-a-maintenance-page-doubles-retries.md) |
 | Each version with a commit takes one more GET: $8 to $16 a month under steady load (computed). A leader that has just started lists the bucket once more. A HEAD of an absent object takes two requests | [N](bugs/N-endpoint-pointed-at-a-copy.md), [N](bugs/N-file-names-lag-behind-commits.md), [WR4](bugs/WR4-a-gateways-404.md) |

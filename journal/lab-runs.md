@@ -13,6 +13,7 @@ Every run of `stratum-lab check` since the fixes in [bugs/](bugs/README.md) bega
 The simulation has these faults in `odd_buckets::story`. It sees only ids, so respelled retries are left to the checker and to tests of `dedup` and `api`.
 Its first form failed seed 737 of 1,200: it gave the cluster 25 s to serve while a request of the ledger's opening was still held for 30 s. The real client sends such a request again after 0.75 s.
 The story now runs twice: without dead connections and with the same limit, and with them, where the 25 s begin once their requests have ended. Both passed seeds 0 to 999.
+A second engineer agrees that the first form was wrong, since it held a request that the client would have sent again. How soon dead connections are overcome is now left to the checker and to tests of `store`.
 
 ## The test suite on a3c4220
 It ran at a load average of 100 to 145. Three of the `faults::` tests failed `QueryStatus` and `Recovers` before any fault was dealt: opening the catalog took 10 s.

@@ -28,3 +28,5 @@ It now plays one, and sends its statement over Flight SQL, which is never passed
 
 ## Review
 A second engineer held up every read of three real nodes by 1.5 s, for up to 12 s at a time. No write was refused, and none of 54 answers was stale.
+
+Another read the single round of KT3. It is stricter than the four, though it no longer asks over HTTP.

@@ -20,3 +20,7 @@ A store that guesses types, or has other ETags than MD5s, gets one more listing 
 
 ## Limits
 A page that is served as plain bytes with an ETag of 32 characters has the bucket's own form. Reads take it for damage. Writes take it for success only if it is empty too.
+
+## Review
+A second engineer killed and paused nodes under load behind nginx, with a page of HTML and an empty one, and lost nothing. It served moto, SeaweedFS, and Ceph 16 behind a proxy that unquotes `If-Match`, and on each a copy with guessed types and multipart uploads. No real cloud was tried.
+It had missed [pages that ignore ranges](N-a-page-without-ranges-doubles-retries.md) and [a page's 416](N-a-pages-416-passes-for-damage.md), and [could refuse the bucket's own replies](N-unusual-replies-are-never-borne-out.md).

@@ -15,3 +15,6 @@ The search for a lost list's segments notes those that hold it up: no sound list
 
 ## Cost
 Writes that the list might know get a 503 until it is made again, as they do without the second fault.
+
+## Review
+A second engineer read it, and found that [a 503 still counted against a segment](N-a-lost-list-takes-a-503-for-an-error.md).

@@ -21,3 +21,6 @@ Of three ranges the oldest is forgotten. Its rows expired more than a retention 
 
 ## Limits
 With a `--grace` that is longer than the retention and a day, three tries that far apart, a longer retention and a fourth try could still double the first one's logs.
+
+## Review
+A second engineer found the new test stricter than the known issue, and retried requests across steps of the clock, recoveries and a raised retention on real nodes. Each record was there once, but so it was on 831e09a: only the unit test reaches a second range.

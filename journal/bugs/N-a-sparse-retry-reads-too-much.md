@@ -20,3 +20,6 @@ On a real node, a retry with 500 files and GETs of a second got its 200 after 48
 ## Cost
 Up to 32 files are still being read after such a try has had its 503. An unfinished look is kept for ten minutes, and a finished one for one, in up to about 5 MB.
 The second HEADs end after 2 s, or the look at very many files never would. So among thousands of files, one that is lost between two tries of such a request may go unnoticed, as it would if it were lost a moment after the ack.
+
+## Review
+A second engineer read the kept looks, and retried under load through kills, pauses and a failing bucket. Nothing was lost or doubled.

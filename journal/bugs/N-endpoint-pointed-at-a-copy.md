@@ -55,3 +55,5 @@ A fourth engineer saw its test fail without it, and tried to make it depose an h
 That review missed that the look [gave up too soon on slow reads](N-slow-reads-stop-commits.md), which an end-to-end test showed.
 
 A further engineer read the check of the anchor, and killed leaders under load on a bucket that lost replies. None took its own bucket for a copy.
+
+Another read the spare anchor, and deleted `cluster/` and moved the bucket's clock under load. No node took its own bucket for a copy.

@@ -27,3 +27,5 @@ With real nodes the three cases took 9.1 s, 10.3 s and over 20 s before, and und
 ## Review
 
 A second engineer overloaded three nodes on one core for 50 s, so that they refused six writes in seven. None failed `/ready`.
+
+Another ran a node on a read-only mount under kills, pauses and failing disks, beside nodes of 831e09a. The pulse harmed no answer and no takeover.

@@ -449,3 +449,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-sudo-locks-a-group-out.md) | After `sudo stratum recover`, a node that writes a folder through its group cannot lead | fixed | `what_root_makes_in_a_groups_directory_is_that_groups` |
 | [N](N-restores-share-numbers-that-are-ahead.md) | Two restores of one backup share snapshots' numbers that are ahead of the time | fixed | `a_recovery_numbers_its_snapshot_above_one_that_a_wrong_clock_gave` |
 | [N](N-logfmt-keeps-a-closing-bracket.md) | `parse logfmt` keeps a closing bracket in a value | fixed | `tests::a_value_ends_with_the_brackets_around_its_pair` |
+| [N](N-a-page-without-ranges-doubles-retries.md) | A gateway's page that ignores ranges doubles retries | fixed | `a_gateways_page_is_neither_an_object_nor_a_listing` |
+| [N](N-a-pages-416-passes-for-damage.md) | A gateway's 416 passes for a table that was cut short | fixed | `a_range_is_beyond_an_objects_end_only_if_the_bucket_says_so` |
+| [N](N-unusual-replies-are-never-borne-out.md) | The bucket's own replies of an unusual form can be refused for good | fixed | `an_unusual_reply_waits_for_no_listing_of_other_objects` |
+| [N](N-numbers-stay-split-after-an-upgrade.md) | After an upgrade, one node goes on numbering snapshots in its own way | fixed | `a_newer_leader_that_has_no_numbering_is_followed_in_that_too` |
+| [N](N-a-lost-list-takes-a-503-for-an-error.md) | A lost list of ids is passed over while one of its segments gets no answer | fixed | `a_lost_list_waits_for_a_segment_that_gets_no_answer` |
