@@ -13,7 +13,7 @@
 | of such a log that begins in hour 0, as a daily one does | only one that begins in the first minute is a stopwatch |
 | of `04:00:00,123,INFO`, or of journald's JSON | the parser is asked for the times |
 | that `sed -i.bak` leaves of a file with dates | two dated events are no banner |
-| that `zcat` leaves beside an archive | no program writes to a rotated name |
+| that `zcat` leaves beside an archive, with dates | the same. [Without dates](N-an-unpacked-copy-takes-its-archives-note.md) it is a copy without its time |
 | in a mirror whose original was touched | a replica's last write would be within seconds of the first, or of a zone's offset |
 
 ## Cause
@@ -30,4 +30,4 @@ Equal times of day at uneven steps are stored once, though a simulation with one
 - Without the notes, only the frozen measures count.
 
 ## Review
-A second engineer ran 800 random histories on new seeds, also with `scp` and `rsync --inplace`. None lost a line that 831e09a keeps. The former `known_issue_` case of a shorter copy is covered by `cli::files`.
+A second engineer ran 800 random histories on new seeds, also with `scp` and `rsync --inplace`. None lost a line that 831e09a keeps, but further ones found [a loss](N-an-unpacked-copy-takes-its-archives-note.md). The former `known_issue_` case of a shorter copy is covered by `cli::files`.

@@ -380,13 +380,6 @@ fn by_succession(file: &File, note: &Note, files: &[File]) -> bool {
     {
         return false;
     }
-    // No program writes to a rotated name, so what appears there beside its archive was unpacked.
-    let is_unpacked = old.is_named_as_copy_of(new)
-        && new.folder == old.folder
-        && new.opening.bytes == old.opening.bytes;
-    if is_unpacked && !file.may_be_live() && !old.has_left() {
-        return true;
-    }
     // Only in a mirror does a file stay behind beside its successor, unless that is its backup.
     let is_backup = (new.is_named_as_copy_of(old) || file.source.is_packed())
         && new.opening.bytes == old.opening.bytes;

@@ -114,12 +114,8 @@ fn a_dated_file_may_be_put_away_in_a_mirror() {
 
 #[test]
 fn what_sed_or_zcat_makes_of_a_file_is_that_file() {
-    let (dated, undated) = (text(0..5, timed), text(0..5, untimed));
-    for (old, new, text) in [
-        ("app.log.bak", "app.log", &dated),
-        ("app.log.1.gz", "app.log.1", &dated),
-        ("app.log.1.gz", "app.log.1", &undated),
-    ] {
+    let text = &text(0..5, timed);
+    for (old, new) in [("app.log.bak", "app.log"), ("app.log.1.gz", "app.log.1")] {
         let mut disk = Disk::new();
         disk.append("source", text);
         disk.pack("source", old, true);
@@ -161,4 +157,38 @@ fn a_renamed_file_may_be_loaded_after_its_successor() {
             302 + usize::from(is_written_later)
         );
     }
+}
+
+#[test]
+fn an_archive_may_be_renumbered_after_a_copy_was_unpacked_beside_it() {
+    let (mut disk, text) = (Disk::new(), text(0..300, untimed));
+    disk.append("app.log", "");
+    disk.append("source", &text);
+    disk.pack("source", "app.log.1.gz", false);
+    disk.load(&["app.log.1.gz"]);
+    tick();
+    disk.append("app.log.1", &text);
+    assert_eq!(disk.load(&["app.log.1", "app.log.1.gz"]), 300);
+    fs::remove_file(disk.path("app.log.1")).unwrap();
+    tick();
+    // As a mirror gets it: another inode, with its time.
+    disk.pack("app.log.1.gz", "app.log.2.gz", true);
+    assert_eq!(disk.load(&["app.log.2.gz"]), 300);
+}
+
+/// The same files are left by `zcat`, whose copy is then stored again.
+#[test]
+fn an_equal_short_generation_may_be_rotated_to_the_name_of_one_that_was_packed() {
+    let mut disk = Disk::new();
+    for night in [1, 2] {
+        tick();
+        disk.append("job.log", "failed\n");
+        disk.rename("job.log", "job.log.1");
+        disk.append("job.log", "");
+        if night == 1 {
+            disk.pack("job.log.1", "job.log.1.gz", true);
+            disk.load(&["job.log.1.gz"]);
+        }
+    }
+    assert_eq!(disk.load(&["job.log.1", "job.log.1.gz"]), 2);
 }
