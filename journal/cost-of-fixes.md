@@ -318,6 +318,9 @@ These are of the fixes up to c796b1d. Each bug's file has the rest.
 c796b1d was timed against dc1e69d5, which has the first fixes of every group, by [the method above](#how-it-was-measured). **`stratum ingest` takes twice as long, and a live record about 6% more CPU.**
 Acks, PUTs and everyday queries are within or beside the old range. No checked answer was wrong, failed or stale.
 Later, 79a50df was timed against 6b660e92, in three runs each. `stratum ingest` of a million plain lines went from 10.7 s (10.7–11.0) to 11.2 s (11.2–11.2), **+5%**. A live record's CPU, 11.5 and 11.4 µs, the acks' p99, 890 and 924 ms, and 400 retried requests, 0.38 s, stayed within their ranges.
+
+Then 831e09a was timed against bf52d8f, in the same way. `stratum ingest` went from 11.1 s (11.1–12.0) to 12.1 s (11.3–12.5), **+8%**, and the node's CPU for it from 5.8 s to 6.7 s, **+16%**. The ranges overlap, but each pair was worse.
+Live records for a second of CPU, 85,000 and 82,000, the acks' p99, 898 and 921 ms, retried requests and logs with coarse times stayed within their ranges. Queries were not timed.
 Not timed: commits after those, sums of floats, `/difference`, `/suspects`, `/api/dependencies`, large SQL, small nodes, overload, and a store in its first two days after the upgrade, which hashes logs twice.
 
     taskset -c 0-9 stratum-lab bench --preset ingest --records 2M --span 1h --rate 250k --cores 6 --duration 35s --settle-max 8s

@@ -4,7 +4,6 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 **Seen, with no test**
 - `stddev` in a sliding window takes about eight times as long.
-- A recovery that is killed after it has written a segment of ids, and is run again, says that some ids are forgotten and reads the files of their times, though nothing is missing. No retry was doubled.
 - A node of 1 GiB with every role gives suspects a 400 for the size of their sample, on 540,000 short lines in ten minutes. So did c796b1d. The sample does not shrink with the node, so that every node gives the same answer.
 - Up to three pasted words that are no valid query get a 400.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.

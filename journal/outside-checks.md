@@ -330,6 +330,14 @@ So the overload was reached, and its refusals were judged under R1 and B7, which
 | the tests, on 7a4e4d6 | One **failed**: it expected [an upload that a new leader now commits](bugs/N-file-names-lag-behind-commits.md) to be deleted. No second engineer has checked its replacement |
 | the fault tests, beside compilers at a load of 110 to 160 | The accidents **broke** twice, and seeds 1 and 2 once before the rig was mended. In the run that was examined, the last audit's SQL got about 0.1 s of processor in its 5 s on every node |
 
+## Runs on 831e09a and ed3cd31
+| set | outcome |
+| --- | --- |
+| the recorder, seed 7301, on 831e09a | **Broke** 27 promises, because [snapshots' numbers fell](bugs/N-numbers-fall-at-a-recovery.md) at a recovery. With the numbers put in order, only G1 and G3 broke |
+| the 143 cases of the bugs found in c796b1d, on ed3cd31 | 140 held. The same three **broke**, all in the Collector |
+| the 99 cases of the earlier bugs, on ed3cd31 | 98 held. `half-written-files-stay-in-a-folder` again showed nothing |
+| the recorder, seed 70107, on ed3cd31 | 11,546,701 records acknowledged, through 52 faults and 21 changes of leader. Only G1 and G3 broke. Vacuous for "floods told 429" |
+
 ## Random histories of copies and recoveries
 
 A store takes writes while it is synced, folder by folder in a random order, into a second one, up to four times. In between, the second may be recovered, served and written to, and lose a file that comes back later.

@@ -455,3 +455,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-numbers-stay-split-after-an-upgrade.md) | After an upgrade, one node goes on numbering snapshots in its own way | fixed | `a_newer_leader_that_has_no_numbering_is_followed_in_that_too` |
 | [N](N-a-lost-list-takes-a-503-for-an-error.md) | A lost list of ids is passed over while one of its segments gets no answer | fixed | `a_lost_list_waits_for_a_segment_that_gets_no_answer` |
 | [N](N-an-unpacked-copy-takes-its-archives-note.md) | A file beside an archive is taken for its unpacked copy | fixed | `ingest::identity::tests::copies::an_archive_may_be_renumbered_after_a_copy_was_unpacked_beside_it` |
+| [N](N-a-killed-recovery-raises-a-false-alarm.md) | A recovery that is killed and run again says that ids are forgotten | open | none |
