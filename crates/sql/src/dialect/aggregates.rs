@@ -19,6 +19,7 @@ use datafusion::{
     logical_expr::{
         Accumulator, AggregateUDF, AggregateUDFImpl, Expr, ExprSchemable, Signature,
         WindowFrameBound, WindowFunctionDefinition,
+        expr::AggregateFunction,
         function::{AccumulatorArgs, StateFieldsArgs},
         utils::AggregateOrderSensitivity,
     },
@@ -89,11 +90,7 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         {
             &mut call.func
         }
-        Expr::AggregateFunction(call)
-            if call.params.distinct
-                && matches!(call.func.name(), "array_agg" | "string_agg")
-                && !call.params.args[0].get_type(schema)?.is_nested() =>
-        {
+        Expr::AggregateFunction(call) if sorts_its_values(call, schema)? => {
             sorts_values = true;
             &mut call.func
         }
@@ -118,6 +115,14 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         sorts_values,
     }));
     Ok(Transformed::yes(expr))
+}
+
+/// Whether [`correct`] has yet to make it list its distinct values in their own order.
+pub(super) fn sorts_its_values(call: &AggregateFunction, schema: &DFSchema) -> Result<bool> {
+    Ok(call.params.distinct
+        && call.params.order_by.is_empty()
+        && matches!(call.func.name(), "array_agg" | "string_agg")
+        && !call.params.args[0].get_type(schema)?.is_nested())
 }
 
 fn is_negative(bound: &WindowFrameBound) -> bool {

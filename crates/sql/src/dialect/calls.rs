@@ -142,8 +142,8 @@ pub(super) const IS_AMONG: Function = Function {
     },
 };
 
-/// The default of `lag` or `lead` is cast to the type of the value, whatever that loses, and an offset
-/// of NULL is taken for 0. This is for an expression whose types are not coerced yet.
+/// An offset of NULL in `lag` or `lead` is taken for 0, and a quoted default is read as Arrow's interval.
+/// This is for an expression whose types are not coerced yet.
 pub(super) fn shift(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let mut is_changed = false;
     if let Expr::WindowFunction(call) = &mut expr
@@ -160,19 +160,29 @@ pub(super) fn shift(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
             && text_of(default).is_some()
         {
             (*default, is_changed) = (cast(std::mem::take(default), INTERVAL), true);
-        } else if let [default] = rest
-            && let other = default.get_type(schema)?
-            && let Some(common) = match (&own, &other) {
-                (DataType::Date32, DataType::Timestamp(..)) => Some(other),
-                _ => binary_numeric_coercion(&own, &other),
-            }
-            && common != own
-            && !common.is_integer()
-        {
-            (*value, is_changed) = (cast(std::mem::take(value), common), true);
         }
     }
     Ok(Transformed::new_transformed(expr, is_changed))
+}
+
+/// The default of `lag` or `lead` is cast to the type of the value, whatever that loses. So the value is
+/// widened first.
+pub(super) fn widen_shifted(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    if let Expr::WindowFunction(call) = &mut expr
+        && matches!(call.fun.name(), "lag" | "lead")
+        && let [value, _, default] = &mut call.params.args[..]
+        && let (own, other) = (value.get_type(schema)?, default.get_type(schema)?)
+        && let Some(common) = match (&own, &other) {
+            (DataType::Date32, DataType::Timestamp(..)) => Some(other),
+            _ => binary_numeric_coercion(&own, &other),
+        }
+        && common != own
+        && !common.is_integer()
+    {
+        *value = cast(std::mem::take(value), common);
+        return Ok(Transformed::yes(expr));
+    }
+    Ok(Transformed::no(expr))
 }
 
 /// PostgreSQL has these for `DOUBLE` and not for `REAL`.

@@ -30,7 +30,10 @@ use datafusion::{
     },
 };
 
-use super::{correlation::columns_of, simplifier::rewrite_keeping_names};
+use super::{
+    aggregates::sorts_its_values, correlation::columns_of, keys::has_intervals,
+    simplifier::rewrite_keeping_names,
+};
 
 /// A sort that keeps more rows than this is better off with a file than with a heap.
 const TOP_ROWS_MAX: usize = 1024;
@@ -169,7 +172,10 @@ pub(super) fn aggregate_first_copies(
         let Expr::AggregateFunction(call) = &mut node else {
             return Ok(Transformed::no(node));
         };
-        if !std::mem::take(&mut call.params.distinct) {
+        // It would lose the order that its `DISTINCT` gives it.
+        let is_sorted = sorts_its_values(call, rows.schema())?
+            && !has_intervals(&call.params.args[0], rows.schema());
+        if is_sorted || !std::mem::take(&mut call.params.distinct) {
             return Ok(Transformed::no(node));
         }
         let filter = call.params.filter.take().map(|it| *it);

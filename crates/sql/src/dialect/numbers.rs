@@ -7,7 +7,11 @@ use datafusion::{
     sql::sqlparser::ast::BinaryOperator,
 };
 
-use super::{cast_names::NAMED_CAST, powers};
+use super::{
+    cast_names::NAMED_CAST,
+    planned_types::{implied, is_implied},
+    powers,
+};
 
 /// A float holds every integer of so many digits.
 const EXACT_DIGITS: i32 = 15;
@@ -43,16 +47,6 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<E
     // The fields of a time are integers here, and decimals in PostgreSQL.
     if types.0.is_integer() && types.1.is_integer() && (has_field(left) || has_field(right)) {
         *left = cast(std::mem::take(left), DataType::Float64);
-    }
-    // Arrow first multiplies the dividend by a power of ten, for which many places leave no room.
-    if let (DataType::Decimal128(_, scale @ 17..), _)
-    | (DataType::Decimal128(_, scale), DataType::Decimal128(_, 17..)) = types
-        && !types.1.is_floating()
-    {
-        *left = cast(
-            std::mem::take(left),
-            DataType::Decimal256(Decimal256Type::MAX_PRECISION, scale),
-        );
     }
     divide_decimals(left, right, types)
 }
@@ -128,22 +122,37 @@ fn has_field(expr: &Expr) -> bool {
 }
 
 /// Arrow cuts a quotient off at four more places than the dividend has. This rounds it, at 16 places
-/// if there is room for them, and at least at 10.
+/// if there is room for them, and at least at 10. That of an operand with more places or digits has 38 digits
+/// before its point.
 fn divide_decimals(left: &Expr, right: &Expr, types: (DataType, DataType)) -> Option<Expr> {
     const DIGITS: u8 = Decimal128Type::MAX_PRECISION;
     const WIDE_DIGITS: u8 = Decimal256Type::MAX_PRECISION;
+    const PLACES: i8 = 16;
     let shape = |data_type: &DataType| match *data_type {
-        DataType::Decimal128(precision, scale @ 0..=16) => Some((precision as i8, scale)),
+        DataType::Decimal128(precision, scale @ 0..)
+        | DataType::Decimal256(precision, scale @ 0..) => Some((precision as i8, scale)),
         _ => data_type.is_integer().then_some((19, 0)),
     };
     let ((precision, scale), (_, divisor_scale)) = (shape(&types.0)?, shape(&types.1)?);
+    if types.0.is_integer() && types.1.is_integer() {
+        return None;
+    }
+    let wide = |it: &Expr, scale| cast(it.clone(), DataType::Decimal256(WIDE_DIGITS, scale));
+    let quotient = |places| wide(left, places) / wide(right, divisor_scale);
+    // Arrow first multiplies the dividend by a power of ten, for which more places would leave no room.
+    if scale > PLACES {
+        return Some(quotient(scale));
+    }
+    let is_wide = |it: &DataType| matches!(it, DataType::Decimal256(..));
+    if divisor_scale > PLACES || is_wide(&types.0) || is_wide(&types.1) {
+        let room = DIGITS as i8 + PLACES - divisor_scale;
+        let places = PLACES.max(scale + 4);
+        let result = DataType::Decimal256(DIGITS + places as u8, places);
+        return Some(cast(quotient(room.clamp(scale, places)), result));
+    }
     let room = DIGITS as i8 - (precision - scale + divisor_scale);
-    let places = room.clamp(10, 16).max(scale + 4);
-    (types.0.is_decimal() || types.1.is_decimal()).then(|| {
-        let wide = |it: &Expr, scale| cast(it.clone(), DataType::Decimal256(WIDE_DIGITS, scale));
-        let quotient = wide(left, places) / wide(right, divisor_scale);
-        cast(quotient, DataType::Decimal128(DIGITS, places))
-    })
+    let places = room.clamp(10, PLACES).max(scale + 4);
+    Some(cast(quotient(places), DataType::Decimal128(DIGITS, places)))
 }
 
 /// An average of decimals is cut off in the same way. So its argument gets 12 places, unless it is a plain `NUMERIC`.
@@ -253,18 +262,24 @@ pub(super) fn real_among(types: &[DataType]) -> Option<DataType> {
 
 /// For the text of a decimal that has just been rounded or cut: the same, with the places that were asked for.
 pub(super) fn with_asked_places(value: &Expr, data_type: &DataType) -> Option<Expr> {
-    let (Expr::ScalarFunction(call), true) = (value, data_type.is_decimal()) else {
+    fn literal(expr: &Expr) -> Option<i64> {
+        match expr {
+            Expr::Literal(ScalarValue::Int64(number), _) => *number,
+            Expr::Cast(it) if it.field.data_type().is_integer() => literal(&it.expr),
+            Expr::ScalarFunction(call) if call.name() == NAMED_CAST => literal(&call.args[0]),
+            _ => None,
+        }
+    }
+    let rounded = match value {
+        Expr::Cast(it) if is_implied(it) => &it.expr,
+        other => other,
+    };
+    let (Expr::ScalarFunction(call), true) = (rounded, data_type.is_decimal()) else {
         return None;
     };
     let places = match (call.name(), &call.args[..]) {
         ("ceil" | "floor" | "trunc", [_]) => 0,
-        (
-            "round" | "trunc",
-            [
-                _,
-                Expr::Literal(ScalarValue::Int64(Some(places @ ..=20)), _),
-            ],
-        ) => *places.max(&0),
+        ("round" | "trunc", [_, places]) => literal(places).filter(|it| *it <= 20)?.max(0),
         _ => return None,
     };
     let asked = DataType::Decimal256(Decimal256Type::MAX_PRECISION, places as i8);
@@ -280,7 +295,7 @@ pub(super) fn keep_rounded_type(expr: Expr, schema: &DFSchema) -> Result<Transfo
         && let own = expr.get_type(schema)?
         && own.is_decimal()
     {
-        return Ok(Transformed::yes(cast(expr, own)));
+        return Ok(Transformed::yes(implied(expr, own)));
     }
     Ok(Transformed::no(expr))
 }
@@ -292,7 +307,19 @@ pub(super) fn widen_mixed_reals(mut expr: Expr, schema: &DFSchema) -> Result<Tra
     let mut is_changed = false;
     if let Expr::Case(case) = &mut expr {
         let results = case.when_then_expr.iter_mut().map(|it| &mut it.1);
-        let results = Vec::from_iter(results.chain(&mut case.else_expr));
+        let mut results = Vec::from_iter(results.chain(&mut case.else_expr));
+        // A function of a `REAL`, such as `sqrt`, was taken for one as the `CASE` was planned.
+        if (results.iter()).any(|it| is(it, |it| *it == DataType::Float64)) {
+            for result in &mut results {
+                if let Expr::Cast(it) = &mut ***result
+                    && is_implied(it)
+                    && *it.field.data_type() == DataType::Float32
+                {
+                    let value = std::mem::take(&mut *it.expr);
+                    (***result, is_changed) = (implied(value, DataType::Float64), true);
+                }
+            }
+        }
         if (results.iter()).any(|it| is(it, |it| *it == DataType::Float32)) {
             for result in results.into_iter().filter(|it| is(it, is_exact)) {
                 (**result, is_changed) = (cast(std::mem::take(result), DataType::Float32), true);

@@ -1,9 +1,9 @@
-//! Gives a `CASE` and an average their final types as they are planned, since the operators above them are
+//! Gives a `CASE`, an average, `lag` and `lead` their final types as they are planned, since the operators above them are
 //! planned by those.
 //!
 //! Until types are coerced, DataFusion takes a `CASE` to have the type of its first result, and so
-//! `CASE WHEN a THEN 0 ELSE b / 4.0 END` for an integer. And an average of decimals needs more places than it
-//! would get. So [`mark`] puts an operator around each, and [`plan`] is then asked about it with its types.
+//! `CASE WHEN a THEN 0 ELSE b / 4.0 END` for an integer. An average of decimals needs more places than it
+//! would get, and `lag(a, 1, 0.5)` is no integer. So [`mark`] puts an operator around each, and [`plan`] is then asked about it with its types.
 
 use std::ops::ControlFlow;
 
@@ -18,7 +18,7 @@ use datafusion::{
 };
 
 use super::{
-    casts, numbers,
+    calls, casts, numbers,
     set_operations::text_beside_number,
     syntax::{arguments, take},
     times::{INTERVAL, is_interval},
@@ -29,17 +29,25 @@ use crate::pushdown::text_of;
 /// The operators that [`marked`] is given. No statement can spell them.
 const CHOSEN: &str = "is chosen";
 const AVERAGED: &str = "is averaged";
+const SHIFTED: &str = "is shifted";
 const NEGATED: &str = "is negated";
-/// The name of the target field of a cast that [`plan`] makes.
+/// The name of the target field of a cast that [`implied`] makes.
 const IMPLIED: &str = "implied";
 
-/// Restates the top of `expr`, if it is a `CASE` or an average.
+/// Restates the top of `expr`, if it is a `CASE`, an average, `lag` or `lead`.
 pub(super) fn mark(expr: &mut ast::Expr) {
-    let is_average =
-        |name: &ast::ObjectName| matches!(&*name.to_string().to_lowercase(), "avg" | "mean");
+    let is = |call: &ast::Function, names: [&str; 2]| {
+        names.contains(&&*call.name.to_string().to_lowercase())
+    };
+    if let ast::Expr::Function(call) = expr
+        && is(call, ["lag", "lead"])
+        && arguments(call).len() == 3
+    {
+        *expr = marked(take(expr), SHIFTED);
+    }
     let (operator, operand) = match expr {
         ast::Expr::Case { .. } => (CHOSEN, Some(expr)),
-        ast::Expr::Function(call) if is_average(&call.name) => (AVERAGED, arguments(call).pop()),
+        ast::Expr::Function(call) if is(call, ["avg", "mean"]) => (AVERAGED, arguments(call).pop()),
         _ => return,
     };
     if let Some(operand) = operand {
@@ -80,6 +88,9 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Result<O
         BinaryOperator::Custom(it) if it == AVERAGED => {
             Ok(Some(numbers::for_average(std::mem::take(left), schema)))
         }
+        BinaryOperator::Custom(it) if it == SHIFTED => Ok(Some(
+            calls::widen_shifted(std::mem::take(left), schema)?.data,
+        )),
         BinaryOperator::Custom(it) if it == NEGATED => match left.get_type(schema)? {
             own if is_interval(&own) => Ok(Some(-cast(std::mem::take(left), INTERVAL))),
             own if own.is_numeric() => Ok(Some(-std::mem::take(left))),
@@ -95,9 +106,15 @@ fn typed_case(case: Expr, schema: &DFSchema) -> Result<Expr> {
         .data;
     if let Expr::Case(case) = &mut expr {
         check_results(case, schema)?;
+        decimals_beside_floats(case, schema);
         widen_first(case, schema);
     }
     Ok(expr)
+}
+
+pub(super) fn implied(value: Expr, to: DataType) -> Expr {
+    let field = Field::new(IMPLIED, to, true).into();
+    Expr::Cast(Cast::new_from_field(value.into(), field))
 }
 
 /// Whether it stands for a coercion, and so says nothing of the type that its operand has in PostgreSQL.
@@ -115,6 +132,22 @@ fn check_results(case: &Case, schema: &DFSchema) -> Result<()> {
     {
         true => Err(text_beside_number("CASE")),
         false => Ok(()),
+    }
+}
+
+/// DataFusion would cast the float to a decimal of 15 places. That is right only for a literal.
+fn decimals_beside_floats(case: &mut Case, schema: &DFSchema) {
+    let results = case.when_then_expr.iter_mut().map(|it| &mut it.1);
+    let results = Vec::from_iter(results.chain(&mut case.else_expr));
+    let is_float = |it: &Expr| {
+        it.as_literal().is_none() && matches!(it.get_type(schema), Ok(DataType::Float64))
+    };
+    if results.iter().any(|it| is_float(it)) {
+        for result in results {
+            if result.get_type(schema).is_ok_and(|it| it.is_decimal()) {
+                **result = implied(std::mem::take(result), DataType::Float64);
+            }
+        }
     }
 }
 
@@ -137,8 +170,7 @@ fn widen_first(case: &mut Case, schema: &DFSchema) -> Option<()> {
         _ => false,
     };
     if is_wider && common != *own {
-        let field = Field::new(IMPLIED, common, true).into();
-        **first = Expr::Cast(Cast::new_from_field(std::mem::take(first), field));
+        **first = implied(std::mem::take(first), common);
     }
     Some(())
 }

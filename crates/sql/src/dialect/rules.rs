@@ -14,7 +14,7 @@ use datafusion::{
     },
     config::ConfigOptions,
     logical_expr::{
-        BinaryExpr, Expr, JoinType, LogicalPlan, LogicalPlanBuilder, WindowFrameBound,
+        BinaryExpr, Distinct, Expr, JoinType, LogicalPlan, LogicalPlanBuilder, WindowFrameBound,
         WindowFrameUnits, ident,
     },
     optimizer::{
@@ -73,7 +73,7 @@ pub(crate) fn optimizer_rules() -> Vec<Rule> {
         Arc::new(Restricted { rule, is_wrong_for })
     };
     vec![
-        stock("optimize_unions"),
+        restricted("optimize_unions", has_union_of_other_names),
         Arc::new(Simplifier),
         Arc::new(ForgetDependencies),
         stock("replace_distinct_aggregate"),
@@ -128,6 +128,26 @@ pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Syn
         Arc::new(EachOperator::if_frugal("long_top", frugal::long_top)),
         Arc::new(SanityCheckPlan::new()),
     ]
+}
+
+/// The rule moves a projection of an inner union onto each of that one's sides, where it finds its columns
+/// by their names and not by their places.
+fn has_union_of_other_names(plan: &LogicalPlan) -> bool {
+    fn below_distinct(plan: &LogicalPlan) -> &LogicalPlan {
+        match plan {
+            LogicalPlan::Distinct(Distinct::All(rows)) => rows,
+            other => other,
+        }
+    }
+    fn names(plan: &LogicalPlan) -> impl Iterator<Item = &String> {
+        plan.schema().fields().iter().map(|it| it.name())
+    }
+    let is_one = |side: &Arc<LogicalPlan>| {
+        matches!(below_distinct(side), LogicalPlan::Projection(it)
+            if matches!(&*it.input, LogicalPlan::Union(inner)
+                if inner.inputs.iter().any(|side| names(side).ne(names(&it.input)))))
+    };
+    matches!(below_distinct(plan), LogicalPlan::Union(outer) if outer.inputs.iter().any(is_one))
 }
 
 fn is_join_of_nulls(plan: &LogicalPlan) -> bool {

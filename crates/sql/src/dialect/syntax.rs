@@ -4,10 +4,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, BinaryOperator, CaseWhen, CastKind, CharacterLength, DataType,
-    ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
-    FunctionArgumentList, FunctionArguments, Ident, Interval, ObjectName, Query, Statement,
-    Subscript, TableFactor, TimezoneInfo, UnaryOperator, Value, VisitMut, VisitorMut,
-    helpers::attached_token::AttachedToken, visit_expressions, visit_expressions_mut,
+    DuplicateTreatment, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArgumentClause, FunctionArgumentList, FunctionArguments, Ident, Interval, ObjectName,
+    Query, Statement, Subscript, TableFactor, TimezoneInfo, UnaryOperator, Value, VisitMut,
+    VisitorMut, helpers::attached_token::AttachedToken, visit_expressions, visit_expressions_mut,
 };
 use itertools::Itertools;
 
@@ -188,10 +188,12 @@ fn restate_top(expr: &mut Expr) {
         }
         // A subscript is rounded.
         Expr::CompoundFieldAccess { root, access_chain } => {
-            // The planner would make `nth_value` of it, which takes only a constant.
+            // The planner would make `nth_value` of it, which takes only a constant, and does not sort distinct values.
             if let [AccessExpr::Subscript(Subscript::Index { index })] = &mut access_chain[..]
-                && !matches!(index, Expr::Value(_))
-                && matches!(within_parentheses(root), Expr::Function(it) if it.name.to_string().eq_ignore_ascii_case("array_agg"))
+                && let Expr::Function(list) = within_parentheses(root)
+                && list.name.to_string().eq_ignore_ascii_case("array_agg")
+                && (!matches!(index, Expr::Value(_))
+                    || matches!(&list.args, FunctionArguments::List(it) if it.duplicate_treatment == Some(DuplicateTreatment::Distinct)))
             {
                 *expr = call("array_element", [take(root), signed(take(index))]);
                 return;

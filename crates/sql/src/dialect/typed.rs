@@ -34,6 +34,7 @@ const BEFORE_COERCION: &[Correction] = &[
     aggregates::drop_needless_order,
     cast_list::check_compared,
     powers::correct,
+    calls::widen_shifted,
     calls::shift,
     calls::retype,
     calls::write_items,

@@ -173,6 +173,7 @@ scripts!(
     lists,
     lists_of_lists,
     map_keys,
+    nested_unions,
     null_lists,
     nulls,
     numbers_as_times,
@@ -183,6 +184,7 @@ scripts!(
     padding,
     parentheses,
     quoted_values,
+    quotients,
     recursion_from_except,
     refusals,
     regrouping,
@@ -218,7 +220,7 @@ async fn known_issue_a_test_with_a_subquery_guards_nothing_within_a_correlated_o
 }
 
 #[tokio::test]
-#[should_panic(expected = "No field named k")]
-async fn known_issue_a_namesake_of_an_input_in_a_nested_union_fails_unnamed() {
-    run("hidden_name_in_union").await;
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_a_float_beside_a_decimal_in_a_union_becomes_one() {
+    run("floats_beside_decimals").await;
 }
