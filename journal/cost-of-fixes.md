@@ -435,3 +435,4 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | `stratum verify` makes one more request for each object. With `--repair` it reports damage every five minutes, not every ten seconds | [N](bugs/N-verify-passes-a-lengthened-file.md), [N](bugs/N-repairs-take-the-lead-one-by-one.md) |
 | Where files have no time of birth, `stratum ingest` stores a short file again that has grown and got a name which rotation would not give | [N](bugs/N-a-reused-inode-is-taken-for-a-rename.md) |
 | A request that waited on an ingester through a recovery which lost ids gets a 503 | [N](bugs/N-an-overlooked-ingester-asks-for-no-rows.md) |
+| A `CASE` of a decimal and a computed `DOUBLE` is a `DOUBLE`, and no longer a decimal. A quotient by a wide decimal has 16 to 20 places | [N](bugs/N-a-case-narrows-its-results.md), [N](bugs/N-a-quotient-has-four-places.md#cost) |

@@ -18,3 +18,6 @@ The first result is cast to the common type as the `CASE` is planned (`sql::dial
 Two more values were cut down to a narrower type: a timestamp as the default of a date's `lag`, and the offset of a `RANGE` frame over a `SMALLINT` or an `INT`. The other operand is now widened.
 And `generate_series` had the type of its start, so one from `current_date - INTERVAL '1 day'` to `now()` moved the wrong way in a zone. It has the common type of its bounds (`series`).
 Its arguments were also folded before any correction, so `'30'::interval` counted months there and `2.7::bigint` was 2. They are now corrected as they are planned.
+
+## Review
+A second engineer put some 15,000 random numeric statements and 250 written ones to PostgreSQL, a part of them also over Flight and shuffled. [Three rare `CASE`s had become wrong](N-a-case-narrows-its-results.md).

@@ -16,3 +16,6 @@ DataFusion finds expressions by names that leave out casts and parentheses. We h
 
 ## Cost
 In such a query, an output without an alias shows the cast in its name.
+
+## Review
+A second engineer put 2,000 random statements with casts of constants beside computed sort keys to PostgreSQL. None that was right before had changed.

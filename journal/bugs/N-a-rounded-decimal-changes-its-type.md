@@ -16,3 +16,6 @@ The places are no longer coerced (`sql::dialect::adapted`). Where they are no li
 The other functions whose types go by a literal (`date_part`, `from_unixtime`, `arrow_cast`, `named_struct` and `get_field`) demand one as they are planned.
 
 A wide decimal is averaged in 256 bits. A recursion whose later values have more places than its first is refused, unless the first has the ten of `NUMERIC`.
+
+## Review
+A second engineer divided by, rounded and cast averages of many widths. [A quotient by a wide one had lost its places](N-a-quotient-has-four-places.md), and [a cast of the places changed a text](N-a-case-narrows-its-results.md).

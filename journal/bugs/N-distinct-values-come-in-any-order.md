@@ -16,3 +16,7 @@ The values are sorted as the result is made (`sql::dialect::aggregates`). Such a
 
 ## Cost
 A statement with such an aggregate is not shuffled. Lists of lists, of maps and of structs still come in any order.
+
+## Review
+A second engineer put 1,000 random lists to PostgreSQL, some of them shuffled. `(array_agg(DISTINCT x))[1]` still gave any value, since the planner makes `nth_value` of it, and a list beside `corr(DISTINCT …)` lost its `DISTINCT` and so its order.
+Both are fixed, with cases in the same test. Distinct lists of lists are still in no order, and so may those of intervals be beside other distinct aggregates.

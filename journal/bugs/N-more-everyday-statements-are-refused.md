@@ -22,3 +22,6 @@ Each has its own, in the table.
 
 ## Fix
 So has each fix. All are in `sql::dialect`.
+
+## Review
+A second engineer tried 25 series, seven lateral `unnest`s, 600 random patterns with `ESCAPE` and 3,000 random unions. Only the unions showed a fault, [an old one](N-a-union-of-three-swaps-columns.md).

@@ -16,3 +16,6 @@ A quoted literal is treated as before.
 
 ## Cost
 The engine's fuzzer, whose reference is DataFusion, now allows this refusal too.
+
+## Review
+A second engineer found nothing newly refused that PostgreSQL answers. The fuzzer's new allowance matches only this refusal, whose reference was the wrong answer.

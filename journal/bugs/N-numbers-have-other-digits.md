@@ -23,3 +23,6 @@ The text of a number that has just been rounded has its places (`sql::dialect::f
 
 ## Cost
 A rounded float that becomes a text only in an outer query still shows as the `DOUBLE` that it is.
+
+## Review
+A second engineer tried 25 such texts. A rounded float also shows as a `DOUBLE` if it is a key of `GROUP BY` or a result of `CASE` before it becomes a text.

@@ -46,6 +46,7 @@ And three after c796b1d, on whose server `sql::scripts::grammar` and `sql::scrip
 | A test of `CASE` that could itself fail did not guard a subquery. No test guarded a subquery in a later test, or the value that is compared with one | The first is a guard like any other. A later test moves into a `CASE` in the `ELSE`, and the value is made NULL for the other rows |
 
 Two aggregates that differ only in the type of a constant [are now answered](N-a-cast-of-a-constant-has-no-name.md). `unnest` among the outputs of `DISTINCT ON` is refused by name (`sql::scripts::everyday_forms`).
+"No field named" in a union of three had the cause of [a wrong answer](N-a-union-of-three-swaps-columns.md).
 
 Three tests had been loosened around these refusals, and are as they were again: `null_lists.slt` has no alias, `joins.slt` has its filter, and 500 statements with ambiguous names are compared.
 
@@ -58,7 +59,6 @@ Each is a 400.
 | | instead |
 |---|---|
 | Within another correlated subquery or a recursion, a test of `CASE` that has a subquery or `random()` does not guard a correlated subquery. The error is "Divide by zero", or that of the cast | Divide by `nullif(k, 0)`, or use `TRY_CAST` |
-| In a union of three or more, a later query that is grouped or sorted gives an output the name of an input, and types must be coerced. The error is "No field named" (`known_issue_a_namesake_of_an_input_in_a_nested_union_fails_unnamed`). No fix has been tried: the name that `names::outputs` gives it meanwhile seems to reach the inner union's schema | Give that output another alias, or none |
 | Seed 31011061 of `differential.py`: in the plan for little memory, the input of a merge join is not sorted as DataFusion's check requires. It is refused by name | Read fewer rows, so that the usual plan fits |
 
 About one in 1,000 statements of `postgres_names.py` used to fail with a "Schema error", and not all were traced. Of 4,000 from seed 41,000,000 none does, but nor does any with 3207f60.

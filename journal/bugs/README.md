@@ -456,3 +456,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-lost-list-takes-a-503-for-an-error.md) | A lost list of ids is passed over while one of its segments gets no answer | fixed | `a_lost_list_waits_for_a_segment_that_gets_no_answer` |
 | [N](N-an-unpacked-copy-takes-its-archives-note.md) | A file beside an archive is taken for its unpacked copy | fixed | `ingest::identity::tests::copies::an_archive_may_be_renumbered_after_a_copy_was_unpacked_beside_it` |
 | [N](N-a-killed-recovery-raises-a-false-alarm.md) | A recovery that is killed and run again says that ids are forgotten | open | none |
+| [N](N-a-union-of-three-swaps-columns.md) | A union of three swaps the columns of its second query | fixed | `sql::scripts::nested_unions` |
+| [N](N-a-quotient-has-four-places.md) | A quotient by a wide decimal is cut off at four places | fixed | `sql::scripts::quotients` |
+| [N](N-a-case-narrows-its-results.md) | A `CASE` narrows its results, and a float beside a decimal becomes one | partly fixed | `sql::scripts::case_types`; open: `known_issue_a_float_beside_a_decimal_in_a_union_becomes_one` |

@@ -1,0 +1,26 @@
+# N: A `CASE` narrows its results, and a float beside a decimal becomes one
+
+- **State:** partly fixed
+- **Found by:** a tester of the fix of [the type of a `CASE`](N-a-case-has-the-type-of-its-first-result.md)
+- **Test:** `sql::scripts::case_types` and `sql::scripts::rounded_decimals`. Statements like their new ones were seen to fail on the server of ed3cd313. Open: `sql::scripts::known_issue_a_float_beside_a_decimal_in_a_union_becomes_one`
+
+## How it showed
+831e09a answered all four rightly.
+
+| | was | now |
+|---|---|---|
+| `CASE WHEN … THEN lag(n, 1, 0.5) OVER … ELSE 0 END`, of an `INT` | 0 | 0.5 |
+| `CASE WHEN … THEN 16777217 ELSE sqrt(r) END`, of a `REAL` | 16777216 | 16777217 |
+| `CAST(CASE WHEN … THEN f ELSE 3::numeric END AS INT)`, of the `DOUBLE` 0.5 | 1 | 0 |
+| `round(9::numeric / 7, 2::int)::text` | `1.29000000000000` | `1.29` |
+
+## Cause
+A `CASE` now casts its first result as it is planned, but `lag` and `sqrt` got their own types only later. And DataFusion's common type of a float and a decimal is a decimal of 15 places.
+The text of a rounded decimal looked for a bare literal.
+
+## Fix
+`lag` and `lead` get their types as they are planned, which also keeps a decimal from being divided by a rounded default. Beside a `DOUBLE` that is no literal, the other results are floats (`sql::dialect::planned_types`, `numbers`).
+
+## Still open
+In `UNION`, `coalesce`, `greatest` and `least`, a `DOUBLE` beside a decimal still becomes a decimal of 15 places, as in c796b1d. So `1e-20` becomes 0, and a cast to an integer rounds its half away from zero. Cast the decimal to `DOUBLE`.
+The cure for `CASE` should serve, but has not been tried: a union must first tell a literal, which is a decimal in SQL, from a true float.
