@@ -20,6 +20,7 @@ The text of a rounded decimal looked for a bare literal.
 
 ## Fix
 `lag` and `lead` get their types as they are planned, which also keeps a decimal from being divided by a rounded default. Beside a `DOUBLE` that is no literal, the other results are floats (`sql::dialect::planned_types`, `numbers`).
+Whether a half is rounded to even goes by the results of a `CASE`, and no longer by its conditions too (`casts`).
 
 ## Still open
 In `UNION`, `coalesce`, `greatest` and `least`, a `DOUBLE` beside a decimal still becomes a decimal of 15 places, as in c796b1d. So `1e-20` becomes 0, and a cast to an integer rounds its half away from zero. Cast the decimal to `DOUBLE`.

@@ -451,12 +451,34 @@ fn is_written_as_float(value: &Expr, schema: &DFSchema) -> bool {
                     if field.data_type().is_floating())
             }
             Expr::Cast(it) if it.field.data_type().is_floating() => {
-                !it.expr.get_type(schema)?.is_integer()
+                let from = it.expr.get_type(schema)?;
+                !(from.is_integer() || from.is_decimal() && is_implied(it))
             }
             _ => false,
         })
     };
-    matches!(value.exists(is_cast), Ok(true))
+    has_in_value(value, is_cast)
+}
+
+/// Whether any part of `expr` passes `test`, other than the conditions of a `CASE`, which give it no type.
+fn has_in_value(expr: &Expr, test: impl Fn(&Expr) -> Result<bool>) -> bool {
+    let mut parts = vec![expr];
+    while let Some(part) = parts.pop() {
+        match part {
+            _ if matches!(test(part), Ok(true)) => return true,
+            Expr::Case(case) => {
+                let results = case.when_then_expr.iter().map(|it| &it.1);
+                parts.extend(results.chain(&case.else_expr).map(|it| &**it));
+            }
+            _ => {
+                let _ = part.apply_children(|child| {
+                    parts.push(child);
+                    Ok(TreeNodeRecursion::Continue)
+                });
+            }
+        }
+    }
+    false
 }
 
 /// The same for a column that a subquery has cast to a float. This is for a plan whose types are not
@@ -496,8 +518,10 @@ pub(super) fn has_float_column(expr: &Expr, plan: &LogicalPlan) -> bool {
             rows.schema().field(at).data_type().is_floating() && comes_of_float_cast(rows, at)
         })
     };
-    let mut columns = expr.column_refs().into_iter();
-    columns.any(|column| plan.inputs().iter().any(|rows| is_one(column, rows)))
+    let is_in_input = |column| plan.inputs().iter().any(|rows| is_one(&column, rows));
+    has_in_value(expr, |it| {
+        Ok(it.try_as_col().cloned().is_some_and(is_in_input))
+    })
 }
 
 /// The same for an output of `rows`. That of a union may not have the type of a float yet.
@@ -531,7 +555,7 @@ pub(super) fn comes_of_float_cast(rows: &LogicalPlan, at: usize) -> bool {
             _ => false,
         })
     };
-    source.is_some_and(|it| matches!(it.exists(is_float), Ok(true)) || has_float_column(&it, rows))
+    source.is_some_and(|it| has_in_value(&it, is_float) || has_float_column(&it, rows))
 }
 
 /// Whether PostgreSQL's aggregate or window function of this name gives a float, whatever it is given.
