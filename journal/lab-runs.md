@@ -2,6 +2,20 @@
 
 Every run of `stratum-lab check` since the fixes in [bugs/](bugs/README.md) began, but for [overload](overload.md). Earlier ones are in [checker.md](checker.md).
 
+## On ed3cd31
+The machine was busy with other work. `overload` and `soak` were not run.
+
+| scenario | seeds | faults | records | outcome |
+|---|---|--:|--:|---|
+| `mixed` | 73010, 73011 | 56 | 6.6M | passed |
+| `accidents` | 73020 | 20 | 2.5M | passed |
+| `shuffles` | 73030 | 10 | 1.0M | passed |
+| `oddities` | 73040 | 40 | 3.3M | passed |
+| `failover` | 73110 | 3 | 0.8M | passed |
+| `sickness` | 73120 | 8 | 2.5M | passed |
+| `outage` | 73140 | 1 | 0.3M | passed |
+| `retries` | 73130 | 4 | 25.3M | **failed** as vacuous. It ran with the default `--duration` of 60 s, so no repeat came after five minutes |
+
 ## The scenario `oddities`
 | build | seeds | faults | outcome |
 |---|---|--:|---|
