@@ -459,3 +459,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-union-of-three-swaps-columns.md) | A union of three swaps the columns of its second query | fixed | `sql::scripts::nested_unions` |
 | [N](N-a-quotient-has-four-places.md) | A quotient by a wide decimal is cut off at four places | fixed | `sql::scripts::quotients` |
 | [N](N-a-case-narrows-its-results.md) | A `CASE` narrows its results, and a float beside a decimal becomes one | partly fixed | `sql::scripts::case_types`; open: `known_issue_a_float_beside_a_decimal_in_a_union_becomes_one` |
+| [N](N-a-tests-times-reach-a-whole-millisecond.md) | A test fails when its logs' times reach a whole millisecond | fixed | `durability::new_nodes_with_empty_disks_have_all_that_killed_nodes_acked` |

@@ -17,11 +17,11 @@ pub const HOUR: u64 = 3600 * SECOND;
 pub const DAY: u64 = 24 * HOUR;
 
 /// Never a whole microsecond, so that a log at this time always has an identity. Never near a whole
-/// millisecond either, so that a few logs from this time on are always known for certain.
+/// millisecond either, so that logs within 90 µs from this time on are always known for certain.
 pub fn now() -> u64 {
     let time = UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
     let within = time % 1_000_000;
-    (time - within + 2000 + within * 99 / 100) | 1
+    (time - within + 2000 + within * 9 / 10) | 1
 }
 
 /// As SQL answers show a time.
