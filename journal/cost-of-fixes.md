@@ -436,3 +436,5 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | Where files have no time of birth, `stratum ingest` stores a short file again that has grown and got a name which rotation would not give | [N](bugs/N-a-reused-inode-is-taken-for-a-rename.md) |
 | A request that waited on an ingester through a recovery which lost ids gets a 503 | [N](bugs/N-an-overlooked-ingester-asks-for-no-rows.md) |
 | A `CASE` of a decimal and a computed `DOUBLE` is a `DOUBLE`, and no longer a decimal. A quotient by a wide decimal has 16 to 20 places | [N](bugs/N-a-case-narrows-its-results.md), [N](bugs/N-a-quotient-has-four-places.md#cost) |
+| A bucket's leader reads `cluster/anchor` once a minute, and replaces it if it has changed | [N](bugs/N-a-restored-spare-anchor-stops-writes.md) |
+| While a tenant's claim on the leader's room for ids is unmet, other tenants' calls share a third of that room or more, and those beyond it are sent again | [N](bugs/N-small-tenants-starve-a-claim-on-ids.md) |

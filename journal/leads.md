@@ -17,7 +17,5 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 **From reading**
 - `collector.sh` excludes no link that is a folder, that only a pattern with braces includes, or that a second `file_log` reads. Such a file's first 16 KiB would be stored twice.
-- The leader's room for ids has one claim at a time. Three tenants whose slow calls each hold under half of a claim could keep it from being met, and it would hold up a fifth tenant's large batches meanwhile.
-- If `cluster/` is copied back from a backup under running nodes, and `probe/` is emptied later, they take their bucket for a copy, and refuse writes until one is restarted.
 - A backup on top of the last one has two identities once a recovery has lost `cluster/` and `catalog/`. It is refused until its `catalog/` is moved away, and then had every record once.
 - Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.

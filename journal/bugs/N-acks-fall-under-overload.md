@@ -1,7 +1,7 @@
 # N: Under fivefold overload, acks fall to 54 to 76% of their peak
 
 - **State:** partly fixed
-- **Test:** in `dedup`, `index::tests::commits_are_not_refused_while_segments_are_merged`, `what_is_archived_during_a_merge_outlasts_sweeps_failed_writes_and_takeovers` and `a_full_memtable_is_archived_in_a_few_turns`, and
+- **Test:** in `dedup`, `index::tests::archiving::commits_are_not_refused_while_segments_are_merged`, `what_is_archived_during_a_merge_outlasts_sweeps_failed_writes_and_takeovers` and `a_full_memtable_is_archived_in_a_few_turns`, and
   `selection::tests::a_batch_is_kept_whole_only_where_taking_its_requests_in_turn_would_keep_it`; `catalog::tests::intake::a_commit_that_waits_for_the_archiver_is_not_sent_over_and_over`;
   `ingest::tests::a_node_that_refuses_most_writes_makes_fewer_files` and `pressure::tests::a_swamped_node_stays_so_while_it_waits_for_a_busy_leader`;
   `runtimes::tests::decoding_and_encoding_rank_below_the_catalog_and_above_queries` and `they_rank_so_on_a_node_of_negative_niceness_too`. The rate itself is held by `stratum-lab check --scenario overload --duration 60s`

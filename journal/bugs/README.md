@@ -138,7 +138,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-subquery-is-drawn-twice.md) | `NOT IN`, `coalesce` and others work a varying value out twice | fixed | `sql::scripts::samples` |
 | [N](N-a-tail-skips-what-expires.md) | A tail skips the records that expire before it asks | fixed | `retention::a_tail_skips_nothing_that_expires_before_it_asks` |
 | [N](N-a-test-of-shuffles-misses-its-worker.md) | A test of shuffles now and then signals a worker that has already done its part | fixed | `sql::shuffles::an_answer_is_whole_though_a_worker_or_its_node_dies_or_pauses` |
-| [N](N-acks-fall-under-overload.md) | Under fivefold overload, acks fall to 54 to 76% of their peak | partly fixed | `index::tests::commits_are_not_refused_while_segments_are_merged` |
+| [N](N-acks-fall-under-overload.md) | Under fivefold overload, acks fall to 54 to 76% of their peak | partly fixed | `index::tests::archiving::commits_are_not_refused_while_segments_are_merged` |
 | [N](N-advice-to-add-a-limit.md) | A search with a `limit` is told to add a LIMIT | fixed | `tests::bounds::the_advice_for_groups_that_are_too_large_works` |
 | [N](N-an-ingester-remembers-an-undone-request.md) | An ingester that outlives a restore acknowledges a resent request, and does not store it | fixed | `accidents::copies::an_ingester_that_outlives_a_restore_stores_an_undone_request_again` |
 | [N](N-an-old-backup-is-taken-for-another-store.md) | After a recovery that lost nearly everything, a backup of `catalog/` is refused with advice that does not help | fixed | `accidents::salvage::a_catalog_from_before_the_identity_was_lost_is_refused_with_its_cure` |
@@ -460,3 +460,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-quotient-has-four-places.md) | A quotient by a wide decimal is cut off at four places | fixed | `sql::scripts::quotients` |
 | [N](N-a-case-narrows-its-results.md) | A `CASE` narrows its results, and a float beside a decimal becomes one | partly fixed | `sql::scripts::case_types`; open: `known_issue_a_float_beside_a_decimal_in_a_union_becomes_one` |
 | [N](N-a-tests-times-reach-a-whole-millisecond.md) | A test fails when its logs' times reach a whole millisecond | fixed | `durability::new_nodes_with_empty_disks_have_all_that_killed_nodes_acked` |
+| [N](N-a-deleted-lock-frees-the-lead.md) | A folder's leader loses the lead to a newcomer when its lock is deleted | fixed | `election::lock::tests::a_leader_whose_file_is_deleted_is_the_one_that_leads_next` |
+| [N](N-a-restored-spare-anchor-stops-writes.md) | After `cluster/` was copied back, emptying `probe/` stops all writes | fixed | `accidents::lifecycle::a_cluster_folder_that_was_copied_back_does_not_make_the_bucket_a_copy` |
+| [N](N-small-tenants-starve-a-claim-on-ids.md) | Several tenants that each hold few ids keep out another's large batches | fixed | `id_room::tests::tenants_that_each_hold_little_do_not_keep_a_claim_from_being_met` |

@@ -109,7 +109,11 @@ pub trait Bucket: Send + Sync {
     async fn check_is_no_copy(&self) -> Result<()> {
         Ok(())
     }
-    /// Makes the next such call the first.
+    /// Replaces what would mislead a later such call, while it is certain that this is no copy.
+    async fn renew_anchor(&self) -> Result<()> {
+        Ok(())
+    }
+    /// Makes the next `check_is_no_copy` the first.
     fn accept_copy(&self) {}
     /// Fails if the store is a folder that is no longer at its path.
     fn check_in_place(&self) -> Result<()> {

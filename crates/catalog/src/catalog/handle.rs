@@ -380,7 +380,7 @@ impl Catalog {
     }
 }
 
-/// While this node leads, writes the manifest again if something deletes it.
+/// While this node leads, writes the manifest and the spare anchor again if something deletes them.
 async fn keep_manifest(link: Arc<Link>, mut manifest: ClusterManifest) {
     let period = link
         .around
@@ -390,9 +390,12 @@ async fn keep_manifest(link: Arc<Link>, mut manifest: ClusterManifest) {
     loop {
         tokio::time::sleep(period).await;
         let bucket = &*link.around.bucket;
-        if link.leads()
-            && let Err(error) =
-                (manifest.restore(bucket).await).and(manifest.raise_format(bucket).await)
+        if !link.leads() {
+            continue;
+        }
+        bucket.renew_anchor().await.ok();
+        if let Err(error) =
+            (manifest.restore(bucket).await).and(manifest.raise_format(bucket).await)
             && !error.is_retryable()
         {
             tracing::error!(%error, "no further node will be able to start");

@@ -14,6 +14,7 @@
 //! frees the directory `cluster` in turn, which writes nothing.
 //!
 //! The leader locks the folder as well, so that deleting the file does not by itself free the lead.
+//! It does end the term, and the leader keeps the folder's lock until it has stood for the next.
 //!
 //! The lock goes with the folder, so a leader whose folder is moved away gives up the lead.
 //!
@@ -72,6 +73,8 @@ pub struct Lock {
     version_seen: Option<u64>,
     /// The folder, and the file. A deposed leader keeps the folder's lock until it wakes.
     held: Option<(File, Arc<Mutex<Option<File>>>)>,
+    /// The folder, from the end of a term whose file was lost until the next look.
+    kept_folder: Option<File>,
     /// A node that only looks once, to find the leader, challenges nobody.
     was_blocked: bool,
     /// The last that this node saw, and since when.
@@ -118,6 +121,7 @@ impl Lock {
             path: folder.join(PATH),
             version_seen: None,
             held: None,
+            kept_folder: None,
             was_blocked: false,
             challenge: None,
             has_answered: false,
@@ -225,9 +229,10 @@ impl Lock {
         (host.since(since) >= CHALLENGE_WAIT).then_some(challenge)
     }
 
-    fn try_take(&mut self) -> io::Result<Option<Leadership>> {
+    fn try_take(&mut self, kept_folder: Option<File>) -> io::Result<Option<Leadership>> {
         self.let_go();
-        let (folder, old) = (File::open(&self.folder)?, self.open()?);
+        let folder = kept_folder.map_or_else(|| File::open(&self.folder), Ok)?;
+        let old = self.open()?;
         let file = match folder.try_lock().and_then(|()| old.try_lock()) {
             Ok(()) if self.trusts_locks => {
                 let mut old = Some(old);
@@ -279,8 +284,9 @@ impl Lock {
 #[async_trait]
 impl Elector for Lock {
     async fn look(&mut self, claim: Claim) -> Result<Found> {
+        let kept_folder = self.kept_folder.take();
         self.around.bucket.check_in_place()?;
-        match (claim != Claim::Nothing).then(|| self.try_take()) {
+        match (claim != Claim::Nothing).then(|| self.try_take(kept_folder)) {
             // Only to learn whether the leader runs.
             None if is_locked(&self.path) => _ = self.ignored_challenge(),
             None | Some(Ok(None)) => {}
@@ -325,7 +331,81 @@ impl Elector for Lock {
             }
             self.update().map(drop).map_err(|error| self.failed(error))
         });
+        if !self.is_held() && !self.is_taken() {
+            self.kept_folder = self.held.take().map(|(folder, _)| folder);
+        }
         self.let_go();
         updated
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_net::Peers;
+    use stratum_store::Store;
+
+    use super::*;
+    use crate::{
+        Config,
+        system::{Process, StoreBucket},
+    };
+
+    fn elector(folder: &Path, address: &str) -> Lock {
+        let store = Store::open(folder.to_str().unwrap()).unwrap();
+        let around = Surroundings {
+            host: Arc::new(Process::new(Peers::new(""))),
+            bucket: Arc::new(StoreBucket::new(store)),
+            replica: Arc::default(),
+            config: Arc::new(Config {
+                advertise: address.into(),
+                ..Config::default()
+            }),
+            settings: Default::default(),
+            is_new_store: false,
+        };
+        Lock::new(around, folder)
+    }
+
+    async fn wins(lock: &mut Lock, claim: Claim) -> bool {
+        matches!(lock.look(claim).await.unwrap(), Found::Won(_))
+    }
+
+    /// A leader that has lost its file and ended its term, and a rival that has looked since.
+    async fn between_terms(folder: &Path) -> [Lock; 2] {
+        let [mut leader, mut rival] = ["leader", "rival"].map(|name| elector(folder, name));
+        let Ok(Found::Won(leadership)) = leader.look(Claim::Free).await else {
+            panic!("the lead was free");
+        };
+        fs::remove_dir_all(folder.join("cluster")).unwrap();
+        assert!(!wins(&mut rival, Claim::Free).await);
+        leader.keep(&leadership).await.unwrap();
+        leader.leave().await.ok();
+        assert!(!wins(&mut rival, Claim::Free).await);
+        [leader, rival]
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_whose_file_is_deleted_is_the_one_that_leads_next() {
+        let dir = tempfile::tempdir().unwrap();
+        let [mut leader, mut rival] = between_terms(dir.path()).await;
+        assert!(wins(&mut leader, Claim::Free).await);
+        assert!(!wins(&mut rival, Claim::Free).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_whose_file_is_deleted_frees_the_lead_unless_it_stands_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let [mut leader, mut rival] = between_terms(dir.path()).await;
+        assert!(!wins(&mut leader, Claim::Nothing).await);
+        assert!(wins(&mut rival, Claim::Free).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_that_is_paused_between_terms_is_replaced() {
+        let dir = tempfile::tempdir().unwrap();
+        let [mut leader, mut rival] = between_terms(dir.path()).await;
+        sleep(CHALLENGE_WAIT).await;
+        assert!(wins(&mut rival, Claim::Free).await);
+        assert!(!wins(&mut leader, Claim::Free).await);
     }
 }

@@ -7,7 +7,8 @@
 //! idle, and yet no two that count for less than they hold are in at once.
 //!
 //! A tenant that is refused for what others hold gets a *claim*. Those that would hold over half as much
-//! must then leave its room free too, so it is let in once their calls that are under way have ended.
+//! must then leave its room free too. The others share what it does not need, however many they are. So
+//! it is let in once the calls that were under way when it was made have ended.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -29,12 +30,16 @@ struct Used {
     by_tenant: HashMap<Tenant, usize>,
     /// One at a time, so that claims cannot keep each other out.
     claim: Option<Claim>,
+    /// The number of the latest.
+    claims_made: u64,
 }
 
 struct Claim {
     tenant: Tenant,
     bytes: usize,
     lapses: Instant,
+    /// What other tenants' calls hold that were let in since it was made.
+    passed_bytes: usize,
 }
 
 /// Gives its room back when it is dropped.
@@ -42,6 +47,8 @@ pub struct Admitted {
     used: Arc<Mutex<Used>>,
     tenant: Tenant,
     bytes: usize,
+    /// The number of the claim that it was let past.
+    passed: Option<u64>,
 }
 
 impl IdRoom {
@@ -54,14 +61,25 @@ impl IdRoom {
 
     pub fn admit(&self, tenant: Tenant, bytes: usize, now: Instant) -> Option<Admitted> {
         let bytes = bytes.min(self.bytes_max / 3 + 1);
-        let Used { by_tenant, claim } = &mut *self.used.lock();
+        let Used {
+            by_tenant,
+            claim,
+            claims_made,
+        } = &mut *self.used.lock();
         claim.take_if(|claim| claim.lapses <= now);
-        let claimed_by_other = claim.as_ref().filter(|claim| claim.tenant != tenant);
+        let claimed_by_other = claim.as_mut().filter(|claim| claim.tenant != tenant);
         let own = by_tenant.get(&tenant).copied().unwrap_or(0);
-        let in_the_way_of = claimed_by_other.filter(|claim| own + bytes > claim.bytes / 2);
+        let in_the_way_of = claimed_by_other.as_ref().filter(|claim| {
+            let needed = claim.passed_bytes + 2 * (bytes + claim.bytes);
+            own + bytes > claim.bytes / 2 || needed > self.bytes_max
+        });
         let kept_free = in_the_way_of.map_or(0, |claim| 2 * claim.bytes);
         let all: usize = by_tenant.values().sum();
         if all + bytes + bytes.max(kept_free) <= self.bytes_max {
+            let passed = claimed_by_other.map(|claim| {
+                claim.passed_bytes += bytes;
+                *claims_made
+            });
             claim.take_if(|claim| claim.tenant == tenant && claim.bytes <= bytes);
             *by_tenant.entry(tenant.clone()).or_default() += bytes;
             let used = self.used.clone();
@@ -69,14 +87,18 @@ impl IdRoom {
                 used,
                 tenant,
                 bytes,
+                passed,
             });
         }
         if claimed_by_other.is_none() && own < all / 2 {
-            *claim = Some(Claim {
+            *claims_made += u64::from(claim.is_none());
+            let claim = claim.get_or_insert(Claim {
                 tenant,
-                bytes: bytes.max(claim.as_ref().map_or(0, |claim| claim.bytes)),
-                lapses: now + CLAIM_LIFETIME,
+                bytes,
+                lapses: now,
+                passed_bytes: 0,
             });
+            (claim.bytes, claim.lapses) = (claim.bytes.max(bytes), now + CLAIM_LIFETIME);
         }
         None
     }
@@ -84,7 +106,14 @@ impl IdRoom {
 
 impl Drop for Admitted {
     fn drop(&mut self) {
-        let by_tenant = &mut self.used.lock().by_tenant;
+        let Used {
+            by_tenant,
+            claim,
+            claims_made,
+        } = &mut *self.used.lock();
+        if let Some(claim) = claim.as_mut().filter(|_| self.passed == Some(*claims_made)) {
+            claim.passed_bytes -= self.bytes;
+        }
         if let Some(own) = by_tenant.get_mut(&self.tenant) {
             *own -= self.bytes;
             if *own == 0 {
@@ -114,5 +143,21 @@ mod tests {
         assert!(third.is_some() && admit("other", 90, now).is_none());
         drop(third);
         assert!(admit("busy", 90, now + CLAIM_LIFETIME).is_some());
+    }
+
+    /// Each makes its next call the moment that its last has ended.
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "any instant will do")]
+    fn tenants_that_each_hold_little_do_not_keep_a_claim_from_being_met() {
+        let (room, now) = (IdRoom::new(300), Instant::now());
+        let admit = |tenant: &str, bytes| room.admit(tenant.parse().unwrap(), bytes, now);
+        let mut calls = ["a", "b", "c", "d"].map(|tenant| (tenant, admit(tenant, 45)));
+        assert!(admit("large", 100).is_none());
+        for (tenant, call) in &mut calls {
+            assert!(call.take().is_some());
+            *call = admit(tenant, 45);
+            assert!((0..20).all(|_| admit("small", 10).is_some()));
+        }
+        assert!(admit("large", 100).is_some());
     }
 }

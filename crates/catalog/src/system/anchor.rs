@@ -7,6 +7,9 @@
 //!
 //! An anchor that is missing or has other bytes is no evidence, since anybody may empty its folder.
 //! A second one, beside the lease, is read only then. A copy that lacks both has no lease either.
+//!
+//! The second comes back with another time if `cluster/` is restored from a backup. A leader that sees
+//! this while the first is in place replaces it, or all would take it for a copy's once the first was lost.
 
 use bytes::Bytes;
 use futures::future::try_join;
@@ -69,6 +72,19 @@ impl Anchors {
         main.judge(store, found).await
     }
 
+    /// Gives the spare other bytes if it has changed though the main anchor has not.
+    pub async fn renew_spare(&self, store: &Store) -> Result<()> {
+        let [main, spare] = &self.0;
+        // In this order, in case the endpoint is pointed at a copy between the two.
+        if spare.is_unchanged(store).await? || !main.is_unchanged(store).await? {
+            return Ok(());
+        }
+        match store.raw().delete(&spare.path.into()).await {
+            Ok(()) | Err(Error::NotFound { .. }) => spare.judge(store, None).await,
+            Err(error) => Err(CatalogError::unavailable(error)),
+        }
+    }
+
     pub fn forget(&self) {
         for anchor in &self.0 {
             *anchor.first.lock() = None;
@@ -77,6 +93,12 @@ impl Anchors {
 }
 
 impl Anchor {
+    async fn is_unchanged(&self, store: &Store) -> Result<bool> {
+        let found = read(store, self.path).await?;
+        let first = self.first.lock().clone();
+        Ok(first.is_some_and(|it| Some(it.anchor) == found))
+    }
+
     async fn judge(&self, store: &Store, found: Option<Stamped>) -> Result<()> {
         let (path, first) = (self.path, self.first.lock().clone());
         let anchor = match found {
@@ -146,6 +168,37 @@ mod tests {
     use stratum_model::{DAY, SECOND};
 
     use super::*;
+
+    /// As a copy does. The store in memory tells times to the nanosecond.
+    async fn put_again(store: &Store, path: &str) {
+        let old = read(store, path).await.unwrap().unwrap();
+        while read(store, path).await.unwrap().unwrap().time == old.time {
+            let (raw, content) = (store.raw(), old.content.clone());
+            raw.put(&path.into(), content.into()).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_renewed_spare_misleads_nobody_and_still_gives_a_copy_away() {
+        let (store, [main, spare]) = (Store::in_memory(), PATHS);
+        let (leader, standby) = (Anchors::default(), Anchors::default());
+        leader.check(&store).await.unwrap();
+        standby.check(&store).await.unwrap();
+        put_again(&store, spare).await;
+        leader.renew_spare(&store).await.unwrap();
+        store.raw().delete(&main.into()).await.unwrap();
+        leader.check(&store).await.unwrap();
+        standby.check(&store).await.unwrap();
+
+        put_again(&store, spare).await;
+        put_again(&store, main).await;
+        leader.renew_spare(&store).await.unwrap();
+        store.raw().delete(&main.into()).await.unwrap();
+        leader.renew_spare(&store).await.unwrap();
+        for node in [leader, standby] {
+            assert!(!node.check(&store).await.unwrap_err().is_retryable());
+        }
+    }
 
     #[test]
     fn only_a_time_that_has_moved_with_the_buckets_clock_is_no_copy() {

@@ -247,6 +247,13 @@ impl Bucket for StoreBucket {
         }
     }
 
+    async fn renew_anchor(&self) -> Result<()> {
+        match self.folder() {
+            Some(_) => Ok(()),
+            None => self.anchors.renew_spare(&self.store).await,
+        }
+    }
+
     fn accept_copy(&self) {
         self.anchors.forget();
     }

@@ -1,7 +1,10 @@
 //! The index over a bucket in memory, with the test standing in for the ledger.
 
+mod archiving;
+mod damage;
 mod gateways;
 mod lists;
+mod reads;
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -362,191 +365,6 @@ async fn legacy_ids_of_blocks_and_records_last_an_hour_whatever_their_times() {
 }
 
 #[tokio::test]
-async fn either_copy_of_a_segment_serves_and_mends_the_other() {
-    let harms: [fn(&Bucket); 3] = [
-        |bucket| bucket.objects.lock().clear(),
-        |bucket| (bucket.objects.lock().values_mut()).for_each(|it| *it = vec![0; it.len()].into()),
-        |bucket| {
-            bucket
-                .unreadable
-                .lock()
-                .extend(bucket.objects.lock().keys())
-        },
-    ];
-    let mut leader = Leader::with_copies();
-    leader.commit(&ids(0..100), 300).await;
-    let bucket = leader.bucket.clone();
-    let (copies, sound) = (
-        bucket.copies.as_ref().unwrap(),
-        bucket.objects.lock().clone(),
-    );
-    for (harmed, harm) in harms
-        .map(|harm| (&*bucket, harm))
-        .into_iter()
-        .chain([(&**copies, harms[0])])
-    {
-        harm(harmed);
-        let (rebuilt, damaged) = Manifest::rebuild(&*bucket, Version(0)).await.unwrap();
-        assert_eq!((rebuilt.segments.len(), damaged.len()), (3, 0));
-        leader = leader.restart();
-        assert_eq!(leader.find(&ids(0..100)).await.0, [100; 3]);
-        for _ in &sound {
-            leader.commit(&Ids::default(), 1).await;
-        }
-        assert!(*harmed.objects.lock() == sound && harmed.unreadable.lock().is_empty());
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_segment_that_stays_unreadable_is_passed_over_unless_the_whole_bucket_fails() {
-    let mut leader = Leader::new(1 << 30);
-    leader.commit(&ids(0..100), 300).await;
-    let mut leader = leader.restart();
-    let failures = async |leader: &Leader| {
-        let mut failures = 0;
-        for _ in 0..60 {
-            failures += usize::from(leader.index.find(&ids(0..100), 0).await.is_err());
-            tokio::time::advance(Duration::from_secs(1)).await;
-        }
-        failures
-    };
-    *leader.bucket.is_down.lock() = true;
-    assert_eq!(failures(&leader).await, 60);
-    *leader.bucket.is_down.lock() = false;
-
-    let first = *leader.bucket.objects.lock().keys().next().unwrap();
-    leader.bucket.unreadable.lock().push(first);
-    assert_eq!(failures(&leader).await, 20);
-    assert_eq!(leader.find(&ids(0..100)).await.0, [0, 100, 100]);
-
-    leader.bucket.unreadable.lock().clear();
-    for _ in 0..3 {
-        leader.commit(&Ids::default(), 1).await;
-    }
-    assert_eq!(leader.find(&ids(0..100)).await.0, [100; 3]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_segment_is_never_passed_over_because_its_reads_time_out() {
-    let mut leader = Leader::new(1 << 30);
-    leader.commit(&ids(0..100), 300).await;
-    let leader = leader.restart();
-    *leader.bucket.transfer_time.lock() = Duration::from_hours(1);
-    for _ in 0..60 {
-        leader.index.find(&ids(0..100), 0).await.unwrap_err();
-    }
-    *leader.bucket.transfer_time.lock() = Duration::ZERO;
-    assert_eq!(leader.find(&ids(0..100)).await.0, [100; 3]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_archiver_that_commits_wait_for_does_not_wait_for_a_commit() {
-    let mut leader = Leader::new(32 << 20);
-    let records = |time| {
-        let mut ids = Ids::default();
-        ids[IdKind::Record] = IdSet::from_ids((0..600_000).map(|hash| Id { time, hash }));
-        ids
-    };
-    leader
-        .ledger
-        .write(&leader.index, &[&records(0)], leader.now);
-    let mut step = Box::pin(leader.archiver.step(leader.now));
-    assert!(futures::poll!(&mut step).is_pending());
-    leader
-        .ledger
-        .write(&leader.index, &[&records(1)], leader.now);
-    assert!(leader.index.is_backlogged());
-    let asks = tokio::time::timeout(Duration::from_secs(1), leader.index.needs_write());
-    tokio::select! { asked = asks => asked.unwrap(), _ = step => panic!("nothing was written") }
-}
-
-/// Those of any two versions lie among each other, so that every merge rewrites.
-fn scattered_ids(version: u64, count: u64) -> Ids {
-    let id = |number: u64| Id {
-        time: 1,
-        hash: (version << 32 | number)
-            .wrapping_mul(0x9e37_79b9_7f4a_7c15)
-            .into(),
-    };
-    let mut ids = Ids::default();
-    ids[IdKind::Record] = IdSet::from_ids((0..count).map(id));
-    ids
-}
-
-/// Ids come at a steady rate, at which the longer merges outlast the memtable's room.
-#[tokio::test]
-async fn commits_are_not_refused_while_segments_are_merged() {
-    let mut leader = Leader::new(32 << 20);
-    let scattered = |version| scattered_ids(version, 10_000);
-    let archive = async {
-        loop {
-            leader.archiver.step(leader.now).await.unwrap();
-            tokio::task::yield_now().await;
-        }
-    };
-    let write = async {
-        for version in 0..300 {
-            assert!(!leader.index.is_backlogged(), "at {version}");
-            let ids = scattered(version);
-            leader.ledger.write(&leader.index, &[&ids], leader.now);
-            tokio::task::yield_now().await;
-        }
-    };
-    tokio::select! { biased; () = write => {}, _ = archive => {} }
-    let leader = leader.restart();
-    for version in (0..300).step_by(7) {
-        assert_eq!(leader.find(&scattered(version)).await.0, [0, 0, 10_000]);
-    }
-}
-
-/// With so little memory the levels lie beneath lists, and a sweep is due at every step.
-#[tokio::test]
-async fn what_is_archived_during_a_merge_outlasts_sweeps_failed_writes_and_takeovers() {
-    let (mut leader, mut versions) = (Leader::new(32 << 10), 0..0);
-    for term in 0..40 {
-        *leader.bucket.writes_left.lock() = (term % 2 == 0).then_some(term * 3);
-        let (bucket, mut now) = (&leader.bucket, leader.now);
-        let archive = async {
-            loop {
-                now.uptime += Duration::from_hours(1);
-                if leader.archiver.step(now).await.is_err() {
-                    *bucket.writes_left.lock() = None;
-                }
-                tokio::task::yield_now().await;
-            }
-        };
-        let write = async {
-            for turn in 0..200 + term * 7 {
-                let ids = scattered_ids(versions.end, 60);
-                let added = Vec::from_iter((turn % 20 == 0).then_some(&ids));
-                versions.end += added.len() as u64;
-                leader.ledger.write(&leader.index, &added, leader.now);
-                tokio::task::yield_now().await;
-            }
-        };
-        tokio::select! { biased; () = write => {}, _ = archive => {} }
-        leader = leader.restart();
-    }
-    let manifest = leader.index.manifest();
-    assert!(manifest.segments.iter().any(|it| it.list.is_some()));
-    for version in versions {
-        let ids = scattered_ids(version, 60);
-        assert_eq!(leader.find(&ids).await.0, [0, 0, 60], "of {version}");
-    }
-}
-
-/// On a busy leader each turn comes only after all the look-ups that wait.
-#[tokio::test]
-async fn a_full_memtable_is_archived_in_a_few_turns() {
-    let mut leader = Leader::new(128 << 20);
-    leader.commit(&ids(0..200_000), 0).await;
-    assert!(leader.ledger.packs.is_empty());
-    // Here the ledger is written once in each.
-    let turns = leader.ledger.version.0;
-    assert!((10..100).contains(&turns), "{turns}");
-}
-
-#[tokio::test]
 async fn a_commit_may_revise_only_the_receipt_that_it_has_seen() {
     let mut leader = Leader::new(1 << 30);
     let revision = |revision: u32| {
@@ -566,47 +384,6 @@ async fn a_commit_may_revise_only_the_receipt_that_it_has_seen() {
             );
         }
     }
-}
-
-#[tokio::test]
-async fn a_leader_reads_only_what_it_did_not_write_itself_and_that_once() {
-    let mut leader = Leader::new(1 << 30);
-    leader.commit(&ids(0..1000), 300).await;
-    assert_eq!(leader.find(&ids(0..2000)).await, ([1000; 3], 0));
-    let leader = leader.restart();
-    assert_eq!(leader.find(&ids(0..2000)).await, ([1000; 3], 6));
-    assert_eq!(leader.find(&ids(0..2000)).await, ([1000; 3], 0));
-}
-
-#[tokio::test]
-async fn a_warmed_leader_reads_nothing_for_fresh_ids() {
-    let mut leader = Leader::new(1 << 30);
-    leader.commit(&ids(0..1000), 300).await;
-    let outdated = leader.index.manifest();
-    leader.commit(&ids(1000..100_000), 301).await;
-    let leader = leader.restart();
-    for manifest in [outdated, leader.index.manifest()] {
-        leader.index.warm(&manifest).await;
-    }
-    assert_eq!(leader.find(&ids(100_010..100_090)).await, ([0; 3], 0));
-}
-
-#[tokio::test]
-async fn a_failed_read_is_an_error_and_a_lost_segment_is_empty() {
-    let mut leader = Leader::new(1 << 30);
-    leader.commit(&ids(0..100), 300).await;
-    let leader = leader.restart();
-    *leader.bucket.is_down.lock() = true;
-    assert!(leader.index.find(&ids(0..100), 0).await.is_err());
-    *leader.bucket.is_down.lock() = false;
-    leader.bucket.objects.lock().pop_first();
-    leader
-        .bucket
-        .objects
-        .lock()
-        .last_entry()
-        .map(|mut last| last.insert(vec![0; last.get().len()].into()));
-    assert_eq!(leader.find(&ids(0..100)).await.0, [0, 100, 0]);
 }
 
 #[tokio::test]
@@ -640,25 +417,6 @@ async fn a_look_up_misses_nothing_when_its_segments_are_merged_under_it() {
 }
 
 #[tokio::test]
-async fn a_sweep_spares_what_a_later_leader_has_written() {
-    let mut leader = Leader::new(1 << 30);
-    let [orphan, successors] = [0, 1_000_000].map(|began| SegmentName {
-        began: Version(began),
-        unique: 7777,
-    });
-    leader
-        .bucket
-        .objects
-        .lock()
-        .extend([(orphan, Bytes::new()), (successors, Bytes::new())]);
-    leader.commit(&ids(0..100), 300).await;
-    assert_eq!(
-        [orphan, successors].map(|name| leader.bucket.objects.lock().contains_key(&name)),
-        [false, true]
-    );
-}
-
-#[tokio::test]
 async fn a_commit_meets_the_ids_of_every_commit_that_was_decided_after_its_look_up() {
     let mut leader = Leader::new(1 << 20);
     let mut lookups = Vec::new();
@@ -676,126 +434,6 @@ async fn a_commit_meets_the_ids_of_every_commit_that_was_decided_after_its_look_
 }
 
 #[tokio::test]
-async fn a_lost_manifest_is_rebuilt_from_the_segments_that_are_sound() {
-    let mut leader = Leader::new(16 << 10);
-    for first in (0..3000).step_by(100) {
-        leader.commit(&ids(first..first + 100), 400).await;
-        leader.commit(&Ids::default(), 0).await;
-    }
-    let (wanted, cut_short) = (ids(0..3100), SegmentName::default());
-    let (found, _) = leader.find(&wanted).await;
-    leader
-        .bucket
-        .put(cut_short, vec![7; 20].into())
-        .await
-        .unwrap();
-
-    let rebuilt = Manifest::rebuild(&*leader.bucket, leader.ledger.version).await;
-    let (manifest, damaged) = rebuilt.unwrap();
-    assert_eq!(damaged, [cut_short]);
-    let unarchived = leader.index.unarchived();
-    (leader.ledger.manifest, leader.ledger.packs) = (encode(&manifest), BTreeMap::new());
-    let mut leader = leader.restart();
-    leader
-        .ledger
-        .write(&leader.index, &Vec::from_iter(&unarchived), leader.now);
-    assert_eq!((found[0], leader.find(&wanted).await.0), (3000, found));
-    // Merges assert that no two segments of a level overlap.
-    leader.commit(&ids(3000..3100), 400).await;
-    assert_eq!(leader.find(&wanted).await.0[0], 3100);
-}
-
-fn logs_with_random_uids(numbers: Range<i64>, state_time: bool) -> Ids {
-    let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
-    for number in numbers {
-        let (time, uid) = ((number + 1) << 26, blake3::hash(&number.to_le_bytes()));
-        let log = Log {
-            time: if state_time { time } else { 0 },
-            observed_time: Some(time),
-            attributes: vec![("log.record.uid".into(), Value::Text(uid.to_string().into()))],
-            ..Log::default()
-        };
-        builder.add_log(&Origin::default(), &log, Default::default(), time, Ok(()));
-    }
-    Arc::unwrap_or_clone(Selection::of(&[&builder.finish().unwrap()], &Ids::default()).ids)
-}
-
-/// The GETs that it takes to look up 200 new logs with random uids, after 20,000 such.
-async fn reads_for_random_uids(state_time: bool) -> usize {
-    let ids_of = |numbers| logs_with_random_uids(numbers, state_time);
-    let mut leader = Leader::new(256 << 10);
-    for first in (0..20_000).step_by(200) {
-        leader.commit(&ids_of(first..first + 200), 0).await;
-    }
-    leader.find(&ids_of(20_000..20_200)).await.1
-}
-
-#[tokio::test]
-#[should_panic(expected = "a look-up reads a few objects")]
-async fn known_issue_random_uids_cost_more_reads_once_their_filters_outgrow_the_cache() {
-    let ids_of = |numbers| logs_with_random_uids(numbers, false);
-    let mut leader = Leader::new(64 << 10);
-    for first in (0..20_000).step_by(2000) {
-        leader.commit(&ids_of(first..first + 2000), 0).await;
-    }
-    let (_, reads) = leader.find(&ids_of(20_000..20_200)).await;
-    assert!(reads < 20, "a look-up reads a few objects, not {reads}");
-}
-
-#[tokio::test]
-async fn random_uids_whose_filters_outgrow_the_cache_cost_a_few_reads_a_segment() {
-    let ids_of = |numbers| logs_with_random_uids(numbers, false);
-    let mut leader = Leader::new(256 << 10);
-    for first in (0..60_000).step_by(2000) {
-        leader.commit(&ids_of(first..first + 2000), 0).await;
-    }
-    let objects = leader.index.objects().await.unwrap().len();
-    for first in [60_000, 65_000, 70_000] {
-        let (found, reads) = leader.find(&ids_of(first..first + 5000)).await;
-        assert!(found == [0; 3] && reads < 3 * objects, "{reads}, {objects}");
-    }
-    assert_eq!(leader.find(&ids_of(0..61_000)).await.0, [0, 60_000, 0]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_look_up_that_reads_little_does_not_wait_behind_those_that_read_much() {
-    let ids_of = |numbers| logs_with_random_uids(numbers, false);
-    let mut leader = Leader::new(1 << 20);
-    leader.commit(&ids(0..1), 300).await;
-    leader.commit(&ids_of(0..40_000), 300).await;
-    let (leader, retries) = (leader.restart(), ids_of(0..40_000));
-    const LATENCY: Duration = Duration::from_millis(100);
-    *leader.bucket.latency.lock() = LATENCY;
-    let little = async {
-        tokio::time::sleep(LATENCY * 7 / 2).await;
-        let ((mut wanted, before), open) = (
-            (Ids::default(), *leader.bucket.gets.lock()),
-            *leader.bucket.gets_open.lock(),
-        );
-        wanted[IdKind::Request] = ids(0..1)[IdKind::Request].clone();
-        let found = tokio::time::timeout(LATENCY * 21 / 10, leader.index.find(&wanted, 0));
-        assert_eq!(found.await, Ok(Ok(wanted.clone())));
-        assert!(
-            open > 150 && *leader.bucket.gets.lock() > before + 150,
-            "{open}"
-        );
-    };
-    let (much, ()) = tokio::join!(leader.index.find(&retries, 0), little);
-    assert_eq!(much.unwrap()[IdKind::Block].len(), 40_000);
-}
-
-#[tokio::test]
-async fn random_uids_of_logs_that_state_a_time_are_looked_up_in_one_place() {
-    assert!(reads_for_random_uids(true).await < 20);
-}
-
-#[tokio::test]
-async fn random_uids_of_logs_that_state_no_time_are_ruled_out_by_filters() {
-    let reads = reads_for_random_uids(false).await;
-    assert!(reads < 20, "a look-up reads a few pages, not {reads}");
-}
-
-#[tokio::test]
 async fn the_manifest_grows_far_slower_than_the_ids() {
     let (mut leader, mut bytes) = (Leader::new(64 << 10), Vec::new());
     for round in 0..80 {
@@ -806,17 +444,4 @@ async fn the_manifest_grows_far_slower_than_the_ids() {
         bytes[79] < 2 * bytes[19],
         "the manifest grows far slower than the ids"
     );
-}
-
-#[tokio::test]
-async fn a_look_up_that_wants_every_page_reads_a_few_at_a_time() {
-    let mut leader = Leader::new(16 << 20);
-    let mut records = Ids::default();
-    records[IdKind::Record] = ids(0..20_000)[IdKind::Record].clone();
-    leader.commit(&records, 3600).await;
-    let leader = leader.restart();
-    let (found, gets) = leader.find(&records).await;
-    assert_eq!(found, [0, 0, 20_000]);
-    let at_once = *leader.bucket.most_gets_open.lock();
-    assert!(gets > 100 && at_once < 50, "{at_once} of {gets}");
 }

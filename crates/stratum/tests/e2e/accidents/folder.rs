@@ -3,6 +3,7 @@
 use std::{fs, path::Path, process::Command};
 
 use serde_json::json;
+use stratum_lab::client::Fleet;
 use stratum_lab::cluster::{Cluster, Store};
 
 use crate::bed::{BINARY, eventually, node};
@@ -30,15 +31,22 @@ async fn without_the_cluster_folder_there_is_still_one_leader() {
     fs::rename(dir.path().join("cluster"), dir.path().join("gone")).unwrap();
     cluster.add(node("all")).unwrap();
     cluster.start_stopped().await.unwrap();
-    assert_eq!(
-        cluster.nodes[1].client().status().await.unwrap().leader,
-        Some(cluster.nodes[0].advertised())
-    );
-    cluster.nodes[1]
-        .client()
-        .send(&numbered(now(), 10..20))
-        .await
-        .unwrap();
+    // A status names nobody if the leader takes over a second to answer.
+    let named = async |node: usize| cluster.nodes[node].client().status().await.unwrap().leader;
+    let [leader, _] = eventually(
+        "both name one leader",
+        async || [named(0).await, named(1).await],
+        |[first, second]| first.is_some() && first == second,
+    )
+    .await;
+    // A busy machine may stall the first node for so long that it is rightly replaced.
+    let log = fs::read_to_string(cluster.nodes[1].log_path()).unwrap();
+    if !log.contains("taking the lead from a node that seems to be paused") {
+        assert_eq!(leader, Some(cluster.nodes[0].advertised()));
+        assert!(!log.contains("leading the catalog"), "{log}");
+    }
+    let second = Fleet::new([cluster.nodes[1].client().clone()]);
+    second.send(&numbered(now(), 10..20)).await.unwrap();
     check_census(&cluster, 20).await;
 }
 

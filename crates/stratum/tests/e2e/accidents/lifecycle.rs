@@ -1,5 +1,7 @@
 //! A lifecycle rule, or a careless hand, deletes the small objects that hold a cluster together.
 
+use std::time::Duration;
+
 use super::{copy_of, lose_all, put_all, stop, store_batch};
 use crate::bed::{Bed, eventually, forgetful_node, node};
 use crate::operation::starting::check_refusal;
@@ -62,4 +64,25 @@ async fn the_leader_puts_back_both_copies_of_the_manifest() {
         eventually("it is back", copies, |copies| *copies == 1).await;
     }
     assert_eq!(bed.secret().await, secret);
+}
+
+#[tokio::test]
+async fn a_cluster_folder_that_was_copied_back_does_not_make_the_bucket_a_copy() {
+    let bed = Bed::start([forgetful_node("all")]).await;
+    store_batch(&bed, 0).await;
+    let backup = copy_of(&bed, "cluster/").await;
+    // S3 tells times in whole seconds.
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    put_all(&bed, &backup).await;
+    let path = "cluster/anchor";
+    eventually(
+        "the spare anchor is replaced",
+        async || copy_of(&bed, path).await.remove(path),
+        |anchor| anchor.as_ref().is_some_and(|it| *it != backup[path]),
+    )
+    .await;
+    lose_all(&bed, "probe/").await;
+    store_batch(&bed, 1).await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(20));
+    assert!(!bed.log(0).contains("it is a copy"), "{}", bed.log(0));
 }

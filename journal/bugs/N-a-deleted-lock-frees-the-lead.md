@@ -1,0 +1,26 @@
+# N: A folder's leader loses the lead to a newcomer when its lock is deleted
+
+- **State:** fixed
+- **Found by:** CI, in which `accidents::folder::without_the_cluster_folder_there_is_still_one_leader` failed once
+- **Test:** that one, and in `election::lock::tests`, `a_leader_whose_file_is_deleted_is_the_one_that_leads_next`, which was seen to fail with the fix switched off, and the two beside it
+
+## How it showed
+
+`cluster/` was moved away under a running node, and a second node was started. The second became the leader in 1 of 100 runs, and in 4 of 40 on one core beside busy loops and a busy disk. There were never two leaders, and nothing was lost.
+
+## Cause
+
+A leader whose lock file is gone ends its term, since it cannot tell that from being deposed. It freed its lock on the folder too, closed its ledger, and only then stood again. A node that looked in between found the lead free. A slow disk widened that gap.
+
+## Fix
+
+A leader whose file is lost, and names no other node, keeps the folder's lock until its next look (`election/lock.rs`). It then takes the lead again, or frees the lock if it does not stand. If it is paused meanwhile, it is replaced after a challenge as before.
+
+## Cost
+
+None.
+
+## The test
+
+It also took two things for granted that no system can give on a busy machine: that the leader answers a status call within a second, and that it never stalls for the 2 s after which it is rightly replaced.
+It now waits until *both* nodes name one leader. That must be the first, and the second must never have led, unless its log says that it took over from a paused node. Its write is retried, at the second node alone.
