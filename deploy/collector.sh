@@ -8,9 +8,18 @@
 # To stop it, send SIGTERM only to this script: for systemd, KillMode=mixed.
 set -eu
 
-# Without a trap, bash drops a SIGINT that comes while it waits for a command.
-is_stopping=false
-trap is_stopping=true INT TERM
+# Bash can lose a signal that comes while it runs a command, or fail as it runs the trap. So this process only waits.
+# The work is done by a second, which ignores signals, dies with the first, and stops once its input is closed.
+if [[ ${1:-} != --worker ]]; then
+    exec {worker_input}> >(trap '' HUP INT TERM && exec setpriv --pdeathsig KILL "$BASH" "$0" --worker "$@")
+    trap 'exec {worker_input}>&-' INT TERM
+    trap '' HUP
+    while kill -0 $! 2>/dev/null; do wait $! || true; done
+    wait $!
+    exit
+fi
+shift
+is_stopping() { read -rt 0; }
 
 # It may have nowhere to say it, on a full disk. Nor may it use a here-string, which bash can put in a file.
 say() { echo "collector.sh: $*" >&2 || true; }
@@ -154,8 +163,7 @@ rewind_queues() {
         # The Collector's own lock, which one that was just killed may still hold.
         exec {lock}<"$queue"
         flock --wait 30 "$lock" || fail "another Collector is using $queue"
-        # A SIGINT to all processes must not cut a reading short.
-        (trap '' INT TERM && rewind) || {
+        (rewind) || {
             is_rewound=false
             say "cannot rewind $queue: do not kill the Collector before it listens"
         }
@@ -169,49 +177,100 @@ otelcol=${OTELCOL:-otelcol-contrib}
 flags=(--config "$config" --feature-gates stanza.synchronousLogEmitter "${@:2}")
 export HOSTNAME
 settings=$("$otelcol" print-config "${flags[@]}" 2>/dev/null) || say "cannot print the settings, so links are not excluded"
-# The lines of file_log's list $1.
-list() { printf '%s\n' "$settings" | sed -En "/^    file_log:/,/^ {0,4}[^ ]/{/^ {8}$1:/,/^ {0,8}[^ ]/{/^ {12}- /p}}"; }
+# The lines of the receiver $1's list $2.
+list() {
+    printf '%s\n' "$settings" | grep -Fx --after-context 1000000 "    $1:" |
+        sed -En "1d; /^ {0,4}[^ ]/q; /^ {8}$2:/,/^ {0,8}[^ ]/{/^ {12}- /p}"
+}
 unquote() { sed -E "s/^ +- //; /^'/{s/^'|'\$//g; s/''/'/g}"; }
-mapfile -t include < <(list include | unquote)
-# To exclude too much here only leaves a link alone. So what bash would not understand stands for anything.
-mapfile -t exclude < <(list exclude | unquote | sed -E 's/^".*/*/; s/\{.*\}/*/; s/\*\*\//*/g')
-declare -A is_excluded=()
+# Prints the patterns that $1 stands for, as a.log and a.txt for a.{log,txt}. One with an escape stays as it is.
+unbrace() {
+    [[ $1 != *\\* && $1 =~ ^(.*)\{([^{}]*)\}(.*)$ ]] || { printf '%s\n' "$1" && return; }
+    local before=${BASH_REMATCH[1]} choices=${BASH_REMATCH[2]}, after=${BASH_REMATCH[3]}
+    while [[ $choices ]]; do
+        unbrace "$before${choices%%,*}$after"
+        choices=${choices#*,}
+    done
+}
+patterns() { list "$@" | unquote | while IFS= read -r pattern; do unbrace "$pattern"; done; }
 
-# Prints the links to exclude. One that leads nowhere for the moment stays as it is.
-links_to_exclude() (
-    trap '' INT TERM
+# Each file_log has positions of its own, and so links of its own. `is_excluded` has its name, a space, and a link's.
+declare -A include=() exclude=() is_excluded=()
+while read -r receiver; do
+    include[$receiver]=$(patterns "$receiver" include)
+    # To exclude too much here only leaves a link alone. So what bash would not understand stands for anything.
+    exclude[$receiver]=$(patterns "$receiver" exclude | sed -E 's/^".*/*/; s/\{.*\}/*/; s/\*\*\//*/g')
+done < <(printf '%s\n' "$settings" | sed -En 's/^    (file_?log(\/[^ ]+)?):$/\1/p')
+
+# Prints what the pattern $2 matches after the text $1. Unlike bash, the Collector follows links to folders in **.
+matches() {
+    local folder rest=${2#*/\*\*/}
+    [[ $rest != "$2" ]] || { printf '%s\0' "$1"$2 && return; }
+    for folder in "$1"${2%%/\*\*/*}; do
+        if [[ -d $folder ]]; then matches "$folder" "/$rest" && matches "$folder" "/*/**/$rest"; fi
+    done
+}
+
+# Prints each name that the receiver $1 includes and that shares its inode with another, after the inode and its links.
+shared_inodes() {
+    printf '%s\n' "${include[$1]}" | while read -r pattern; do matches '' "$pattern"; done | sort -zu |
+        xargs -0r stat --dereference --printf '%020d%020i %h %n\0' -- 2>/dev/null | sort -z | uniq -zD --check-chars 40
+}
+
+# Prints what the receiver $1 must exclude. A link that leads nowhere for the moment stays as it is.
+links_of() (
     shopt -s nullglob globstar dotglob
-    declare -A rank=() is_read=()
+    declare -A is_read=()
     # The settings can have only printable UTF-8.
     { IFS= LC_ALL=C.UTF-8; } 2>/dev/null
-    for pattern in "${include[@]}"; do
-        for name in $pattern; do
-            for other in "${exclude[@]}"; do [[ $name == $other ]] && continue 2; done
-            [[ $name != *[![:print:]]* ]] || continue
-            rank[$name]=0
-            if [[ -L $name ]]; then ${is_excluded[$name]:-false} && rank[$name]=2 || rank[$name]=1; fi
-        done
-    done
-    [[ ${rank[*]} == *[12]* || ${#is_excluded[@]} != 0 ]] || exit 0
-    # Of a file's names the first is read: its own, or else the link that is read now.
-    while IFS=' ' read -r file name; do
-        [[ ${rank[$name]} != 0 && ${is_read[$file]:-} ]] && is_excluded[$name]=true || is_excluded[$name]=false
+    mapfile -t excluded < <(printf %s "${exclude[$1]}")
+    names=() files=()
+    while read -rd '' line; do
+        inode=${line%% *} line=${line#* } name=${line#* }
+        for other in "${excluded[@]}"; do [[ $name == $other ]] && continue 2; done
+        # The Collector would spell a name with //, ./ or ../ otherwise.
+        [[ -f $name && $name != *[![:print:]]* && $name != *//* && /$name != */@(.|..)/* ]] || continue
+        [[ ${line%% *} -gt 1 ]] || inode=
+        names+=("$name") files+=("$inode")
+    done < <(shared_inodes "$1")
+    mapfile -td '' paths < <(for name in "${names[@]}"; do printf '%s\0' "$name"; done | xargs -0r realpath -zm --)
+    ((${#paths[@]} == ${#names[@]})) || names=()
+    # Of a file's names the first is read: the one that is read now, or its own, or else the longest, since
+    # that is the likeliest to have a date, and so to stay with this file.
+    while IFS=' ' read -r _ _ number; do
+        # Some file systems give different files one inode, so that counts only for a hard link.
+        file=${files[number]:-${paths[number]}} name=${names[number]}
+        [[ -z ${is_read[$file]:-} ]] || echo "$1 $name"
         is_read[$file]=true
     done < <(
-        for name in "${!rank[@]}"; do echo "${rank[$name]}$name"; done | sort | cut -c2- |
-            xargs -r -d '\n' stat --dereference --format '%d:%i %n' -- 2>/dev/null
+        for number in "${!names[@]}"; do
+            name=${names[number]} rank=0
+            [[ ${paths[number]} == "$name" ]] || rank=1
+            [[ ! -L $name ]] || rank=2
+            [[ -z ${is_excluded[$1 $name]:-} ]] || rank=3
+            echo "$rank ${#name} $number"
+        done | sort -k1,1n -k2,2nr -k3,3n
     )
-    for name in "${!is_excluded[@]}"; do ! ${is_excluded[$name]} || echo "$name"; done | sort
+    for link in "${!is_excluded[@]}"; do [[ $link != "$1 "* || -e ${link#* } ]] || echo "$link"; done
 )
+links_to_exclude() { for receiver in "${!include[@]}"; do links_of "$receiver"; done | sort -u; }
+
+# Sets `links` and `is_excluded` to those, and to the lines of $1.
+look_at_links() {
+    links=$({ printf '%s\n' "$1" && links_to_exclude; } | sed '/^$/d' | sort -u) is_excluded=()
+    while IFS= read -r link; do [[ -z $link ]] || is_excluded[$link]=true; done < <(printf '%s\n' "$links")
+}
 
 # Prints the settings that exclude them, beside what was excluded before.
 exclusion() {
     [[ $links ]] || { echo '{}' && return; }
-    printf 'receivers:\n  file_log:\n    exclude:\n'
-    {
-        list exclude
-        printf '%s\n' "$links" | sed -E "s/[][*?{}\\]/\\\\&/g; s/'/''/g; s/.*/            - '&'/"
-    } | sed 's/\$/$$/g'
+    echo receivers:
+    for receiver in $(printf '%s\n' "$links" | cut -d' ' -f1 | sort -u); do
+        printf '  %s:\n    exclude:\n' "$receiver"
+        list "$receiver" exclude
+        for link in "${!is_excluded[@]}"; do [[ $link != "$receiver "* ]] || echo "${link#* }"; done |
+            sed -E "s/[][*?{}\\]/\\\\&/g; s/'/''/g; s/.*/            - '&'/"
+    done | sed 's/\$/$$/g'
 }
 
 # A queue counts its requests' records, but stores their headers too, so tiny requests can outgrow any reservation.
@@ -266,23 +325,20 @@ resize_queues() {
 # Returns once the Collector has ended, must stop, or needs other settings.
 watch() {
     local last=$links now
-    until $is_stopping || $needs_start || ! kill -0 "$collector" 2>/dev/null; do
-        sleep 0.5 &
-        wait $! || true
+    until $needs_start || ! kill -0 "$collector" 2>/dev/null; do
+        read -rt 0.5 || true
+        if is_stopping; then break; fi
         look_at_room
         if [[ $cramped ]] && ((STRATUM_QUEUE_BYTES > least_bytes)); then needs_start=true; fi
         if ! $is_short && ((STRATUM_QUEUE_BYTES < full_bytes)); then needs_start=true; fi
         # Twice the same, since a rotation takes several steps.
-        now=$(links_to_exclude) || continue
+        now=$(links_to_exclude)
         if [[ $now != "$links" && $now == "$last" ]]; then needs_start=true; fi
         last=$now
     done
 }
 
 run_collector() {
-    # A signal would end the Collector as it starts, perhaps with lines read and their positions not saved. But a Go
-    # program that inherits SIGINT as ignored ignores it until it is ready for it. So that is sent until it works.
-    trap '' INT
     # Linux limits a variable to 128 KiB. But a pipe cannot be read again, as the Collector would after a SIGHUP.
     if (($(printf %s "$exclusion" | wc --bytes) < 120 << 10)); then
         export STRATUM_EXCLUSION=$exclusion && flags+=(--config env:STRATUM_EXCLUSION)
@@ -293,6 +349,9 @@ run_collector() {
     exec setpriv --pdeathsig KILL sh -c '[ "$PPID" = "$0" ] && exec "$@"' $$ "$otelcol" "${flags[@]}"
 }
 
+# A signal would end the Collector as it starts, perhaps with lines read and their positions not saved. But a Go
+# program that inherits SIGINT as ignored ignores it until it is ready for it. So that is sent until it works.
+#
 # A Collector that stops no longer listens, but waits for the requests in flight, and for senders that it holds up.
 # In an outage that can take an hour. So for a restart it is killed: after 2 s, once it has closed its positions in files
 # or has just saved them, and in any case after 12 s, by which time SDKs have hung up.
@@ -309,19 +368,18 @@ stop() {
     done
 }
 
-trap '' HUP
 needs_start=true is_short=false cramped=
-while $needs_start && ! $is_stopping; do
+while $needs_start && ! is_stopping; do
     needs_start=false used=()
+    # Here and below, since one look can miss a link that is being moved.
+    look_at_links ''
     rewind_queues
     resize_queues
     look_at_room
-    links=$(links_to_exclude) is_excluded=()
-    while IFS= read -r name; do
-        [[ -z $name ]] || { is_excluded[$name]=true && say "excluding the link $name"; }
-    done < <(printf '%s\n' "$links")
+    look_at_links "$links"
+    for link in "${!is_excluded[@]}"; do say "excluding the link ${link#* }"; done
     exclusion=$(exclusion)
-    if $is_stopping; then break; fi
+    if is_stopping; then break; fi
     (run_collector) &
     collector=$!
     watch

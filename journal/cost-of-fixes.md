@@ -438,3 +438,5 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | A `CASE` of a decimal and a computed `DOUBLE` is a `DOUBLE`, and no longer a decimal. A quotient by a wide decimal has 16 to 20 places | [N](bugs/N-a-case-narrows-its-results.md), [N](bugs/N-a-quotient-has-four-places.md#cost) |
 | A bucket's leader reads `cluster/anchor` once a minute, and replaces it if it has changed | [N](bugs/N-a-restored-spare-anchor-stops-writes.md) |
 | While a tenant's claim on the leader's room for ids is unmet, other tenants' calls share a third of that room or more, and those beyond it are sent again | [N](bugs/N-small-tenants-starve-a-claim-on-ids.md) |
+| `collector.sh` is two processes, and restarts the Collector for hard links and linked folders too | [N](bugs/N-the-collectors-script-misses-links.md) |
+| The web UI reads the rows, the histogram and the fields again when only a `stats` step changes | [N](bugs/N-a-new-step-reads-an-old-snapshot.md) |

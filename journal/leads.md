@@ -8,14 +8,9 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - SQL differs from PostgreSQL: `CASE … extract(hour …) END / 7` divides as integers, distinct lists of lists are not sorted, and a rounded float loses its trailing zeros as a key or in a `CASE`. `0.1::numeric + 0.2 = 0.3` is false, since `0.2` is a `DOUBLE`. `ILIKE '%i%'` counts fewer rows, probably for `İ`. On 831e09a `x ~ a || b` bound otherwise, and `lead(date, 1, timestamp)` dropped the default's time of day.
 - Deeply nested `UNION` and `EXCEPT` of floats can fail with "No field named". `query rowsort` in `samples.slt` seems not to sort without a type.
 - `recover --keep-all` doubled about 300 rows, with exit 3, in one random history of repeated losses and returns. Probably merges shared a lost input.
-- One of nine runs of `collector.sh` under kills doubled 20 lines.
 - `stddev` in a sliding window takes about eight times as long.
-- A node of 1 GiB with every role gives suspects a 400 for the size of their sample, on 540,000 short lines in ten minutes. So did c796b1d. The sample does not shrink with the node, so that every node gives the same answer.
-- Up to three pasted words that are no valid query get a 400.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.
-- One of some 550 stops of `collector.sh` at random moments, under a load of 150, had not ended after 30 s. Bash may have dropped a SIGINT as one of its commands ended. Nothing is lost if it is then killed. About 970 more, with a stand-in for the Collector, all ended.
 
 **From reading**
-- `collector.sh` excludes no link that is a folder, that only a pattern with braces includes, or that a second `file_log` reads. Such a file's first 16 KiB would be stored twice.
 - A backup on top of the last one has two identities once a recovery has lost `cluster/` and `catalog/`. It is refused until its `catalog/` is moved away, and then had every record once.
 - Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.

@@ -18,4 +18,4 @@ Rows are now counted by their *lot*, one of 65,536 that a hash of the line choos
 While testing this, suspects on 1 GiB said "try again" for ever for 980,000 lines with distinct patterns, which c796b1d answered. Each line outside a trace had room for four spans and four events. It now has room for one, and the peak fell from 900 MiB to 650.
 
 ## Review
-A second engineer tried 1.9 million lines at whole seconds. `/difference` found the storm on 256 MiB, and suspects on 512 MiB, where 831e09a failed. Suspects can still be refused for the size of their sample, as on c796b1d ([leads](../leads.md)).
+A second engineer tried 1.9 million lines at whole seconds. `/difference` found the storm on 256 MiB, and suspects on 512 MiB, where 831e09a failed. Suspects [were still refused](N-suspects-are-refused-on-a-small-node.md) for fine times, and for the size of their sample.

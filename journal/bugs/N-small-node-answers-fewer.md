@@ -1,6 +1,6 @@
 # N: An overloaded node of 1 GiB fails more queries than it did at e3ae1b8
 
-- **State:** fixed; what remains is the cost of other fixes
+- **State:** fixed. What remains is [the cost of other fixes](#cost), and no known issue
 - **Test:** `tests::memory::a_count_over_many_services_leaves_others_room_to_read_ahead` and `tests::memory::a_trace_by_id_does_not_wait_for_a_place_behind_searches` in `query`.
 
 ## How it showed

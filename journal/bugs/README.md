@@ -463,3 +463,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-deleted-lock-frees-the-lead.md) | A folder's leader loses the lead to a newcomer when its lock is deleted | fixed | `election::lock::tests::a_leader_whose_file_is_deleted_is_the_one_that_leads_next` |
 | [N](N-a-restored-spare-anchor-stops-writes.md) | After `cluster/` was copied back, emptying `probe/` stops all writes | fixed | `accidents::lifecycle::a_cluster_folder_that_was_copied_back_does_not_make_the_bucket_a_copy` |
 | [N](N-small-tenants-starve-a-claim-on-ids.md) | Several tenants that each hold few ids keep out another's large batches | fixed | `id_room::tests::tenants_that_each_hold_little_do_not_keep_a_claim_from_being_met` |
+| [N](N-the-collectors-script-misses-links.md) | The Collector's script misses hard links, linked folders and other links | fixed | `go::collector::rotation::a_hard_link_is_excluded` |
+| [N](N-the-collectors-script-loses-a-signal.md) | The Collector's script can miss a SIGINT, or fail at a SIGTERM | fixed | `go::collector::outages::the_script_ends_well_whatever_it_is_doing_when_it_is_told_to_stop` |
+| [N](N-suspects-are-refused-on-a-small-node.md) | A node of 1 GiB refuses suspects for ten minutes of logs | fixed | `evidence::a_node_that_cannot_hold_the_sample_as_one_answer_has_the_same_suspects` |
+| [N](N-a-new-step-reads-an-old-snapshot.md) | The web UI answers a new `stats` step from the snapshot of the search before it | fixed | `web/e2e/figures.test.ts` |
+| [N](N-a-server-span-shares-its-clients-id.md) | A server span with its client's id is misplaced, cannot be opened, and is not suspected | fixed | `tests::the_suspects_are_the_same_where_clients_and_servers_share_ids` |

@@ -2,7 +2,7 @@
 
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
-import { address, cells, csv, expectTotal, results, setUp } from "./browser";
+import { address, cells, csv, expectTotal, results, search, setUp } from "./browser";
 import { logs, spanId, spans, traceId, type Line } from "./otlp";
 
 const { cluster, open } = setUp();
@@ -154,4 +154,41 @@ test("Live says that its node hangs, and asks again", async () => {
   hangs = false;
   await page.clock.fastForward(MINUTE_MS);
   await results(page).getByText("the ledger is down").waitFor();
+});
+
+test("a new step, or the same range again, is answered with what has been stored since", async () => {
+  const store = (count: number) =>
+    sendLines(
+      "late",
+      Array.from({ length: count }, (_, line) => ({ ms: Date.now() - MINUTE_MS, body: `${line} of ${count}` })),
+    );
+  await sendLines("early", inMinutes([0]));
+  const page = await open(address("/logs", { q: "service:late", grid: "1" }));
+  await page.getByText("No logs match").waitFor();
+  await store(2);
+  await search(page, "service:late | stats count() by service");
+  await expect.poll(() => cells(page)).toEqual([["late", "2"]]);
+  await store(3);
+  await search(page, "service:late | stats count() as lines by service");
+  await expect.poll(() => cells(page)).toEqual([["late", "5"]]);
+  await store(4);
+  await page.getByTitle("Time range").click();
+  await page.getByRole("dialog").getByRole("button", { pressed: true }).click();
+  await expect.poll(() => cells(page)).toEqual([["late", "9"]]);
+});
+
+test("a server span with its client's id is opened by a click, and from its row", async () => {
+  const call = { ms: START_MS, lastsMs: 9, traceId: traceId(900), spanId: spanId(900) };
+  await cluster.send("/v1/traces", spans({ "service.name": "caller" }, [{ ...call, name: "call", kind: 3 }]));
+  await cluster.send("/v1/traces", spans({ "service.name": "callee" }, [{ ...call, name: "serve", kind: 2 }]));
+  const page = await open(address("/spans", { q: "service:callee", ...RANGE }));
+  const expectPanel = (title: string) =>
+    expect.poll(() => page.locator("[aria-label=Span] h2").allInnerTexts()).toEqual([title]);
+  await results(page).click();
+  await page.locator(`.side-panel a[href^="/trace/"]`).first().click();
+  await expectPanel("callee serve");
+  for (const title of ["caller call", "callee serve"]) {
+    await page.locator(".list-row.span", { hasText: title }).click();
+    await expectPanel(title);
+  }
 });

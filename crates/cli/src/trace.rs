@@ -18,6 +18,7 @@ use crate::{
 const WIDTH_DEFAULT: u16 = 120;
 /// In OTLP.
 const STATUS_ERROR: i64 = 2;
+const KIND_SERVER: i64 = 2;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -64,6 +65,7 @@ struct OtlpSpan {
     name: String,
     start_time_unix_nano: String,
     end_time_unix_nano: String,
+    kind: Value,
     status: Value,
 }
 
@@ -140,5 +142,6 @@ fn read<'t>(span: &'t OtlpSpan, service: &'t str) -> Span<'t> {
         duration: end.saturating_sub(start).max(0),
         error: (span.status["code"] == STATUS_ERROR)
             .then(|| span.status["message"].as_str().unwrap_or_default()),
+        is_server: span.kind == KIND_SERVER,
     }
 }

@@ -27,6 +27,7 @@ pub struct Span<'t> {
     pub duration: Nanos,
     /// If it failed, why. May be empty.
     pub error: Option<&'t str>,
+    pub is_server: bool,
 }
 
 pub fn write(out: &mut impl Write, spans: &[Span], width: usize) -> io::Result<()> {
@@ -112,15 +113,25 @@ fn label(depth: usize, span: &Span) -> String {
 }
 
 /// Every span once, with its depth, even where parents are missing, repeated or in a circle.
+///
+/// Zipkin's libraries give a call's client span and its server span one id. The client is then the
+/// server's parent, and the server is the parent of the spans that name the id.
 fn in_tree_order<'s, 't>(spans: &'s [Span<'t>]) -> Vec<(usize, &'s Span<'t>)> {
-    let ids: HashSet<_> = spans.iter().map(|span| span.id).collect();
+    let key_of = |span: &Span<'t>| (span.id, span.is_server);
+    let keys: HashSet<_> = spans.iter().map(key_of).collect();
+    let parent_of = |span: &Span<'t>| {
+        let client = span.is_server.then_some((span.id, false));
+        let named = span.parent.into_iter();
+        let named = named.flat_map(|id| [(id, true), (id, false)]);
+        client.into_iter().chain(named).find(|it| keys.contains(it))
+    };
     let by_start = (0..spans.len())
         .sorted_by_key(|&index| spans[index].start)
         .collect_vec();
     let mut children = by_start
         .iter()
         .copied()
-        .into_group_map_by(|&index| spans[index].parent.filter(|id| ids.contains(id)));
+        .into_group_map_by(|&index| parent_of(&spans[index]));
     let roots = children.remove(&None).unwrap_or_default();
     let (mut order, mut is_placed) = (Vec::new(), vec![false; spans.len()]);
     let mut stack = roots
@@ -132,7 +143,9 @@ fn in_tree_order<'s, 't>(spans: &'s [Span<'t>]) -> Vec<(usize, &'s Span<'t>)> {
     while let Some((depth, index)) = stack.pop() {
         if !std::mem::replace(&mut is_placed[index], true) {
             order.push((depth, &spans[index]));
-            let below = children.remove(&Some(spans[index].id)).unwrap_or_default();
+            let below = children
+                .remove(&Some(key_of(&spans[index])))
+                .unwrap_or_default();
             stack.extend(below.into_iter().rev().map(|child| (depth + 1, child)));
         }
     }
@@ -158,6 +171,7 @@ mod tests {
             start,
             duration,
             error: None,
+            is_server: false,
         }
     }
 
@@ -183,6 +197,22 @@ api root         100.0ms  ━━━━━━━━━━━━━━━━━━
             console::strip_ansi_codes(&String::from_utf8(out).unwrap()),
             expected
         );
+    }
+
+    #[test]
+    fn a_server_span_with_its_clients_id_lies_between_that_and_its_own_calls() {
+        // The server's clock is behind.
+        let server = Span {
+            name: "serve",
+            is_server: true,
+            ..span("call", "root", 1, 5)
+        };
+        let others = [("root", "", 0), ("call", "root", 2), ("db", "call", 3)];
+        let others = others.map(|(id, parent, start)| span(id, parent, start, 9));
+        let spans = Vec::from_iter(others.into_iter().chain([server]));
+        let order = in_tree_order(&spans).into_iter();
+        let order = order.map(|(depth, span)| (depth, span.name)).collect_vec();
+        assert_eq!(order, [(0, "root"), (1, "call"), (2, "serve"), (3, "db")]);
     }
 
     #[test]

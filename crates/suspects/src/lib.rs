@@ -49,6 +49,8 @@ pub struct Span<'a> {
     pub name: &'a str,
     pub duration: Nanos,
     pub failed: bool,
+    /// Its kind is SERVER. That tells it from a client span with its id, as Zipkin's libraries send them.
+    pub is_server: bool,
 }
 
 /// What the method needs of a log line.

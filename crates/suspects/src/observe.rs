@@ -254,17 +254,23 @@ fn assemble<'a>(spans: &[Span<'a>], lines: &[Line<'a>]) -> Vec<Trace<'a>> {
 }
 
 impl<'a> Trace<'a> {
+    /// A server span that has its client's id is that one's child, and the parent of those that name the id.
     fn new(mut spans: Vec<Span<'a>>, lines: Vec<Line<'a>>) -> Self {
-        spans.sort_by_key(|it| (it.origin.time, it.origin.span_id));
-        spans.dedup_by_key(|it| it.origin.span_id);
-        let ids = spans
-            .iter()
-            .enumerate()
-            .filter_map(|(at, it)| Some((it.origin.span_id?, at)));
-        let places: HashMap<_, _> = ids.collect();
+        spans.sort_by_key(|it| (it.origin.time, it.origin.span_id, it.is_server));
+        spans.dedup_by_key(|it| (it.origin.span_id, it.is_server));
+        let ids = |is_server: bool| {
+            let spans = spans.iter().enumerate();
+            let spans = spans.filter(move |it| it.1.is_server == is_server);
+            spans.filter_map(|(at, it)| Some((it.origin.span_id?, at)))
+        };
+        let clients: HashMap<_, _> = ids(false).collect();
+        let places: HashMap<_, _> = ids(false).chain(ids(true)).collect();
+        let client_of = |origin: Origin| clients.get(origin.span_id?).copied();
         let mut stand_ins = HashMap::default();
         let mut place_of = |origin: Origin<'a>| match origin.span_id.and_then(|id| places.get(id)) {
-            Some(&place) => place,
+            Some(&place) => (client_of(origin))
+                .filter(|_| spans[place].origin.service != origin.service)
+                .unwrap_or(place),
             None => *stand_ins.entry(origin.service).or_insert_with(|| {
                 // Each line outside a trace has one, and room for four would triple their memory.
                 spans.reserve_exact(usize::from(spans.is_empty()));
@@ -279,7 +285,8 @@ impl<'a> Trace<'a> {
         let lines = lines.collect();
         let mut children = vec![Vec::new(); spans.len()];
         for (place, span) in spans.iter().enumerate() {
-            if let Some(&parent) = span.parent_span_id.and_then(|id| places.get(id)) {
+            let client = client_of(span.origin).filter(|_| span.is_server);
+            if let Some(parent) = client.or_else(|| places.get(span.parent_span_id?).copied()) {
                 children[parent].push(place);
             }
         }

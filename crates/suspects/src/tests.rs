@@ -22,7 +22,16 @@ struct Order {
     /// It is another kind of request under the same name, which never mails.
     only_looks: bool,
     retries: usize,
+    /// Each server span has the id and the parent of its client span, as in Zipkin.
+    shares_ids: bool,
 }
+
+/// Each server span, its client span, and that one's parent.
+const CALLS: [[&str; 3]; 3] = [
+    ["charge", "call pay", "order"],
+    ["debit", "call bank", "charge"],
+    ["send", "call mail", "order"],
+];
 
 /// The suspects as sentences. `order` gets the second, and whether it is selected.
 fn suspects(order: impl Fn(i64, bool) -> Order) -> Vec<String> {
@@ -38,20 +47,24 @@ fn suspects(order: impl Fn(i64, bool) -> Order) -> Vec<String> {
             let name = id_and_name.trim_end_matches(|it: char| it.is_ascii_digit());
             let version = it.pay_version.filter(|_| service == "pay").or(Some("1"));
             let (time, trace_id) = (second * SECOND + start, Some(id.as_str()));
+            let call_of = |id| CALLS.iter().find(|call| it.shares_ids && call[0] == id);
+            let id_of = |id: &'static str| call_of(id).map_or(id, |call| call[1]);
+            let parent = call_of(id_and_name).map_or(parent, |call| Some(call[2]));
             let origin = Origin {
                 time,
                 service,
                 host,
                 version,
                 trace_id,
-                span_id: Some(id_and_name),
+                span_id: Some(id_of(id_and_name)),
             };
             spans.push(Span {
                 origin,
-                parent_span_id: parent,
+                parent_span_id: parent.map(id_of),
                 name,
                 duration,
                 failed,
+                is_server: CALLS.iter().any(|call| call[0] == id_and_name),
             });
             origin
         };
@@ -149,6 +162,32 @@ fn check_first(order: impl Fn(i64, bool) -> Order, start: &str) {
 
 fn when(is_sick: bool, order: Order) -> Order {
     if is_sick { order } else { Order::default() }
+}
+
+#[test]
+fn the_suspects_are_the_same_where_clients_and_servers_share_ids() {
+    let faults: [fn(&mut Order); 4] = [
+        |it| it.bank_work_ms = 300,
+        |it| it.network_ms = 200,
+        |it| it.pay_fails = true,
+        |it| it.bank_is_down = true,
+    ];
+    for fault in faults {
+        let [shared, own] = [true, false].map(|shares_ids| {
+            suspects(|_, selected| {
+                let mut order = Order {
+                    shares_ids,
+                    ..Order::default()
+                };
+                if selected {
+                    fault(&mut order);
+                }
+                order
+            })
+        });
+        assert!(!own.is_empty());
+        assert_eq!(shared, own);
+    }
 }
 
 #[test]
@@ -353,7 +392,7 @@ fn a_call_that_outlasts_its_window_is_measured_and_its_caller_is_not() {
                 parent_span_id,
                 name,
                 duration,
-                failed: false,
+                ..Span::default()
             }
         };
         let window = TimeRange::window(time, 500 * MS);

@@ -134,6 +134,7 @@ impl System {
                 name: &row[5],
                 duration: number(&row[7]),
                 failed: false,
+                is_server: false,
             });
         }
         for (row, pattern) in &self.logs {

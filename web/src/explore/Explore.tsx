@@ -57,7 +57,7 @@ export function Explore({ signal }: { signal: Signal }) {
     ...{ signal, query: rowsQuery(query), filters, ...range },
     ...{ qualify_parsed: true, allow_partial: Boolean(params.partial) },
   };
-  const results = useResults(scope, isLive, Boolean(params.exact));
+  const results = useResults(scope, query, isLive, Boolean(params.exact));
   const { pages, searching, first, pinned, rows, counts, histogram, answers } = results;
   const tableScope = pinned && scope.query !== query ? { ...pinned, query } : undefined;
   const table = useTable(tableScope);

@@ -35,7 +35,7 @@ export function RowPanel({ scope, rowKey, loaded, ...actions }: Props) {
       : skipToken,
   });
   const row = loaded ?? lookup.data?.rows[findRow(lookup.data.rows, rowKey)];
-  const trace = row?.trace_id ? traceRoute(row.trace_id, row.span_id) : undefined;
+  const trace = row?.trace_id ? traceRoute(row.trace_id, row.span_id, row.service) : undefined;
   useShortcuts({ Enter: trace && (() => navigate(trace)) });
 
   const tabs: [string | undefined, string][] = [
@@ -73,7 +73,7 @@ export function RowPanel({ scope, rowKey, loaded, ...actions }: Props) {
           </pre>
           <Choice look="tabs" label="Details" value={tab} options={tabs} onChange={(tab) => amend({ tab })} />
           {tab === "around" && <Around signal={scope.signal} row={row} />}
-          {tab === "trace" && <TracePreview traceId={row.trace_id!} spanId={row.span_id} />}
+          {tab === "trace" && <TracePreview traceId={row.trace_id!} spanId={row.span_id} service={row.service} />}
           {!tab && (
             <div className="scrolls">
               <Properties title="Record" properties={columnsOf(row)} {...actions} />

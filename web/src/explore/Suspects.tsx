@@ -50,12 +50,12 @@ export function Suspects({ scope, spike, band }: { scope?: api.Scope; spike: Int
                   <h4 className="clip">{suspect.service}</h4>
                   <span className="kind">{KINDS[suspect.kind]}</span>
                 </header>
-                <Evidence evidence={suspect} scope={scope} />
+                <Evidence service={suspect.service} evidence={suspect} scope={scope} />
                 {suspect.more.length > 0 && (
                   <details>
                     <summary>{plural(suspect.more.length, "more sign")}</summary>
                     {suspect.more.map((evidence) => (
-                      <Evidence key={evidence.reason} evidence={evidence} scope={scope} />
+                      <Evidence key={evidence.reason} service={suspect.service} evidence={evidence} scope={scope} />
                     ))}
                   </details>
                 )}
@@ -80,14 +80,14 @@ export function Suspects({ scope, spike, band }: { scope?: api.Scope; spike: Int
   );
 }
 
-function Evidence({ evidence, scope }: { evidence: api.Evidence; scope: api.Scope }) {
+function Evidence({ service, evidence, scope }: { service: string; evidence: api.Evidence; scope: api.Scope }) {
   const { reason, query, signal, trace_id, span_id } = evidence;
   return (
     <>
       <p>{reason}</p>
       <div className="actions">
         {trace_id && (
-          <Link className="button small" to={traceRoute(trace_id, span_id)}>
+          <Link className="button small" to={traceRoute(trace_id, span_id, service)}>
             <Icon name="trace" />
             Example trace
           </Link>

@@ -20,14 +20,17 @@ const UNDRAWN_STEP_MS = 60_000;
 
 export type Results = ReturnType<typeof useResults>;
 
-/** Unless `isExact`, the server may widen the range to round times. */
-export function useResults(asked: api.Scope, isLive: boolean, isExact: boolean) {
+/**
+ * `typed` is the query with all its steps. Each new one gets a new snapshot, even if its rows are asked for alike.
+ * Unless `isExact`, the server may widen the range to round times.
+ */
+export function useResults(asked: api.Scope, typed: string, isLive: boolean, isExact: boolean) {
   // A tail brings only what is stored later, so its first rows must include any that are stamped in the future.
   const scope = isLive ? { ...asked, to: undefined } : { ...asked, round: !isExact && mayRound(asked) };
   const round = refreshes.use();
-  const [rowsSoFar, reportRows] = usePreview<api.Page>([scope, round]);
+  const [rowsSoFar, reportRows] = usePreview<api.Page>([scope, typed, round]);
   const pages = useInfiniteQuery({
-    queryKey: ["rows", scope, round],
+    queryKey: ["rows", scope, typed, round],
     queryFn: ({ pageParam, signal }) =>
       api.search({ ...scope, ...pageParam }, signal, pageParam.cursor ? undefined : reportRows),
     initialPageParam: { limit: FIRST_PAGE_ROWS } as { limit: number; cursor?: string },

@@ -18,6 +18,8 @@ export function setRange({ from, to }: Range, also: Params = {}) {
     why: undefined,
     ...(to !== "now" && { live: undefined }),
   });
+  // "Last hour", chosen again, is another hour.
+  refresh();
 }
 
 /** The range that an answer is of. */

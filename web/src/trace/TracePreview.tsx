@@ -6,10 +6,12 @@ import { plural } from "../ui/numbers";
 import { navigate } from "../url/navigation";
 import { refresh, traceRoute } from "../url/route";
 import { useTrace } from "./queries";
+import { findSpan } from "./tree";
 import { Waterfall } from "./Waterfall";
 
 /** The waterfall alone, for a side panel. */
-export function TracePreview({ traceId, spanId }: { traceId: string; spanId: string | null }) {
+export function TracePreview(props: { traceId: string; spanId: string | null; service: string }) {
+  const { traceId, spanId, service } = props;
   const { data, error } = useTrace(traceId);
   if (!data) return <NoTrace error={error} />;
   const { trace, answer } = data;
@@ -23,8 +25,8 @@ export function TracePreview({ traceId, spanId }: { traceId: string; spanId: str
         trace={trace}
         spans={trace.spans}
         zoom={[0, trace.duration]}
-        selected={trace.spans.find((span) => span.id === spanId)}
-        onSelect={(span) => navigate(traceRoute(traceId, span.id))}
+        selected={findSpan(trace, spanId, service)}
+        onSelect={(span) => navigate(traceRoute(traceId, span.key))}
       />
     </>
   );

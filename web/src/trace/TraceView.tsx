@@ -15,7 +15,7 @@ import { Minimap } from "./Minimap";
 import { useLogs, useTrace } from "./queries";
 import { Facts, SpanPanel, TraceLogsPanel } from "./SpanPanel";
 import { NoTrace } from "./TracePreview";
-import { mentions, visibleSpans, type Span, type Trace } from "./tree";
+import { findSpan, mentions, visibleSpans, type Span, type Trace } from "./tree";
 import { Waterfall, type Zoom } from "./Waterfall";
 
 export function TraceView({ traceId }: { traceId?: string }) {
@@ -91,23 +91,22 @@ function Loaded({ traceId, trace, answer }: { traceId: string; trace: Trace; ans
   }, [trace, folded, find, only, ...zoom]);
   const showAll = () => amend({ find: undefined, only: undefined, zoom: undefined, folded: undefined });
 
-  const selected = trace.spans.find((span) => span.id === params.span);
-  const select = (span?: Span) => span && amend({ span: span.id });
+  const selected = findSpan(trace, params.span, params.service);
+  const select = (span?: Span) => span && amend({ span: span.key, service: undefined });
   const reveal = (span: Span) => {
     if (!spans.includes(span)) showAll();
     select(span);
   };
   const setFolded = (span: Span | undefined, isFolded: boolean) => {
-    const others = [...folded].filter((id) => id !== span?.id);
-    amend({ folded: (isFolded && span?.children.length ? [...others, span.id] : others).join("_") });
+    const others = [...folded].filter((key) => key !== span?.key);
+    amend({ folded: (isFolded && span?.children.length ? [...others, span.key] : others).join("_") });
   };
   const step = (by: number) => () => {
-    // A repeated id would otherwise lead back to its first span for ever.
     const ahead =
       by > 0
         ? spans.slice(spans.indexOf(selected!) + 1)
         : spans.slice(0, Math.max(0, spans.indexOf(selected!))).reverse();
-    select(ahead.find((span) => span.id !== selected?.id));
+    select(ahead[0]);
   };
   const finder = useRef<HTMLInputElement>(null);
   useShortcuts({
@@ -200,7 +199,7 @@ function Loaded({ traceId, trace, answer }: { traceId: string; trace: Trace; ans
               selected={selected}
               onSelect={select}
               folded={folded}
-              onFold={(span) => setFolded(span, !folded.has(span.id))}
+              onFold={(span) => setFolded(span, !folded.has(span.key))}
               logCounts={logCounts}
             />
           )}

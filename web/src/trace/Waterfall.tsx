@@ -40,7 +40,7 @@ export function Waterfall({ trace, spans, zoom, selected, onSelect, folded, onFo
   );
   const row = (index: number) => {
     const span = spans[index]!;
-    const [isFolded, logs] = [folded?.has(span.id), logCounts?.get(span.id)];
+    const [isFolded, logs] = [folded?.has(span.key), logCounts?.get(span.id)];
     const style = {
       "--depth": Math.min(span.depth, INDENT_MAX),
       "--color": `var(${seriesColor(trace.services.get(span.service)!)})`,

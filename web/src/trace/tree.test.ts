@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { buildTrace, visibleSpans, type Span } from "./tree";
+import { buildTrace, findSpan, visibleSpans, type Span } from "./tree";
 
 /** Id, parent, start and end. Times are too large for a double, as real ones are. */
 type Sketch = [string, string | undefined, number, number];
@@ -73,4 +73,23 @@ test("a service has the name that searches know it by", () => {
     return buildTrace([{ resource, scopeSpans: [{ spans: [{ spanId: "a" }] }] }]).spans[0]!.service;
   });
   expect(services).toEqual(["unknown_service", "", "7"]);
+});
+
+test("a server span with its client's id lies between that and its own calls, and is found by itself", () => {
+  const group = (service: string, ...spans: [string, string | undefined, number, number][]) => ({
+    resource: { attributes: [{ key: "service.name", value: { stringValue: service } }] },
+    scopeSpans: [
+      { spans: spans.map(([spanId, parentSpanId, kind, at]) => ({ spanId, parentSpanId, kind, ...times(at) })) },
+    ],
+  });
+  const times = (at: number) => ({ startTimeUnixNano: nanos(at), endTimeUnixNano: nanos(9) });
+  // The server's clock is behind.
+  const trace = buildTrace([
+    group("web", ["r", undefined, 2, 0], ["c", "r", 3, 2]),
+    group("api", ["c", "r", 2, 1], ["d", "c", 3, 3]),
+  ]);
+  expect(outline(trace.spans)).toBe("r .c ..c ...d");
+  expect(trace.spans.map(({ key }) => findSpan(trace, key)?.service)).toEqual(["web", "web", "api", "api"]);
+  expect(findSpan(trace, "c", "api")).toBe(trace.spans[2]);
+  expect(outline(visibleSpans(trace.spans, new Set([trace.spans[2]!.key]), () => true))).toBe("r .c ..c");
 });

@@ -4,9 +4,12 @@
 import { attributeTexts, type OtlpSpan, type ResourceSpans } from "../api/trace";
 
 const STATUS_ERROR = 2;
+const KIND_SERVER = 2;
 
 export interface Span {
   id: string;
+  /** Names it in the address: its id, with a number if an earlier span has that too. */
+  key: string;
   name: string;
   service: string;
   failed: boolean;
@@ -51,6 +54,7 @@ export function buildTrace(resources: ResourceSpans[]): Trace {
     const failed = raw.status?.code === STATUS_ERROR;
     return {
       id: raw.spanId,
+      key: raw.spanId,
       name: raw.name ?? "",
       service,
       failed,
@@ -66,6 +70,12 @@ export function buildTrace(resources: ResourceSpans[]): Trace {
   all.sort((a, b) => a.start - b.start || (a.id < b.id ? -1 : 1));
 
   const spans = arrange(all);
+  const counts = new Map<string, number>();
+  for (const span of spans) {
+    const earlier = counts.get(span.id) ?? 0;
+    if (earlier > 0) span.key += `.${earlier}`;
+    counts.set(span.id, earlier + 1);
+  }
   const roots = spans.filter((span) => !span.parent);
   const longest = roots.reduce(
     (best, root) => (root.end - root.start > best.end - best.start ? root : best),
@@ -82,10 +92,22 @@ export function buildTrace(resources: ResourceSpans[]): Trace {
   };
 }
 
+/** By its key. A row has only an id, so its `service` chooses among the spans that share that. */
+export function findSpan({ spans }: Trace, key?: string | null, service?: string): Span | undefined {
+  return spans.find((span) => span.id === key && span.service === service) ?? spans.find((span) => span.key === key);
+}
+
+/**
+ * Zipkin's libraries give a call's client span and its server span one id. The client is then the server's parent,
+ * and the server is the parent of the spans that name the id.
+ */
 function arrange(all: Span[]): Span[] {
-  const byId = new Map(all.toReversed().map((span) => [span.id, span]));
+  const isServer = (span: Span) => span.raw.kind === KIND_SERVER;
+  const byId = (spans: Span[]) => new Map(spans.toReversed().map((span) => [span.id, span]));
+  const [servers, others] = [byId(all.filter(isServer)), byId(all.filter((span) => !isServer(span)))];
   for (const span of all) {
-    span.parent = byId.get(span.raw.parentSpanId ?? "");
+    const named = span.raw.parentSpanId ?? "";
+    span.parent = (isServer(span) ? others.get(span.id) : undefined) ?? servers.get(named) ?? others.get(named);
     span.parent?.children.push(span);
   }
   const ordered = new Set<Span>();
@@ -129,7 +151,7 @@ export function visibleSpans(spans: Span[], folded: Set<string>, wanted: (span: 
   let foldDepth = Infinity;
   return spans.filter((span) => {
     if (span.depth > foldDepth) return false;
-    foldDepth = folded.has(span.id) ? span.depth : Infinity;
+    foldDepth = folded.has(span.key) ? span.depth : Infinity;
     return kept.has(span);
   });
 }

@@ -32,10 +32,10 @@ export function href({ view, traceId, params }: Route): string {
   return `/${view}${traceId ? `/${traceId}` : ""}${query && `?${query}`}`;
 }
 
-export const traceRoute = (traceId: string, span?: string | null): Route => ({
+export const traceRoute = (traceId: string, span?: string | null, service?: string): Route => ({
   view: "trace",
   traceId,
-  params: { span: span ?? undefined },
+  params: span ? { span, service } : {},
 });
 
 /** The id in lower case, if the text is nothing but a trace id. */

@@ -1,12 +1,12 @@
 //! What `/suspects` and `/difference` report is there, and the searches that they give find it.
 //!
-//! Each test of a fix was seen to fail on the server of commit 79a50df0 or 831e09ac.
+//! Each test of a fix was seen to fail on the server of commit 79a50df0, 831e09ac or 08b98cda.
 
 use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
 use serde_json::{Value, json};
-use stratum_lab::client::Export;
+use stratum_lab::client::{Export, Fleet};
 
-use crate::bed::{Bed, node};
+use crate::bed::{Bed, TIMEOUT, node};
 use crate::causes::child;
 use crate::records::*;
 use crate::search::{ask, line};
@@ -181,6 +181,34 @@ async fn a_storm_among_patterns_that_all_differ_is_a_suspect_on_a_small_node() {
     let answer = ask(&bed, "/suspects", request).await;
     let reason = "web logs “refused” in 25% of its lines, against 0% usually.";
     assert_eq!(answer["suspects"][0]["reason"], reason, "{answer}");
+}
+
+/// Nor can it count so many different times at once.
+#[tokio::test]
+async fn a_node_that_cannot_hold_the_sample_as_one_answer_has_the_same_suspects() {
+    let nodes = [("all", "1GiB"), ("query", "4GiB")];
+    let bed = Bed::start(nodes.map(|it| node(it.0).env("STRATUM_MEMORY", it.1))).await;
+    let start = now() / HOUR * HOUR - HOUR;
+    for minute in 0..10 {
+        let log = |n: u64| {
+            let at = start + minute * 60 * SECOND + n * 1_000_001;
+            match minute == 4 && n.is_multiple_of(10) {
+                true => line(at, "error", "refused", &[]),
+                false => line(at, "info", &format!("request {n} was served"), &[]),
+            }
+        };
+        bed.store(&logs_of("web", (0..55_000).map(log))).await;
+    }
+    let request = during(start, 240, 360);
+    let suspects = async |node: usize| {
+        let node = Fleet::new([bed.client(node).clone()]).with_retry_timeout(TIMEOUT);
+        let route = "/api/v1/search/suspects";
+        let answer = node.retry(|it| it.search(route, &request)).await.unwrap();
+        ["suspects", "selection", "baseline"].map(|it| answer[it].clone())
+    };
+    let small = suspects(0).await;
+    assert_eq!(small[0][0]["service"], "web", "{small:?}");
+    assert_eq!(small, suspects(1).await);
 }
 
 #[tokio::test]

@@ -4,14 +4,15 @@
 //! `stratum-suspects` judges them.
 
 mod evidence;
+mod pieces;
 mod rows;
 mod sample;
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::AsArray;
 use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use stratum_model::{HOUR, Nanos, SECOND, Signal, TimeRange};
+use stratum_model::{HOUR, Nanos, SECOND, TimeRange};
 use stratum_plan::Predicate;
 use stratum_search::{GROUPS_MAX, Search};
 use stratum_suspects::Focus;
@@ -19,7 +20,7 @@ use tokio::sync::Semaphore;
 
 use self::{
     evidence::{Evidence, evidence},
-    sample::{Sample, count_in},
+    sample::{Rows, Sample, count_in},
 };
 use super::{
     context::{Route, SearchContext},
@@ -140,12 +141,11 @@ impl Route for SuspectsRequest {
 
         // Traces that are half read would look broken, so a preview names nobody.
         let (tables, permit) = match context.is_preview() || sample.windows.is_empty() {
-            true => (Vec::new(), None),
+            true => (Rows::default(), None),
             false => {
                 let permit = COMPARISONS.acquire().await;
                 sample.count_storms(&mut context).await?;
-                let requests = [Signal::Spans, Signal::Logs].map(|it| sample.request(it));
-                (context.scan_all(requests.into()).await?, Some(permit))
+                (sample.read(&mut context).await?, Some(permit))
             }
         };
         let work = move |context: SearchContext| {
@@ -165,9 +165,8 @@ fn sides(selected: TimeRange, around: TimeRange, now: Nanos) -> [Vec<TimeRange>;
     })
 }
 
-/// `tables` are the sample's spans and its logs.
 fn compare<'t>(
-    tables: &'t [RecordBatch],
+    tables: &'t Rows,
     sample: &'t Sample,
     selected: TimeRange,
     focus: &'t [String],
@@ -178,8 +177,8 @@ fn compare<'t>(
         services: &services,
         selected: matching.as_deref(),
     };
-    let spans: Vec<_> = tables.first().into_iter().flat_map(rows::spans).collect();
-    let lines = tables.get(1).map_or(Vec::new(), |it| sample.lines(it));
+    let spans: Vec<_> = tables.spans.iter().flat_map(rows::spans).collect();
+    let lines = sample.lines(&tables.logs);
     let verdict = stratum_suspects::find(&spans, &lines, &sample.windows, selected, focus);
     let suspects = verdict.suspects.iter().map(|suspect| SuspectReply {
         service: suspect.service,

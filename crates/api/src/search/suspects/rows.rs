@@ -31,9 +31,11 @@ pub fn columns(signal: Signal, listed: Option<&Predicate>) -> Vec<Scalar> {
     columns.push(Fixed::severity(signal).into());
     columns.extend(match signal {
         Signal::Logs => vec![Scalar::from(Fixed::Body).extract(Extraction::Pattern)],
-        Signal::Spans => [Fixed::Name, Fixed::ParentSpanId, Fixed::Duration]
-            .map(Scalar::from)
-            .into(),
+        Signal::Spans => {
+            let is_server = Predicate::In(Fixed::Kind.into(), vec!["SERVER".into()]);
+            let fixed = [Fixed::Name, Fixed::ParentSpanId, Fixed::Duration].map(Scalar::from);
+            [&fixed[..], &[Scalar::Test(is_server.into())]].concat()
+        }
     });
     let listed = listed.filter(|_| signal == Signal::Logs);
     columns.extend(listed.map(|it| Scalar::Test(it.clone().into())));
@@ -69,16 +71,22 @@ pub fn spans(table: &RecordBatch) -> impl Iterator<Item = Span<'_>> {
         name: text(table, 7, row).unwrap_or(UNNAMED),
         parent_span_id: text(table, 8, row),
         duration: table.column(9).as_primitive::<Int64Type>().value(row),
+        is_server: is_true(table, 10, row),
     })
 }
 
 pub fn lines(table: &RecordBatch) -> impl Iterator<Item = Line<'_>> {
-    let listed = table.columns().get(IS_LISTED);
-    let listed = listed.and_then(|it| it.as_boolean_opt());
     origins(table).map(move |(row, origin)| Line {
         origin,
         is_error: text(table, 6, row).map(|level| ["WARN", "ERROR", "FATAL"].contains(&level)),
         pattern: text(table, 7, row).unwrap_or_default(),
-        is_listed: listed.is_some_and(|it| it.is_valid(row) && it.value(row)),
+        is_listed: is_true(table, IS_LISTED, row),
     })
+}
+
+/// False too if the table has no such test.
+fn is_true(table: &RecordBatch, column: usize, row: usize) -> bool {
+    let tests = table.columns().get(column);
+    let tests = tests.and_then(|it| it.as_boolean_opt());
+    tests.is_some_and(|it| it.is_valid(row) && it.value(row))
 }

@@ -9,6 +9,7 @@
 //!    Lines that repeat at one time outside traces are counted exactly, and get their due share.
 
 use std::{
+    cmp::Reverse,
     collections::{HashMap, HashSet},
     iter::{repeat_n, zip},
 };
@@ -26,7 +27,10 @@ use stratum_plan::{
 use stratum_search::{Search, in_traces_by_reading};
 use stratum_suspects::{Counts, Line};
 
-use super::rows::{self, text};
+use super::{
+    pieces::scan_in_pieces,
+    rows::{self, text},
+};
 use crate::{
     failure::Failure,
     search::context::{SearchContext, unreadable},
@@ -45,6 +49,13 @@ const LISTED_TRACES_MAX: f64 = 2000.0;
 const STORMS_MAX: usize = 5000;
 /// A storm is due at least so many rows of the sample.
 const STORM_ROWS_MIN: f64 = 5.0;
+
+/// Those of a sample, in any order.
+#[derive(Default)]
+pub struct Rows {
+    pub spans: Vec<RecordBatch>,
+    pub logs: Vec<RecordBatch>,
+}
 
 /// Which rows to compare.
 #[derive(Default)]
@@ -185,10 +196,13 @@ impl Sample {
 
         let request = count(times, vec![Fixed::Time.into()], Predicate::TRUE);
         let request = request.ordered_by([SortKey::descending(1), SortKey::ascending(0)]);
-        let busy = context.scan(request.limited_to(STORMS_MAX)).await?;
-        let busy = with_at_least(&busy, storm_rows)?;
-        let busy = busy.column(0).as_primitive::<TimestampNanosecondType>();
-        let busy = busy.values().iter().map(|&it| TimeRange::at(it));
+        let [pieces] = scan_in_pieces(context, [request.limited_to(STORMS_MAX)]).await?;
+        let busy = pieces.iter().flat_map(|piece| {
+            let times = piece.column(0).as_primitive::<TimestampNanosecondType>();
+            zip(counts_in(piece), times.values().iter().map(Reverse))
+        });
+        let busy = busy.filter(|it| *it.0 as f64 >= storm_rows);
+        let busy = (busy.k_largest(STORMS_MAX)).map(|(_, Reverse(&time))| TimeRange::at(time));
         let Some(times) = busy.reduce(TimeRange::hull) else {
             return Ok(());
         };
@@ -214,21 +228,28 @@ impl Sample {
         Ok(())
     }
 
-    /// The lines of `logs`, the answer to [`Self::request`], with each storm at its due share.
-    pub fn lines<'t>(&'t self, logs: &'t RecordBatch) -> Vec<Line<'t>> {
+    pub async fn read(&self, context: &mut SearchContext) -> Result<Rows, Failure> {
+        let requests = [Signal::Spans, Signal::Logs].map(|it| self.request(it));
+        let [spans, logs] = scan_in_pieces(context, requests).await?;
+        Ok(Rows { spans, logs })
+    }
+
+    /// The lines of `logs`, which [`Self::read`] gave, with each storm at its due share.
+    pub fn lines<'t>(&'t self, logs: &'t [RecordBatch]) -> Vec<Line<'t>> {
+        let read = logs.iter().flat_map(rows::lines);
         let Some(storms) = &self.storms else {
-            return rows::lines(logs).collect();
+            return read.collect();
         };
         let share = self.untraced.as_ref().map_or(self.share, |it| it.1);
         let counted: HashSet<_> = rows::lines(storms).collect();
         let due = rows::lines(storms).zip(counts_in(storms));
         let due =
             due.flat_map(|(line, &rows)| repeat_n(line, (rows as f64 * share).round() as usize));
-        let others = rows::lines(logs).filter(|it| !counted.contains(it));
+        let others = read.filter(|it| !counted.contains(it));
         others.chain(due).collect()
     }
 
-    pub fn request(&self, signal: Signal) -> ScanRequest {
+    fn request(&self, signal: Signal) -> ScanRequest {
         let (times, among) = self.bounds(self.services.as_deref());
         let listed = self.listed.iter().chain(self.matching.iter().flatten());
         let traces = [

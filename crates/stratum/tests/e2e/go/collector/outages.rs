@@ -209,7 +209,7 @@ fn default_queue_mib(grown_mib: u64, free_mib: u64) -> u64 {
     let disk = format!(
         r#"stat() {{ case "$*" in *system*) echo {free_mib};; *grpc__logs) echo {grown_mib};; *) echo 0;; esac; echo '<<20'; }}
         fallocate() {{ :; }}
-        OTELCOL=true; source "$0""#
+        export -f stat fallocate; OTELCOL=true exec "$0" "$@""#
     );
     let collector = Collector::new("otlp_grpc");
     let (script, config) = ("deploy/collector.sh", collector.folder().join("0.yaml"));
@@ -303,8 +303,8 @@ async fn on_a_full_disk_tiny_requests_are_held_up_before_they_outgrow_their_room
 /// As Bash 5.0 and older would, for a here-string.
 #[test]
 fn the_script_needs_no_temporary_file() {
-    let full = r#"fallocate() { :; }; trap '' XFSZ; ulimit -f 0
-        BASH_COMPAT=50 OTELCOL=true STRATUM_QUEUE_BYTES=16; source "$0""#;
+    let full = r#"fallocate() { :; }; export -f fallocate; trap '' XFSZ; ulimit -f 0
+        BASH_COMPAT=50 OTELCOL=true STRATUM_QUEUE_BYTES=16 exec "$0" "$@""#;
     let collector = Collector::new("otlp_grpc");
     let mut bash = Command::new("bash");
     bash.args(["-c", full, "deploy/collector.sh"]);
@@ -315,6 +315,23 @@ fn the_script_needs_no_temporary_file() {
         said.ends_with("BYTES=16\n") && !said.contains("temp file"),
         "{said}"
     );
+}
+
+/// Bash 5.2 fails if it runs a trap between two substitutions of one command. The signal is sent once
+/// the script catches it, which is bit 14 of `SigCgt`.
+#[test]
+fn the_script_ends_well_whatever_it_is_doing_when_it_is_told_to_stop() {
+    let signalled = r#"mkdir() {
+            until grep -Eq '^SigCgt:.*[4-7c-f]...$' /proc/$SCRIPT/status; do sleep 0.01; done
+            : "$(kill -TERM $SCRIPT)" "$(command mkdir "$@")"
+        }
+        export -f mkdir; SCRIPT=$$ OTELCOL=true STRATUM_QUEUE_BYTES=16 exec "$0" "$@""#;
+    let collector = Collector::new("otlp_grpc");
+    let mut bash = Command::new("bash");
+    bash.args(["-c", signalled, "deploy/collector.sh"]);
+    bash.arg(collector.folder().join("0.yaml"));
+    let ended = bash.current_dir(repository()).output().unwrap();
+    assert!(ended.status.success(), "{ended:?}");
 }
 
 async fn restart_for_a_link(collector: &Collector) {

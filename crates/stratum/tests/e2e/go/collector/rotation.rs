@@ -137,13 +137,17 @@ async fn known_issue_a_shorter_file_that_follows_one_with_the_same_16_kib_is_ski
     assert_eq!(tail.stored().await.len(), 4, "the later file is read");
 }
 
-/// As with cronolog, `app.log` is a link to the file of the day. Each line comes in a poll of its own.
+/// As with cronolog, `app.log` is a link to the file of the day.
 async fn assert_a_linked_file_is_stored_once(collector: Collector, name: &str, lines: &[&str]) {
     fs::write(collector.folder().join(name), "").unwrap();
     symlink(name, collector.folder().join("app.log")).unwrap();
-    let mut tail = Tail::start(collector).await;
+    assert_each_is_stored_once(Tail::start(collector).await, "app", lines).await;
+}
+
+/// Each line comes in a poll of its own.
+async fn assert_each_is_stored_once(mut tail: Tail, file: &str, lines: &[&str]) {
     for line in lines {
-        tail.collector.append("app", &format!("{line}\n"));
+        tail.collector.append(file, &format!("{line}\n"));
         tail.settle().await;
     }
     let (stored, written) = (tail.stored().await, lines.join("\n").lines().count());
@@ -304,6 +308,94 @@ async fn a_link_is_read_if_the_settings_exclude_its_file() {
     let dated = collector.folder().join("**/*.{log,txt}.2027*");
     collector.set(json!({ "receivers": { "file_log": { "exclude": [dated] } } }));
     assert_a_linked_file_is_stored_once(collector, "app.log.20270104", &["1", "2"]).await;
+}
+
+/// As `rotatelogs -L` makes it. That name is the one to exclude, since it needs no restart at the next rotation.
+#[tokio::test]
+async fn a_hard_link_is_excluded() {
+    let collector = through_script();
+    let [link, file] = ["app.log", "app.log.20270104"].map(|it| collector.folder().join(it));
+    fs::write(&file, "").unwrap();
+    fs::hard_link(file, &link).unwrap();
+    let mut tail = Tail::start(collector).await;
+    tail.settle().await;
+    let said = format!("excluding the link {}\n", link.display());
+    assert!(tail.collector.output().contains(&said));
+    assert_each_is_stored_once(tail, "app", &["1", "2"]).await;
+}
+
+#[tokio::test]
+async fn what_is_found_through_a_link_to_a_folder_is_excluded() {
+    let check = async |pattern: &str| {
+        let mut collector = through_script();
+        let folder = collector.folder().to_owned();
+        fs::create_dir_all(folder.join("v1/logs/web")).unwrap();
+        symlink("v1", folder.join("current")).unwrap();
+        collector.append("v1/logs/web/app", "");
+        let include = ["marker.log", pattern].map(|it| folder.join(it));
+        collector.set(json!({ "receivers": { "file_log": { "include": include } } }));
+        let tail = Tail::start(collector).await;
+        assert_each_is_stored_once(tail, "current/logs/web/app", &["1", "2"]).await;
+    };
+    tokio::join!(check("*/logs/web/*.log"), check("**/*.log"));
+}
+
+#[tokio::test]
+async fn a_link_is_excluded_though_a_pattern_with_braces_finds_its_file() {
+    let mut collector = through_script();
+    let include = [collector.folder().join("{app,marker}.log{,.{[0-9]*,old}}")];
+    collector.set(json!({ "receivers": { "file_log": { "include": include } } }));
+    assert_a_linked_file_is_stored_once(collector, "app.log.20270104", &["1", "2"]).await;
+}
+
+/// Both read `other.log`, each under one name.
+#[tokio::test]
+async fn each_receiver_excludes_its_own_links() {
+    let mut collector = through_script();
+    let folder = collector.folder().to_owned();
+    fs::create_dir(folder.join("web")).unwrap();
+    collector.append("web/app-1", "");
+    symlink("app-1.log", folder.join("web/app.log")).unwrap();
+    collector.append("web/other", "0\n");
+    symlink("web/other.log", folder.join("other.log")).unwrap();
+    let second = json!({ "include": [folder.join("web/*.log")], "start_at": "beginning" });
+    let pipeline = json!({ "receivers": ["file_log", "file_log/web"] });
+    collector.set(json!({
+        "receivers": { "file_log/web": second },
+        "service": { "pipelines": { "logs/files": pipeline } },
+    }));
+    let mut tail = Tail::start(collector).await;
+    for line in ["1", "2"] {
+        tail.collector.append("web/app", &format!("{line}\n"));
+        let from = format!("logs WHERE body = '{line}'");
+        let stored = async || tail.bed.count(&from).await;
+        eventually("the line is stored", stored, |count| *count > 0).await;
+    }
+    let stored = async || tail.bed.count("logs WHERE body = '0'").await;
+    eventually("both have read it", stored, |count| *count == 2).await;
+    let lines = [
+        "app-1.log: 1",
+        "app-1.log: 2",
+        "other.log: 0",
+        "other.log: 0",
+    ];
+    assert_eq!(tail.stored().await, lines);
+}
+
+/// The link goes as the script locks a queue.
+#[tokio::test]
+async fn a_link_that_is_moved_as_the_script_starts_is_excluded() {
+    let mut collector = beside_a_link();
+    let [link, functions] = ["other.log", "functions"].map(|it| collector.folder().join(it));
+    let flock = format!("flock() {{ rm -f {}; }}", link.display());
+    fs::write(&functions, flock).unwrap();
+    fs::create_dir(collector.folder().join("state")).unwrap();
+    fs::write(collector.folder().join("state/exporter_idle"), "-").unwrap();
+    let env = [("BASH_ENV", functions.to_str().unwrap())];
+    collector.start("http://127.0.0.1:1", &env);
+    let output = async || collector.output();
+    let output = eventually("it has started", output, |it| it.contains("is ready")).await;
+    assert!(!link.exists() && output.contains(&format!("the link {}\n", link.display())));
 }
 
 /// What was written since the last poll is all that `copytruncate` can cut off.

@@ -1,0 +1,17 @@
+# N: The Collector's script can miss a SIGINT, or fail at a SIGTERM
+
+- **State:** fixed
+- **Found by:** one of some 550 stops at random moments, which did not end
+- **Test:** `go::collector::outages::the_script_ends_well_whatever_it_is_doing_when_it_is_told_to_stop`, which fails with the script of 08b98cd
+
+## How it showed
+A loop like the script's got 5,000 signals under Bash 5.2. It never ended after seven of the SIGINTs. After nine signals of either kind it exited with 2, for a syntax error in its trap. That kills the Collector, which then reads lines again.
+
+## Cause
+Bash can drop a SIGINT that comes as a command ends, and misreads a trap that it runs while it parses `$(…)`.
+
+## Fix
+The process that gets the signals only waits, and closes a pipe at the first. A second process does the work, ignores signals, and stops once that pipe is closed. All of 16,000 such stops ended.
+
+## Cost
+One more process. If a further signal comes just as the script ends, its exit code can be 255.
