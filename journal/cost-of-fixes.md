@@ -440,3 +440,4 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | While a tenant's claim on the leader's room for ids is unmet, other tenants' calls share a third of that room or more, and those beyond it are sent again | [N](bugs/N-small-tenants-starve-a-claim-on-ids.md) |
 | `collector.sh` is two processes, and restarts the Collector for hard links and linked folders too | [N](bugs/N-the-collectors-script-misses-links.md) |
 | The web UI reads the rows, the histogram and the fields again when only a `stats` step changes | [N](bugs/N-a-new-step-reads-an-old-snapshot.md) |
+| A folder whose `data/` is a link or on another disk has `data/.stratum-disk` and `data.elsewhere`, and is not used with the second alone. Each check of a folder takes one or two more `stat` calls | [N](bugs/N-an-unmounted-data-disk-takes-writes.md) |

@@ -468,3 +468,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-suspects-are-refused-on-a-small-node.md) | A node of 1 GiB refuses suspects for ten minutes of logs | fixed | `evidence::a_node_that_cannot_hold_the_sample_as_one_answer_has_the_same_suspects` |
 | [N](N-a-new-step-reads-an-old-snapshot.md) | The web UI answers a new `stats` step from the snapshot of the search before it | fixed | `web/e2e/figures.test.ts` |
 | [N](N-a-server-span-shares-its-clients-id.md) | A server span with its client's id is misplaced, cannot be opened, and is not suspected | fixed | `tests::the_suspects_are_the_same_where_clients_and_servers_share_ids` |
+| [N](N-an-unmounted-data-disk-takes-writes.md) | Writes are acknowledged into the mount point of a `data/` whose disk is not mounted | fixed | `folder_disk::tests::nothing_is_written_in_the_place_of_a_disk_that_is_not_mounted` |

@@ -6,7 +6,7 @@
 //! while the path leads to the same inode, and counts only if it still does afterwards.
 //!
 //! A folder that is a mount point is moved by moving what it holds. So one of the store's main
-//! directories must be the same too.
+//! directories must be the same too, and a `data/` on another disk must be there (`folder_disk`).
 //!
 //! A file is durable only if the entries of all the directories above it are. So each is synced
 //! before this process first writes below it, whoever made it.
@@ -35,7 +35,7 @@ use object_store::{
 use parking_lot::Mutex;
 use stratum_model::Kind;
 
-use crate::{folder_links, folder_listing::FolderListing, folder_write};
+use crate::{folder_disk, folder_links, folder_listing::FolderListing, folder_write};
 
 /// Any one of them may be lost, or be set aside by a recovery.
 const MAIN_DIRECTORIES: [&str; 3] = ["cluster", "catalog", "data"];
@@ -116,6 +116,7 @@ impl Root {
                 self.path.display()
             )));
         }
+        folder_disk::check(&self.path)?;
         for (name, seen) in MAIN_DIRECTORIES.iter().zip(&self.main) {
             if seen.get().is_none()
                 && let Ok(directory) = Directory::open(self.path.join(name))
@@ -227,7 +228,9 @@ impl Folder {
     async fn write(&self, object: &Path, payload: PutPayload, may_replace: bool) -> Result<String> {
         self.prepare_directories(object).await?;
         let file = self.root.path.join(object.as_ref());
+        let root = self.root.clone();
         let write = move || {
+            folder_disk::mark(&root.path);
             folder_write::write(&file, &payload, may_replace).map_err(|error| {
                 let path = file.display().to_string();
                 match error.kind() {

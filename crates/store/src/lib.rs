@@ -18,6 +18,7 @@ mod date;
 mod error;
 pub mod faulty;
 mod folder;
+mod folder_disk;
 mod folder_links;
 mod folder_listing;
 pub mod folder_owner;
@@ -137,7 +138,8 @@ impl Store {
         Some(&self.bucket.backend.folder.as_ref()?.path)
     }
 
-    /// Fails if the store is a folder that is no longer at its path, as then every request does.
+    /// Fails if the store is a folder that is no longer at its path, or lacks the disk of its `data/`, as
+    /// then every request does.
     pub fn check_in_place(&self) -> std::io::Result<()> {
         (self.bucket.backend.folder.as_ref()).map_or(Ok(()), |root| root.check())
     }
