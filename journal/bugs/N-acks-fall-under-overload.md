@@ -81,8 +81,24 @@ By fix 6, files stay without bloom filters for as long as a node that was swampe
 
 ## Still open
 The margin is small. Under overload the last seven runs acked 172,000 to 189,000 a second whatever their peak, so a peak of about 230,000 would fail, and ones of 217,000 and 224,000 have been seen. On 646a48f [seven more runs](../lab-runs.md) passed, at 82 to 105%. No run was made on an idle machine, or of an overload longer than a minute.
-On eb3ed82 two of three runs **failed**, at 72% and 79%, on a machine whose other cores were full. [Eight runs that compared it with 3207f60](../lab-runs.md#the-last-fixes) showed no difference. No test in `make test` shows it, since it is a rate and fails only at times.
+On eb3ed82 two of three runs **failed**, at 72% and 79%, on a machine whose other cores were full. [Eight runs that compared it with 3207f60](../lab-runs.md#the-last-fixes) showed no difference.
 A node that is started at a niceness of 9 or more has no room for the order of fix 1.
+
+### Where the rest goes
+Two runs of 08b98cd, at a load of about 100, had their servers' threads timed every 5 s. Seed 64019 **failed**, with 134,000 of a peak of 178,000. Seed 64021 passed, with 145,000 of 107,000.
+
+| | at the peak | under overload |
+|---|--:|--:|
+| the share of the core that the servers had | 67 to 97% | 92 to 97% |
+| of their time, the threads of connections, which refuse | 12 to 23% | 20 to 34% |
+| the catalog's threads | 17 to 28% | 17 to 31% |
+| the middle ack, in the failed run | 0.6 to 4.3 s | 4.7 to 7.1 s, and some pass the client's 10 s |
+| thousands of records a second that were repeats | up to 4 | up to 12 |
+
+So the core is never idle, and the catalog is not starved. To refuse four requests in five takes 10 to 15 more points of it, and clients that gave up take a few more. That leaves little over 80% where the core's speed is steady.
+It is not steady: the two peaks, of one build and minutes apart, differ by two thirds. What is left to try is to make refusals cheaper still, and [the ways not to read their bodies](../overload.md#what-a-refusal-costs) were turned down.
+
+**No test in `make test` can show it.** Every step is right, and only the ratio of two processor times is at fault. A paused clock counts no processor time. With a real one the same build passes or fails by the machine's state, so a test that was expected to fail would itself fail the build at times.
 
 ## Review
 A second engineer made the last seven runs, and undid or broke each of these in turn:

@@ -53,4 +53,4 @@ The searches over 3,000 services were not tried again: on so busy a machine thei
 ## Still open
 
 Three results of earlier builds have not come again, and so are not explained: rare refusals that took over 10 s in a silent bucket, a join that was refused for its memory, and searches of 50 s over 3,000 services.
-None lost a record or gave a wrong answer. No test can show them, since no run of this code has.
+None lost a record or gave a wrong answer. No test can show them. A test that is expected to fail must fail every time, and these have no known trigger: the faults under which the first two came were dealt again, and passed. The third is a time on a benchmark, which no test asserts.
