@@ -441,3 +441,4 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | `collector.sh` is two processes, and restarts the Collector for hard links and linked folders too | [N](bugs/N-the-collectors-script-misses-links.md) |
 | The web UI reads the rows, the histogram and the fields again when only a `stats` step changes | [N](bugs/N-a-new-step-reads-an-old-snapshot.md) |
 | A folder whose `data/` is a link or on another disk has `data/.stratum-disk` and `data.elsewhere`, and is not used with the second alone. Each check of a folder takes one or two more `stat` calls | [N](bugs/N-an-unmounted-data-disk-takes-writes.md) |
+| A decimal beside a computed `DOUBLE` is a `DOUBLE` in `UNION`, `VALUES`, `coalesce` and their like. A decimal takes longer to become a float, also in arithmetic with a literal. `x ~ a \|\| b` outside a condition is a 400, and so is `NULLS FIRST` in a distinct list of lists. Such lists are sorted, and their statements are not shuffled | [N](bugs/N-a-case-narrows-its-results.md#cost), [N](bugs/N-a-decimal-misses-its-float.md#cost), [N](bugs/N-a-joined-pattern-binds-otherwise.md), [N](bugs/N-distinct-values-come-in-any-order.md) |

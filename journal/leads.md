@@ -5,8 +5,6 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 **Seen, with no test**
 - `stratum ingest` loses lines of the replicas `worker.log` and `worker.2.log` once they are rotated, and warns. It doubled one line without a date, once, under `copytruncate` across an upgrade. These were seen on 831e09a, and may be gone.
 - `stratum ingest` gives a lone late line in another layout a borrowed time. It stores an encrypted file that has a header of text, with exit 5. On 831e09a it lost the level of JSON within Docker's JSON, read Python's `"level": 40` as WARN, and made a service for each day of `20270103-app.log`.
-- SQL differs from PostgreSQL: `CASE … extract(hour …) END / 7` divides as integers, distinct lists of lists are not sorted, and a rounded float loses its trailing zeros as a key or in a `CASE`. `0.1::numeric + 0.2 = 0.3` is false, since `0.2` is a `DOUBLE`. `ILIKE '%i%'` counts fewer rows, probably for `İ`. On 831e09a `x ~ a || b` bound otherwise, and `lead(date, 1, timestamp)` dropped the default's time of day.
-- Deeply nested `UNION` and `EXCEPT` of floats can fail with "No field named". `query rowsort` in `samples.slt` seems not to sort without a type.
 - `recover --keep-all` doubled about 300 rows, with exit 3, in one random history of repeated losses and returns. Probably merges shared a lost input.
 - `stddev` in a sliding window takes about eight times as long.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.

@@ -1,8 +1,8 @@
 # N: A `CASE` narrows its results, and a float beside a decimal becomes one
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of the fix of [the type of a `CASE`](N-a-case-has-the-type-of-its-first-result.md)
-- **Test:** `sql::scripts::case_types` and `sql::scripts::rounded_decimals`. Statements like their new ones were seen to fail on the server of ed3cd313. Open: `sql::scripts::known_issue_a_float_beside_a_decimal_in_a_union_becomes_one`
+- **Test:** `sql::scripts::case_types` and `sql::scripts::rounded_decimals`. Statements like their new ones were seen to fail on the server of ed3cd313. And `sql::scripts::floats_beside_decimals`, whose statements were seen to fail on the server of 08b98cd
 
 ## How it showed
 831e09a answered all four rightly.
@@ -22,6 +22,10 @@ The text of a rounded decimal looked for a bare literal.
 `lag` and `lead` get their types as they are planned, which also keeps a decimal from being divided by a rounded default. Beside a `DOUBLE` that is no literal, the other results are floats (`sql::dialect::planned_types`, `numbers`).
 Whether a half is rounded to even goes by the results of a `CASE`, and no longer by its conditions too (`casts`).
 
-## Still open
-In `UNION`, `coalesce`, `greatest` and `least`, a `DOUBLE` beside a decimal still becomes a decimal of 15 places, as in c796b1d. So `1e-20` becomes 0, and a cast to an integer rounds its half away from zero. Cast the decimal to `DOUBLE`.
-The cure for `CASE` should serve, but has not been tried: a union must first tell a literal, which is a decimal in SQL, from a true float.
+## Everywhere else
+A `DOUBLE` beside a decimal also became a decimal of 15 places in `UNION`, `EXCEPT`, `INTERSECT`, `VALUES`, `coalesce`, `greatest`, `least`, `nullif`, `ARRAY[…]`, `lag`, `IN`, `BETWEEN`, `IS DISTINCT FROM`, `ALL` and the operand of a `CASE`.
+So `1e-20` was 0, and a NaN was a 400. One rule now serves them all: beside a float that is no literal, the decimals become floats (`sql::dialect::decimals`).
+A union's coercion starts from the types that it was planned with, so it is built anew once those of its first side have changed.
+
+## Cost
+Such a result is a `float` in the answer, and no longer a `decimal`. An average of integers is a float here, so a decimal beside one keeps only 17 digits.

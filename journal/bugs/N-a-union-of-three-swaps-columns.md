@@ -12,3 +12,5 @@ The third query widens the types, so casts are put above the union of the first 
 
 ## Fix
 The rule is kept from a union whose inner one has a side with other names (`sql::dialect::rules`).
+
+On 08b98cd a filter above such a union still failed with "No field named", where a side had the same names under a table's, as `t.b` for `b`. The table is now compared too.

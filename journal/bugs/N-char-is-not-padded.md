@@ -1,7 +1,7 @@
 # N: A cast to `CHAR(n)` cuts a text, but does not pad it
 
-- **State:** fixed
-- **Test:** `sql::scripts::padding`, which was seen to fail with 3207f60
+- **State:** partly fixed
+- **Test:** `sql::scripts::padding`, which was seen to fail with 3207f60; open: `sql::scripts::known_issue_a_short_char_that_is_mixed_with_other_texts_is_refused`
 
 ## How it showed
 `CAST('a' AS CHAR(3))` gave `a`. PostgreSQL 15 gives `a` and two spaces, and ignores a `CHAR`'s trailing spaces in `=`, `length` and `||`.
@@ -16,8 +16,8 @@ A quoted literal that is compared with a `CHAR` is trimmed. `CHARACTER(n)` and `
 
 Two simpler cures were turned down. A refusal of the type would also refuse `CAST(trace_id AS CHAR(8))`, which was right. Padding alone would make `CAST(level AS CHAR(8)) = 'INFO'` false.
 
-## Cost
-These are refused by name, with the advice to cast to `TEXT`. The first two fail only when such a row is met.
+## Still open
+No answer is known to be wrong. But these are refused by name, with the advice to cast to `TEXT`. The first two fail only when such a row is met.
 
 - Any other text that ends in a space and meets a `CHAR`. PostgreSQL counts that space in a `TEXT` and not in a `VARCHAR`, which the plan does not tell apart.
 - A `CHAR` that needs padding, if `CASE`, `coalesce`, `UNION` or the like mixes it with other texts and the statement shows such a mixture. Each row would need its own width.

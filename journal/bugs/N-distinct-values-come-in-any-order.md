@@ -15,8 +15,10 @@ DataFusion keeps distinct values in a hash set. Its planner takes a number in an
 The values are sorted as the result is made (`sql::dialect::aggregates`). Such a number is dropped (`syntax`).
 
 ## Cost
-A statement with such an aggregate is not shuffled. Lists of lists, of maps and of structs still come in any order.
+A statement with such an aggregate is not shuffled.
 
 ## Review
 A second engineer put 1,000 random lists to PostgreSQL, some of them shuffled. `(array_agg(DISTINCT x))[1]` still gave any value, since the planner makes `nth_value` of it, and a list beside `corr(DISTINCT …)` lost its `DISTINCT` and so its order.
-Both are fixed, with cases in the same test. Distinct lists of lists are still in no order, and so may those of intervals be beside other distinct aggregates.
+Both are fixed, with cases in the same test. Distinct intervals may be in no order beside other distinct aggregates.
+
+Distinct lists, structs and maps were still in no order on 08b98cd, and are now sorted. `NULLS FIRST` or `NULLS LAST` there also moved the NULLs within each list, so it is refused by name where it is not the default.

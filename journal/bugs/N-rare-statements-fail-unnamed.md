@@ -59,6 +59,7 @@ Each is a 400.
 | | instead |
 |---|---|
 | Within another correlated subquery or a recursion, a test of `CASE` that has a subquery or `random()` does not guard a correlated subquery. The error is "Divide by zero", or that of the cast | Divide by `nullif(k, 0)`, or use `TRY_CAST` |
+| A list beside a value that is a decimal of another type, or a list of decimals beside another number, in `<> ALL`, `\|\|` or a function of lists. The error is "Failed to coerce arguments" | Use `NOT IN`, or cast the value to the type of the items |
 | Seed 31011061 of `differential.py`: in the plan for little memory, the input of a merge join is not sorted as DataFusion's check requires. It is refused by name | Read fewer rows, so that the usual plan fits |
 
 About one in 1,000 statements of `postgres_names.py` used to fail with a "Schema error", and not all were traced. Of 4,000 from seed 41,000,000 none does, but nor does any with 3207f60.

@@ -150,7 +150,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-array-agg-takes-quadratic-time.md) | A large `array_agg` runs out of time, not memory, and a test fails now and then | fixed | `tests::hostile::memory::a_large_constant_that_is_copied_for_every_row_ends_alone` |
 | [N](N-block-without-identity-is-doubled.md) | A block without an identity is doubled if its 200 is lost | open | `known_issue_a_block_without_an_identity_is_doubled_if_its_ack_is_lost` |
 | [N](N-both-copies-of-ids-are-lost.md) | Retries are doubled once `ids/` and `id-copies/` have both been lost | partly fixed | `known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once` |
-| [N](N-char-is-not-padded.md) | A cast to `CHAR(n)` cuts a text, but does not pad it | fixed | `sql::scripts::padding` |
+| [N](N-char-is-not-padded.md) | A cast to `CHAR(n)` cuts a text, but does not pad it | partly fixed | `sql::scripts::padding`; open: `known_issue_a_short_char_that_is_mixed_with_other_texts_is_refused` |
 | [N](N-checks-of-simulated-recoveries.md) | Three checks of the simulated recoveries asked for what no recovery can know | fixed | `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost` |
 | [N](N-copies-of-commits-pile-up.md) | Copies of commits that cannot be deleted make every takeover slower | fixed | `simulation::scenarios::copies_of_commits_that_could_not_be_deleted_do_not_slow_a_takeover` |
 | [N](N-deposed-leaders-copy.md) | A deposed leader's copy of a commit outlasts the true one | fixed | `simulation::scenarios::a_deposed_leaders_copy_of_a_commit_is_never_the_only_one_left` |
@@ -458,7 +458,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-killed-recovery-raises-a-false-alarm.md) | A recovery that is killed and run again says that ids are forgotten | open | none |
 | [N](N-a-union-of-three-swaps-columns.md) | A union of three swaps the columns of its second query | fixed | `sql::scripts::nested_unions` |
 | [N](N-a-quotient-has-four-places.md) | A quotient by a wide decimal is cut off at four places | fixed | `sql::scripts::quotients` |
-| [N](N-a-case-narrows-its-results.md) | A `CASE` narrows its results, and a float beside a decimal becomes one | partly fixed | `sql::scripts::case_types`; open: `known_issue_a_float_beside_a_decimal_in_a_union_becomes_one` |
+| [N](N-a-case-narrows-its-results.md) | A `CASE` narrows its results, and a float beside a decimal becomes one | fixed | `sql::scripts::floats_beside_decimals` |
 | [N](N-a-tests-times-reach-a-whole-millisecond.md) | A test fails when its logs' times reach a whole millisecond | fixed | `durability::new_nodes_with_empty_disks_have_all_that_killed_nodes_acked` |
 | [N](N-a-deleted-lock-frees-the-lead.md) | A folder's leader loses the lead to a newcomer when its lock is deleted | fixed | `election::lock::tests::a_leader_whose_file_is_deleted_is_the_one_that_leads_next` |
 | [N](N-a-restored-spare-anchor-stops-writes.md) | After `cluster/` was copied back, emptying `probe/` stops all writes | fixed | `accidents::lifecycle::a_cluster_folder_that_was_copied_back_does_not_make_the_bucket_a_copy` |
@@ -469,3 +469,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-new-step-reads-an-old-snapshot.md) | The web UI answers a new `stats` step from the snapshot of the search before it | fixed | `web/e2e/figures.test.ts` |
 | [N](N-a-server-span-shares-its-clients-id.md) | A server span with its client's id is misplaced, cannot be opened, and is not suspected | fixed | `tests::the_suspects_are_the_same_where_clients_and_servers_share_ids` |
 | [N](N-an-unmounted-data-disk-takes-writes.md) | Writes are acknowledged into the mount point of a `data/` whose disk is not mounted | fixed | `folder_disk::tests::nothing_is_written_in_the_place_of_a_disk_that_is_not_mounted` |
+| [N](N-a-decimal-misses-its-float.md) | A decimal misses the float that is nearest to it | fixed | `sql::scripts::floats_beside_decimals` |
+| [N](N-a-decimal-modulo-one-is-zero.md) | A decimal modulo 1 is 0 | fixed | `sql::scripts::optimizer` |
+| [N](N-a-joined-pattern-binds-otherwise.md) | `x ~ a \|\| b` binds otherwise, and `lag` drops its default's zone | fixed | `sql::scripts::grammar` |

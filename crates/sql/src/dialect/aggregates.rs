@@ -13,6 +13,7 @@ use std::sync::Arc;
 use arrow::{
     array::ArrayRef,
     datatypes::{DataType, FieldRef},
+    row::{RowConverter, SortField},
 };
 use datafusion::{
     common::{DFSchema, Result, ScalarValue, internal_err, plan_err, tree_node::Transformed},
@@ -32,6 +33,7 @@ use itertools::Itertools;
 
 use super::{
     array_agg::ArrayAgg, ordered_input::SEQUENTIAL, statistics::is_statistic, times::intervals,
+    unsupported,
 };
 
 /// Those of `statistics` cannot subtract, and slide in the same way.
@@ -88,6 +90,14 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
                 && !call.params.order_by.is_empty()
                 && matches!(call.func.name(), "array_agg" | "string_agg") =>
         {
+            // It would move the NULLs within the lists too.
+            let key = &call.params.order_by[0];
+            if key.asc == key.nulls_first && key.expr.get_type(schema)?.is_nested() {
+                return Err(unsupported(
+                    "NULLS FIRST or LAST in array_agg(DISTINCT ...) of lists or structs",
+                    "leave it out, or use SELECT DISTINCT in a subquery",
+                ));
+            }
             &mut call.func
         }
         Expr::AggregateFunction(call) if sorts_its_values(call, schema)? => {
@@ -122,7 +132,7 @@ pub(super) fn sorts_its_values(call: &AggregateFunction, schema: &DFSchema) -> R
     Ok(call.params.distinct
         && call.params.order_by.is_empty()
         && matches!(call.func.name(), "array_agg" | "string_agg")
-        && !call.params.args[0].get_type(schema)?.is_nested())
+        && RowConverter::supports_fields(&[SortField::new(call.params.args[0].get_type(schema)?)]))
 }
 
 fn is_negative(bound: &WindowFrameBound) -> bool {

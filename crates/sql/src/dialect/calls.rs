@@ -28,10 +28,11 @@ use datafusion::{
 
 use super::{
     casts::BYTES_TO_TEXT,
+    decimals::is_computed_float,
     function::Function,
     lists::{ITEMS_TO_TEXT, LIST_TO_TEXT, item_of},
     nested::holds,
-    times::{INTERVAL, converted, is_interval},
+    times::{INTERVAL, converted, instant, is_instant, is_interval},
     unsupported,
 };
 use crate::pushdown::text_of;
@@ -174,6 +175,9 @@ pub(super) fn widen_shifted(mut expr: Expr, schema: &DFSchema) -> Result<Transfo
         && let (own, other) = (value.get_type(schema)?, default.get_type(schema)?)
         && let Some(common) = match (&own, &other) {
             (DataType::Date32, DataType::Timestamp(..)) => Some(other),
+            (DataType::Timestamp(_, None), _) if is_instant(&other) => Some(instant()),
+            (DataType::Float64, _) => None,
+            _ if own.is_numeric() && is_computed_float(default, schema) => Some(other),
             _ => binary_numeric_coercion(&own, &other),
         }
         && common != own

@@ -39,7 +39,7 @@ use super::times::{
 use super::{
     cast_list::{self, kind_of},
     cast_names::NAMED_CAST,
-    floats,
+    decimals, floats,
     function::Function,
     lists::{LIST_TO_TEXT, TO_LIST, item_of},
     nested::{holds, replaced, type_of},
@@ -124,6 +124,7 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         // DataFusion believes that this cast keeps the order, and would leave out a sort.
         (Timestamp(..), DataType::Time32(_) | Time64(_)) => UNORDERED.call([old()]),
         (Float64, Decimal128(..) | Decimal256(..)) => FLOAT_TO_DIGITS.call([old()]),
+        (_, Float32 | Float64) if let Some(digits) = decimals::digits(value, &from) => digits,
         // Arrow would cut the fraction off.
         (Float32 | Float64, _) if to.is_integer() => match is_written_as_float(value, schema) {
             true => ROUND_TO_EVEN.call([old()]),
@@ -452,7 +453,7 @@ fn is_written_as_float(value: &Expr, schema: &DFSchema) -> bool {
             }
             Expr::Cast(it) if it.field.data_type().is_floating() => {
                 let from = it.expr.get_type(schema)?;
-                !(from.is_integer() || from.is_decimal() && is_implied(it))
+                !(from.is_integer() || !from.is_floating() && is_implied(it))
             }
             _ => false,
         })

@@ -26,6 +26,7 @@ const SAMPLE: &str = "use WHERE random() < 0.01";
 
 pub(crate) fn check_clauses(statement: &Statement, state: &SessionState) -> Result<()> {
     super::table_arguments::check(statement)?;
+    super::pattern_operands::check(statement)?;
     statement
         .visit(&mut Clauses(state))
         .break_value()

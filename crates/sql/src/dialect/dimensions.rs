@@ -25,6 +25,7 @@ use super::{
     function::Function,
     lists::{item_of, plain},
     nested::type_of,
+    planned_types,
     syntax::{call, take, text_of},
     unsupported,
 };
@@ -50,6 +51,9 @@ pub(super) fn mark(expr: &mut ast::Expr) {
             let has_keyword = list.named;
             // The items of a list are planned without the queries around them. Arguments are not.
             *expr = call("make_array", std::mem::take(&mut list.elem));
+            if has_keyword {
+                planned_types::mark(expr);
+            }
             has_keyword.then_some(CONSTRUCTED)
         }
         ast::Expr::CompoundFieldAccess { access_chain, .. } => {

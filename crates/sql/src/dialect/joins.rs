@@ -14,7 +14,7 @@ pub(crate) fn spell_out_joins(statement: &mut Statement) {
 }
 
 /// Its constraint, and whether it pads its left and its right side with NULLs.
-fn kind_of(join: &JoinOperator) -> Option<(&JoinConstraint, bool, bool)> {
+pub(super) fn kind_of(join: &JoinOperator) -> Option<(&JoinConstraint, bool, bool)> {
     use JoinOperator::{CrossJoin, FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
     match join {
         Join(it) | Inner(it) | CrossJoin(it) => Some((it, false, false)),

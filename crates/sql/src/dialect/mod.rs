@@ -37,7 +37,9 @@
 //! | `dependencies` | believes a key unique after its rows were repeated | it is made to forget that |
 //! | `nested_loops` | miscounts when a join without an equality spills | it spills only where that is right |
 //! | `grammar` | reads `^` as XOR, and binds some operators too tightly | PostgreSQL's operators |
+//! | `pattern_operands` | reads `x ~ a \|\| b` otherwise than PostgreSQL | it is refused where that has an answer |
 //! | `numbers` | has inexact literals, and cuts quotients off | they are exact, and rounded |
+//! | `decimals` | makes a decimal of 15 places of a float beside a decimal | the decimal becomes the nearest float |
 //! | `literals` | makes floats of long literals | they keep their digits |
 //! | `widths` | shifts a small literal, or shows it in hex, as a `BIGINT` | as the type that it has in PostgreSQL |
 //! | `powers` | works out a power of a decimal in floats | it is the nearest float, or refused |
@@ -68,6 +70,7 @@ mod cast_names;
 mod casts;
 mod clauses;
 mod correlation;
+mod decimals;
 mod dependencies;
 mod dimensions;
 mod distinct_on;
@@ -98,6 +101,7 @@ mod outputs;
 mod overflow;
 mod padding;
 mod parentheses;
+mod pattern_operands;
 mod percentiles;
 mod planned_types;
 mod powers;

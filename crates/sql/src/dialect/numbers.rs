@@ -211,19 +211,8 @@ pub(super) fn exactly(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>
 
 /// A float as a whole number, and the decimal places that it is then to be shifted by.
 fn scaled(expr: &Expr, schema: &DFSchema) -> Option<(Expr, i32)> {
-    let float = |it: &Expr| match it.as_literal()? {
-        ScalarValue::Float64(number) => *number,
-        _ => None,
-    };
     match expr {
-        Expr::Literal(..) => {
-            let text = float(expr)?.to_string();
-            let (whole, places) = text.split_once('.').unwrap_or((&text, ""));
-            let units: f64 = format!("{whole}{places}").parse().ok()?;
-            let is_exact = units.abs() < 10_f64.powi(EXACT_DIGITS);
-            (is_exact && places.len() <= EXACT_DIGITS as usize)
-                .then(|| (lit(units), places.len() as i32))
-        }
+        Expr::Literal(..) => in_units(expr).map(|(units, places)| (lit(units), places)),
         Expr::BinaryExpr(BinaryExpr {
             left,
             op: Operator::Divide,
@@ -235,6 +224,22 @@ fn scaled(expr: &Expr, schema: &DFSchema) -> Option<(Expr, i32)> {
         }
         _ => is_whole(expr, schema).then(|| (expr.clone(), 0)),
     }
+}
+
+fn float(literal: &Expr) -> Option<f64> {
+    match literal.as_literal()? {
+        ScalarValue::Float64(number) => *number,
+        _ => None,
+    }
+}
+
+/// The same for a literal: `0.25` is 25, with two places.
+pub(super) fn in_units(literal: &Expr) -> Option<(f64, i32)> {
+    let text = float(literal)?.to_string();
+    let (whole, places) = text.split_once('.').unwrap_or((&text, ""));
+    let units: f64 = format!("{whole}{places}").parse().ok()?;
+    let is_exact = units.abs() < 10_f64.powi(EXACT_DIGITS);
+    (is_exact && places.len() <= EXACT_DIGITS as usize).then_some((units, places.len() as i32))
 }
 
 /// Whether it is a float that was made of integers, by coercion, `+`, `-` and `*`.

@@ -1,5 +1,5 @@
-//! Gives a `CASE`, an average, `lag` and `lead` their final types as they are planned, since the operators above them are
-//! planned by those.
+//! Gives a `CASE`, an average, `lag`, `lead`, and `coalesce` and its like their final types as they are planned, since the
+//! operators above them are planned by those.
 //!
 //! Until types are coerced, DataFusion takes a `CASE` to have the type of its first result, and so
 //! `CASE WHEN a THEN 0 ELSE b / 4.0 END` for an integer. An average of decimals needs more places than it
@@ -18,7 +18,7 @@ use datafusion::{
 };
 
 use super::{
-    calls, casts, numbers,
+    calls, casts, decimals, numbers,
     set_operations::text_beside_number,
     syntax::{arguments, take},
     times::{INTERVAL, is_interval},
@@ -31,23 +31,28 @@ const CHOSEN: &str = "is chosen";
 const AVERAGED: &str = "is averaged";
 const SHIFTED: &str = "is shifted";
 const NEGATED: &str = "is negated";
+const MIXED: &str = "is mixed";
+pub(super) const MADE_A_FLOAT: &str = "is made a float";
 /// The name of the target field of a cast that [`implied`] makes.
 const IMPLIED: &str = "implied";
 
-/// Restates the top of `expr`, if it is a `CASE`, an average, `lag` or `lead`.
+/// Restates the top of `expr`, if it is one of those.
 pub(super) fn mark(expr: &mut ast::Expr) {
-    let is = |call: &ast::Function, names: [&str; 2]| {
+    let is = |call: &ast::Function, names: &[&str]| {
         names.contains(&&*call.name.to_string().to_lowercase())
     };
     if let ast::Expr::Function(call) = expr
-        && is(call, ["lag", "lead"])
+        && is(call, &["lag", "lead"])
         && arguments(call).len() == 3
     {
         *expr = marked(take(expr), SHIFTED);
     }
     let (operator, operand) = match expr {
         ast::Expr::Case { .. } => (CHOSEN, Some(expr)),
-        ast::Expr::Function(call) if is(call, ["avg", "mean"]) => (AVERAGED, arguments(call).pop()),
+        ast::Expr::Function(call) if is(call, &["avg", "mean"]) => {
+            (AVERAGED, arguments(call).pop())
+        }
+        ast::Expr::Function(call) if is(call, decimals::OF_ONE_TYPE) => (MIXED, Some(expr)),
         _ => return,
     };
     if let Some(operand) = operand {
@@ -91,6 +96,12 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Result<O
         BinaryOperator::Custom(it) if it == SHIFTED => Ok(Some(
             calls::widen_shifted(std::mem::take(left), schema)?.data,
         )),
+        BinaryOperator::Custom(it) if it == MIXED => Ok(Some(
+            decimals::beside_floats(std::mem::take(left), schema)?.data,
+        )),
+        BinaryOperator::Custom(it) if it == MADE_A_FLOAT => {
+            Ok(Some(implied(std::mem::take(left), DataType::Float64)))
+        }
         BinaryOperator::Custom(it) if it == NEGATED => match left.get_type(schema)? {
             own if is_interval(&own) => Ok(Some(-cast(std::mem::take(left), INTERVAL))),
             own if own.is_numeric() => Ok(Some(-std::mem::take(left))),
@@ -106,7 +117,9 @@ fn typed_case(case: Expr, schema: &DFSchema) -> Result<Expr> {
         .data;
     if let Expr::Case(case) = &mut expr {
         check_results(case, schema)?;
-        decimals_beside_floats(case, schema);
+        let results = case.when_then_expr.iter_mut().map(|it| &mut *it.1);
+        let results = results.chain(case.else_expr.as_deref_mut());
+        decimals::make_floats(results.collect(), schema);
         widen_first(case, schema);
     }
     Ok(expr)
@@ -132,22 +145,6 @@ fn check_results(case: &Case, schema: &DFSchema) -> Result<()> {
     {
         true => Err(text_beside_number("CASE")),
         false => Ok(()),
-    }
-}
-
-/// DataFusion would cast the float to a decimal of 15 places. That is right only for a literal.
-fn decimals_beside_floats(case: &mut Case, schema: &DFSchema) {
-    let results = case.when_then_expr.iter_mut().map(|it| &mut it.1);
-    let results = Vec::from_iter(results.chain(&mut case.else_expr));
-    let is_float = |it: &Expr| {
-        it.as_literal().is_none() && matches!(it.get_type(schema), Ok(DataType::Float64))
-    };
-    if results.iter().any(|it| is_float(it)) {
-        for result in results {
-            if result.get_type(schema).is_ok_and(|it| it.is_decimal()) {
-                **result = implied(std::mem::take(result), DataType::Float64);
-            }
-        }
     }
 }
 

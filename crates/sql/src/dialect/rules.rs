@@ -131,7 +131,7 @@ pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Syn
 }
 
 /// The rule moves a projection of an inner union onto each of that one's sides, where it finds its columns
-/// by their names and not by their places.
+/// by their names and not by their places. Later rules do not find `b` where a side calls it `t.b`.
 fn has_union_of_other_names(plan: &LogicalPlan) -> bool {
     fn below_distinct(plan: &LogicalPlan) -> &LogicalPlan {
         match plan {
@@ -139,13 +139,11 @@ fn has_union_of_other_names(plan: &LogicalPlan) -> bool {
             other => other,
         }
     }
-    fn names(plan: &LogicalPlan) -> impl Iterator<Item = &String> {
-        plan.schema().fields().iter().map(|it| it.name())
-    }
+    let names = |plan: &LogicalPlan| plan.schema().columns();
     let is_one = |side: &Arc<LogicalPlan>| {
         matches!(below_distinct(side), LogicalPlan::Projection(it)
             if matches!(&*it.input, LogicalPlan::Union(inner)
-                if inner.inputs.iter().any(|side| names(side).ne(names(&it.input)))))
+                if inner.inputs.iter().any(|side| names(side) != names(&it.input))))
     };
     matches!(below_distinct(plan), LogicalPlan::Union(outer) if outer.inputs.iter().any(is_one))
 }

@@ -77,7 +77,7 @@ pub(super) fn rewrite_keeping_names(
 }
 
 fn hide_operands(mut expr: Expr) -> Result<Transformed<Expr>> {
-    use Operator::{And, BitwiseAnd, BitwiseOr, BitwiseXor, Or};
+    use Operator::{And, BitwiseAnd, BitwiseOr, BitwiseXor, Modulo, Or};
     let hide = |expr| Ok(Transformed::yes(Opaque::Same.around(expr)));
     // It turns some regular expressions into other tests, as `.*` into `IS NOT NULL`.
     if let Some(pattern) = pattern_of(&mut expr) {
@@ -97,6 +97,13 @@ fn hide_operands(mut expr: Expr) -> Result<Transformed<Expr>> {
         && it.left.any_column_refs()
     {
         *it.left = Opaque::Volatile.around(std::mem::take(&mut it.left));
+    }
+    // It takes `a % 1` for 0, even if `a` is a decimal.
+    if let Expr::BinaryExpr(it) = &mut expr
+        && it.op == Modulo
+        && (it.left.any_column_refs() || draws(&it.left))
+    {
+        *it.right = Opaque::Volatile.around(std::mem::take(&mut it.right));
     }
     // It turns a search of a list into `IN`, which is NULL and not false if the list has a NULL.
     if let Expr::ScalarFunction(call) = &mut expr

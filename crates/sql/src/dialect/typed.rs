@@ -14,8 +14,8 @@ use datafusion::{
 };
 
 use super::{
-    aggregates, calls, cast_list, cast_names, casts, floats, guards, keys, lists, numbers,
-    overflow, powers, regexes, rows, signatures,
+    aggregates, calls, cast_list, cast_names, casts, decimals, floats, guards, keys, lists,
+    numbers, overflow, powers, regexes, rows, signatures,
     times::{arithmetic, totals},
     unions,
 };
@@ -28,11 +28,13 @@ const AS_WRITTEN: &[Correction] = &[
     cast_names::drop_parentheses,
     casts::of_bytes,
     casts::of_seconds,
+    decimals::keep_written_floats,
     rows::test_fields,
 ];
 const BEFORE_COERCION: &[Correction] = &[
     aggregates::drop_needless_order,
     cast_list::check_compared,
+    decimals::beside_floats,
     powers::correct,
     calls::widen_shifted,
     calls::shift,
@@ -51,6 +53,7 @@ const AFTER_COERCION: &[Correction] = &[
     casts::intervals_for_arrow,
     overflow::checked,
     numbers::exactly,
+    decimals::exactly,
     casts::correct,
     keys::compare,
     calls::correct,
@@ -68,7 +71,9 @@ pub(super) fn as_written(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> 
 }
 
 pub(super) fn before_coercion(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let corrected = expressions(node, BEFORE_COERCION)?.transform_data(unions::of_dates)?;
+    let corrected = expressions(node, BEFORE_COERCION)?
+        .transform_data(unions::cast_sides)?
+        .transform_data(decimals::of_set_operation)?;
     // A correction may have changed a type, which the operators above it must know of.
     corrected.map_data(LogicalPlan::recompute_schema)
 }

@@ -13,6 +13,8 @@ use datafusion::{
 
 use super::{
     correlation::columns_of,
+    decimals::{has_computed_floats, output_with_floats},
+    planned_types::implied,
     times::{instant, is_instant},
 };
 
@@ -47,22 +49,30 @@ fn lacks_zone(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Date32 | DataType::Timestamp(_, None))
 }
 
-/// The same for the sides of a union.
-pub(super) fn of_dates(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+/// The same for the sides of a union. There a decimal beside a computed float [becomes a float](super::decimals) too.
+pub(super) fn cast_sides(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Union(union) = &plan else {
         return Ok(Transformed::no(plan));
     };
     let sides = union.inputs.clone();
     let has_instant =
         |at: usize| (sides.iter()).any(|it| is_instant(it.schema().field(at).data_type()));
+    let has_floats = |at: usize| sides.iter().any(|it| has_computed_floats(it, at));
+    // Coercion starts from the union's own types, which are those that its first side had before it was corrected.
+    let mut fields = (union.schema.fields().iter()).zip(sides[0].schema().fields());
+    let is_stale = fields.any(|(own, first)| own.data_type() != first.data_type());
     let cast_sides = plan.map_children(|side| {
         let (mut outputs, mut is_changed) = (columns_of(&side), false);
         for (at, (table, field)) in side.schema().iter().enumerate() {
-            if lacks_zone(field.data_type()) && has_instant(at) {
-                let value = cast(outputs[at].clone(), instant());
-                outputs[at] = value.alias_qualified(table.cloned(), field.name());
-                is_changed = true;
-            }
+            let value = match output_with_floats(&side, at) {
+                Some(to) if has_floats(at) => implied(outputs[at].clone(), to),
+                _ if lacks_zone(field.data_type()) && has_instant(at) => {
+                    cast(outputs[at].clone(), instant())
+                }
+                _ => continue,
+            };
+            outputs[at] = value.alias_qualified(table.cloned(), field.name());
+            is_changed = true;
         }
         Ok(match is_changed {
             true => Transformed::yes(LogicalPlanBuilder::from(side).project(outputs)?.build()?),
@@ -70,9 +80,9 @@ pub(super) fn of_dates(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         })
     })?;
     Ok(match cast_sides.data {
-        LogicalPlan::Union(it) if cast_sides.transformed => Transformed::yes(LogicalPlan::Union(
-            Union::try_new_with_loose_types(it.inputs)?,
-        )),
+        LogicalPlan::Union(it) if cast_sides.transformed || is_stale => Transformed::yes(
+            LogicalPlan::Union(Union::try_new_with_loose_types(it.inputs)?),
+        ),
         other => Transformed::no(other),
     })
 }

@@ -179,7 +179,13 @@ impl Resolver<'_> {
                 }
                 Ok(hides)
             }
-            other => self.resolve(other).map(|()| false),
+            other => {
+                self.resolve(other)?;
+                if let SetExpr::Values(values) = other {
+                    self.settle_values(values);
+                }
+                Ok(false)
+            }
         }
     }
 

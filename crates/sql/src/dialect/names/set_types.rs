@@ -9,9 +9,10 @@ use std::collections::HashSet;
 use arrow::datatypes::DataType;
 use datafusion::{
     common::DFSchema,
+    logical_expr::LogicalPlan,
     sql::sqlparser::ast::{
         self, Expr, PipeOperator, Query, SelectItem, SetExpr, SetOperator, TableAliasColumnDef,
-        TimezoneInfo, Value,
+        TimezoneInfo, Value, Values,
     },
 };
 
@@ -24,8 +25,10 @@ use super::{
 };
 use crate::dialect::{
     casts::{comes_of_float_cast, has_float_column},
+    decimals::is_computed_float,
+    planned_types::{MADE_A_FLOAT, marked},
     set_operations::{as_set_operation, common_types, types_of},
-    syntax::{call, cast},
+    syntax::{call, cast, take},
 };
 
 impl Resolver<'_> {
@@ -69,6 +72,33 @@ impl Resolver<'_> {
             && !(plan.schema().fields().iter().map(|it| it.data_type())).eq(&types)
         {
             cast_outputs(term, plan.schema(), &types, |_| false);
+        }
+    }
+
+    /// Makes floats of the decimals in a column of `VALUES` that has a computed float. The planner would do the
+    /// opposite, so the column's cells are planned as one row, where each keeps its type.
+    #[inline(never)]
+    pub(super) fn settle_values(&self, values: &mut Values) {
+        let width = values.rows.iter().map(|it| it.len()).min().unwrap_or(0);
+        for at in 0..width {
+            let is_computed = |it: &&mut Expr| !matches!(it, Expr::Value(_));
+            let mut probe = Values {
+                rows: values.rows[..1].to_vec(),
+                ..*values
+            };
+            let cells = values.rows.iter_mut().map(|it| &mut it[at]);
+            let cells = Vec::from_iter(cells.filter(is_computed));
+            *probe.rows[0] = cells.iter().map(|it| (**it).clone()).collect();
+            if cells.len() > 1
+                && let Ok(LogicalPlan::Values(row)) = self.plan(query_of(SetExpr::Values(probe)))
+                && (row.values[0].iter()).any(|it| is_computed_float(it, &row.schema))
+            {
+                for (cell, field) in cells.into_iter().zip(row.schema.fields()) {
+                    if field.data_type().is_decimal() {
+                        *cell = marked(take(cell), MADE_A_FLOAT);
+                    }
+                }
+            }
         }
     }
 }
@@ -134,6 +164,8 @@ fn cast_outputs(
             DataType::Float64 if is_written_as_float(at) => {
                 cast(column, ast::DataType::DoublePrecision)
             }
+            // Arrow's own cast may miss the nearest float.
+            DataType::Float64 if field.data_type().is_decimal() => marked(column, MADE_A_FLOAT),
             // Only a cast that is written reads PostgreSQL's forms of dates and times.
             DataType::Date32 => cast(column, ast::DataType::Date),
             DataType::Timestamp(_, zone) if field.data_type().is_string() => {

@@ -161,6 +161,7 @@ scripts!(
     everyday_forms,
     except_of_dates,
     expressions,
+    floats_beside_decimals,
     functions,
     grammar,
     guarded_subquery,
@@ -220,7 +221,7 @@ async fn known_issue_a_test_with_a_subquery_guards_nothing_within_a_correlated_o
 }
 
 #[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_a_float_beside_a_decimal_in_a_union_becomes_one() {
-    run("floats_beside_decimals").await;
+#[should_panic(expected = "padding a CHAR that is mixed with other texts")]
+async fn known_issue_a_short_char_that_is_mixed_with_other_texts_is_refused() {
+    run("mixed_padding").await;
 }
