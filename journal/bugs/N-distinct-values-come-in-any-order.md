@@ -19,6 +19,6 @@ A statement with such an aggregate is not shuffled.
 
 ## Review
 A second engineer put 1,000 random lists to PostgreSQL, some of them shuffled. `(array_agg(DISTINCT x))[1]` still gave any value, since the planner makes `nth_value` of it, and a list beside `corr(DISTINCT …)` lost its `DISTINCT` and so its order.
-Both are fixed, with cases in the same test. Distinct intervals may be in no order beside other distinct aggregates.
+Both are fixed, with cases in the same test.
 
-Distinct lists, structs and maps were still in no order on 08b98cd, and are now sorted. `NULLS FIRST` or `NULLS LAST` there also moved the NULLs within each list, so it is refused by name where it is not the default.
+Distinct lists, structs and maps were still in no order on 08b98cd, and so were intervals beside another distinct aggregate. All are now sorted. `NULLS FIRST` or `NULLS LAST` also moved the NULLs within each list, so it is refused by name where it is not the default.

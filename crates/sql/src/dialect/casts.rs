@@ -458,15 +458,24 @@ fn is_written_as_float(value: &Expr, schema: &DFSchema) -> bool {
             _ => false,
         })
     };
-    has_in_value(value, is_cast)
+    has_in_value(value, schema, is_cast)
 }
 
-/// Whether any part of `expr` passes `test`, other than the conditions of a `CASE`, which give it no type.
-fn has_in_value(expr: &Expr, test: impl Fn(&Expr) -> Result<bool>) -> bool {
+/// Whether any part that gives the float `expr` its type passes `test`. Conditions and keys do not, nor what lies
+/// within a value of another type.
+fn has_in_value(expr: &Expr, schema: &DFSchema, test: impl Fn(&Expr) -> Result<bool>) -> bool {
+    // The type of a long chain of operators is slow to find, and their operands tell as much.
+    let is_no_float = |it: &Expr| {
+        !matches!(it, Expr::BinaryExpr(_))
+            && (it.get_type(schema)).is_ok_and(|it| !holds(&it, DataType::is_floating))
+    };
     let mut parts = vec![expr];
     while let Some(part) = parts.pop() {
         match part {
             _ if matches!(test(part), Ok(true)) => return true,
+            _ if is_no_float(part) => {}
+            Expr::AggregateFunction(call) => parts.extend(&call.params.args),
+            Expr::WindowFunction(call) => parts.extend(&call.params.args),
             Expr::Case(case) => {
                 let results = case.when_then_expr.iter().map(|it| &it.1);
                 parts.extend(results.chain(&case.else_expr).map(|it| &**it));
@@ -520,7 +529,7 @@ pub(super) fn has_float_column(expr: &Expr, plan: &LogicalPlan) -> bool {
         })
     };
     let is_in_input = |column| plan.inputs().iter().any(|rows| is_one(&column, rows));
-    has_in_value(expr, |it| {
+    has_in_value(expr, &merge_schema(&plan.inputs()), |it| {
         Ok(it.try_as_col().cloned().is_some_and(is_in_input))
     })
 }
@@ -556,7 +565,8 @@ pub(super) fn comes_of_float_cast(rows: &LogicalPlan, at: usize) -> bool {
             _ => false,
         })
     };
-    source.is_some_and(|it| has_in_value(&it, is_float) || has_float_column(&it, rows))
+    let schema = merge_schema(&rows.inputs());
+    source.is_some_and(|it| has_in_value(&it, &schema, is_float) || has_float_column(&it, rows))
 }
 
 /// Whether PostgreSQL's aggregate or window function of this name gives a float, whatever it is given.

@@ -172,10 +172,15 @@ pub(super) fn aggregate_first_copies(
         let Expr::AggregateFunction(call) = &mut node else {
             return Ok(Transformed::no(node));
         };
-        // It would lose the order that its `DISTINCT` gives it.
-        let is_sorted = sorts_its_values(call, rows.schema())?
-            && !has_intervals(&call.params.args[0], rows.schema());
-        if is_sorted || !std::mem::take(&mut call.params.distinct) {
+        // It would lose the order that its `DISTINCT` gives it. Intervals cannot keep that, and so are sorted.
+        if sorts_its_values(call, rows.schema())? {
+            let value = &call.params.args[0];
+            if !has_intervals(value, rows.schema()) {
+                return Ok(Transformed::no(node));
+            }
+            call.params.order_by = vec![value.clone().sort(true, false)];
+        }
+        if !std::mem::take(&mut call.params.distinct) {
             return Ok(Transformed::no(node));
         }
         let filter = call.params.filter.take().map(|it| *it);
