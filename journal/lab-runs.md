@@ -15,6 +15,7 @@ The machine was busy with other work. `overload` and `soak` were not run.
 | `sickness` | 73120 | 8 | 2.5M | passed |
 | `outage` | 73140 | 1 | 0.3M | passed |
 | `retries` | 73130 | 4 | 25.3M | **failed** as vacuous. It ran with the default `--duration` of 60 s, so no repeat came after five minutes |
+| `retries --duration 6m --rate 1000 --memory 2GiB` | 73130 | 4 | 24.6M | passed |
 
 ## The scenario `oddities`
 | build | seeds | faults | outcome |

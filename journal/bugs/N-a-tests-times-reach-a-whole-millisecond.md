@@ -13,3 +13,6 @@ The failed run's times were not kept. The cause was worked out from the rule.
 
 ## Fix
 `now()` leaves 98 µs. The test's faults, requests and assertions are unchanged.
+
+## Review
+A second engineer showed the cause on a real node, and found the changed test as strict. Before the change it had failed 2 of 96 repeats.
