@@ -49,6 +49,16 @@ fn is_running(worker: &Pid) -> bool {
     fs::read_to_string(format!("/proc/{worker}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
 }
 
+/// Whether SIGKILL has been sent to it. It ends only once it gets a core, which a busy machine is slow to give it.
+fn is_being_killed(worker: &Pid) -> bool {
+    let pending = || {
+        let status = fs::read_to_string(format!("/proc/{worker}/status")).ok()?;
+        let mask = status.lines().find_map(|it| it.strip_prefix("ShdPnd:"))?;
+        u64::from_str_radix(mask.trim(), 16).ok()
+    };
+    pending().is_some_and(|mask| mask & (1 << (Signal::SIGKILL as u64 - 1)) != 0)
+}
+
 /// Whether it has used a second of the processor, which only a dedicated worker is allowed at once.
 fn is_busy(worker: &Pid) -> bool {
     const TICKS_PER_SECOND: u64 = 100;
@@ -150,7 +160,7 @@ async fn a_statement_whose_worker_is_paused_starts_again() {
         let first = busy_worker(&bed, None).await;
         kill(first, Signal::SIGSTOP).unwrap();
         busy_worker(&bed, Some(first)).await;
-        assert!(!is_running(&first));
+        assert!(is_being_killed(&first) || !is_running(&first));
     };
     tokio::select! {
         outcome = bed.client(0).query(&endless) => panic!("it ended with {}", status_of(outcome)),
