@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::Duration;
 
 use nix::sched::{CpuSet, sched_setaffinity};
 use nix::sys::signal::{Signal, kill};
@@ -54,6 +55,17 @@ pub fn children(pid: u32) -> Vec<u32> {
             .collect::<Vec<u32>>()
     });
     running.collect()
+}
+
+/// Whether it is paused or has ended. The first thread that stops makes the others stop too.
+fn has_stopped(pid: u32) -> bool {
+    let state = |thread: std::fs::DirEntry| {
+        let stat = std::fs::read_to_string(thread.path().join("stat")).ok()?;
+        stat.rsplit_once(") ")?.1.chars().next()
+    };
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter();
+    let states = String::from_iter(threads.flatten().flatten().filter_map(state));
+    states.contains(['T', 't']) || states.chars().all(|it| it == 'Z')
 }
 
 /// Of a process's children: those that run, and those that it has waited for.
@@ -117,6 +129,15 @@ impl Process {
     pub fn signal(&self, signal: Signal) {
         if let Some(pid) = self.pid() {
             kill(Pid::from_raw(pid as i32), signal).ok();
+        }
+    }
+
+    /// Returns once it has stopped. SIGSTOP goes to one thread, and the others run on until that
+    /// one gets a core.
+    pub fn pause(&self) {
+        self.signal(Signal::SIGSTOP);
+        while self.pid().is_some_and(|pid| !has_stopped(pid)) {
+            std::thread::sleep(Duration::from_millis(1));
         }
     }
 
@@ -226,7 +247,6 @@ mod tests {
     use std::io::{BufRead, BufReader, Read};
     use std::os::unix::net::UnixStream;
     use std::sync::mpsc;
-    use std::time::Duration;
 
     use nix::sched::sched_getaffinity;
     use nix::sys::resource::{UsageWho, getrusage};
@@ -277,6 +297,16 @@ mod tests {
         let (sender, ended) = mpsc::channel();
         std::thread::spawn(move || sender.send(lines.count()));
         ended.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
+
+    #[test]
+    fn a_child_has_stopped_when_its_pause_returns() {
+        for _ in 0..20 {
+            let child = Process::spawn(sleeper(), &[]).unwrap();
+            child.pause();
+            let status = std::fs::read_to_string(format!("/proc/{}/status", child.child.id()));
+            assert!(status.unwrap().contains("T (stopped)"));
+        }
     }
 
     #[test]

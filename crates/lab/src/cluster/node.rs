@@ -246,7 +246,7 @@ impl Node {
     }
 
     pub fn pause(&self) {
-        self.signal(Signal::SIGSTOP);
+        self.process.iter().for_each(Process::pause);
     }
 
     pub fn resume(&self) {

@@ -184,7 +184,8 @@ async fn an_ingester_that_was_paused_rejects_nothing_by_the_old_retention() {
     leader.resume();
     let is_rejected = reply.is_ok_and(|ack| ack.rejected > 0);
     assert!(!is_rejected, "it was rejected by the old retention");
-    assert_eq!(setting.unwrap().status(), 503);
+    let setting = setting.unwrap();
+    assert_eq!(setting.status(), 503, "{:?}", setting.text().await);
 }
 
 /// Its range is that of its snapshot, whichever retention its node last heard of.

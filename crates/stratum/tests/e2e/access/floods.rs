@@ -227,8 +227,12 @@ async fn unfinished_handshakes_on_the_peer_port_make_room_for_new_ones() {
         streams.push(open(bed.cluster.nodes[0].peer(), b"\x16\x03\x01\x3e\x80\x01").await);
     }
     until_closed(&mut streams[0]).await;
-    let metrics = bed.client(0).metrics().await.unwrap();
-    assert!(metrics.contains("reason=\"crowded\""), "{metrics}");
+    // A connection is counted just after it is closed.
+    let metrics = async || bed.client(0).metrics().await.unwrap();
+    eventually("it is counted", metrics, |it| {
+        it.contains("reason=\"crowded\"")
+    })
+    .await;
 }
 
 /// Each announces a compressed body, sends most of it, and stalls.
