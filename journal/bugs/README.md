@@ -473,3 +473,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-decimal-modulo-one-is-zero.md) | A decimal modulo 1 is 0 | fixed | `sql::scripts::optimizer` |
 | [N](N-a-joined-pattern-binds-otherwise.md) | `x ~ a \|\| b` binds otherwise, and `lag` drops its default's zone | fixed | `sql::scripts::grammar` |
 | [N](N-a-float-in-a-filter-rounds-a-half.md) | A float in a `FILTER` changes how a half is rounded | fixed | `sql::scripts::case_types` |
+| [N](N-tests-take-a-signal-for-its-effect.md) | Three tests fail when a signal or a count comes a moment late | fixed | `process::tests::a_child_has_stopped_when_its_pause_returns` |
