@@ -1,8 +1,8 @@
 //! Where a file begins on its disk, which tells one that was overwritten from one that has grown.
 //!
-//! Both keep their inode and their birth. But truncation frees a file's blocks, and ext4 gives the new
-//! text others, while appending moves none. File systems that copy on write move them at any write,
-//! so they are not asked.
+//! Both keep their inode and their birth. But truncation frees a file's blocks, and ext4 and XFS give
+//! the new text others. Appending moves none, but for a last block that XFS shares with a copy. File
+//! systems that copy on write move them at any write, so they are not asked.
 
 use std::fs::File;
 
@@ -14,9 +14,10 @@ pub fn first_block(file: &File) -> Option<u64> {
 
     use nix::{
         libc,
-        sys::statfs::{EXT4_SUPER_MAGIC, fstatfs},
+        sys::statfs::{EXT4_SUPER_MAGIC, FsType, fstatfs},
     };
 
+    const XFS_SUPER_MAGIC: FsType = FsType(0x5846_5342);
     const FS_IOC_FIEMAP: u32 = 0xc020_660b;
     const FLAG_SYNC: u32 = 1;
     const EXTENT_LAST: u32 = 1;
@@ -53,7 +54,8 @@ pub fn first_block(file: &File) -> Option<u64> {
         let is_settled = map.mapped_extents == 1 && map.extent_flags & !EXTENT_LAST == 0;
         (outcome == 0 && is_settled).then_some(map.physical)
     };
-    (fstatfs(file).ok()?.filesystem_type() == EXT4_SUPER_MAGIC).then_some(())?;
+    let kind = fstatfs(file).ok()?.filesystem_type();
+    matches!(kind, EXT4_SUPER_MAGIC | XFS_SUPER_MAGIC).then_some(())?;
     ask(0).or_else(|| (file.metadata().ok()?.len() <= SYNCED_BYTES_MAX).then(|| ask(FLAG_SYNC))?)
 }
 

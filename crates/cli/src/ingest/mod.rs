@@ -69,7 +69,7 @@ pub struct Args {
     /// - is stdin, whose lines are always new. Of a file, only what is missing is stored
     #[arg(value_name = "FILE", default_value = "-")]
     files: Vec<PathBuf>,
-    /// For lines that name none [default: the file's name, up to its first dot or its date]
+    /// For lines that name none [default: the file's name, up to its first dot, without a date]
     #[arg(long)]
     service: Option<String>,
     /// For lines that name none
@@ -224,7 +224,7 @@ async fn load_pipe(
         written: None,
     };
     let encoder = Encoder::new(
-        owner.service_of(&name),
+        owner.service_of_lines(&name),
         owner.host.clone(),
         calendar,
         age_max,

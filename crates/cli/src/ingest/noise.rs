@@ -1,7 +1,8 @@
 //! Finds the archives within a text, as in `cat app.log app.log.2.gz`.
 //!
-//! An archive begins where a line begins with its signature, and runs to the last line with a control
-//! character before text resumes. It is left out, but for any text with which its lines end.
+//! An archive begins where a line begins with its signature. Sound gzip or zstd is unpacked to find its
+//! end. Any other runs to the last line with a control character before text resumes. It is left out,
+//! but for any text with which its lines end.
 //!
 //! Invariant: nothing is left out without such a signature. A log keeps whatever bytes it quotes.
 
@@ -9,7 +10,7 @@ use std::fmt::Write;
 
 use super::{
     source::without_break,
-    unpack::{has_signature, is_control},
+    unpack::{EndFinder, has_signature, is_control},
 };
 
 /// A line begins as text if so many characters in a row are printable, among its first [`START_BYTES`].
@@ -34,6 +35,8 @@ impl<F: FnMut(&[u8], usize)> Sink for F {}
 pub struct Sieve {
     /// After so many more bytes of text, the last archive has ended for certain.
     archive_reach: usize,
+    /// While it is sound gzip or zstd.
+    end_finder: Option<EndFinder>,
     /// Its latest piece.
     last: Option<Vec<u8>>,
     /// The pieces since, which are of the archive only if it goes on.
@@ -50,7 +53,14 @@ impl Sieve {
     pub fn push(&mut self, piece: Vec<u8>, sink: &mut impl Sink) {
         // The hole that `copytruncate` or a crash leaves is no part of a line.
         let line = &piece[piece.iter().take_while(|it| **it == 0).count()..];
-        if !self.is_within_text && has_signature(line) {
+        let is_signed = !self.is_within_text && has_signature(line);
+        let text_start = self.start_after_archive(&piece, is_signed.then_some(line));
+        if let Some(start) = text_start {
+            self.leave_out_held_pieces(sink);
+            (self.archive_reach, self.is_within_text) = (0, !piece.ends_with(b"\n"));
+            return sink(&piece, start);
+        }
+        if is_signed {
             self.flush(sink);
             self.archive_reach = STRETCH_BYTES;
             self.last = Some(piece);
@@ -60,10 +70,8 @@ impl Sieve {
         let is_odd = !is_text && line.iter().any(is_control);
         self.is_within_text = is_text && !piece.ends_with(b"\n");
         if is_odd && self.archive_reach > 0 {
-            let earlier = self.last.replace(piece).into_iter();
-            for piece in earlier.chain(self.clean.drain(..)) {
-                sink(&piece, start_of_text(&piece, PRINTABLE_CHARACTERS));
-            }
+            self.leave_out_held_pieces(sink);
+            self.last = Some(piece);
             self.archive_reach = STRETCH_BYTES;
             return;
         }
@@ -78,6 +86,29 @@ impl Sieve {
         let clean_bytes: usize = self.clean.iter().map(Vec::len).sum();
         if is_text || self.last.is_none() || clean_bytes >= CLEAN_BYTES {
             self.flush(sink);
+        }
+    }
+
+    /// Where text resumes in this piece, if a sound archive ends there. One may begin with `signed`.
+    fn start_after_archive(&mut self, piece: &[u8], signed: Option<&[u8]>) -> Option<usize> {
+        let (mut finder, mut bytes) = match self.end_finder.take() {
+            Some(finder) => (finder, piece),
+            None => (EndFinder::of(signed?)?, signed?),
+        };
+        while let Some(rest) = finder.after_end(bytes).ok()? {
+            bytes = &rest[rest.iter().take_while(|it| **it == 0).count()..];
+            if !has_signature(bytes) {
+                return Some(piece.len() - bytes.len());
+            }
+            finder = EndFinder::of(bytes)?;
+        }
+        self.end_finder = Some(finder);
+        None
+    }
+
+    fn leave_out_held_pieces(&mut self, sink: &mut impl Sink) {
+        for piece in self.last.take().into_iter().chain(self.clean.drain(..)) {
+            sink(&piece, start_of_text(&piece, PRINTABLE_CHARACTERS));
         }
     }
 
@@ -226,7 +257,25 @@ mod tests {
         }
     }
 
-    /// The same bytes could be the archive's last.
+    #[test]
+    fn any_line_is_kept_after_sound_gzip_or_zstd() {
+        let line = [b"< ", &GREETING.repeat(9)[..], b"\n"].concat();
+        let text = [&line[..], b"ok\n", &line].concat();
+        for length in (0..300).chain([300_000]) {
+            let plain = [random(length), b"up\n".repeat(length)].concat();
+            let mut packer = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+            std::io::Write::write_all(&mut packer, &plain).unwrap();
+            let gzip = packer.finish().unwrap();
+            let zstd = zstd::bulk::compress(&plain, 1).unwrap();
+            for archive in [[&gzip[..], &zstd, &gzip].concat(), gzip, zstd] {
+                let stored = text_in(&[&archive[..], &text, &archive, &text].concat());
+                let lines = stored.split_inclusive(|it| *it == b'\n');
+                assert_eq!(lines.filter(|it| *it == line).count(), 4, "{length}");
+            }
+        }
+    }
+
+    /// The same bytes could be the last of this archive, which cannot be unpacked.
     #[test]
     #[should_panic(expected = "the line is stored")]
     fn known_issue_a_line_of_bytes_without_a_word_is_left_out_just_after_an_archive() {

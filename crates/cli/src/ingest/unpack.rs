@@ -1,10 +1,11 @@
 //! Unpacks gzip and zstd, and refuses what is not text once it is unpacked. Taken for text, it would
 //! be nonsense that nobody can delete.
 
-use std::io::{self, BufRead, BufReader, Cursor, ErrorKind, Read};
+use std::io::{self, BufRead, BufReader, Cursor, ErrorKind, Read, Write};
 
 use flate2::bufread::GzDecoder;
 use itertools::Itertools;
+use zstd::stream::raw::Operation;
 
 use super::noise::{begins_as_text, opens_as_text};
 
@@ -17,7 +18,7 @@ const HEADER_BYTES: usize = 512;
 const WINDOW_LOG_MAX: u32 = 31;
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
 /// Where what is not text has which signature, and what makes text of it.
-const CONVERTERS: [(usize, &[u8], &str); 13] = [
+const CONVERTERS: [(usize, &[u8], &str); 14] = [
     (0, b"\xfd7zXZ\0", "xzcat"),
     (0, b"]\0\0", "lzcat"),
     (0, b"BZh", "bzcat"),
@@ -34,6 +35,7 @@ const CONVERTERS: [(usize, &[u8], &str); 13] = [
     (0, b"07070", "cpio -i --to-stdout -F"),
     (0, b"%PDF-", "CONVERTER"),
     (0, b"SQLite format 3\0", "CONVERTER"),
+    (0, b"age-encryption.org/v1\n", "age -d -i KEY"),
     (257, b"ustar", "tar -xOf"),
 ];
 
@@ -214,6 +216,43 @@ fn check_text(sample: &[u8]) -> io::Result<()> {
     )))
 }
 
+/// Unpacks a member of gzip or a frame of zstd, only to find where it ends.
+pub enum EndFinder {
+    Gzip(Box<flate2::write::GzDecoder<io::Sink>>),
+    Zstd(zstd::stream::raw::Decoder<'static>),
+}
+
+impl EndFinder {
+    /// `None` if `start` begins neither.
+    pub fn of(start: &[u8]) -> Option<Self> {
+        if start.starts_with(GZIP_MAGIC) {
+            let decoder = flate2::write::GzDecoder::new(io::sink());
+            return Some(Self::Gzip(Box::new(decoder)));
+        }
+        is_zstd(start).then(|| zstd::stream::raw::Decoder::new().ok().map(Self::Zstd))?
+    }
+
+    /// Takes the next bytes, and returns those that follow the end, if it is among them. Damage is an error.
+    pub fn after_end<'b>(&mut self, mut bytes: &'b [u8]) -> io::Result<Option<&'b [u8]>> {
+        while !bytes.is_empty() {
+            match self {
+                Self::Gzip(decoder) => match decoder.write(bytes)? {
+                    0 => return decoder.try_finish().map(|()| Some(bytes)),
+                    length => bytes = &bytes[length..],
+                },
+                Self::Zstd(decoder) => {
+                    let status = decoder.run_on_buffers(bytes, &mut [0; 4096])?;
+                    bytes = &bytes[status.bytes_read..];
+                    if status.remaining == 0 {
+                        return Ok(Some(bytes));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
 /// Gives its error once, and then ends.
 struct Failing(Option<io::Error>);
 
@@ -248,8 +287,6 @@ impl Read for Members {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
-
     use super::*;
 
     fn gzip(bytes: &[u8]) -> Vec<u8> {
@@ -320,6 +357,10 @@ mod tests {
         };
         check(&[21, 22, 23, 24].map(framed).concat(), true);
         check(&[b"SQLite format 3\0", &random[..]].concat(), false);
+        check(
+            &[b"age-encryption.org/v1\n-> X25519 ", &random[..]].concat(),
+            false,
+        );
         check(&[&hole[..], &random].concat(), false);
         check(b"\xa4\x97@\x81\x87\x81\x89\x95%", false);
         check(b"!<arch>\napp.log/ 0 0 0 644 3 `\nup\n", false);

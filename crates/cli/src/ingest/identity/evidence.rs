@@ -113,18 +113,19 @@ impl File {
         if new.opening.is_unique() || names::program(&new.seed) != names::program(&old.seed) {
             return false;
         }
-        // The 2 of `worker.2.log.1` or `worker.2.1.log` is the file's own, since rotation added the 1.
-        let has_own_number = |it: &Sighting| names::inner_counter(&it.seed).is_some();
-        let [these, others] = [new, old].map(|it| match has_own_number(it) {
-            true => names::inner_counters(&it.seed),
-            false => names::inner_counters(&it.name),
-        });
-        let do_numbers_differ = std::iter::zip(these, others).any(|(this, other)| this != other);
+        // Replicas seldom share such text, so it takes more.
+        let is_uneven = new.opening.is_distinctive && !new.opening.is_steady;
+        let may_be_renumbered =
+            do_numbers_differ(new, old) && names::is_renumbered(&new.name, &old.name);
+        if are_numbered_apart(new, old) && !(is_uneven && may_be_renumbered) {
+            return true;
+        }
         if new.has_fine_time() && new.written == old.written && (new.is_handled || old.is_handled) {
             // Replicas on one machine do write in one tick of its clock, and are then rotated alike.
             let [this, other] = [new, old].map(|it| (it.is_handled, it.is_copy_with_time()));
-            let are_numbered =
-                do_numbers_differ || names::are_folders_of_replicas(&new.folder, &old.folder);
+            let are_numbered = do_numbers_differ(new, old)
+                || names::are_folders_of_replicas(&new.folder, &old.folder)
+                || (new.folder == old.folder && self.may_be_replica_of(note));
             if (this != other && !is_rotated_replica(new, old)) || !are_numbered {
                 return false;
             }
@@ -135,22 +136,25 @@ impl File {
         if new.folder != old.folder {
             return new.opening.is_steady && is_on_another_machine(new, note);
         }
-        if (new.opening.is_steady || !new.opening.is_distinctive)
-            && do_numbers_differ
-            && (has_own_number(new) || has_own_number(old))
-        {
-            return true;
+        if is_uneven && new.was_made_apart_from(old) && new.lies_beside(&new.seed) {
+            return false;
         }
         // `worker.2.log`. Rotation moves its text on, or else leaves it in `worker.log` too.
         let [this, other] = [new, old].map(|it| names::inner_counter(&it.name));
-        let are_both_numbered = this.is_some() && other.is_some();
-        let may_be_numbered = match new.opening.is_steady {
-            true => {
-                are_both_numbered || (note.is_new && [new, old].iter().any(|it| it.name == it.seed))
-            }
-            false => are_both_numbered && !new.lies_beside(&new.seed),
-        };
-        this != other && may_be_numbered && old.keeps_its_text()
+        (this != other && this.is_some() && other.is_some() && old.keeps_its_text())
+            || (note.is_new && self.may_be_replica_of(note))
+    }
+
+    /// Whether it lies where a replica's file could, though that does not show it to be one.
+    pub fn may_be_replica_of(&self, note: &Note) -> bool {
+        let (new, old) = (&self.seen, &note.file);
+        if new.folder != old.folder {
+            return new.opening.is_steady
+                || (!new.opening.is_unique() && is_on_another_machine(new, note));
+        }
+        let [this, other] = [new, old].map(|it| names::inner_counter(&it.name));
+        let is_one_live = [new, old].iter().any(|it| it.name == it.seed);
+        this != other && is_one_live && !new.opening.is_unique() && old.keeps_its_text()
     }
 
     /// Whether a program may write to it, since it does not lie beside the file that its name is of.
@@ -195,6 +199,50 @@ fn reaches(old: &Sighting, lines: Option<u64>) -> bool {
 
 fn one_adds_to_other(this: &Sighting, other: &Sighting) -> bool {
     names::adds_to(&this.name, &other.name) || names::adds_to(&other.name, &this.name)
+}
+
+/// Of a name that adds to another: whether it could not be a peer's, as `worker-2.log` could.
+fn is_rotation(longer: &Sighting, shorter: &Sighting) -> bool {
+    longer.name.starts_with(&shorter.name)
+        || (longer.seed == shorter.seed && names::adds_date(&longer.name, &shorter.name))
+}
+
+/// The 2 of `worker.2.log.1` or `worker.2.1.log` is the file's own, since rotation added the 1.
+fn has_own_number(file: &Sighting) -> bool {
+    names::inner_counter(&file.seed).is_some()
+}
+
+/// The one that has a replica's number, if the file has any.
+fn numbered_name(file: &Sighting) -> &str {
+    match has_own_number(file) {
+        true => &file.seed,
+        false => &file.name,
+    }
+}
+
+fn do_numbers_differ(this: &Sighting, other: &Sighting) -> bool {
+    let [these, others] = [this, other].map(|it| names::inner_counters(numbered_name(it)));
+    std::iter::zip(these, others).any(|(this, other)| this != other)
+}
+
+/// Whether their names differ by a number that rotation did not give.
+fn are_numbered_apart(this: &Sighting, other: &Sighting) -> bool {
+    ((has_own_number(this) || has_own_number(other)) && do_numbers_differ(this, other))
+        || lacks_number_of(this, other)
+        || lacks_number_of(other, this)
+}
+
+/// As `worker.log.1` lacks that of `worker.2.log` or `worker.2.log.1`: no one rotation gives both
+/// names. It does give `worker.log` and `worker.2.log`.
+fn lacks_number_of(file: &Sighting, numbered: &Sighting) -> bool {
+    let (name, other) = (
+        names::without_copy_suffixes(&file.name),
+        numbered_name(numbered),
+    );
+    names::inner_counter(name).is_none()
+        && names::inner_counter(other).is_some()
+        && names::without_counter(other).is_some_and(|it| it == file.seed)
+        && (has_own_number(numbered) || name != file.seed)
 }
 
 /// As `web-1/job.log` and `web-2/job.log` are, or any that are first seen side by side.
@@ -295,10 +343,6 @@ fn has_one_writer(file: &File, note: &Note, files: &[File]) -> bool {
     }
     if new.name == old.name || one_adds_to_other(new, old) {
         let is_program = |name: &String| names::program(name) == names::program(&new.seed);
-        let is_rotation = |longer: &Sighting, shorter: &Sighting| {
-            longer.name.starts_with(&shorter.name)
-                || (new.seed == old.seed && names::adds_date(&longer.name, &shorter.name))
-        };
         let has_moved = || !(note.may_be_a_peer_of(new) || old.keeps_its_text());
         return (is_rotation(new, old) || is_rotation(old, new) || has_moved())
             && (is_program(&old.seed) || is_program(&note.label.name));
@@ -323,7 +367,8 @@ fn by_last_write(file: &File, note: &Note) -> bool {
     if !new.is_handled || !new.is_unchanged_from(old) || (note.is_taken && !new.has_path_of(old)) {
         return false;
     }
-    if is_rotated_replica(new, old) && old.name == old.seed && !old.has_left() {
+    let is_live_replicas = is_rotated_replica(new, old) && old.name == old.seed;
+    if (is_live_replicas || are_numbered_apart(new, old)) && !old.has_left() {
         return false;
     }
     // Two machines' jobs write the same in the same second, but hardly in the same nanosecond.
@@ -456,6 +501,13 @@ fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
         return !names::are_folders_of_replicas(&new.folder, &old.folder)
             && (has_moved() || (new.opening.has_clock && new.seed == old.seed));
     }
+    if file.is_replica_of(note) {
+        return false;
+    }
+    let is_named_after = |copy: &Sighting, original: &Sighting| {
+        let is_packed = copy.seed == original.seed && names::is_packed(&copy.name);
+        names::adds_to(&copy.name, &original.name) && (is_packed || is_rotation(copy, original))
+    };
     // The shorter was copied from a file that was there before it, and has gone on growing.
     let is_snapshot = |shorter: &Sighting, longer: &Sighting| {
         // A mirror does not show since when, though its files may be written into.
@@ -467,14 +519,14 @@ fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
             _ => longer.existed,
         };
         shorter.opening.bytes < longer.opening.bytes
-            && names::adds_to(&shorter.name, &longer.name)
+            && is_named_after(shorter, longer)
             && (since..=longer.written).contains(&shorter.written)
             && !was_emptied(shorter, longer, file, files)
     };
     // An earlier generation would be older than the live file.
     let is_later_copy = new.opening.digest == old.opening.digest
         && old.name == old.seed
-        && names::adds_to(&new.name, &old.name)
+        && is_named_after(new, old)
         && new.written >= old.written;
     let is_copy_of_present =
         is_later_copy || is_snapshot(old, new) || (old.is_named_as_copy_of(new) && has_all);

@@ -172,7 +172,8 @@ impl Labelling<'_> {
         let mut label = own.label.clone();
         // Files that were told apart while they were short stay so, if they go on in lockstep.
         let is_in_lockstep = |other: &Note| {
-            let were_told_apart = new.opening.is_steady && own.label.former.is_none();
+            let were_told_apart = own.label.former.is_none()
+                && (new.opening.is_steady || file.may_be_replica_of(other));
             other.label != own.label
                 && other.file.opening.digest == new.opening.digest
                 && (file.is_replica_of(other) || (were_told_apart && other.file.seed == new.seed))
@@ -192,6 +193,8 @@ impl Labelling<'_> {
         if was_left_out && new.opening.is_distinctive {
             label.lines = u64::MAX;
         }
+        let is_presumed = evidence == Evidence::Length
+            || (evidence == Evidence::Text && file.may_be_replica_of(own));
         let note = &mut self.notes.all[best];
         let old = &note.file;
         let heritage = Heritage {
@@ -205,8 +208,6 @@ impl Labelling<'_> {
         let is_still_there = || old.current().is_some_and(|it| it.ino() == old.inode);
         note.is_taken |= !(new.has_path_of(old) || (is_spare && is_still_there()));
         let shared = new.opening.lines.min(old.opening.lines);
-        let is_presumed = evidence == Evidence::Length
-            || (evidence == Evidence::Text && new.opening.is_steady && new.folder != old.folder);
         let doubt = (was_left_out.then_some(Doubt::TakenForNew(shared)))
             .or(is_presumed.then_some(Doubt::TakenForCopy(shared)));
         self.give(at, label, heritage, doubt);

@@ -74,7 +74,12 @@ struct File {
 
 impl Owner {
     /// Of the lines in a file of this name that name none.
-    pub fn service_of(&self, name: &str) -> String {
+    pub fn service_of_lines(&self, name: &str) -> String {
+        self.service_of(&names::without_leading_date(name))
+    }
+
+    /// The one that their uids cover.
+    fn service_of(&self, name: &str) -> String {
         self.service.clone().unwrap_or_else(|| names::service(name))
     }
 
@@ -262,7 +267,7 @@ impl File {
     fn finish(self, owner: &Owner) -> Identified {
         let verdict = self.verdict.expect("every file gets a label");
         Identified {
-            service: owner.service_of(&verdict.label.name),
+            service: owner.service_of_lines(&verdict.label.name),
             doubt: verdict.doubt,
             uids: Uids::new(&self.seen, verdict, owner),
             source: self.source,

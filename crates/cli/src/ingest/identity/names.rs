@@ -1,6 +1,6 @@
 //! What the names of files tell. They can rule out that two files are one, and never show it.
 //!
-//! [`original_name`] and [`program`] are part of the uids, and must not change.
+//! [`original_name`], [`program`] and [`service`] are part of the uids, and must not change.
 
 use std::{net::IpAddr, path::Path, sync::LazyLock};
 
@@ -21,6 +21,15 @@ static STAMP: LazyLock<Regex> = LazyLock::new(|| {
 static ADDRESS: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?:^|[^.0-9])[0-9]+(?:\.[0-9]+){3}(?:\.[A-Za-z]+)*$")
         .expect("the pattern is valid")
+});
+
+static LEADING_DATE: LazyLock<Regex> = LazyLock::new(|| {
+    let date = "20[0-9]{2}[-_.]?(?:0[1-9]|1[0-2])[-_.]?(?:0[1-9]|[12][0-9]|3[01])";
+    // The name that follows is no mere extension.
+    Regex::new(&format!(
+        r"^{date}(?:[-_.:T]?[0-9])*Z?(?:[-_]+(\pL.*)|\.(\pL[^.]*\.\pL.*))$"
+    ))
+    .expect("the pattern is valid")
 });
 
 /// What rotation adds, outermost first. Each pattern keeps its two groups.
@@ -74,6 +83,11 @@ pub fn program(name: &str) -> String {
         shorter if shorter == name => name.replace(".log", ""),
         shorter => program(&shorter),
     }
+}
+
+/// `app.log` for `20270103-app.log`.
+pub fn without_leading_date(name: &str) -> String {
+    LEADING_DATE.replace(name, "$1$2").into()
 }
 
 /// Up to the first dot.

@@ -53,6 +53,11 @@ impl Sighting {
             && !self.has_inode_of(other)
     }
 
+    /// Whether their births are too far apart for programs in lockstep.
+    pub fn was_made_apart_from(&self, other: &Self) -> bool {
+        (self.born.zip(other.born)).is_some_and(|(this, that)| this.abs_diff(that) > COPYING)
+    }
+
     /// Whether two machines could have written the same last line then, each by its own zone.
     pub fn may_have_ended_with(&self, other: &Self) -> bool {
         (self.written.abs_diff(other.written) + LOCKSTEP) % ZONE_STEP <= 2 * LOCKSTEP

@@ -1,6 +1,7 @@
 //! Histories of real files. A set of uids stands for the node.
 
 mod copies;
+mod numbers;
 mod peers;
 mod rewrites;
 mod sweep;
@@ -46,6 +47,24 @@ fn timed(n: u64) -> String {
 
 fn untimed(n: u64) -> String {
     format!("event {n}")
+}
+
+fn new_note_of(file: Sighting) -> notes::Note {
+    notes::Note {
+        label: labels::Label {
+            name: file.seed.clone(),
+            mark: String::new(),
+            lines: 0,
+            former: None,
+        },
+        file,
+        until: None,
+        has_made_way: false,
+        is_taken: false,
+        is_new: true,
+        is_dropped: false,
+        day: 0,
+    }
 }
 
 impl Disk {

@@ -115,16 +115,31 @@ pub struct Objects {
 impl Objects {
     /// `None` unless the line begins an object. One that does not end it is kept as text.
     pub fn read(&mut self, line: &str, calendar: Calendar) -> Option<(Offer, Content)> {
+        self.read_object(line, calendar, false)
+    }
+
+    fn read_object(
+        &mut self,
+        line: &str,
+        calendar: Calendar,
+        is_wrapped: bool,
+    ) -> Option<(Offer, Content)> {
         match Flat::of(line) {
-            Some(flat) => Some(self.read_members(flat, calendar)),
+            Some(flat) => Some(self.read_members(flat, calendar, is_wrapped)),
             None => Some((
-                self.read_members(Flat::of_start(line)?, calendar).0,
+                self.read_members(Flat::of_start(line)?, calendar, is_wrapped)
+                    .0,
                 Content::default(),
             )),
         }
     }
 
-    fn read_members(&mut self, flat: Flat, calendar: Calendar) -> (Offer, Content) {
+    fn read_members(
+        &mut self,
+        flat: Flat,
+        calendar: Calendar,
+        is_wrapped: bool,
+    ) -> (Offer, Content) {
         let logger = self.logger_of(&flat, calendar);
         let names = |role, usual: &'static str| {
             let own = logger.iter().filter(move |it| it.1 == role).map(|it| it.0);
@@ -139,7 +154,7 @@ impl Objects {
             Some((place, (level, Needs::Nothing)))
         };
         let in_digits = find(&flat, names(LEVEL, "level"), |name, value| {
-            level_in_digits(name, value, &flat)
+            level_in_digits(name, value, &flat, time.map(|it| it.0))
         });
         let is_of_node = !["pid", "hostname", "time", "msg"]
             .map(|it| flat.get(it))
@@ -170,11 +185,13 @@ impl Objects {
             place: u8::from(needs != Needs::Nothing),
             needs,
         });
-        // A container's runtime wraps a line of text, which has a header of its own.
+        // A container's runtime wraps a line, which has a level of its own.
         if let (None, Some((place, text))) = (level, &message)
             && flat.0[*place].0 == "log"
+            && !is_wrapped
         {
-            let wrapped = header::read(text, calendar);
+            let object = self.read_object(text, calendar, true);
+            let wrapped = object.map_or_else(|| header::read(text, calendar), |it| it.0);
             (offer.levels, offer.prefers_second_level) =
                 (wrapped.levels, wrapped.prefers_second_level);
         }
@@ -344,7 +361,12 @@ fn level_in_words(name: &str, value: &Value) -> Option<Level> {
 }
 
 /// Only where other members show whose scale it is, or else the file's other lines do.
-fn level_in_digits(name: &str, value: &Value, flat: &Flat) -> Option<(Level, Needs)> {
+fn level_in_digits(
+    name: &str,
+    value: &Value,
+    flat: &Flat,
+    place_of_time: Option<usize>,
+) -> Option<(Level, Needs)> {
     let has = |name| flat.get(name).is_some();
     // Whatever else its settings rename or leave out, pino begins with these two.
     let names = flat.0.iter().take(2).map(|it| it.0.as_str());
@@ -353,6 +375,15 @@ fn level_in_digits(name: &str, value: &Value, flat: &Flat) -> Option<(Level, Nee
     let number = value.as_u64()?;
     if name == "PRIORITY" || has("short_message") {
         return Some((level::of_syslog(number)?, Needs::Nothing));
+    }
+    // Python has the same numbers, each for the next higher level.
+    let is_pinos_time = |time: &Value| match time.as_str() {
+        Some(text) => flat.0[0].0 == "level" && is_javascripts_time(text),
+        None => time.is_u64(),
+    };
+    let has_other_time = place_of_time.is_some_and(|it| !is_pinos_time(&flat.0[it].1));
+    if has_other_time && !(has("pid") && has("hostname")) {
+        return None;
     }
     // pino's and bunyan's are the tens, between which a program may define its own.
     let needs = match number % 10 {
@@ -363,4 +394,9 @@ fn level_in_digits(name: &str, value: &Value, flat: &Flat) -> Option<(Level, Nee
     };
     let level = Level::ALL.get((number as usize / 10).checked_sub(1)?)?;
     Some((*level, needs))
+}
+
+/// It is in UTC, and does not have Python's six decimals.
+fn is_javascripts_time(text: &str) -> bool {
+    (text.strip_suffix('Z')).is_some_and(|it| it.rsplit('.').next().is_none_or(|it| it.len() != 6))
 }

@@ -343,7 +343,8 @@ impl Layouts {
         let gap = (self.last_time.zip(next_time)).filter(|(last, next)| next >= last);
         let is_resumed = gap.is_some();
         // Another program's lines may be late, or in another zone. But so may a date that a message quotes.
-        let is_a_log = !tally.is_shown && tally.lines >= APPENDED_LINES && tally.is_like_a_log();
+        let is_one_of_several = tally.lines >= APPENDED_LINES && tally.is_like_a_log();
+        let is_a_log = !tally.is_shown && (offer.is_proved || is_one_of_several);
         let slack = match gap {
             _ if is_guess => 0,
             Some((last, next)) if !is_a_log && !is_in_other_zone(time, last, next) => DISORDER_MAX,

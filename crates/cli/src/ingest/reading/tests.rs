@@ -1,3 +1,5 @@
+mod mixtures;
+
 use std::time::Duration;
 
 use chrono::{DateTime, TimeDelta, Utc};
@@ -330,50 +332,6 @@ fn known_issue_a_listing_in_the_layout_of_a_file_without_levels_is_taken_for_log
         time(&logs[1].0).starts_with("03:00"),
         "it has the time of the line before"
     );
-}
-
-#[test]
-fn a_second_log_in_one_stream_keeps_its_times() {
-    let first = [("03:00:00 INFO", "2027-01-01 04:00:00 INFO up"); 9];
-    for second in [
-        &[
-            ("2026-10-01 03:00:00", "2026/10/01 04:00:00 listening"),
-            ("2026-10-01 03:00:01", "2026/10/01 04:00:01 serving"),
-            ("2026-10-01 03:00:02", "2026/10/01 04:00:02 stopping"),
-        ][..],
-        &[("2026-12-20 03:00:00", "2026/12/20 04:00:00 listening")],
-        &[
-            ("01:00:00", "1798765200 listening"),
-            ("01:00:01", "1798765201 serving"),
-            ("01:00:02", "1798765202 stopping"),
-        ],
-    ] {
-        check(&[&first, second].concat(), 0);
-    }
-}
-
-/// The same text ends with a date that the first log's program printed.
-#[test]
-#[should_panic(expected = "it has the time that it states")]
-fn known_issue_an_expired_line_after_another_log_in_one_stream_gets_a_borrowed_time() {
-    let (logs, _) = load(&[
-        "2027-01-01 04:00:00 INFO up",
-        "2026/10/01 04:00:00 listening",
-    ]);
-    assert!(
-        time(&logs[1].0).starts_with("2026-10-01"),
-        "it has the time that it states"
-    );
-}
-
-/// The same text has a listing that the first log's program printed.
-#[test]
-#[should_panic(expected = "it has the time that it states")]
-fn known_issue_another_days_log_without_levels_between_two_others_gets_borrowed_times() {
-    let outer = ["2027-01-01 04:00:00 INFO up"; 9];
-    let (logs, _) = load(&[outer, ["2026/12/20 04:00:00 listening"; 9], outer].concat());
-    let time = time(&logs[9].0);
-    assert!(time.starts_with("2026"), "it has the time that it states");
 }
 
 #[test]

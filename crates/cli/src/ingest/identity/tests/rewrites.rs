@@ -99,19 +99,10 @@ fn without_births_an_inode_shows_a_rename_only_where_rotation_could_have_made_it
         let mut file = open(new);
         file.digests = opening::digests(&file.source, [noted.opening.bytes].into()).unwrap();
         let note = notes::Note {
-            label: labels::Label {
-                name: noted.seed.clone(),
-                mark: String::new(),
-                lines: 0,
-                former: None,
-            },
             until: has_made_way.then_some(noted.written),
-            file: noted,
             has_made_way,
-            is_taken: false,
             is_new: false,
-            is_dropped: false,
-            day: 0,
+            ..new_note_of(noted)
         };
         let holds = evidence::Evidence::Inode.holds(&file, &note, &[], &disk.owner());
         assert_eq!(holds, is_renamed, "{old} {new} {has_made_way}");
