@@ -36,7 +36,7 @@ impl Failure {
             Self::Denied(_) => 4,
             Self::Other(_) | Self::Output(_) => 5,
         };
-        eprintln!("stratum: {self}");
+        say!("stratum: {self}");
         ExitCode::from(code)
     }
 }

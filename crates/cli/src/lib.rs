@@ -2,6 +2,14 @@
 //!
 //! They know the server only by its HTTP API. Answers go to stdout and everything else to stderr.
 
+/// As `eprintln!`, which panics if the terminal is gone. A load must go on then.
+macro_rules! say {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        writeln!(std::io::stderr(), $($argument)*).ok();
+    }};
+}
+
 mod client;
 mod failure;
 mod ingest;

@@ -45,7 +45,7 @@ pub fn inert_json(json: &str) -> String {
 }
 
 pub fn warn(message: impl std::fmt::Display) {
-    eprintln!(
+    say!(
         "{}",
         style(format!("stratum: {message}")).for_stderr().yellow()
     );
@@ -55,7 +55,7 @@ pub fn warn(message: impl std::fmt::Display) {
 pub fn footnote(what: &str, stats: &Stats) {
     if is_terminal() {
         let (read, total) = (size(stats.bytes_read), size(stats.bytes_total));
-        eprintln!(
+        say!(
             "{}",
             style(format!(
                 "{what} in {} ms, read {read} of {total}",

@@ -143,14 +143,14 @@ pub async fn run(args: Args) -> Result<()> {
                 } else {
                     path
                 };
-                eprintln!(
+                say!(
                     "{}: {} {UNREAD_TIMES}",
                     name.display(),
                     counted(count, "line")
                 );
             }
             if let Err(error) = outcome {
-                eprintln!("{}: {error}", path.display());
+                say!("{}: {error}", path.display());
                 unread += 1;
             }
         }
@@ -160,7 +160,7 @@ pub async fn run(args: Args) -> Result<()> {
     } else {
         ""
     };
-    eprintln!("{} stored{when}", counted(totals.stored, "line"));
+    say!("{} stored{when}", counted(totals.stored, "line"));
     let unread =
         (unread > 0).then(|| format!("{} could not be read to the end", counted(unread, "file")));
     match unread.into_iter().chain(totals.refusal()).join("; ") {
@@ -241,7 +241,7 @@ async fn load_pipe(
             .and_then(io::Result::err)
             .map(|it| it.to_string());
         let stored = format!("{} stored", counted(totals.stored, "line"));
-        eprintln!(
+        say!(
             "{}",
             [stored]
                 .into_iter()
@@ -283,7 +283,7 @@ async fn load_file(
         .doubt
         .and_then(|it| describe(it, totals.known - known_before))
     {
-        eprintln!("{} {doubt}", path.display());
+        say!("{} {doubt}", path.display());
     }
     outcome
 }

@@ -114,7 +114,7 @@ impl Source {
                     && !self.is_packed()
                     && let Some(reason) = writers::reason_to_wait(&self.file, &self.metadata)
                 {
-                    progress.suspend(|| eprintln!("{} {reason}", name.display()));
+                    progress.suspend(|| say!("{} {reason}", name.display()));
                 } else {
                     send(piece)?;
                 }

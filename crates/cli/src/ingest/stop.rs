@@ -2,7 +2,6 @@
 //! which was probably stopped too, has some last ones. So the load goes on for a little while.
 
 use std::{
-    io::{self, Write},
     mem,
     sync::{
         Mutex, MutexGuard, Once,
@@ -77,9 +76,7 @@ fn listen(which: Signal) {
             let insistence = async { while listener.recv().await.is_some() && may_be_echo() {} };
             let deadline = first + READING + SENDING;
             timeout_at(deadline.into(), insistence).await.ok();
-            // The terminal may be gone.
-            let message = "Stopped before the last lines of the pipe were stored";
-            writeln!(io::stderr(), "{message}").ok();
+            say!("Stopped before the last lines of the pipe were stored");
         }
         die(which)
     });

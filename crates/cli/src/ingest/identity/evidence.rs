@@ -487,6 +487,26 @@ fn was_emptied(shorter: &Sighting, longer: &Sighting, file: &File, files: &[File
     })
 }
 
+/// Whether it has the noted inode under another name, and nothing shows that this was used again.
+fn may_be_renamed(new: &Sighting, note: &Note) -> bool {
+    let old = &note.file;
+    // Without births only the names can: rotation takes no file back, nor to another program.
+    let is_onward = || match old.name == old.seed {
+        true => {
+            new.name.starts_with(&names::service(&old.name))
+                && !names::differ_in_numbers(&new.name, &old.name)
+        }
+        false => {
+            names::is_renumbered(&new.name, &old.name)
+                && names::counter(&new.name) > names::counter(&old.name)
+        }
+    };
+    let was_emptied = new.born.is_some() && note.until.is_some() && !note.has_made_way;
+    new.continues(old)
+        && !(new.has_path_of(old) || note.is_taken || was_emptied)
+        && (new.born.is_some() || is_onward())
+}
+
 fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
     let (new, old) = (&file.seen, &note.file);
     // The note of an earlier loader does not say whether it is long.
@@ -495,6 +515,9 @@ fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
         return false;
     }
     let has_all = file.begins_with(old);
+    if has_all && may_be_renamed(new, note) {
+        return true;
+    }
     if new.folder != old.folder {
         let has_moved =
             || has_all && !note.is_taken && new.name == old.name && old.has_left_its_folder();
@@ -539,7 +562,11 @@ fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
     let is_next_generation = new.opening.bytes > old.opening.bytes
         && names::counter(&new.name).is_some_and(|it| it > 0)
         && !(file.may_be_live() || new.has_inode_of(old) || new.is_copy_with_time());
-    (has_all && new.name == old.name && note.is_free() && !is_next_generation)
+    // As `zcat` makes it. A later generation would have been renamed.
+    let is_unpacked = names::is_packed(&old.name)
+        && old.is_named_as_copy_of(new)
+        && !(new.is_handled || new.name == new.seed);
+    (has_all && note.is_free() && (is_unpacked || (new.name == old.name && !is_next_generation)))
         || is_left_behind
         || (new.is_named_as_copy_of(old) && note.is_free())
         || (names::without_backup_suffix(&new.name) == old.name && new.name != old.name)

@@ -153,7 +153,7 @@ fn open_notes(state_dir: Option<PathBuf>, owner: &Owner) -> io::Result<Notes> {
     match folder.and_then(|it| Ok((Notes::lock(&it, owner)?, it))) {
         Ok((mut notes, folder)) => notes.import(&folder, owner).map(|()| notes),
         Err(error) => {
-            eprintln!(
+            say!(
                 "Cannot keep notes: {error}. Short files and the first lines of others may be stored \
                  again once they have grown or been copied. Give another --state-dir"
             );

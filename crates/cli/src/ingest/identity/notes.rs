@@ -188,7 +188,7 @@ impl Notes {
             };
             let mut shard: Shard = serde_json::from_slice(&bytes).unwrap_or_else(|error| {
                 if let Some(path) = path.filter(|_| !bytes.is_empty()) {
-                    eprintln!("{} is damaged ({error}), so the first lines of some files may be stored again", path.display());
+                    say!("{} is damaged ({error}), so the first lines of some files may be stored again", path.display());
                 }
                 Shard::default()
             });

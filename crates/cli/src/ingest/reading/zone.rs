@@ -92,9 +92,7 @@ pub fn read(text: &str, default: FixedOffset, may_be_named: bool) -> Option<Stat
         static WARNING: Once = Once::new();
         if default == 0 {
             WARNING.call_once(|| {
-                eprintln!(
-                    "{name} names several zones, so such times are taken for UTC. Give --zone"
-                )
+                say!("{name} names several zones, so such times are taken for UTC. Give --zone")
             });
         }
         return Some(Stated {

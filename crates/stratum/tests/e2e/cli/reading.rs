@@ -68,6 +68,27 @@ async fn a_pipe_keeps_its_last_lines_at_a_hang_up() {
     stop_a_pipe(&[Signal::SIGHUP]).await;
 }
 
+#[tokio::test]
+async fn a_warning_that_cannot_be_written_stops_no_load() {
+    let shell = Shell::new().await;
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let mut command = shell.command(BINARY, &["ingest"]);
+    let mut ingest = command
+        .stdin(Stdio::piped())
+        .stderr(writer)
+        .spawn()
+        .unwrap();
+    let lines = chrono::Utc::now()
+        .format("up\n%F %T CST shutting down\n")
+        .to_string();
+    let mut pipe = ingest.stdin.take().unwrap();
+    pipe.write_all(lines.as_bytes()).await.unwrap();
+    drop(pipe);
+    assert!(ingest.wait().await.unwrap().success());
+    assert_eq!(shell.bed.count("logs").await, 2);
+}
+
 async fn stop_a_pipe(signals: &[Signal]) {
     let shell = Shell::new().await;
     let mut command = shell.command(BINARY, &["ingest"]);

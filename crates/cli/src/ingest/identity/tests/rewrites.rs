@@ -7,6 +7,24 @@ impl Disk {
         Source::open(&self.path(name)).unwrap().first_block()
     }
 
+    /// A file with `text` is noted, renamed and gains a line, on a file system that has no births.
+    fn rename_without_births(&self, old: &str, new: &str, text: &str) -> (File, notes::Note) {
+        let open = |name| {
+            let path = self.path(name);
+            let mut file = File::of(Source::open(&path).unwrap(), &path).unwrap();
+            file.seen.born = None;
+            file
+        };
+        self.append(old, text);
+        let mut note = new_note_of(open(old).seen);
+        note.is_new = false;
+        self.rename(old, new);
+        self.append(new, "failed\n");
+        let mut file = open(new);
+        file.digests = opening::digests(&file.source, [note.file.opening.bytes].into()).unwrap();
+        (file, note)
+    }
+
     /// As the shell's `>` does. Returns whether the file system shows that.
     fn overwrite(&self, name: &str, text: &str) -> bool {
         let before = self.first_block(name);
@@ -86,25 +104,65 @@ fn without_births_an_inode_shows_a_rename_only_where_rotation_could_have_made_it
         ("job-20270101.log", "job-20270108.log", false, false),
     ] {
         let disk = Disk::new();
-        let open = |name| {
-            let path = disk.path(name);
-            let mut file = File::of(Source::open(&path).unwrap(), &path).unwrap();
-            file.seen.born = None;
-            file
-        };
-        disk.append(old, "started\n");
-        let noted = open(old).seen;
-        disk.rename(old, new);
-        disk.append(new, "failed\n");
-        let mut file = open(new);
-        file.digests = opening::digests(&file.source, [noted.opening.bytes].into()).unwrap();
-        let note = notes::Note {
-            until: has_made_way.then_some(noted.written),
-            has_made_way,
-            is_new: false,
-            ..new_note_of(noted)
-        };
+        let (file, mut note) = disk.rename_without_births(old, new, "started\n");
+        (note.until, note.has_made_way) = (has_made_way.then_some(note.file.written), has_made_way);
         let holds = evidence::Evidence::Inode.holds(&file, &note, &[], &disk.owner());
         assert_eq!(holds, is_renamed, "{old} {new} {has_made_way}");
+    }
+}
+
+#[test]
+fn a_long_file_may_be_touched_and_then_rotated() {
+    for (name, rotated) in [("job.log", "job.log.1"), ("job.log.1", "job.log.2")] {
+        let mut disk = Disk::new();
+        disk.load_each(&[name], &text(0..256, untimed));
+        tick();
+        disk.set_written(name, SystemTime::now());
+        disk.rename(name, rotated);
+        assert_eq!(disk.load(&[rotated]), 256, "{name}");
+    }
+}
+
+#[test]
+fn a_long_file_that_is_overwritten_and_then_rotated_keeps_its_equal_lines() {
+    let mut disk = Disk::new();
+    disk.load_each(&["job.log"], &text(0..256, untimed));
+    if disk.overwrite("job.log", &text(0..256, untimed)) {
+        disk.rename("job.log", "job.log.1");
+        assert_eq!(disk.load(&["job.log.1"]), 512);
+    }
+}
+
+#[test]
+fn long_text_may_be_unpacked_in_place_of_its_archive_but_not_rotated_there() {
+    for (written_as, stored) in [("job.log.1", 256), ("job.log", 512)] {
+        let (mut disk, text) = (Disk::new(), text(0..256, untimed));
+        disk.append("source", &text);
+        disk.pack("source", "job.log.1.gz", true);
+        disk.load(&["job.log.1.gz"]);
+        tick();
+        disk.append(written_as, &text);
+        tick();
+        disk.rename(written_as, "job.log.1");
+        fs::remove_file(disk.path("job.log.1.gz")).unwrap();
+        assert_eq!(disk.load(&["job.log.1"]), stored, "{written_as}");
+    }
+}
+
+#[test]
+fn without_births_long_text_stays_with_its_inode_unless_the_names_rule_that_out() {
+    for (old, new, is_renamed) in [
+        ("job.log.1", "job.log.2", true),
+        ("job.log", "job-done.log", true),
+        ("job.log.2", "job.log.1", false),
+        ("job.log.1", "job.log", false),
+        ("job-20270101.log", "job-20270108.log", false),
+        ("job-1.log", "job-2.log", false),
+        ("shop.log", "bank.log", false),
+    ] {
+        let disk = Disk::new();
+        let (file, note) = disk.rename_without_births(old, new, &text(0..256, untimed));
+        let holds = evidence::Evidence::Length.holds(&file, &note, &[], &disk.owner());
+        assert_eq!(holds, is_renamed, "{old} {new}");
     }
 }
