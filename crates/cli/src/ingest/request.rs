@@ -180,7 +180,7 @@ impl Encoder {
         self.ahead.lines = lines.split_off(readings.len());
         self.ahead.bytes = self.ahead.lines.iter().map(Line::bytes).sum();
         for (mut line, reading) in lines.into_iter().zip(readings) {
-            let (log, time) = (&mut line.log, self.order.next(reading.time));
+            let (log, time) = (&mut line.log, reading.time.map(|it| self.order.next(it)));
             log.time_unix_nano = time.unwrap_or(0) as u64;
             if let Some((place, _)) = line.exact_time.filter(|it| Some(it.1) == time) {
                 log.attributes.remove(place);

@@ -17,6 +17,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     ops::Range,
     time::Duration,
 };
@@ -122,6 +123,7 @@ pub enum Needs {
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Reading {
+    /// A line without one, such as a stack frame, borrows that of the line before.
     pub time: Option<Nanos>,
     pub level: Option<Level>,
 }
@@ -162,6 +164,9 @@ pub struct Layouts {
     /// When the file was last written. `None` for a pipe.
     written: Option<Nanos>,
     last_time: Option<Nanos>,
+    /// What gave that, unless the node would have refused it even then.
+    lender: Option<TimeOffer>,
+    has_paused: bool,
     /// So many lines were counted, and are not yet settled.
     pub waiting_lines: usize,
     /// Lines that seem to state a time which was not used.
@@ -178,6 +183,8 @@ impl Layouts {
             age_max: age_max.as_nanos().try_into().unwrap_or(Nanos::MAX),
             written: written.and_then(|it| it.timestamp_nanos_opt()),
             last_time: None,
+            lender: None,
+            has_paused: false,
             waiting_lines: 0,
             unread_times: 0,
         }
@@ -191,6 +198,9 @@ impl Layouts {
         let accepted = now - self.age_max + (self.age_max / 4).min(DAY / 24)..now + DAY - DAY / 24;
         (offers[self.waiting_lines..].iter()).for_each(|offer| self.count(offer));
         (offers.iter().filter_map(|it| it.time)).for_each(|time| self.show(time));
+        if mem::replace(&mut self.has_paused, sequel == Sequel::Pause) {
+            self.reconsider_last_time(&accepted);
+        }
         // After the last time in a layout that the file has shown: a listing, or another log.
         let last_shown =
             (offers.iter()).rposition(|it| it.time.is_some_and(|it| self.is_shown(&it)));
@@ -221,9 +231,12 @@ impl Layouts {
                 .and_then(|it| self.time(it, next_time, &accepted, sequel));
             let seems_timed = offer.seems_timed || (offer.time.is_some() && !offer.is_indented);
             self.unread_times += u64::from(time.is_none() && seems_timed);
-            self.last_time = time.or(self.last_time);
+            if let Some(time) = time {
+                self.last_time = Some(time);
+                self.lender = offer.time.filter(|_| accepted.contains(&time));
+            }
             Reading {
-                time,
+                time: self.last_time,
                 level: self.level(offer),
             }
         };
@@ -233,6 +246,21 @@ impl Layouts {
             self.tallies.values_mut().for_each(Tally::halve);
         }
         readings
+    }
+
+    /// After a pipe has paused, its last time may have expired, or turn out to be a guess from too few
+    /// lines. It is then lent no further.
+    fn reconsider_last_time(&mut self, accepted: &Range<Nanos>) {
+        let Some((lender, time)) = self.lender.zip(self.last_time) else {
+            return;
+        };
+        let lines = self.tallies[&Some(lender.layout)].lines;
+        let is_rare = lines < APPENDED_LINES && lines * 2 <= self.lines;
+        let is_doubtful = self.is_guess(&lender)
+            || (!lender.is_proved && lines <= self.tallies[&None].with_level);
+        if time < accepted.start || (is_rare && is_doubtful) {
+            (self.last_time, self.lender) = (None, None);
+        }
     }
 
     fn count(&mut self, offer: &Offer) {

@@ -10,22 +10,18 @@ const TIMES_MAX: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Order {
-    last: Option<Nanos>,
     /// How many lines have had each time. When the first is full it becomes the second.
     lines: [HashMap<Nanos, Nanos>; 2],
 }
 
 impl Order {
-    /// A line without a time, such as a stack frame, has that of the line before. Until a time is
-    /// stated, the node chooses.
-    pub fn next(&mut self, stated: Option<Nanos>) -> Option<Nanos> {
-        self.last = stated.or(self.last);
-        let (time, [recent, older]) = (self.last?, &mut self.lines);
+    pub fn next(&mut self, time: Nanos) -> Nanos {
+        let [recent, older] = &mut self.lines;
         if recent.len() >= TIMES_MAX {
             mem::swap(recent, older);
             recent.clear();
         }
         let lines = (recent.entry(time)).or_insert_with(|| older.get(&time).copied().unwrap_or(0));
-        Some(time.saturating_add(mem::replace(lines, *lines + 1)))
+        time.saturating_add(mem::replace(lines, *lines + 1))
     }
 }

@@ -1,4 +1,4 @@
-//! Several logs in one stream.
+//! Streams whose lines are not all of one log.
 
 use super::*;
 
@@ -69,4 +69,54 @@ fn a_lone_late_line_keeps_its_time_if_its_header_is_a_logs() {
 fn known_issue_a_lone_late_line_without_a_level_gets_a_borrowed_time() {
     let time = with_late_line("2027/01/01 03:53:00 listening");
     assert!(time == "02:53:00", "it has the time that it states");
+}
+
+/// Whether `next` borrows the time of a pipe's `first` line, if it comes after a pause that ends `later`.
+fn borrows_after_a_pause(first: &str, next: &str, later: fn() -> DateTime<Utc>) -> bool {
+    let calendar = Calendar {
+        zone: "+01:00".parse().unwrap(),
+        written: None,
+    };
+    let age_max = Duration::from_secs(30 * 86_400);
+    let mut encoder = Encoder::new("shop".into(), None, calendar, age_max, None);
+    encoder.now = || WRITTEN.parse().unwrap();
+    let [first, next] = [first, next].map(|line| {
+        encoder.push(format!("{line}\n").as_bytes());
+        let request = encoder.take_request(Sequel::Pause).0;
+        encoder.now = later;
+        let request = ExportLogsServiceRequest::decode(&*request).unwrap();
+        request.resource_logs[0].scope_logs[0].log_records[0].time_unix_nano
+    });
+    assert!(first > 0);
+    next > 0
+}
+
+#[test]
+fn a_doubtful_time_of_a_pipes_first_line_is_not_lent_to_those_after_a_pause() {
+    let (soon, json) = (|| WRITTEN.parse().unwrap(), r#"{"level":"info"}"#);
+    for (first, next) in [
+        (r#"{"level":"info","t":"2026-12-15T04:00:00Z"}"#, json),
+        (r#"{"level":"info","Time":"2027-01-02T20:00:00Z"}"#, json),
+        (r#"{"level":"info","date":"2026-12-15T04:00:00Z"}"#, json),
+        ("INFO 2026-12-15 04:00:00 is the checkpoint", "INFO paid"),
+        ("1797368006 bytes free", "paid"),
+    ] {
+        assert!(!borrows_after_a_pause(first, next, soon), "{first}");
+    }
+    for first in [
+        "2026-12-15 04:00:00 ERROR down",
+        "2026-10-15 04:00:00 ERROR down",
+    ] {
+        assert!(
+            borrows_after_a_pause(first, "Caused by: x", soon),
+            "{first}"
+        );
+    }
+}
+
+#[test]
+fn a_time_that_has_expired_during_a_pause_is_lent_no_further() {
+    let later = || "2027-01-20T00:00:00Z".parse().unwrap();
+    let first = "2026-12-15 04:00:00 INFO up";
+    assert!(!borrows_after_a_pause(first, "paid", later));
 }
