@@ -49,6 +49,12 @@ Random histories, in which each generation repeats the last one's text, found tw
 - A longer file that was renamed to the counter of a deleted one passed for that one, grown. It is now the next generation, unless it is a copy with its time.
 - Another machine's file passed for one that had moved, while the noted one was only rotated. Its inode is now looked for in its folder, and replicas' folders show no move.
 
+## XFS
+XFS shows the same. Of 60 overwrites 58 moved the first block, and of 60 appends none did, so it is asked too. There, 08b98cd stored 3 of an overwritten file's 6 lines, and now all are. `rewrites` tests this only if its temporary folder is on XFS, where it has been run.
+The price is that `cp` shares blocks on XFS, so a file of one block moves when it next grows. Without dates, its lines are then stored again, and the command says so.
+
+tmpfs and NFS show no blocks. An overlay does, but not whether the file system below it moves them at every write, which would double every short file that grows.
+
 ## Still open
 In each row, a run sees the same files, notes and replies in both histories. So no loader is right in both.
 

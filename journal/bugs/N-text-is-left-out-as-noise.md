@@ -26,11 +26,15 @@ A tester of 831e09a found that a whole log was refused if its first 64 KiB quote
 
 `only_the_text_around_other_bytes_passes` expected random bytes without a signature to be left out. It is now `only_the_text_around_an_archive_passes`.
 
+## A third pass
+gzip and zstd are now unpacked to find where they end, and all that follows is kept (`any_line_is_kept_after_sound_gzip_or_zstd`). On a real node, 08b98cd stored 1 of 5 such lines.
+
 ## Cost
 Bytes without a signature after some text, and an archive that is joined to an unfinished line, are stored as nonsense. From 4 KiB on the command says so, and exits with 5.
 
 ## Still open
-Where an archive ends is judged by its bytes. A line that begins with no word and no 16 characters of text, has a control character, and comes within 4 KiB after an archive is left out with it. The exit code is 5.
+Where a damaged archive ends cannot be known, and the command has no decoder for xz, bzip2, lz4 or zip. Their ends are judged by their bytes. To keep all in doubt would store the archives themselves, as rows that nobody can delete.
+A line that begins with no word and no 16 characters of text, has a control character, and comes within 4 KiB after such an archive is left out with it. The exit code is 5.
 
 ## Review
 A second engineer tried archives, programs and encrypted files after some text, and lost no line. The replaced test is less strict by design, as the cost above says. Nothing tested the report of that, so `a_long_stretch_of_other_bytes_is_reported` was added.

@@ -320,7 +320,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-syslog-host-is-taken-for-the-year.md) | A syslog host such as `2001:db8::7` is taken for the year | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
 | [N](N-times-that-were-read-are-missed.md) | Times that c796b1d read are missed, and some zones are ignored | fixed | `ingest::reading::tests::a_stated_time_needs_no_majority` |
 | [N](N-levels-that-were-read-are-missed.md) | Levels that c796b1d read are missed in many layouts | fixed | `ingest::reading::tests::a_file_may_show_its_levels_wherever_they_stand` |
-| [N](N-a-second-log-gets-borrowed-times.md) | A second log in one stream may get borrowed times | partly fixed | `ingest::reading::tests::known_issue_an_expired_line_after_another_log_in_one_stream_gets_a_borrowed_time` |
+| [N](N-a-second-log-gets-borrowed-times.md) | A second log in one stream may get borrowed times | partly fixed | `ingest::reading::tests::mixtures::known_issue_an_expired_line_after_another_log_in_one_stream_gets_a_borrowed_time` |
 | [N](N-a-pasted-line-stops-its-tail.md) | A pasted line that is no valid query stops its tail, and has no chart beside last week | fixed | `search_layers::a_tail_waits_for_a_line_that_is_no_valid_query_however_long_ago_it_was_seen` |
 | [N](N-ingest-takes-peers-for-copies.md) | `stratum ingest` takes workers' and other machines' equal files for copies | partly fixed | `ingest::identity::tests::peers::workers_in_lockstep_keep_their_lines_whatever_tells_their_names_apart` |
 | [N](N-a-recovery-doubles-a-retry-across-the-upgrade.md) | A recovery doubles a retry that crossed the upgrade | fixed | `a_repeat_is_known_across_an_upgrade_though_its_keys_are_unsorted` |
@@ -474,3 +474,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-joined-pattern-binds-otherwise.md) | `x ~ a \|\| b` binds otherwise, and `lag` drops its default's zone | fixed | `sql::scripts::grammar` |
 | [N](N-a-float-in-a-filter-rounds-a-half.md) | A float in a `FILTER` changes how a half is rounded | fixed | `sql::scripts::case_types` |
 | [N](N-tests-take-a-signal-for-its-effect.md) | Three tests fail when a signal or a count comes a moment late | fixed | `process::tests::a_child_has_stopped_when_its_pause_returns` |
+| [N](N-a-replica-without-a-number-is-stored-once.md) | `stratum ingest` takes `worker.2.log` for a copy of `worker.log` | fixed | `ingest::identity::tests::numbers::replicas_keep_text_at_even_steps_through_rotation` |
+| [N](N-four-small-misreadings.md) | `stratum ingest` misreads two kinds of level, a dated name and an encrypted file | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
+| [N](N-a-long-file-that-is-touched-and-rotated.md) | A long file without dates is stored again if it is touched or grows as it is renamed | fixed | `ingest::identity::tests::rewrites::a_long_file_may_be_touched_and_then_rotated` |
+| [N](N-a-warning-after-a-hang-up-drops-lines.md) | A warning after a hang-up drops the end of a pipe | fixed | `cli::reading::a_warning_that_cannot_be_written_stops_no_load` |
+| [N](N-a-pipe-borrows-its-first-lines-date.md) | A whole pipe borrows a date of its first line, until that expires | fixed | `ingest::reading::tests::mixtures::a_doubtful_time_of_a_pipes_first_line_is_not_lent_to_those_after_a_pause` |
