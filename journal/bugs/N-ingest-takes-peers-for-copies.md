@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester of the fix of FI1
-- **Test:** all of `ingest::identity::tests::peers`; open: its `known_issue_replicas_in_lockstep_that_are_loaded_in_turn_from_folders_without_numbers`
+- **Test:** all of `ingest::identity::tests::peers`; open: its `known_issue_replicas_in_lockstep_that_are_loaded_in_turn_from_folders_without_numbers`, and `numbers::known_issue_a_replica_that_is_fetched_after_the_one_without_a_number_is_taken_for_its_copy`
 
 ## How it showed
 In each of these, one file's lines were stored, with exit 0 and no message. c796b1d got the first five right.

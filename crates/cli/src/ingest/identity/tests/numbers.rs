@@ -118,3 +118,23 @@ fn a_leading_date_is_no_part_of_the_service() {
         assert_eq!(files.remove(0).unwrap().unwrap().service, service);
     }
 }
+
+/// A run sees the same in a mirror whose `worker.log` has been rotated, and not yet fetched again.
+#[test]
+#[should_panic(expected = "both files are stored")]
+fn known_issue_a_replica_that_is_fetched_after_the_one_without_a_number_is_taken_for_its_copy() {
+    let stored = Disk::new().load_each(&["worker.log", "worker.2.log"], &text(0..64, timed));
+    assert_eq!(stored, 128, "both files are stored");
+}
+
+/// A run sees the same if they are two replicas'.
+#[test]
+#[should_panic(expected = "the copy adds nothing")]
+fn known_issue_a_copy_with_a_number_before_its_extension_is_stored_again() {
+    let mut disk = Disk::new();
+    disk.append("app.log", text(0..64, timed));
+    tick();
+    disk.copy("app.log", "app.1.log", false);
+    let stored = disk.load(&["app.log", "app.1.log"]);
+    assert_eq!(stored, 64, "the copy adds nothing");
+}
