@@ -17,5 +17,7 @@ The three scripts that showed it fail on c796b1d and now pass.
 ## Still open
 logrotate's `copy` of a short file without dates, or of a mirrored one without any times, looks like `copytruncate` with a program that writes the same lines again. Those lines are kept, so they are doubled at each rotation, and the command says so. In a mirror without times that now and then holds for a short file with dates too.
 
+c796b1d kept no note of a file that it took for a copy, and under `copytruncate` it lost lines that way. After an upgrade nothing shows whether such a file's lines were stored, so they are stored, and the command says so. That doubled lines in 1 of 400 such histories.
+
 ## Review
 A second engineer ran 240 random histories that upgrade from c796b1d midway: none lost lines, and the four that doubled some rotate by `copy`. Mirrors without times [doubled renumbered files](N-a-renumbered-file-in-a-mirror-is-doubled.md).
