@@ -444,3 +444,4 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | A decimal beside a computed `DOUBLE` is a `DOUBLE` in `UNION`, `VALUES`, `coalesce` and their like. A decimal takes longer to become a float, also in arithmetic with a literal. `x ~ a \|\| b` outside a condition is a 400, and so is `NULLS FIRST` in a distinct list of lists. Such lists are sorted, and their statements are not shuffled | [N](bugs/N-a-case-narrows-its-results.md#cost), [N](bugs/N-a-decimal-misses-its-float.md#cost), [N](bugs/N-a-joined-pattern-binds-otherwise.md), [N](bugs/N-distinct-values-come-in-any-order.md) |
 | `stratum ingest` stores a copy again that is named as a replica could be, such as `app.1.log` beside `app.log`, and on XFS a file of under 4 KiB without dates that grows after `cp` has copied it. It says so | [N](bugs/N-a-replica-without-a-number-is-stored-once.md#cost), [N](bugs/N-equal-openings-of-a-file.md#xfs) |
 | The lines of `20270103-app.log` get the service `app`. A numbered level beside a time that pino would not write is only an attribute. JSON within Docker's JSON is parsed, for its level, and gzip or zstd within a text is unpacked, for its end | [N](bugs/N-four-small-misreadings.md), [N](bugs/N-text-is-left-out-as-noise.md) |
+| An integer or a narrow decimal over a decimal has 16 places, where it had 10 or more, and is a 400 from 10²² on | [N](bugs/N-a-quotient-has-four-places.md#cost) |

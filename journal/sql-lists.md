@@ -68,6 +68,18 @@ These ran after 831e09a, on new seeds, on drafts of ce28d358.
 | `postgres_random.py` | 594 million | 60,000 | Two [fail unnamed](bugs/N-rare-statements-fail-unnamed.md#still-open), as on c796b1d. In five, PostgreSQL 15 does not make NULL of a key of `ROLLUP` or `CUBE` that it has folded or rewritten, and we follow the standard. One had an answer over the limit of size. The run was stopped while it cut that down, so it gave no tally, and may have had failures of further kinds |
 | `nested_postgres.py`, on a build without the rules that move filters, limits, projections and look-ups, or reorder joins | 591 million | 3,600 | One lost a subquery's order, which it keeps with those rules. So `push_down_limit` is not optional |
 
+After 08b98cd, 146,069 more were each put to PostgreSQL and to two of our plans: the usual one, and one without the optional rules. A patch that is not kept left those out:
+`optimize_unions`, `eliminate_filter`, `eliminate_cross_join`, `eliminate_outer_join`, `push_down_filter`, `single_distinct_aggregation_to_group_by`, `look_up_at_scans` and `optimize_projections`. The physical rules were the same in both.
+
+| build | generator | from seed | statements | all three agreed | PostgreSQL failed, or too many rows | refused by name in either plan | other |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 08b98cd, without `eliminate_limit` too | `nested_postgres.py` | 601 million | 16,355 | 16,258 | 97 | 0 | 0 |
+| The same | `postgres_random.py` | 602 million | 27,618 | 25,391 | 1,489 | 59 | 679 |
+| A draft of [the fix of floats beside decimals](bugs/N-a-case-narrows-its-results.md#everywhere-else) | `nested_postgres.py` | 603 million | 37,381 | 37,106 | 275 | 0 | 0 |
+| The same | `postgres_random.py` | 604 million | 64,715 | 61,017 | 3,558 | 137 | 3 |
+
+The 679 have `LIMIT 0`, on which the second plan failed. So `eliminate_limit` is not optional either. In the three, PostgreSQL 15 does not make NULL of a key of `ROLLUP` that it has folded, and both our plans follow the standard.
+
 ## What the dropped rules cost
 
 The fastest of ten runs, in milliseconds, on 625,000 records. The machine was very busy, so only a factor of two means anything.

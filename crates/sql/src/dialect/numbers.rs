@@ -122,7 +122,7 @@ fn has_field(expr: &Expr) -> bool {
 }
 
 /// Arrow cuts a quotient off at four more places than the dividend has. This rounds it, at 16 places
-/// if there is room for them, and at least at 10. That of an operand with more places or digits has 38 digits
+/// if the dividend's digits leave room for them, and at least at 10. That of an operand with more places or digits has 38 digits
 /// before its point.
 fn divide_decimals(left: &Expr, right: &Expr, types: (DataType, DataType)) -> Option<Expr> {
     const DIGITS: u8 = Decimal128Type::MAX_PRECISION;
@@ -150,7 +150,7 @@ fn divide_decimals(left: &Expr, right: &Expr, types: (DataType, DataType)) -> Op
         let result = DataType::Decimal256(DIGITS + places as u8, places);
         return Some(cast(quotient(room.clamp(scale, places)), result));
     }
-    let room = DIGITS as i8 - (precision - scale + divisor_scale);
+    let room = DIGITS as i8 - (precision - scale);
     let places = room.clamp(10, PLACES).max(scale + 4);
     Some(cast(quotient(places), DataType::Decimal128(DIGITS, places)))
 }
