@@ -73,6 +73,15 @@ for file in "${!sixteenths[@]}"; do
     fi
 done
 
+# Each write to a queue copies its last three requests, to a place where they all fit. That takes room for two more copies.
+# It is reserved here if as much stays free. Otherwise has_room finds it missing once the queue has grown.
+copies_bytes=$((2 * (STRATUM_QUEUE_BYTES < 3 * step ? STRATUM_QUEUE_BYTES : 3 * step)))
+for file in "$directory"/exporter_otlp_grpc_{_logs,_traces,files_logs}; do
+    bytes=$((3 * STRATUM_QUEUE_BYTES + copies_bytes))
+    missing=$((bytes - ($(stat --format '%b * %B' "$file")))) free=$(($(stat --file-system --format '%a * %S' "$directory")))
+    if ((missing > 0 && 2 * missing <= free)); then fallocate --keep-size --length "$bytes" "$file" || true; fi
+done
+
 # A start deletes the requests that were in flight and then writes them back, so a kill or a full disk would lose them.
 # They are still in the queue's file, below the index of the next request to read. So that index is set back to the
 # first of them, and their list is emptied. The Collector passes over the gaps that the requests already sent have left.
@@ -283,14 +292,15 @@ declare -A used=()
 has_room() {
     local page_bytes first second sizes reserved free
     sizes=$(stat --format '%s,%b * %B' "$queue") || return 0
-    reserved=${sizes#*,}
+    # Less what must stay free for copies.
+    reserved=$((${sizes#*,} - copies_bytes))
     ((${sizes%,*} + full_bytes / 2 > reserved)) || return 0
     # The file's size grows in large steps. Each meta page has the number of pages that were ever used.
     page_bytes=$(number 24 4) && first=$(number 56 8) && second=$(number $((page_bytes + 56)) 8) || return 0
     bytes=$(((first > second ? first : second) * page_bytes))
     ((bytes + full_bytes / 2 <= reserved)) || {
         free=$(stat --file-system --format '%a * %S' "$directory") && ((bytes + full_bytes - reserved <= free)) &&
-            fallocate --keep-size --offset $((reserved)) --length $((bytes + full_bytes - reserved)) "$queue"
+            fallocate --keep-size --offset $((reserved + copies_bytes)) --length $((bytes + full_bytes - reserved)) "$queue"
     }
 }
 

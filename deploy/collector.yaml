@@ -62,8 +62,34 @@ receivers:
       enabled: true
       max_elapsed_time: 0
 
-# Ahead of the queues, so that a log has the same uid in every try. A uid is the name of the log's batch, and its place there.
 processors:
+  # A queue drops a request that it cannot read back, as one with a value that is nested some 30 deep. So a record's values
+  # become their JSON if, flattened by 28 levels, they could be flattened further.
+  transform/depth:
+    error_mode: silent
+    log_statements:
+      - statements:
+          - set(log.cache["flat"], log.attributes)
+          - set(log.cache["flat"]["the body"], log.body) where IsMap(log.body) or IsList(log.body)
+          - flatten(log.cache["flat"], depth = 28)
+          - set(log.cache["keys"], Keys(log.cache["flat"]))
+          - flatten(log.cache["flat"], depth = 1)
+          - stringify_all(log.attributes) where log.cache["keys"] != Keys(log.cache["flat"])
+          - set(log.body, log.body.string) where log.cache["keys"] != Keys(log.cache["flat"])
+    trace_statements:
+      - statements:
+          - set(span.cache["flat"], span.attributes)
+          - flatten(span.cache["flat"], depth = 28)
+          - set(span.cache["keys"], Keys(span.cache["flat"]))
+          - flatten(span.cache["flat"], depth = 1)
+          - stringify_all(span.attributes) where span.cache["keys"] != Keys(span.cache["flat"])
+      - statements:
+          - set(spanevent.cache["flat"], spanevent.attributes)
+          - flatten(spanevent.cache["flat"], depth = 28)
+          - set(spanevent.cache["keys"], Keys(spanevent.cache["flat"]))
+          - flatten(spanevent.cache["flat"], depth = 1)
+          - stringify_all(spanevent.attributes) where spanevent.cache["keys"] != Keys(spanevent.cache["flat"])
+  # Ahead of the queues, so that a log has the same uid in every try. A uid is the name of the log's batch, and its place there.
   transform/programs:
     error_mode: silent
     log_statements:
@@ -161,8 +187,9 @@ exporters:
       block_on_overflow: true
       # Requests in flight. Each waits up to a second for its ack. A start deletes them from the disk and writes them back.
       num_consumers: 64
-      # Splits at 4 MiB, which any record that Stratum takes fits. Never joins: that would put thousands of requests in flight.
-      batch: {sizer: bytes, min_size: 0, max_size: 4194304}
+      # Splits at just over 1 MiB, which any record that Stratum takes fits. Compressed, that is less than nginx takes by
+      # default. Never joins: that would put thousands of requests in flight.
+      batch: {sizer: bytes, min_size: 0, max_size: 1049600}
   otlp_grpc/files:
     <<: *stratum
     sending_queue:
@@ -171,7 +198,7 @@ exporters:
       # A request has at most 100 lines.
       num_consumers: 256
       # Joins only the few lines that each poll finds in a quiet file, or hundreds of those would outrun the acks.
-      batch: {sizer: bytes, min_size: 2048, max_size: 4194304, flush_timeout: 50ms}
+      batch: {sizer: bytes, min_size: 2048, max_size: 1049600, flush_timeout: 50ms}
 
 service:
   extensions: [file_storage, file_storage/synced]
@@ -182,8 +209,9 @@ service:
       exporters: [otlp_grpc/files]
     logs:
       receivers: [otlp]
-      processors: [transform/programs]
+      processors: [transform/depth, transform/programs]
       exporters: [otlp_grpc]
     traces:
       receivers: [otlp]
+      processors: [transform/depth]
       exporters: [otlp_grpc]

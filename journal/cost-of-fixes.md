@@ -445,3 +445,6 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | `stratum ingest` stores a copy again that is named as a replica could be, such as `app.1.log` beside `app.log`, and on XFS a file of under 4 KiB without dates that grows after `cp` has copied it. It says so | [N](bugs/N-a-replica-without-a-number-is-stored-once.md#cost), [N](bugs/N-equal-openings-of-a-file.md#xfs) |
 | The lines of `20270103-app.log` get the service `app`. A numbered level beside a time that pino would not write is only an attribute. JSON within Docker's JSON is parsed, for its level, and gzip or zstd within a text is unpacked, for its end | [N](bugs/N-four-small-misreadings.md), [N](bugs/N-text-is-left-out-as-noise.md) |
 | An integer or a narrow decimal over a decimal has 16 places, where it had 10 or more, and is a 400 from 10²² on | [N](bugs/N-a-quotient-has-four-places.md#cost) |
+| `collector.sh` reserves up to 384 MiB more for each queue, or on a full disk holds senders up sooner | [N](bugs/N-large-requests-outgrow-the-collectors-reserve.md) |
+| The Collector takes about 16 µs more for each log or span of a program. A record with a value nested 20 to 28 deep has its attributes stored as text | [N](bugs/N-the-collector-drops-a-batch-for-one-value.md) |
+| The Collector splits requests at 1 MiB, not 4, and itself drops a record that is larger | [N](bugs/N-nginx-refuses-the-collectors-batches.md) |

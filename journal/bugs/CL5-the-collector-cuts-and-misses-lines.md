@@ -36,6 +36,8 @@ Each setting that reaches them was run on the real Collector:
 For the last line, we kept each line's newline, flushed after 0.5 s, and had the operator `recombine` join the pieces. That stored the last line of a deleted file, and a line that came in two pieces.
 But the position is then saved beyond a piece that is only in memory, so a kill lost the start of a buffered line. And a rotated file's last line was joined to its successor's first, since the operator knows a file only by its path.
 
+The script could exclude a rotated file once that has been read, so that an equal successor is taken for new. That was weighed and not built: it takes two restarts for each rotation, and a record of what has been read that outlasts the script, or the file is stored again.
+
 What is left is to tell files apart by their inodes. That takes a change in the Collector, or a program of our own in place of `file_log`, which has not been tried. `stratum ingest` does tell such files apart, but follows none.
 
 ## Review

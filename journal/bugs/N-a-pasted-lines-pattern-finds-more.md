@@ -15,3 +15,5 @@ The query is the line as it was typed, and then `| where` with the pattern. That
 
 ## Review
 A second engineer tried 12,000 queries of patterns under real lines and pieces of them. Two found more than was counted: the term's quotes closed one that the line left open, so the line went back into quotes. The term is then written as regular expressions (`evidence::a_patterns_query_keeps_the_ends_of_a_line_that_leaves_a_quote_open`, which fails on the server from before).
+
+A tester of 08b98cd found the same for a line that leaves a `'` open too. Those regular expressions now have no closing quote of any kind (`evidence::a_patterns_query_keeps_the_ends_of_a_line_that_leaves_two_quotes_open`; the tester's script fails on 08b98cd).

@@ -479,3 +479,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-long-file-that-is-touched-and-rotated.md) | A long file without dates is stored again if it is touched or grows as it is renamed | fixed | `ingest::identity::tests::rewrites::a_long_file_may_be_touched_and_then_rotated` |
 | [N](N-a-warning-after-a-hang-up-drops-lines.md) | A warning after a hang-up drops the end of a pipe | fixed | `cli::reading::a_warning_that_cannot_be_written_stops_no_load` |
 | [N](N-a-pipe-borrows-its-first-lines-date.md) | A whole pipe borrows a date of its first line, until that expires | fixed | `ingest::reading::tests::mixtures::a_doubtful_time_of_a_pipes_first_line_is_not_lent_to_those_after_a_pause` |
+| [N](N-large-requests-outgrow-the-collectors-reserve.md) | Large requests outgrow the room that the Collector's script reserves | fixed | `go::collector::outages::the_script_reserves_more_for_tiny_requests_before_they_need_it` |
+| [N](N-the-collector-drops-a-batch-for-one-value.md) | One odd value in JSON costs its whole batch at the Collector | partly fixed | `go::collector::values::a_value_that_is_nested_deep_costs_no_record`; open: `known_issue_a_deep_value_of_a_link_costs_its_batch`, `known_issue_a_value_of_the_wrong_type_costs_its_batch` |
+| [N](N-nginx-refuses-the-collectors-batches.md) | Behind nginx at its defaults, the Collector's large batches are dropped | fixed | `go::collector::values::requests_are_cut_to_the_largest_record_that_a_node_takes` |
+| [N](N-logfmt-cuts-a-value-at-anothers-bracket.md) | `parse logfmt` cuts a value at a bracket that is not around its pair | fixed | `tests::a_value_ends_with_the_brackets_around_its_pair` |
+| [N](N-trace-cannot-draw-a-deep-resource.md) | `stratum trace` cannot draw a trace whose resource has a deeply nested attribute | fixed | `trace::tests::a_service_is_named_as_in_searches_whatever_else_its_resource_has` |

@@ -48,8 +48,22 @@ struct Resources {
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "camelCase")]
 struct ResourceSpans {
-    resource: Value,
+    resource: Resource,
     scope_spans: Vec<ScopeSpans>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Resource {
+    attributes: Vec<Attribute>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Attribute {
+    key: String,
+    /// It may be nested deeper than a [`Value`] can be read.
+    value: Option<Box<RawValue>>,
 }
 
 #[derive(Deserialize)]
@@ -120,13 +134,31 @@ pub async fn draw(client: &Client, id: &str) -> Result<()> {
     Ok(())
 }
 
-fn service_of(resource: &Value) -> String {
-    let mut attributes = resource["attributes"].as_array().into_iter().flatten();
-    let name = attributes.find(|it| it["key"] == "service.name");
-    match name.and_then(|it| it["value"].as_object()?.values().next()) {
-        Some(Value::String(name)) => name.clone(),
-        Some(other) => other.to_string(),
-        None => UNKNOWN_SERVICE.to_owned(),
+fn service_of(resource: &Resource) -> String {
+    let mut attributes = resource.attributes.iter();
+    let name = attributes.find(|it| it.key == "service.name");
+    let name = name.and_then(|it| serde_json::from_str(it.value.as_ref()?.get()).ok());
+    match plain(&name.unwrap_or_default()) {
+        Value::Null => UNKNOWN_SERVICE.to_owned(),
+        Value::String(name) => name,
+        other => other.to_string(),
+    }
+}
+
+/// One of OTLP's values as ordinary JSON.
+fn plain(any: &Value) -> Value {
+    let Some((kind, value)) = any.as_object().and_then(|it| it.iter().next()) else {
+        return Value::Null;
+    };
+    let members = value["values"].as_array().into_iter().flatten();
+    let key_of = |member: &Value| member["key"].as_str().unwrap_or_default().to_owned();
+    match (kind.as_str(), value.as_str().map(str::parse::<i64>)) {
+        ("arrayValue", _) => members.map(plain).collect(),
+        ("kvlistValue", _) => members
+            .map(|it| (key_of(it), plain(&it["value"])))
+            .collect(),
+        ("intValue", Some(Ok(number))) => number.into(),
+        _ => value.clone(),
     }
 }
 
@@ -143,5 +175,28 @@ fn read<'t>(span: &'t OtlpSpan, service: &'t str) -> Span<'t> {
         error: (span.status["code"] == STATUS_ERROR)
             .then(|| span.status["message"].as_str().unwrap_or_default()),
         is_server: span.kind == KIND_SERVER,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_service_is_named_as_in_searches_whatever_else_its_resource_has() {
+        let open = r#"{"kvlistValue":{"values":[{"key":"k","value":"#.repeat(100);
+        let deep = format!("{open}{{}}{}", "}]}}".repeat(100));
+        let list = r#"{"arrayValue":{"values":[{"stringValue":"x"},{"intValue":"7"}]}}"#;
+        for (name, shown) in [
+            (r#"{"stringValue":"shop"}"#, "shop"),
+            (list, r#"["x",7]"#),
+            ("{}", UNKNOWN_SERVICE),
+        ] {
+            let group = format!(
+                r#"{{"resource":{{"attributes":[{{"key":"config","value":{deep}}},{{"key":"service.name","value":{name}}}]}}}}"#
+            );
+            let group: ResourceSpans = serde_json::from_str(&group).unwrap();
+            assert_eq!(service_of(&group.resource), shown);
+        }
     }
 }

@@ -13,8 +13,8 @@ use stratum_scan::{Result, Split};
 use stratum_wire::{message, oneof};
 
 /// Releases may differ in what a morsel yields, so only nodes of one release help each other.
-pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"), "-3");
-const _: () = assert!(stratum_scan::STATES_VERSION == 3, "the path must name it");
+pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"), "-4");
+const _: () = assert!(stratum_scan::STATES_VERSION == 4, "the path must name it");
 /// A task that yields more than this is read sooner than its yield is sent.
 pub(crate) const REPLY_BYTES_MAX: usize = 8 << 20;
 
@@ -117,14 +117,19 @@ mod tests {
     /// A peer that reads a line in another way would put its reading into this node's answer.
     #[test]
     fn other_readings_of_lines_take_another_version() {
-        let lines = ["\x1b[3mk\x1b[0m=1", "db/k=1 k=2", r#"k="D:\x86\bin""#];
+        let lines = [
+            "\x1b[3mk\x1b[0m=1",
+            "db/k=1 k=2",
+            r#"k="D:\x86\bin""#,
+            "a=( (k=3]4)",
+        ];
         let lines: ArrayRef = Arc::new(StringViewArray::from(lines.to_vec()));
         let logfmt = Extractor::new(&Extraction::Logfmt("k".into()), &RegexBudget::default());
         let found = logfmt.unwrap().apply(&lines);
         let found = Vec::from_iter(found.as_string_view().iter().flatten());
         assert_eq!(
             (stratum_scan::STATES_VERSION, found),
-            (3, vec!["1", "2", r"D:\x86\bin"])
+            (4, vec!["1", "2", r"D:\x86\bin", "3]4"])
         );
     }
 }

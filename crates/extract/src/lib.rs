@@ -332,6 +332,10 @@ mod tests {
             ("[took=f(5)]", "f(5)"),
             ("[main] took=(0,5]", "(0,5]"),
             ("[main] why=\"(\" took=:)", ":)"),
+            ("call=Call{id=1 took=5}", "5"),
+            ("before=a(b took=c)d", "c)d"),
+            ("cut=[1,2, took=:-)", ":-)"),
+            ("#033[32mINFO#033[0m took=c}d", "c}d"),
         ] {
             check("logfmt_field", &["took"], line, Some(expected));
         }

@@ -48,10 +48,10 @@ fn starts_as_a_path(written: &str) -> bool {
 
 /// Each value as it is written, after the text between the last value and its `=`.
 fn pairs(mut text: &str) -> impl Iterator<Item = (&str, &str)> {
-    let mut open = 0;
+    let mut open = Vec::new();
     std::iter::from_fn(move || {
         let (before, after) = text.split_once('=')?;
-        open = before.chars().fold(open, still_open);
+        before.chars().for_each(|it| follow(&mut open, it));
         let length = match after.strip_prefix('"') {
             Some(quoted) => 1 + quoted_length(quoted),
             None => bare_length(after, &mut open),
@@ -62,23 +62,32 @@ fn pairs(mut text: &str) -> impl Iterator<Item = (&str, &str)> {
 }
 
 /// Up to a space, or to the bracket that closes one which was `open` before it, as in `span{took=5}`.
-fn bare_length(text: &str, open: &mut usize) -> usize {
-    let around = *open;
+/// A bracket that it leaves open counts only if pairs may go on within that, as after `User(id=1`.
+fn bare_length(text: &str, open: &mut Vec<char>) -> usize {
+    let around = open.len();
     let end = text.find(|it: char| {
-        let next = still_open(*open, it);
-        let is_end = it.is_whitespace() || next < around;
-        *open = if is_end { *open } else { next };
+        let is_end = it.is_whitespace() || open.len() == around && open.last() == Some(&it);
+        if !is_end && (open.len() > around || !")]}".contains(it)) {
+            follow(open, it);
+        }
         is_end
     });
-    end.unwrap_or(text.len())
+    let value = &text[..end.unwrap_or(text.len())];
+    if !value.contains('=') && !value.ends_with(',') {
+        open.truncate(around);
+    }
+    value.len()
 }
 
-/// How many brackets are open after `character`.
-fn still_open(open: usize, character: char) -> usize {
+/// `open` has the closing bracket of each that is open, innermost last.
+fn follow(open: &mut Vec<char>, character: char) {
     match character {
-        '(' | '[' | '{' => open + 1,
-        ')' | ']' | '}' => open.saturating_sub(1),
-        _ => open,
+        '(' => open.push(')'),
+        '[' => open.push(']'),
+        '{' => open.push('}'),
+        // Of any kind, as in `(0,5]`.
+        ')' | ']' | '}' => open.truncate(open.len().saturating_sub(1)),
+        _ => {}
     }
 }
 

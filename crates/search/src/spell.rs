@@ -56,14 +56,13 @@ pub(crate) fn without_quotes(patterns: &Query) -> Option<String> {
             if term.field.as_deref() == Some("pattern") && term.form == Form::Quoted =>
         {
             let pattern = term.value.replace(LINE_BREAK, "\n");
-            let spell = |it: char| match it.is_control() || "\"/".contains(it) {
+            let spell = |it: char| match it.is_control() || "\"'’”/".contains(it) {
                 true => format!(r"\x{{{:x}}}", u32::from(it)),
                 false => it.into(),
             };
-            let regex = match stratum_patterns::regex_of(&pattern) {
-                Some(regex) => regex.chars().map(spell).collect(),
-                None => format!("^{}$", in_regex(&pattern)),
-            };
+            let regex = stratum_patterns::regex_of(&pattern)
+                .unwrap_or_else(|| format!("^{}$", in_regex(&pattern)));
+            let regex: String = regex.chars().map(spell).collect();
             Some(format!("pattern:/{regex}/"))
         }
         _ => None,

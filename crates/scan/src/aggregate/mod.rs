@@ -43,4 +43,4 @@ pub(crate) use self::{
 
 /// Nodes work on one query together only if they agree in this. Raise it when a partial state
 /// changes, or what a function of SQL gives.
-pub const STATES_VERSION: u32 = 3;
+pub const STATES_VERSION: u32 = 4;

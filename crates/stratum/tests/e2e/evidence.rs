@@ -308,8 +308,17 @@ async fn the_resources_service_name_is_searched_as_it_is_listed() {
 
 #[tokio::test]
 async fn a_patterns_query_keeps_the_ends_of_a_line_that_leaves_a_quote_open() {
+    assert_patterns_find_their_rows(r#"[11:19:06] failed: {"error":"no method (at /a.php:181)"#)
+        .await;
+}
+
+#[tokio::test]
+async fn a_patterns_query_keeps_the_ends_of_a_line_that_leaves_two_quotes_open() {
+    assert_patterns_find_their_rows(r#"ERROR failed: near ' {"e":"no (a.php:181)"#).await;
+}
+
+async fn assert_patterns_find_their_rows(pasted: &str) {
     let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
-    let pasted = r#"[11:19:06] failed: {"error":"no method (at /a.php:181)"#;
     let by = |user: &str| format!("{pasted} on a/b for {user} again");
     let bodies = [pasted.into(), by("ann"), by("bob"), by("eve"), by("joe")];
     let cut = bodies.clone().map(|it| it.replace("181)", "181"));

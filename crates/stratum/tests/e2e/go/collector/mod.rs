@@ -1,11 +1,12 @@
 //! The OpenTelemetry Collector with the configuration that we recommend, tailing files of numbered
-//! lines. `defaults` runs it with other settings, `rotation` moves its files, and `outages` fills
-//! its queues.
+//! lines. `defaults` runs it with other settings, `rotation` moves its files, `outages` fills
+//! its queues, and `values` sends it odd records.
 
 mod defaults;
 mod outages;
 mod program;
 mod rotation;
+mod values;
 
 use opentelemetry_proto::tonic::common::v1::{AnyValue, any_value::Value::DoubleValue};
 use opentelemetry_proto::tonic::logs::v1::LogRecord;

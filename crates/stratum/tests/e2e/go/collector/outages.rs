@@ -255,16 +255,18 @@ fn used_by_spans(collector: &Collector) -> u64 {
     u64::from(number(24)) * u64::from(number(56))
 }
 
+/// It keeps half a queue's size free, and room for the two copies of its last requests that writes make.
 #[tokio::test]
 async fn the_script_reserves_more_for_tiny_requests_before_they_need_it() {
     let bytes = 1 << 20;
     let collector = listening(Collector::through_script(bytes), NOWHERE).await;
+    assert!(reserved_for_spans(&collector) >= 5 * bytes);
     let mut ids = 0..;
     while used_by_spans(&collector) < 4 * bytes {
         queue_tiny_request(&collector, ids.next().unwrap()).await;
     }
     let spare = async || reserved_for_spans(&collector).saturating_sub(used_by_spans(&collector));
-    eventually("room is left", spare, |it| *it >= bytes / 2).await;
+    eventually("room is left", spare, |it| *it >= 2 * bytes + bytes / 2).await;
 }
 
 /// The disk only seems full to the script, since a real one takes privileges.

@@ -1,0 +1,117 @@
+//! One odd record in a batch that a program sends to the recommended Collector.
+
+use serde_json::{Value, json};
+
+use super::Collector;
+use crate::bed::{Bed, eventually, metric};
+use crate::records::{log, logs_of, now};
+
+struct Rig {
+    collector: Collector,
+    bed: Bed,
+}
+
+impl Rig {
+    async fn start() -> Self {
+        let (bed, mut collector) = (Bed::single().await, Collector::new("otlp_grpc"));
+        collector.start(&format!("http://{}", bed.cluster.nodes[0].grpc()), &[]);
+        collector.receiver().send(&logs_of("", [])).await.unwrap();
+        Self { collector, bed }
+    }
+
+    /// Sends a plain record and one with the `odd` fields, as JSON. Gives how many of them are stored.
+    async fn stored(&self, table: &str, odd: Value) -> u64 {
+        let before = self.bed.count(table).await;
+        self.send(table, &[json!({}), odd]).await;
+        // A queue corrects its size only when a request leaves it.
+        self.send(table, &[json!({})]).await;
+        let queued = async || self.collector.queued().await;
+        eventually("the queue is empty", queued, |it| *it == Some(0)).await;
+        self.bed.count(table).await - before - 1
+    }
+
+    async fn send(&self, table: &str, records: &[Value]) {
+        let records = Vec::from_iter(records.iter().cloned().map(|mut it| {
+            it["traceId"] = json!(hex::encode(rand::random::<[u8; 16]>()));
+            it["spanId"] = json!("01".repeat(8));
+            for time in ["timeUnixNano", "startTimeUnixNano", "endTimeUnixNano"] {
+                it[time] = json!(now().to_string());
+            }
+            it
+        }));
+        let (path, request) = match table {
+            "logs" => (
+                "logs",
+                json!({ "resourceLogs": [{ "scopeLogs": [{ "logRecords": records }] }] }),
+            ),
+            _ => (
+                "traces",
+                json!({ "resourceSpans": [{ "scopeSpans": [{ "spans": records }] }] }),
+            ),
+        };
+        let url = format!("http://{}/v1/{path}", self.collector.http_address());
+        let request = reqwest::Client::new().post(url).json(&request);
+        request.send().await.unwrap();
+    }
+}
+
+/// Maps and lists, each nested deeper than the Collector reads protobuf.
+fn deep_values() -> [Value; 2] {
+    let map = |it| json!({ "kvlistValue": { "values": [{ "key": "k", "value": it }] } });
+    let list = |it| json!({ "arrayValue": { "values": [it] } });
+    [(map as fn(Value) -> Value, 34), (list, 50)]
+        .map(|(wrap, depth)| (0..depth).fold(json!({ "kvlistValue": {} }), |it, _| wrap(it)))
+}
+
+fn with(value: &Value) -> Value {
+    json!({ "attributes": [{ "key": "odd", "value": value }] })
+}
+
+#[tokio::test]
+async fn a_value_that_is_nested_deep_costs_no_record() {
+    let rig = Rig::start().await;
+    for deep in deep_values() {
+        for (table, odd) in [
+            ("logs", with(&deep)),
+            ("logs", json!({ "body": deep })),
+            ("spans", with(&deep)),
+            ("spans", json!({ "events": [with(&deep)] })),
+        ] {
+            assert_eq!(rig.stored(table, odd).await, 2, "{table}");
+        }
+    }
+    let whole = r#"logs WHERE body LIKE '{"k":{"k":%{}}%' OR attributes['odd'] LIKE '[[[%{}]%'"#;
+    assert_eq!(rig.bed.count(whole).await, 2);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the plain span is stored")]
+async fn known_issue_a_deep_value_of_a_link_costs_its_batch() {
+    let odd = json!({ "links": [with(&deep_values()[0])] });
+    let stored = Rig::start().await.stored("spans", odd).await;
+    assert!(stored > 0, "the plain span is stored");
+}
+
+/// So Node's SDK writes a NaN.
+#[tokio::test]
+#[should_panic(expected = "the plain log is stored")]
+async fn known_issue_a_value_of_the_wrong_type_costs_its_batch() {
+    let odd = with(&json!({ "doubleValue": null }));
+    let stored = Rig::start().await.stored("logs", odd).await;
+    assert!(stored > 0, "the plain log is stored");
+}
+
+/// nginx refuses a request of over 1 MiB by default, and the Collector then drops it.
+#[tokio::test]
+async fn requests_are_cut_to_the_largest_record_that_a_node_takes() {
+    let Rig { collector, bed } = Rig::start().await;
+    let bodies = [600_000, 600_001, (1 << 20) - 200, 2 << 20, 600_002].map(|it| "x".repeat(it));
+    let request = logs_of("shop", bodies.iter().map(|it| log(now(), it)));
+    collector.receiver().send(&request).await.unwrap();
+    let stored = async || bed.count("logs").await;
+    eventually("all that fit are stored", stored, |it| *it == 4).await;
+    let route = "/opentelemetry.proto.collector.logs.v1.LogsService/Export";
+    let name = format!(r#"stratum_request_seconds_count{{route="{route}",status="200"}}"#);
+    let requests = async || metric(&bed, &name).await;
+    eventually("each came alone", requests, |it| *it >= 4).await;
+}
