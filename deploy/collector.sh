@@ -9,17 +9,22 @@
 set -eu
 
 # Bash can lose a signal that comes while it runs a command, or fail as it runs the trap. So this process only waits.
-# The work is done by a second, which ignores signals, dies with the first, and stops once its input is closed.
+# The work is done by a second, which ignores signals, dies with the first, and stops once it gets a line from that.
 if [[ ${1:-} != --worker ]]; then
     exec {worker_input}> >(trap '' HUP INT TERM && exec setpriv --pdeathsig KILL "$BASH" "$0" --worker "$@")
-    trap 'exec {worker_input}>&-' INT TERM
-    trap '' HUP
+    trap 'echo 2>/dev/null >&"$worker_input" || true' INT TERM
+    trap '' HUP PIPE
     while kill -0 $! 2>/dev/null; do wait $! || true; done
     wait $!
     exit
 fi
 shift
-is_stopping() { read -rt 0; }
+is_told=false
+is_stopping() {
+    # Its input ends if the first process is killed.
+    if ! $is_told && read -rt 0; then read -r && is_told=true || exit 1; fi
+    $is_told
+}
 
 # It may have nowhere to say it, on a full disk. Nor may it use a here-string, which bash can put in a file.
 say() { echo "collector.sh: $*" >&2 || true; }
@@ -209,6 +214,7 @@ while read -r receiver; do
     include[$receiver]=$(patterns "$receiver" include)
     # To exclude too much here only leaves a link alone. So what bash would not understand stands for anything.
     exclude[$receiver]=$(patterns "$receiver" exclude | sed -E 's/^".*/*/; s/\{.*\}/*/; s/\*\*\//*/g')
+    [[ $'\n'${exclude[$receiver]}$'\n' != *$'\n*\n'* ]] || say "cannot read an exclude of $receiver, so its links are not excluded"
 done < <(printf '%s\n' "$settings" | sed -En 's/^    (file_?log(\/[^ ]+)?):$/\1/p')
 
 # Prints what the pattern $2 matches after the text $1. Unlike bash, the Collector follows links to folders in **.
@@ -336,7 +342,7 @@ resize_queues() {
 watch() {
     local last=$links now
     until $needs_start || ! kill -0 "$collector" 2>/dev/null; do
-        read -rt 0.5 || true
+        if read -rt 0.5; then is_told=true; fi
         if is_stopping; then break; fi
         look_at_room
         if [[ $cramped ]] && ((STRATUM_QUEUE_BYTES > least_bytes)); then needs_start=true; fi

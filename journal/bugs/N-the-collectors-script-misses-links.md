@@ -2,13 +2,13 @@
 
 - **State:** fixed
 - **Found by:** reading, and a run under kills that doubled 20 lines
-- **Test:** `go::collector::rotation::a_hard_link_is_excluded`, `what_is_found_through_a_link_to_a_folder_is_excluded`, `a_link_is_excluded_though_a_pattern_with_braces_finds_its_file`, `each_receiver_excludes_its_own_links` and `a_link_that_is_moved_as_the_script_starts_is_excluded`. All fail with the script of 08b98cd
+- **Test:** `go::collector::rotation::a_hard_link_is_excluded`, `what_is_found_through_a_link_to_a_folder_is_excluded`, `a_link_is_excluded_though_a_pattern_with_braces_finds_its_file`, `a_link_is_excluded_though_the_settings_exclude_other_files_with_braces`, `each_receiver_excludes_its_own_links` and `a_link_that_is_moved_as_the_script_starts_is_excluded`. All fail with the script of 08b98cd
 
 ## How it showed
 With a hard link to the current file, as `rotatelogs -L` makes it, 1,365 of 9,025 lines were stored twice. With a symbolic link that was moved every second, nine of 210 starts did not exclude it, and each doubled about 20 lines.
 
 ## Cause
-[The script](N-the-collector-reads-a-file-and-its-link.md) looked only at names that were symbolic links themselves, in the patterns of the receiver named `file_log`, as Bash reads them. And a start went by one look, which can fall between the steps of a rotation.
+[The script](N-the-collector-reads-a-file-and-its-link.md) looked only at names that were symbolic links themselves, in the patterns of the receiver named `file_log`, as Bash reads them. Braces in `exclude` stood for anything, and so could keep it from excluding any link, as a tester of 08b98cd found. And a start went by one look, which can fall between the steps of a rotation.
 
 ## Fix
 It excludes every further name of a file, for each receiver. Two names are one file if they resolve to one path, or share an inode that has several links. It expands braces, and follows links to folders in `**`, as the Collector does.

@@ -4,6 +4,8 @@ use std::fs::{File, Metadata};
 use std::io::Read;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
@@ -12,6 +14,8 @@ use opentelemetry_proto::tonic::trace::v1::Span;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tonic::service::{AxumBody, AxumRouter};
+use tonic::transport::{Server, server::TcpIncoming};
 
 use super::Collector;
 use crate::balancer::Balancer;
@@ -180,6 +184,29 @@ async fn known_issue_without_the_script_a_full_disk_empties_the_queue() {
     limit("--fsize=unlimited:");
     let stored = bed.count("spans").await;
     assert_eq!(stored, 2 * IN_FLIGHT, "every span is stored");
+}
+
+/// The Collector sees `INTERNAL` when nginx gives up on a body that has stalled for a minute.
+#[tokio::test]
+#[should_panic(expected = "the request is sent again")]
+async fn known_issue_a_request_that_a_balancer_resets_is_dropped() {
+    let tries = Arc::new(AtomicU64::new(0));
+    let counted = tries.clone();
+    let balancer = AxumRouter::new().fallback(async move || {
+        counted.fetch_add(1, SeqCst);
+        tonic::Status::internal("reset").into_http::<AxumBody>()
+    });
+    let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let url = format!("http://{}", incoming.local_addr().unwrap());
+    let server = Server::builder().add_routes(balancer.into());
+    tokio::spawn(server.serve_with_incoming(incoming));
+    let collector = listening(Collector::new("otlp_grpc"), &url).await;
+    queue_spans(&collector, 1, 10).await;
+    let tried = async || tries.load(SeqCst);
+    eventually("it is sent", tried, |it| *it > 0).await;
+    let is_settled = async || tries.load(SeqCst) > 1 || collector.queued().await == Some(0);
+    eventually("it is retried or gone", is_settled, |it| *it).await;
+    assert!(tries.load(SeqCst) > 1, "the request is sent again");
 }
 
 /// So no other program can take it. A limit on the size of files would not show that.

@@ -348,6 +348,14 @@ async fn a_link_is_excluded_though_a_pattern_with_braces_finds_its_file() {
     assert_a_linked_file_is_stored_once(collector, "app.log.20270104", &["1", "2"]).await;
 }
 
+#[tokio::test]
+async fn a_link_is_excluded_though_the_settings_exclude_other_files_with_braces() {
+    let mut collector = through_script();
+    let others = collector.folder().join("{debug,audit}.log");
+    collector.set(json!({ "receivers": { "file_log": { "exclude": [others] } } }));
+    assert_a_linked_file_is_stored_once(collector, "app-20270104.log", &["1", "2"]).await;
+}
+
 /// Both read `other.log`, each under one name.
 #[tokio::test]
 async fn each_receiver_excludes_its_own_links() {
