@@ -10,8 +10,9 @@ set -eu
 
 # Bash can lose a signal that comes while it runs a command, or fail as it runs the trap. So this process only waits.
 # The work is done by a second, which ignores signals, dies with the first, and stops once it gets a line from that.
+# It has a session of its own, since even an ignored Ctrl-C can make bash hang.
 if [[ ${1:-} != --worker ]]; then
-    exec {worker_input}> >(trap '' HUP INT TERM && exec setpriv --pdeathsig KILL "$BASH" "$0" --worker "$@")
+    exec {worker_input}> >(trap '' HUP INT TERM && exec setsid setpriv --pdeathsig KILL "$BASH" "$0" --worker "$@")
     trap 'echo 2>/dev/null >&"$worker_input" || true' INT TERM
     trap '' HUP PIPE
     while kill -0 $! 2>/dev/null; do wait $! || true; done
@@ -342,8 +343,11 @@ resize_queues() {
 watch() {
     local last=$links now
     until $needs_start || ! kill -0 "$collector" 2>/dev/null; do
-        if read -rt 0.5; then is_told=true; fi
-        if is_stopping; then break; fi
+        # Not with `read -t`, which can lose a line that comes as its time ends.
+        for _ in {1..5}; do
+            sleep 0.1 || true
+            if is_stopping; then return; fi
+        done
         look_at_room
         if [[ $cramped ]] && ((STRATUM_QUEUE_BYTES > least_bytes)); then needs_start=true; fi
         if ! $is_short && ((STRATUM_QUEUE_BYTES < full_bytes)); then needs_start=true; fi

@@ -11,7 +11,7 @@ A loop like the script's got 5,000 signals under Bash 5.2. It never ended after 
 Bash can drop a SIGINT that comes as a command ends, and misreads a trap that it runs while it parses `$(…)`.
 
 ## Fix
-The process that gets the signals only waits, and passes each on as a line in a pipe. A second process does the work, ignores signals, and stops once it reads one. All of 8,000 such stops ended.
+The process that gets the signals only waits, and passes each on as a line in a pipe. A second process does the work, ignores signals, and stops once it reads one. It has a session of its own: without that, one of 4,000 SIGINTs to the whole group left a subshell spinning, though it ignored them.
 At first the pipe's end was the sign. But a kill closes it too, an instant before the second process dies, so on a busy machine a kill could begin as a stop.
 
 ## Cost
