@@ -448,3 +448,4 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | `collector.sh` reserves up to 384 MiB more for each queue, or on a full disk holds senders up sooner | [N](bugs/N-large-requests-outgrow-the-collectors-reserve.md) |
 | The Collector takes about 16 µs more for each log or span of a program. A record with a value nested 20 to 28 deep has its attributes stored as text | [N](bugs/N-the-collector-drops-a-batch-for-one-value.md) |
 | The Collector splits requests at 1 MiB, not 4, and itself drops a record that is larger | [N](bugs/N-nginx-refuses-the-collectors-batches.md) |
+| A read of a folder that has failed ten times is made once more, in parts. If one gives `EIO`, a small file is written beside it and deleted, also by `stratum verify` | [N](bugs/N-a-bad-sector-passes-for-an-outage.md) |

@@ -485,3 +485,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-logfmt-cuts-a-value-at-anothers-bracket.md) | `parse logfmt` cuts a value at a bracket that is not around its pair | fixed | `tests::a_value_ends_with_the_brackets_around_its_pair` |
 | [N](N-trace-cannot-draw-a-deep-resource.md) | `stratum trace` cannot draw a trace whose resource has a deeply nested attribute | fixed | `trace::tests::a_service_is_named_as_in_searches_whatever_else_its_resource_has` |
 | [N](N-nginx-resets-the-collectors-requests.md) | Behind nginx at its defaults, the Collector drops a request that stalls for a minute | open | `go::collector::outages::known_issue_a_request_that_a_balancer_resets_is_dropped` |
+| [N](N-a-bad-sector-passes-for-an-outage.md) | A bad sector in a folder is taken for an outage for ever | fixed | `folder_sectors::tests::only_what_a_working_disk_keeps_failing_to_read_is_damage` |

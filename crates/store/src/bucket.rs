@@ -17,6 +17,7 @@ use crate::{
     backend::Backend,
     budget::Budget,
     error::{Result, StoreError},
+    folder_sectors,
     hedge::Hedger,
     losses::Losses,
     reads::Reads,
@@ -162,8 +163,31 @@ impl Bucket {
             Err(StoreError::Unavailable(_)) if self.ends_before(object, range.end, reads).await => {
                 Ok(Bytes::new())
             }
+            Err(error @ StoreError::Unavailable(_)) => self
+                .read_around_bad_sectors(object, range)
+                .await
+                .ok_or(error),
             result => result,
         }
+    }
+
+    async fn read_around_bad_sectors(
+        &self,
+        object: &ObjectName,
+        range: Range<u64>,
+    ) -> Option<Bytes> {
+        let root = self.backend.folder.clone()?;
+        let file = root.path.join(object.to_string());
+        let _permit = self.gets_in_flight.acquire().await;
+        let read = move || {
+            root.check()
+                .and_then(|()| folder_sectors::read(&file, range))
+        };
+        let read = within(
+            self.backend.timeout * SLOW_BODY_FACTOR,
+            tokio::task::spawn_blocking(read),
+        );
+        Some(read.await.ok()?.ok()?.ok()?.into())
     }
 
     async fn get_once(

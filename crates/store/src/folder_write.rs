@@ -39,6 +39,14 @@ pub(crate) fn write(path: &Path, payload: &PutPayload, may_replace: bool) -> io:
     Ok(tag)
 }
 
+/// Shows that the disk of `path` works. A read could be answered from memory.
+pub(crate) fn probe_beside(path: &Path) -> io::Result<()> {
+    let (mut file, staged) = stage(path)?;
+    let synced = file.write_all(b"probe").and_then(|()| file.sync_all());
+    fs::remove_file(staged).ok();
+    synced
+}
+
 fn stage(path: &Path) -> io::Result<(File, PathBuf)> {
     let mut number = 1;
     loop {

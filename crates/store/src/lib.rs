@@ -22,6 +22,7 @@ mod folder_disk;
 mod folder_links;
 mod folder_listing;
 pub mod folder_owner;
+mod folder_sectors;
 mod folder_write;
 mod foreign;
 mod hedge;
