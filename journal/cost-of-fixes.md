@@ -449,3 +449,9 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | The Collector takes about 16 µs more for each log or span of a program. A record with a value nested 20 to 28 deep has its attributes stored as text | [N](bugs/N-the-collector-drops-a-batch-for-one-value.md) |
 | The Collector splits requests at 1 MiB, not 4, and itself drops a record that is larger | [N](bugs/N-nginx-refuses-the-collectors-batches.md) |
 | A read of a folder that has failed ten times is made once more, in parts. If one gives `EIO`, a small file is written beside it and deleted, also by `stratum verify` | [N](bugs/N-a-bad-sector-passes-for-an-outage.md) |
+| A recovery without a checkpoint forgets the ids that leaders before the lost one archived, and hashes those rows. A recovery's copy of a commit has a new field | [N](bugs/N-old-ids-outlive-their-loss.md) |
+| After a recovery, what came of age since the last commit expires only after the grace, as after a stop. A commit's copy has a new field of about 10 bytes | [N](bugs/N-a-recovery-believes-a-wrong-clock.md) |
+| A recovery that forgets a request's id hashes every row from that request's oldest on | [N](bugs/N-a-lost-file-doubles-its-requests-other-rows.md) |
+| A first merge decodes each input's lineage, if that has at most 64 KiB | [N](bugs/N-a-recovered-merge-hands-on-no-ancestors.md) |
+| A leader that has just started makes two more small reads. On a catalog that was copied or put back, it also commits the undecided uploads with logs that have no identity, so their retries can be there twice | [N](bugs/N-file-names-lag-behind-commits.md) |
+| The list of segments of ids has a new field, for ids that were lost. A recovery hashes every row until those would have expired | [N](bugs/N-both-copies-of-ids-are-lost.md#still-open) |

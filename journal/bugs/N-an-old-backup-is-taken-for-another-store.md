@@ -12,9 +12,9 @@ A store's identity is in its manifest, whose two copies are in `cluster/` and `c
 
 ## Fix
 The refusal is right: that catalog is out of date, and with the old identity gone, nothing tells it from another store's. The bug was the advice. The message now names this case too, and its cure: move `catalog/` away, and run `stratum recover`.
-It says so only of a backup of `catalog/` alone, since a recovery of two stores' data files would join them.
+It says so only where all is of this one store, as in a backup that was made on top of one from before that recovery, since a recovery of two stores' data files would join them.
 
-The test puts the backup in place of the new catalog, and on top of it. A node and `stratum recover` must each refuse with that advice, and following it must give every record once.
+The test puts the backup in place of the new catalog, and on top of it, as such a backup has it. A node and `stratum recover` must each refuse with that advice, and following it must give every record once.
 
 ## Cost
 None.

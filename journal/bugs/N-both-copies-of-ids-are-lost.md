@@ -1,7 +1,7 @@
 # N: Retries are doubled once `ids/` and `id-copies/` have both been lost
 
 - **State:** partly fixed
-- **Test:** `a_recovery_restores_either_copy_of_the_ids`; open: `known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once`
+- **Test:** `a_recovery_restores_either_copy_of_the_ids`, `a_recovery_sees_that_ids_were_lost_however_long_the_leader_went_on` (whose case failed on real nodes of 08b98cda); open: `known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once`
 
 ## How it showed
 In seed 61025 of [the checks from outside](../outside-checks.md#runs-on-3207f60), on 3207f60, at a load average of about 100. `id-copies/` was deleted with the catalog, and the store was recovered. Three nodes ran just long enough for two counts and some 60 retries, none of which was doubled.
@@ -25,7 +25,10 @@ Two more listings in a recovery. After the loss of a folder it also reads and wr
 
 ## Still open
 If both copies of a segment are lost before a leader or a recovery has mended the first, the retries that it knew are stored twice. A recovery rebuilds ids from the lineage of the flushed files that it opens, about the last quarter of an hour's.
-It does not open older flushed files, which compaction has mostly replaced by then. It [now notices](RC1-lost-records-are-acknowledged.md) if segments that the checkpoint names are gone, unless a newer one overlaps them.
+It does not open older flushed files, which compaction has mostly replaced by then. It [now notices](RC1-lost-records-are-acknowledged.md) if segments that the checkpoint names are gone.
+A tester of 08b98cda found that it mostly did not, if the leader had run on: any newer segment that overlapped a lost one passed for its merge, and once that had been merged as if empty, no checkpoint named it.
+Now no segment that the checkpoint names passes for another's merge, and the list of segments keeps the time of the newest row whose id a merge or a new list has lacked (`Manifest::lost_through`).
+A loss since the last checkpoint can still be hidden by newer segments. To be sure, move both folders away before the recovery.
 
 When it does notice, records are [known by their rows](N-forgotten-ids-double-retries.md) from then on, with the limits that are listed there. Until a recovery has run, the retries are doubled.
 

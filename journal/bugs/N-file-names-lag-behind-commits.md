@@ -1,7 +1,7 @@
 # N: A backup of all but `data/` is served without the newer records
 
 - **State:** partly fixed
-- **Test:** `catalog::tests::names::a_file_is_named_by_the_version_of_its_nodes_last_commit`, `catalog::tests::names::a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone`, `accidents::salvage::a_lost_commit_of_records_with_an_identity_is_made_again` (which failed on 79a50df0 as a known issue), `so_is_one_of_a_request_with_a_key` (which failed on 831e09a); open: `accidents::salvage::known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served`
+- **Test:** `catalog::tests::names::a_file_is_named_by_the_version_of_its_nodes_last_commit`, `catalog::tests::names::a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone`, `accidents::salvage::a_lost_commit_of_records_with_an_identity_is_made_again` (which failed on 79a50df0 as a known issue), `so_is_one_of_a_request_with_a_key` (which failed on 831e09a), `accidents::put_back` (whose other three failed on 08b98cda), `ingest::tests::adoption`; open: `accidents::put_back::known_issue_a_catalog_that_is_rolled_back_with_its_times_lacks_its_last_commit`
 
 ## How it showed
 In the check from outside, seeds 58032, 58126 and 58132. `catalog/`, `cluster/`, `watermark/` and `commits/` were put back from a copy that lacked the last 1 to 20 commits, and `data/` stayed as it was.
@@ -23,15 +23,23 @@ Names cannot show a single commit, or those in flight together. So a node that l
 It takes only a sound flush that has all the rows of its requests, each under a key or the id of a record or a block, none of which is stored. If that was acknowledged, it must be served. If not, its sender was told that it may be stored, and a retry is recognised.
 The commit has the upload's name for its id, so if the ingester is still trying, the two get one outcome.
 
+That left the files with a log that has neither an identity nor a key, since a crash leaves the same bytes as such a restore. But it does not leave the same times. A bucket knows when each object arrived, and a folder when each file was born, whatever a copy keeps.
+The catalog has been put back if the manifest's copy under `catalog/` arrived after the upload, or after the last leader opened the ledger; or if the last commit's copy arrived after an upload that is named by its version (`catalog/src/leader/arrival.rs`).
+The leader then commits the other undecided flushes too, as a recovery would keep them: all but those that are marked as abandoned, that another flush names as replaced, or that have a stored id.
+A running node was backed up, took one more log without a time, and was killed. With all but `data/` put back, 08b98cda lacked that log in six runs of six, on S3 and on a folder. With the fix none did.
+
 ## Cost
 A leader that has just started lists the bucket once more, in the background, and reads the few uploads that it does not know. For that long it answers without them. After a crash, more of the requests that got no answer turn out to be stored.
+It also reads the last commit's copy as it starts, beside its first write. If the catalog has been put back and has such an upload, it reads the last quarter of an hour's flushes.
+A whole store that is copied after a crash counts as put back too. So a log without an identity whose ingester died before its commit is then stored, and is there twice if it was sent again.
 A lock is taken once more for each operation. No request or format changes.
 A catalog that lacks only its last commit is refused, and not mended from `commits/`, if a later upload has that version in its name. That was so before, but only from the next heartbeat on.
 With such a backup, `stratum recover` now sees that `commits/` is old, and asks for `--keep-all`. With that, copies that lacked 2, 5 and 20 commits had every record once.
 
 ## Still open
-Such a copy is still served without the files that cannot be adopted, chiefly those with a log that has neither an identity nor a key, if no newer file's name has a later version: if it lacks a single commit, or only commits whose files were named before their node had heard of any of them, as when several are in flight at once. Their files are deleted after the grace, if the leader of the backup's last version named them. Those of any later leader [now stay](RC2-a-second-sync-is-lost.md), and a recovery takes them in at any time. So a backup of a stopped store loses nothing for good.
-No name can cure that. The bucket is the same, object for object, as if the copy were current and those ingesters had died before their commits, which happens at any crash and must not stop a start.
+Such a copy is still served without its last commits if nothing shows that it was put back: it was rolled back with its times, by a snapshot, hard links or a bucket's versions; or a file system keeps no times of birth; or a sync left the manifest alone, and no upload is named by the copy's last version.
+That concerns the files with a log that has neither an identity nor a key, and only if no newer file's name has a later version: if the copy lacks a single commit, or only those that were in flight at once. Their files are deleted after the grace, if the leader of the backup's last version named them. Those of any later leader [stay](RC2-a-second-sync-is-lost.md), and a recovery takes them in at any time.
+After a rollback the bucket is the same, in every byte and every time, as if those ingesters had died before their commits, which happens at any crash and must not stop a start.
 Nor may a leader adopt every such file. Let it hold one log without an identity. If the copy lacks its commit, the log was acknowledged and must be served. If its ingester refused the client and died, it [must never be committed](N-a-refused-write-is-committed-later.md), since the retry stores it.
 Only a further object under `data/`, written with each such commit, could tell the two apart. That was designed and not built. It is a PUT more for each commit, it is lost with the rest when only the Parquet files are spared, and [objects of another kind there](N-an-upload-outlives-its-retry.md#fix) have already had to be moved, since they mislead whatever reads that folder.
 After putting back anything but the whole store, run `stratum recover` before any node starts. It keeps those files, and asks for `--keep-all` if their names show that `commits/` is old.

@@ -26,7 +26,7 @@ For those times, a block also counts as a retry if its logs equal stored ones th
 
 ## Still open
 A log that states no time and has no observed time is stamped anew at each try, so its row cannot be found. It is stored twice unless it has a uid and came without a key.
-So is a record that was stored under a key by 831e09a or earlier, whose row does not name that key, or a log that it stored in a block without an identity; one that came under a key and was changed between its tries; and the only log that is left of a larger block.
+So is a record that was stored under a key by 831e09a or earlier, whose row does not name that key, or a log that it stored in a block without an identity; one that came under a key and was changed between its tries; and those that are left of a larger block without a key, if they are too few to have an identity.
 
 ## Review
 A second engineer ran 150 recoveries of stores that three releases had written, with folders lost, replaced or overlaid, and sent most requests again. No record was missing afterwards, and the resending doubled only rows of earlier releases. One chain of recoveries that had lost files again and again doubled some by itself, with exit 3. A request of 1,050,000 logs was known by its rows.

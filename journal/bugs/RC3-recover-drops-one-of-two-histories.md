@@ -34,6 +34,8 @@ Logs without an identity that are sent again after their file was lost are there
 ## Still open
 One of two equal records is still left out if neither has a delivery: both were stored by 831e09a or earlier, for which no fix is possible, or both are logs in different blocks with certain times.
 The latter takes two histories that each got the same line from the same resource, at the same microsecond or nanosecond. A delivery for every block would tell those apart. But it would cost every store room for most of its logs, and double what a client has sent to both histories in different cuts, which is the likelier cause of such rows.
+No format could be right in both cases. Let one history get the block `e x`, and the other `e y`. Either a client cut the records `e`, `x` and `y` anew when it sent them again, or two threads logged `e` in the same nanosecond. The nodes get the same bytes, so whatever they store, one `e` is lost in the second case or doubled in the first.
+A mark of the history in each row, such as its leader's epoch, would cost next to no room. But it would double even what was sent again unchanged, as the runbook advises after every restore.
 The command exits with 3, and the other file stays until it expires.
 
 ## Review

@@ -161,7 +161,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-equal-outer-rows-share-a-subquery.md) | Equal outer rows share one result of a correlated subquery | fixed | `sql::scripts::correlated` |
 | [N](N-equal-scalar-subqueries.md) | Scalar subqueries that differ only in their filters give one value | fixed | `sql::scripts::subqueries` |
 | [N](N-except-keeps-the-left-type.md) | `EXCEPT` and `INTERSECT` keep the type of their left side | fixed | `sql::scripts::keys` |
-| [N](N-file-names-lag-behind-commits.md) | A backup of all but `data/` is served without the newer records | partly fixed | `accidents::salvage::known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served` |
+| [N](N-file-names-lag-behind-commits.md) | A backup of all but `data/` is served without the newer records | partly fixed | `accidents::put_back::known_issue_a_catalog_that_is_rolled_back_with_its_times_lacks_its_last_commit` |
 | [N](N-flight-has-a-deadline-for-each-call.md) | A statement over Flight SQL can outlast the limit on a query's time | fixed | `flight::session::tests::the_calls_for_one_statement_share_its_deadline` |
 | [N](N-floats-and-lists-as-keys.md) | Equal floats are different keys, and lists sort wrongly | fixed | `sql::scripts::keys` |
 | [N](N-functions-at-the-edges.md) | Functions and casts differ from PostgreSQL on edge values | fixed | `sql::scripts::functions` |
@@ -455,7 +455,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-numbers-stay-split-after-an-upgrade.md) | After an upgrade, one node goes on numbering snapshots in its own way | fixed | `a_newer_leader_that_has_no_numbering_is_followed_in_that_too` |
 | [N](N-a-lost-list-takes-a-503-for-an-error.md) | A lost list of ids is passed over while one of its segments gets no answer | fixed | `a_lost_list_waits_for_a_segment_that_gets_no_answer` |
 | [N](N-an-unpacked-copy-takes-its-archives-note.md) | A file beside an archive is taken for its unpacked copy | fixed | `ingest::identity::tests::copies::an_archive_may_be_renumbered_after_a_copy_was_unpacked_beside_it` |
-| [N](N-a-killed-recovery-raises-a-false-alarm.md) | A recovery that is killed and run again says that ids are forgotten | open | none |
+| [N](N-a-killed-recovery-raises-a-false-alarm.md) | A recovery that is killed and run again says that ids are forgotten | fixed | `catalog::recovering::tests::the_segments_of_killed_attempts_raise_no_alarm` |
 | [N](N-a-union-of-three-swaps-columns.md) | A union of three swaps the columns of its second query | fixed | `sql::scripts::nested_unions` |
 | [N](N-a-quotient-has-four-places.md) | A quotient by a wide decimal is cut off at four places | fixed | `sql::scripts::quotients` |
 | [N](N-a-case-narrows-its-results.md) | A `CASE` narrows its results, and a float beside a decimal becomes one | fixed | `sql::scripts::floats_beside_decimals` |
@@ -486,3 +486,10 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-trace-cannot-draw-a-deep-resource.md) | `stratum trace` cannot draw a trace whose resource has a deeply nested attribute | fixed | `trace::tests::a_service_is_named_as_in_searches_whatever_else_its_resource_has` |
 | [N](N-nginx-resets-the-collectors-requests.md) | Behind nginx at its defaults, the Collector drops a request that stalls for a minute | open | `go::collector::outages::known_issue_a_request_that_a_balancer_resets_is_dropped` |
 | [N](N-a-bad-sector-passes-for-an-outage.md) | A bad sector in a folder is taken for an outage for ever | fixed | `folder_sectors::tests::only_what_a_working_disk_keeps_failing_to_read_is_damage` |
+| [N](N-old-ids-outlive-their-loss.md) | Ids from before a loss are put back, and records that are sent again are not stored | fixed | `accidents::resending::old_ids_that_are_put_back_without_a_checkpoint_vouch_for_no_lost_row` |
+| [N](N-an-overlooked-ingester-acknowledges-lost-records.md) | An ingester that runs through a recovery acknowledges a retry of what that gave up | fixed | `accidents::resending::an_ingester_that_was_overlooked_acknowledges_no_retry_of_what_a_recovery_gave_up` |
+| [N](N-a-recovery-believes-a-wrong-clock.md) | A recovery believes a wrong clock at once | fixed | `accidents::clock::a_store_that_is_recovered_under_a_wrong_clock_loses_nothing` |
+| [N](N-a-lost-file-doubles-its-requests-other-rows.md) | After a lost file, sending its requests again doubles their rows in other files | fixed | `accidents::resending::a_lost_file_costs_the_other_rows_of_its_requests_nothing` |
+| [N](N-a-rows-id-depends-on-nested-keys.md) | After a recovery, a retry with its nested keys in another order is doubled | fixed | `accidents::resending::a_row_is_known_whatever_the_order_of_its_nested_keys` |
+| [N](N-a-file-that-turns-up-doubles-named-records.md) | A lost file that turns up doubles the named records that were sent again | partly fixed | `accidents::resending::known_issue_a_file_that_turns_up_doubles_a_resent_log_without_a_time` |
+| [N](N-a-recovered-merge-hands-on-no-ancestors.md) | `recover --keep-all` doubles rows that were merged again after an earlier recovery | fixed | `tests::recovery::a_merged_file_that_was_recovered_hands_on_its_ancestors` |

@@ -35,7 +35,7 @@ pub fn mixed(first: &str, second: &str) -> CatalogError {
         "two stores have been copied into one place: {first} and {second} belong to different \
          ones. Nothing has been deleted. Copy each again, to an empty folder or prefix of its own. \
          But `stratum recover` gives a store a new identity if cluster/ and catalog/ were both lost. If \
-         nothing was put here but a backup of this store's catalog/ from before that, stop every node, \
+         all that is here is of this one store, from before and after that, stop every node, \
          move catalog/ away, and run `stratum recover`"
     ))
 }

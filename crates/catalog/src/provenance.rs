@@ -90,6 +90,10 @@ pub fn has_segment(epochs: &[Epoch], name: SegmentName) -> bool {
     has_name(epochs, name.began, name.unique >> SEGMENT_TAG_SHIFT)
 }
 
+pub fn is_segment_of(epoch: u64, name: SegmentName) -> bool {
+    epoch & TAG_MASK == name.unique >> SEGMENT_TAG_SHIFT
+}
+
 /// The parts of the `epochs` that lie before `end`.
 pub fn before(epochs: &[Epoch], end: Version) -> impl Iterator<Item = Epoch> {
     let begun = epochs.iter().filter(move |it| it.first < end);

@@ -223,7 +223,7 @@ fn leave_out_pieces(request: &Identity, mut known: Vec<&Part>, fates: &mut [Fate
 }
 
 /// Judges the rows that equal live ones, whose other ids a recovery has lost (`row_ids`). In a block they
-/// count together with those that are left out already.
+/// count together with those that are left out already. One that came under the same key needs no others.
 fn leave_out_equal_rows(request: &Identity, stored: &IdSet, fates: &mut [Fate]) {
     let found = request.row_ids.iter().filter(|it| stored.contains(it.1));
     let found = Vec::from_iter(found.map(|it| it.0 as usize));
@@ -252,7 +252,7 @@ fn leave_out_equal_rows(request: &Identity, stored: &IdSet, fates: &mut [Fate]) 
         }
         let mut new = Vec::new();
         while let Some(at) = found.next_if(|&at| at < block.end) {
-            match rows[at].names_itself {
+            match rows[at].names_itself || request.has_idempotency_key {
                 true => fates[at] = Fate::Retry,
                 false => new.push(at),
             }

@@ -12,7 +12,8 @@
 //! again at the files that were found sound, to see that they have not been written or deleted since.
 //!
 //! Otherwise the request is refused, retryably. To store it would double the rows of sound files, and
-//! those of a file that is put back. A recovery forgets the ids that may rest on a lost file.
+//! those of a file that is put back. A recovery forgets the ids that may rest on a lost file. It also lists that
+//! file no longer, so the leader that names the files must be of the history in which the ids were found.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -23,7 +24,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
-use stratum_catalog::{Catalog, Sought};
+use stratum_catalog::{Catalog, Revision, Sought};
 use stratum_dedup::Known;
 use stratum_format::{Footer, FormatError, Rows, Severities};
 use stratum_model::{Entry, Extent, ObjectName, SECOND, Signal, Tenant, TimeRange, TimeRanges};
@@ -168,6 +169,7 @@ pub(crate) struct Auditor {
 /// Of the claims of one batch, or of one whose audit is resumed.
 struct Audit {
     claims: Vec<Arc<Claim>>,
+    history: Option<Revision>,
     is_resumed: bool,
     groups_at_once: Semaphore,
 }
@@ -189,7 +191,12 @@ impl Auditor {
     }
 
     /// For each of the `claims` of one batch, whether its rows may be left out.
-    pub async fn check(&self, tenant: &Tenant, claims: Vec<Claim>) -> Vec<Result<(), WriteError>> {
+    pub async fn check(
+        &self,
+        tenant: &Tenant,
+        history: Option<Revision>,
+        claims: Vec<Claim>,
+    ) -> Vec<Result<(), WriteError>> {
         let (mut fresh, mut audits) = (Vec::new(), Vec::new());
         for (place, claim) in claims.into_iter().map(Arc::new).enumerate() {
             match self.slow.lock().get(self.hasher.hash_one((tenant, &claim))) {
@@ -200,7 +207,7 @@ impl Auditor {
         audits.extend((!fresh.is_empty()).then_some((fresh, None)));
         let audits = Vec::from_iter(audits.into_iter().map(|(claims, checks)| {
             let (places, claims): (Vec<_>, _) = claims.into_iter().unzip();
-            let verdicts = self.audit(tenant, claims, checks);
+            let verdicts = self.audit(tenant, history, claims, checks);
             verdicts
                 .map(|verdicts| places.into_iter().zip(verdicts))
                 .boxed()
@@ -212,11 +219,13 @@ impl Auditor {
     async fn audit(
         &self,
         tenant: &Tenant,
+        history: Option<Revision>,
         claims: Vec<Arc<Claim>>,
         earlier: Option<Checks>,
     ) -> Vec<Result<(), WriteError>> {
         let audit = Arc::new(Audit {
             claims,
+            history,
             is_resumed: earlier.is_some(),
             groups_at_once: Semaphore::new(GROUPS_AT_ONCE_MAX),
         });
@@ -257,7 +266,10 @@ impl Auditor {
         checks: &Mutex<Checks>,
     ) -> Result<Faults, WriteError> {
         let holders = async || {
-            let files = self.catalog.holders(sought(tenant, &audit.claims)).await;
+            let files = self
+                .catalog
+                .holders(sought(tenant, &audit.claims), audit.history)
+                .await;
             files.map_err(WriteError::unavailable)
         };
         let mut files = holders().await?;

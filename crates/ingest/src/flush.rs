@@ -26,7 +26,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use stratum_catalog::{Catalog, CommitOutcome, Holder};
+use stratum_catalog::{Catalog, CommitOutcome, Holder, Revision};
 use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Known, Selection};
 use stratum_format::{EncodedFile, Rows, encode_flush};
 use stratum_memory::job::Pool;
@@ -158,6 +158,7 @@ impl Flusher {
     async fn round(&self, object: ObjectName, flush: &mut Flush, mut members: Vec<Member>) {
         let all = select(&members, &Ids::default());
         let question = Arc::new(all.question(&identities(&members)));
+        let history = self.catalog.history();
         let answer = self
             .catalog
             .hold(flush.holder.clone(), question, ASK_TIMEOUT);
@@ -194,7 +195,7 @@ impl Flusher {
         let tenant = &object.tenant.clone();
         let answer_retries = async {
             let (with_claims, claims, mut passed) = split_by_claim(retries, &known);
-            let verdicts = self.auditor.check(tenant, claims).await;
+            let verdicts = self.auditor.check(tenant, history, claims).await;
             passed.extend(refuse_unsound(with_claims, verdicts));
             for member in passed {
                 let ack = Ack::for_retry(&known, &member.request).expect("it has a receipt");
@@ -203,7 +204,7 @@ impl Flusher {
             }
         };
         let store_new = async {
-            let members = self.audit(tenant, &known, new, flush).await;
+            let members = self.audit(tenant, (&known, history), new, flush).await;
             if !members.is_empty() {
                 let selection = select(&members, &known.stored);
                 self.store(object, flush, members, selection).await;
@@ -219,12 +220,12 @@ impl Flusher {
     async fn audit(
         &self,
         tenant: &Tenant,
-        known: &Known,
+        (known, history): (&Known, Option<Revision>),
         members: Vec<Member>,
         flush: &mut Flush,
     ) -> Vec<Member> {
         let (with_claims, claims, mut passed) = split_by_claim(members, known);
-        let check = self.auditor.check(tenant, claims);
+        let check = self.auditor.check(tenant, history, claims);
         let verdicts = match passed.is_empty() {
             true => Ok(check.await),
             false => timeout(AUDIT_WAIT_MAX, check).await,
@@ -291,7 +292,8 @@ impl Flusher {
                 }
                 Err(error) => Err(error),
             },
-            None => (self.catalog.commit_ids(selection.ids).await).map_err(WriteError::unavailable),
+            None => (self.catalog.commit_ids_as(&object, selection.ids).await)
+                .map_err(WriteError::unavailable),
         };
         match outcome {
             Ok(CommitOutcome::Committed(committed)) => {

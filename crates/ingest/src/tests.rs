@@ -31,6 +31,7 @@ use crate::{
     *,
 };
 
+mod adoption;
 mod flushes;
 mod slow_retries;
 mod times;

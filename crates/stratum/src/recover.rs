@@ -297,6 +297,7 @@ impl DataFiles for Files {
         let likeness = match by {
             Equality::Content => Likeness::Content,
             Equality::Record => Likeness::Record,
+            Equality::Name => Likeness::Name(StoredRowIds::UID_KEY),
         };
         let (whole, shares) = (self.get(file).await?, file.rows.div_ceil(SHARE_ROWS));
         let mut repeats = vec![false; file.rows as usize];

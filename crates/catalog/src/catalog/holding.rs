@@ -9,7 +9,8 @@ use super::{handle::Catalog, writing::ATTEMPT_TIMEOUT};
 use crate::{
     error::Result,
     node::Link,
-    protocol::{Reply, Request, Sought},
+    protocol::{Heartbeat, Reply, Request, Sought},
+    state::Revision,
     world::within,
 };
 
@@ -53,13 +54,28 @@ impl Catalog {
         Some(stated.unwrap_or(Nanos::MAX)).filter(|&time| time > Nanos::MIN)
     }
 
-    /// The live data files that may hold such `rows`, if those were stored before this call. It asks until
-    /// a leader answers. One of commit c796b1d or earlier names none.
-    pub async fn holders(&self, rows: Sought) -> Result<Vec<Arc<Entry>>> {
+    /// Stands for the history in which [`Self::hold`] answers next, if a leader has been heard.
+    pub fn history(&self) -> Option<Revision> {
+        let Heartbeat { version, epoch, .. } = self.link.contact.read(|it| it.latest)?.heartbeat;
+        Some(Revision { version, epoch })
+    }
+
+    /// The live data files that may hold such `rows`, if those were stored in that `history` before this call. It
+    /// asks until a leader answers, and fails if that has another. One of commit c796b1d or earlier names none.
+    pub async fn holders(
+        &self,
+        rows: Sought,
+        history: Option<Revision>,
+    ) -> Result<Vec<Arc<Entry>>> {
         let request = Request::Holders(Arc::new(rows));
         while self.latest()?.heartbeat.names_holders {
-            match self.link.call(&request, ATTEMPT_TIMEOUT).await {
+            match self
+                .link
+                .call_knowing(history.as_slice(), &request, ATTEMPT_TIMEOUT)
+                .await
+            {
                 Ok(Reply::Files(files)) => return Ok(files),
+                Ok(Reply::AnotherHistory) => return Err(Link::another_history()),
                 Ok(_) => return Err(Link::misunderstood()),
                 Err(error) if self.stop.is_cancelled() => return Err(error),
                 Err(_) => self.link.pause().await,

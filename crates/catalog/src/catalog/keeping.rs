@@ -94,7 +94,7 @@ impl Recovery {
                 let mut uploads = remains.strangers.uploads.iter();
                 let flush = uploads.find(|it| it.is_flushed() && it.entry.object == entry.object);
                 let found = match flush {
-                    None => files.repeats(&entry, &others, Equality::Record).await?,
+                    None => files.repeats(&entry, &others, Equality::Name).await?,
                     Some(_) if was_replaced(&entry) => {
                         files.repeats(&entry, &others, Equality::Content).await?
                     }
@@ -124,10 +124,8 @@ async fn repeats_of_flush(
         .await?;
     let mut stored = stored.rows_of(flush, files).await?.into_iter();
     let mut found = Vec::from_iter(equal.iter().map(|it| it & (stored.next() == Some(true))));
-    if ids.has_deliveries && found != equal {
-        let equal = files
-            .repeats(&flush.entry, others, Equality::Record)
-            .await?;
+    if ids.has_deliveries && found.contains(&false) {
+        let equal = files.repeats(&flush.entry, others, Equality::Name).await?;
         let same = found.iter_mut().zip(ids.same_records(&equal));
         same.for_each(|(is_found, is_same)| *is_found |= is_same);
     }

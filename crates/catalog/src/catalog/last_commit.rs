@@ -23,6 +23,8 @@ pub struct LastCommit {
     pub copies: Vec<CommitCopy>,
     /// Whether they tell of the last version that anybody has seen.
     pub is_current: bool,
+    /// The epochs of the recoveries since the last leader, as far back as they had no doubt.
+    pub attempts: Vec<u64>,
     /// For each copy: the files that it and its earlier ones name, unless one of those is lost.
     files: Vec<Option<HashSet<ObjectName>>>,
 }
@@ -57,7 +59,19 @@ impl LastCommit {
             copies.push(copy);
             files.push(named);
         }
+        let (mut attempts, is_sure) = (vec![], |it: &CommitCopy| {
+            it.is_of_recovery && !it.has_doubts
+        });
+        if copies.iter().all(is_sure) && is_current {
+            for name in names.iter().rev() {
+                match name.read(bucket).await?.filter(is_sure) {
+                    Some(_) => attempts.push(name.epoch),
+                    None => break,
+                }
+            }
+        }
         Ok(Self {
+            attempts,
             version: last.unwrap_or_default(),
             copies,
             is_current,
@@ -176,6 +190,7 @@ mod tests {
             version: Version(9),
             copies: vec![copy; 2],
             is_current: true,
+            attempts: Vec::new(),
             files: [1, 2].map(|it| Some([file(it)].into())).into(),
         };
         for (version, is_current, files) in [(4, false, 2), (5, true, 2), (9, true, 0)] {

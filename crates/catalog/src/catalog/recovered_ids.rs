@@ -17,8 +17,9 @@ use super::{
 use crate::{
     error::{CatalogError, Result},
     leader::Surroundings,
-    provenance::{Vouched, first_segment_unique, has_segment},
+    provenance::{Vouched, first_segment_unique, has_segment, is_segment_of},
     rebuild::{Flushed, Lineages, ids_of},
+    world::Bucket,
 };
 
 /// Of the index. Its archiver writes segments whenever an eighth of that waits.
@@ -42,7 +43,12 @@ pub struct Sources {
 }
 
 impl Sources {
-    pub(super) fn of(remains: &Remains, vouched: &Vouched, recovery: &Recovery) -> Self {
+    pub(super) async fn of(
+        remains: &Remains,
+        vouched: &Vouched,
+        recovery: &Recovery,
+        bucket: &dyn Bucket,
+    ) -> Self {
         let mut kept = remains.segments.clone();
         let forgotten = kept.take_out(|name, _| !has_segment(&vouched.epochs, name));
         let losses = vouched.losses.iter();
@@ -63,7 +69,16 @@ impl Sources {
         let is_unwitnessed = remains.checkpoint_of_files().is_none() && !recovery.doubts.is_empty();
         let lacks_a_lineage = remains.lacks_a_replaced_file();
         let may_lack_any = recovery.ids_lost_before.is_some() || is_unwitnessed || lacks_a_lineage;
+        let saved_requests = remains.saved_ids().iter();
+        let mut in_cut = None;
+        if let Some(lost) = lost {
+            in_cut = cut.oldest_row_beside(bucket.id_segments(), lost).await;
+        }
         let oldest = [
+            // A request may also have rows that are far older than those for which its id is forgotten.
+            (forgotten.oldest_row_beside(bucket.id_segments(), TimeRange::ALL)).await,
+            in_cut,
+            (saved_requests.filter_map(|it| it.oldest_row_beside(new_loss?))).min(),
             may_lack_any.then_some(Nanos::MIN),
             forgotten.oldest_id(),
             lost.map(|it| it.min),
@@ -93,10 +108,13 @@ impl Sources {
             it.object.kind == Kind::Data
                 && oldest.is_some_and(|oldest| it.times.hull().max >= oldest)
         });
+        // An attempt that was killed made its segments from the same sources as this one does.
+        let attempts = &remains.last_commit.attempts;
+        let is_redone = |name| attempts.iter().any(|it| is_segment_of(*it, name));
         Self {
             forgets_any: lacks_a_lineage
                 || lost.or(new_loss).is_some()
-                || forgotten.names().next().is_some(),
+                || !forgotten.names().all(is_redone),
             kept,
             cut,
             lost,

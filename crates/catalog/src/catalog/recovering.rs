@@ -47,7 +47,10 @@ use crate::{
     provenance::{self, Baseline, Epoch, Provenance, Vouched},
     rebuild::{Checkpoint, Doubt, Flushed, Lineages, Markers, Upload, rebuild, rebuild_strangers},
     settings::Settings,
-    state::{Head, Position, READING_LAG_MAX, Record, State, Timeline, microseconds},
+    state::{
+        ClusterClock, DISAGREEMENT_MIN, Head, Position, READING_LAG_MAX, Record, State, Timeline,
+        microseconds,
+    },
     system::{ClusterManifest, Process, StoreBucket},
     world::{Batch, Bucket, Condition, Ledger},
 };
@@ -88,6 +91,8 @@ pub enum Equality {
     Content,
     /// They also have the same [`Delivery`](stratum_model::Delivery), or none.
     Record,
+    /// The same, or they name themselves alike and have the same time, whatever else differs.
+    Name,
 }
 
 /// What reading a data file showed.
@@ -230,13 +235,14 @@ pub(crate) async fn recover_in(
         copy.unreadable.clone_from(&rebuilt.recovery.unreadable);
         remains.last_commit.hand_on(&mut copy);
         copy.epochs.clone_from(&rebuilt.vouched.epochs);
+        copy.losses.clone_from(&rebuilt.vouched.losses);
         if remains.is_checkpoint_overruled {
             // So a second attempt does not trust it either.
             copy.checkpoint = Some(remains.newest);
         }
         CopyName { version, epoch }.write(bucket, &copy).await?;
 
-        let sources = Sources::of(&remains, &rebuilt.vouched, &rebuilt.recovery);
+        let sources = Sources::of(&remains, &rebuilt.vouched, &rebuilt.recovery, bucket).await;
         // In doubt, a flush loses its ids if it is not sound, or they also stand for other rows.
         rebuilt.recovery.has_forgotten_ids = sources.forgets_any || rebuilt.flushed.may_lack_rows;
         if let files @ 1.. = sources.to_hash.len() {
@@ -549,7 +555,13 @@ impl<'a> Rebuilt<'a> {
         }
         // The version can be read as a snapshot, and must then hide what has expired.
         let mut timeline = Timeline::starting_at(version, remains.dropped_before());
-        let time = state.head().clock.time(Duration::ZERO).min(now);
+        // As after a stop, a time that is far from the last must hold for the grace before it is believed.
+        let last = remains.last_commit.copies.iter().filter_map(|it| it.time);
+        let last = last
+            .min()
+            .filter(|it| it.abs_diff(now) > DISAGREEMENT_MIN as u64);
+        let mut clock = last.map_or_else(|| state.head().clock.clone(), ClusterClock::starting_at);
+        let time = clock.time(Duration::ZERO).min(now);
         let expire_before = time.saturating_sub(nanos(retention));
         timeline.tick(
             version,
@@ -558,7 +570,6 @@ impl<'a> Rebuilt<'a> {
             Nanos::MIN,
             &settings,
         );
-        let mut clock = state.head().clock.clone();
         let stamps = remains.last_commit.copies.iter().map(|it| it.stamped_until);
         // Otherwise no clock has gone back.
         let stamps = stamps.filter(|it| it.saturating_sub(now) > READING_LAG_MAX);

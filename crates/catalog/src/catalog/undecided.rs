@@ -3,10 +3,13 @@
 use std::collections::HashSet;
 
 use futures::TryStreamExt;
+use itertools::Itertools;
 use stratum_model::{Kind, ObjectName};
 
 use super::handle::Catalog;
-use crate::{error::Result, provenance::has_file, state::Position};
+use crate::{
+    error::Result, leader::is_put_back, provenance::has_file, rebuild::Markers, state::Position,
+};
 
 impl Catalog {
     /// Those that were named under an earlier leader of this history, that the catalog does not know, and
@@ -33,5 +36,33 @@ impl Catalog {
         }
         uploads.sort_by_key(|it| it.began);
         Ok(uploads)
+    }
+
+    /// Those of the undecided `uploads` whose commits this catalog may lack. None unless it is seen to have been
+    /// put back from a backup, and none that its ingester gave up.
+    pub async fn possibly_committed(&self, uploads: &[ObjectName]) -> Result<Vec<ObjectName>> {
+        let bucket = &*self.link.around.bucket;
+        let copy = self.link.leader().and_then(|it| it.found_copy);
+        for upload in uploads {
+            if is_put_back(bucket, copy, upload).await? {
+                let markers = Markers::list(bucket).await?;
+                let wanted = uploads.iter().filter(|it| !markers.is_abandoned(it));
+                return Ok(wanted.cloned().collect());
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// The flushed files that were committed since any upload that is undecided was named. They are all still in the bucket.
+    pub fn recent_flushes(&self) -> Vec<ObjectName> {
+        let Some(state) = self.link.around.replica.get() else {
+            return Vec::new();
+        };
+        let recent = state.records_from(Position::after(state.head().timeline.commit_floor));
+        let recent = recent
+            .filter(|it| it.added > state.head().timeline.commit_floor)
+            .map(|it| &it.entry);
+        let flushes = recent.filter(|it| it.object.kind == Kind::Data && it.merges == 0);
+        flushes.map(|it| it.object.clone()).unique().collect()
     }
 }

@@ -24,8 +24,6 @@ pub(super) async fn vouch(remains: &Remains, plan: &Plan<'_>, bucket: &dyn Bucke
     let mut vouched = saved.unwrap_or_default();
     let (noticed, lost) = (remains.newest, lost_times(remains, plan, bucket).await);
     (vouched.losses).extend(lost.map(|times| Loss { noticed, times }));
-    let dropped_before = remains.dropped_before();
-    (vouched.losses).retain(|it| it.times.max >= dropped_before);
 
     let is_sure = plan.doubts.is_empty();
     let is_whole = |it: &&_| survey.is_sound(it);
@@ -51,9 +49,12 @@ pub(super) async fn vouch(remains: &Remains, plan: &Plan<'_>, bucket: &dyn Bucke
             let after = checkpoint.map_or(Version(0), |it| it.version);
             vouched.epochs.push(Epoch::untagged(after, last.version));
         } else if needs_no_checkpoint || has_live_list || plan.rows_found() == copy.rows {
-            vouched.epochs.extend(all_epochs(copy, last.version));
+            vouched.epochs.extend(named_epochs(copy, last.version));
+            vouched.losses.extend(&copy.losses);
         }
     }
+    let dropped_before = remains.dropped_before();
+    (vouched.losses).retain(|it| it.times.max >= dropped_before);
     // An epoch that went on is there twice.
     vouched
         .epochs
@@ -74,10 +75,10 @@ async fn lost_times(remains: &Remains, plan: &Plan<'_>, bucket: &dyn Bucket) -> 
     Some(if may_be_any { TimeRange::ALL } else { lost })
 }
 
-/// A leader's copy names only the latest.
-fn all_epochs(copy: &CommitCopy, version: Version) -> impl Iterator<Item = Epoch> {
-    let known = copy.epochs.first().map_or(version.0 + 1, |it| it.first.0);
-    let earlier = (known > 1 && !copy.is_of_recovery)
-        .then(|| Epoch::untagged(Version(0), Version(known - 1)));
-    earlier.into_iter().chain(copy.epochs.iter().copied())
+/// A leader's copy names only those since its checkpoint. An earlier one may be of another copy of the store, or
+/// from before a recovery that lacked rows. Format 3 names none, and had no way to tell.
+fn named_epochs(copy: &CommitCopy, version: Version) -> impl Iterator<Item = Epoch> {
+    let is_of_format_3 = copy.epochs.is_empty() && !copy.is_of_recovery;
+    let all = is_of_format_3.then(|| Epoch::untagged(Version(0), version));
+    all.into_iter().chain(copy.epochs.iter().copied())
 }

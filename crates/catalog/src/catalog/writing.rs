@@ -121,8 +121,16 @@ impl Catalog {
 
     /// Adds new ids for rows that are all stored under others, as when a retry has been regrouped.
     pub async fn commit_ids(&self, ids: Arc<Ids>) -> Result<CommitOutcome> {
+        let name = self.new_object(&Tenant::default(), Kind::Data)?;
+        self.commit_ids_as(&name, ids).await
+    }
+
+    /// The same, in place of a `file` that was named before those others were found stored, and is not needed. A
+    /// catalog that has been recovered since may lack their rows, and refuses it as it would that file.
+    pub async fn commit_ids_as(&self, file: &ObjectName, ids: Arc<Ids>) -> Result<CommitOutcome> {
+        let &ObjectName { began, unique, .. } = file;
         let change = Change::Commit { entry: None, ids };
-        CommitOutcome::of(self.apply(self.new_id()?, change).await?)
+        CommitOutcome::of(self.apply(OperationId { began, unique }, change).await?)
     }
 
     /// Replaces entries in one step, if each of `remove` equals a live one. Either list may be

@@ -40,7 +40,7 @@ use super::{epochs::Epochs, surroundings::Surroundings};
 use crate::{
     error::{CatalogError, Result},
     protocol::Operation,
-    provenance::Epoch,
+    provenance::{Epoch, Loss},
     settings::Settings,
     state::{Head, Position, State},
     watched::Watched,
@@ -93,8 +93,12 @@ pub struct CommitCopy {
     pub stamped_until: Nanos,
     /// By which clients know the version. Releases up to commit 831e09a say 0.
     pub number: u64,
+    /// A time that the store had reached for certain. Those releases do not say.
+    pub time: Option<Nanos>,
+    /// Of a recovery: the rows for which the ids of its `epochs` do not count.
+    pub losses: Vec<Loss>,
 }
-message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until, 16 number });
+message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until, 16 number, 17 time, 18 losses });
 
 impl CommitCopy {
     /// With no operations or files.
@@ -116,6 +120,8 @@ impl CommitCopy {
             epochs: Vec::new(),
             stamped_until: head.clock.latest_stamp(head.uptime),
             number: head.number().0,
+            time: Some(head.clock.reached(head.uptime)),
+            losses: Vec::new(),
         }
     }
 }

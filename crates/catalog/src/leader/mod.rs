@@ -1,6 +1,7 @@
 //! The leader. An operation passes through `service`, `intake`, `sequencer` and `transaction`, in
 //! that order.
 
+mod arrival;
 mod claims;
 mod clocks;
 mod collector;
@@ -23,6 +24,7 @@ mod term;
 mod transaction;
 mod watermark;
 
+pub use arrival::is_put_back;
 pub use clocks::SUSPENSION_IGNORED;
 pub use collector::UNKNOWN_PATH;
 pub use commit_copy::{CommitCopy, CopyName};

@@ -13,8 +13,9 @@ use stratum_model::{Entry, Kind, MovingRate, Nanos, nanos};
 use tokio::time::{Instant, timeout};
 
 use super::{
-    claims::Claims, clocks::Clocks, epochs::Epochs, ids::StoredIds, intake::Intake,
-    leadership::Leadership, membership::Membership, surroundings::Surroundings, transaction,
+    arrival::FoundCopy, claims::Claims, clocks::Clocks, epochs::Epochs, ids::StoredIds,
+    intake::Intake, leadership::Leadership, membership::Membership, surroundings::Surroundings,
+    transaction,
 };
 use crate::{
     protocol::{
@@ -38,6 +39,7 @@ pub struct Leader {
     clocks: Arc<Clocks>,
     ids: Arc<StoredIds>,
     pub epochs: Epochs,
+    pub found_copy: Option<FoundCopy>,
     intake: Intake,
     claims: Mutex<Claims>,
     membership: Mutex<Membership>,
@@ -51,6 +53,7 @@ impl Leader {
         clocks: Arc<Clocks>,
         ids: Arc<StoredIds>,
         epochs: Epochs,
+        found_copy: Option<FoundCopy>,
         intake: Intake,
     ) -> Self {
         let membership = Mutex::new(Membership::new(
@@ -63,6 +66,7 @@ impl Leader {
             clocks,
             ids,
             epochs,
+            found_copy,
             intake,
             claims: Mutex::default(),
             membership,

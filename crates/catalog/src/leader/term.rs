@@ -12,6 +12,7 @@ use stratum_model::{Nanos, SECOND, Version};
 use tokio::time::{sleep, timeout};
 
 use super::{
+    arrival::FoundCopy,
     clocks::{Clocks, Reading},
     collector::{Collector, Garbage},
     commit_copy::CommitCopies,
@@ -115,6 +116,13 @@ pub async fn lead(
         let was_of_old_release = state.head().former_ids_before.is_none();
         let may_be_restored = (is_cold || !was_following) && state.version() > Version(0);
         let (wall_clock, epoch) = (around.host.wall_clock(), watermark.epochs.own_id);
+        let last = state.head().revision();
+        let find_copy = async {
+            match may_be_restored {
+                true => Ok(FoundCopy::of(&*around.bucket, last).await),
+                false => Ok(None),
+            }
+        };
         let mut sequencer = Sequencer {
             skip: may_be_restored.then(|| Skip::new(clocks.bucket_now(), wall_clock, epoch)),
             state,
@@ -133,7 +141,7 @@ pub async fn lead(
         };
         // Publishes the state.
         let again = again.into_iter().map(Prepared::again);
-        sequencer.step(again.collect()).await?;
+        let (_, found_copy) = try_join(sequencer.step(again.collect()), find_copy).await?;
 
         let (intake, queue) = Intake::new(ledger.clone(), ids.clone(), garbage.clone());
         announce(Arc::new(Leader::new(
@@ -142,6 +150,7 @@ pub async fn lead(
             clocks.clone(),
             ids.clone(),
             watermark.epochs.clone(),
+            found_copy,
             intake,
         )));
         let leading = leadership.clone();

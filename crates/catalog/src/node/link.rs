@@ -337,11 +337,15 @@ impl Link {
     /// One attempt, given up as soon as another node is known to lead.
     pub async fn call(&self, request: &Request, timeout: Duration) -> Result<Reply> {
         match self.try_call(request, timeout).await? {
-            Reply::AnotherHistory => Err(CatalogError::unavailable(
-                "the store has been restored or recovered, and this node is loading it again",
-            )),
+            Reply::AnotherHistory => Err(Self::another_history()),
             reply => Ok(reply),
         }
+    }
+
+    pub fn another_history() -> CatalogError {
+        CatalogError::unavailable(
+            "the store has been restored or recovered, and this node is loading it again",
+        )
     }
 
     /// As [`Link::call`], for the one caller that deals with [`Reply::AnotherHistory`].
@@ -356,7 +360,7 @@ impl Link {
     }
 
     /// The call builds on `known`, besides this node's own versions.
-    async fn call_knowing(
+    pub async fn call_knowing(
         &self,
         known: &[Revision],
         request: &Request,

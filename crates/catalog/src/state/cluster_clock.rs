@@ -91,6 +91,12 @@ impl ClusterClock {
             .saturating_add(nanos(uptime))
     }
 
+    /// The earlier of its own time and the last corroborated one.
+    pub fn reached(&self, uptime: Duration) -> Nanos {
+        let corroborated = self.corroborated.saturating_add(nanos(uptime));
+        self.time(uptime).min(corroborated)
+    }
+
     /// May be given the same observation again: only a later one can show that a time has held.
     pub fn observe(&mut self, observation: Observation, grace: Duration) {
         let Observation { offset, uptime, .. } = observation;
@@ -155,8 +161,7 @@ impl ClusterClock {
         wall_clock: Nanos,
         uptime: Duration,
     ) -> Option<Nanos> {
-        let corroborated = self.corroborated.saturating_add(nanos(uptime));
-        let time = self.time(uptime).min(corroborated).min(wall_clock);
+        let time = self.reached(uptime).min(wall_clock);
         (time.saturating_sub(bucket_time) > DISAGREEMENT_MIN).then_some(time)
     }
 

@@ -141,3 +141,21 @@ fn a_file_is_cut_in_far_less_memory_than_its_rows_take() {
     let file = Pool::new(150 << 20).open(0).run(cut).unwrap();
     assert_eq!(stored(&file, false).0.rows, 2700);
 }
+
+/// A recovery knows a merged file only from its bytes, which do not say how many merges lie behind it.
+#[test]
+fn a_merged_file_that_was_recovered_hands_on_its_ancestors() {
+    let options = stratum_format::MergeOptions::BY_DAY;
+    let merge = |input| {
+        let outputs = stratum_format::merge_files(&[input], &options).unwrap();
+        let data = outputs.iter().find(|it| it.kind == Kind::Data);
+        stored(data.unwrap(), false)
+    };
+    let log = Log {
+        time: DAY,
+        ..Log::default()
+    };
+    let (entry, bytes) = merge(merge(flush([(0, log)].into_iter())));
+    let described = stratum_format::describe(&entry.object, &bytes).unwrap();
+    assert_eq!(described.lineage.ancestors.len(), 1);
+}

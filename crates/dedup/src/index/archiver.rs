@@ -158,7 +158,7 @@ impl Archiver {
             } else {
                 has_rewritten = true;
                 self.archived_meanwhile.clear();
-                let added = self.merge(&merge, now).await?;
+                let added = self.merge(&merge, &mut edit.manifest, now).await?;
                 let meanwhile = std::mem::take(&mut self.archived_meanwhile);
                 edit.add_flushed(meanwhile, index.manifest().archived_through);
                 added
@@ -189,17 +189,27 @@ impl Archiver {
         (tables.frozen.versions > 0).then(|| tables.frozen.clone())
     }
 
-    async fn merge(&mut self, merge: &Merge, now: Now) -> Result<Vec<Segment>> {
+    /// Notes in the `next` manifest if an input has lost ids.
+    async fn merge(
+        &mut self,
+        merge: &Merge,
+        next: &mut Manifest,
+        now: Now,
+    ) -> Result<Vec<Segment>> {
         let index = self.index.clone();
+        let mut counted = |segment: &Segment, pages: Vec<IdSet>| {
+            next.note_found(segment, pages.iter().map(|it| it.len() as u64).sum());
+            pages
+        };
         let mut inputs = Vec::new();
         for segment in &merge.newer {
-            inputs.push(index.reader.all_pages(segment).await?);
+            inputs.push(counted(segment, index.reader.all_pages(segment).await?));
         }
         let newer: Items = Box::new(set::merge(inputs.iter().map(|pages| items(pages))));
         let mut newer = newer.peekable();
         let mut output = Output::new(self, merge.newer[0].kind, merge.into, now);
         for segment in &merge.older {
-            let pages = index.reader.all_pages(segment).await?;
+            let pages = counted(segment, index.reader.all_pages(segment).await?);
             let union: Items = {
                 let overlapping = newer.peeking_take_while(|item| item.0 <= segment.last);
                 Box::new(set::without_repeats(

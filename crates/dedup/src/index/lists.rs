@@ -121,6 +121,7 @@ impl Edit {
                 None => _ = passed_over.insert(above.name),
             }
         };
+        (self.manifest).note_found(&list, found.iter().map(|it| it.ids).sum());
         found.sort_by_key(|it| it.last);
         let mut end = None;
         for segment in &mut found {

@@ -28,8 +28,10 @@ pub struct Manifest {
     /// How far the sweep has come in its listing. That can take hours, so the next leader goes on
     /// from here.
     pub(super) swept_through: Option<SegmentName>,
+    /// The newest row under any id that was lost in both copies, and whose segment is listed no longer.
+    pub(super) lost_through: Option<Nanos>,
 }
-message!(Manifest { 1 archived_through, 2 segments, 3 swept_through });
+message!(Manifest { 1 archived_through, 2 segments, 3 swept_through, 4 lost_through });
 
 /// The times by which ids are archived, and expire.
 #[derive(Clone, Copy, Debug)]
@@ -51,6 +53,13 @@ pub(super) struct Merge {
 }
 
 impl Manifest {
+    /// Of an `entry` that is about to be replaced by so many `ids`, which are all that could be read of it.
+    pub(super) fn note_found(&mut self, entry: &Segment, ids: u64) {
+        if ids < entry.ids {
+            self.lost_through = self.lost_through.max(entry.newest_row);
+        }
+    }
+
     /// The objects that it lists itself, without what lies beneath those that are lists.
     pub fn names(&self) -> impl Iterator<Item = SegmentName> {
         self.segments.iter().map(|segment| segment.name)

@@ -6,7 +6,10 @@
 //! wrote it, whose rows may be lost, so the caller takes out those that it cannot vouch for. The
 //! manifest takes none of the old lists, and is folded into new ones.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
 
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
@@ -58,7 +61,7 @@ impl Manifest {
         let manifest = Self {
             archived_through,
             segments,
-            swept_through: None,
+            ..Self::default()
         };
         Ok((manifest, damaged))
     }
@@ -82,16 +85,21 @@ impl Manifest {
     }
 
     /// Of one that was rebuilt: whether an entry of an `older` one is gone, though it has not expired,
-    /// and no segment can have come of merging it.
+    /// and no segment can have come of merging it. Or that one's leader had found ids gone.
     pub fn lacks_any_of(&self, older: &Self, dropped_before: Nanos) -> bool {
         let unexpired = |it: &&Segment| it.newest_row.is_some_and(|it| it >= dropped_before);
-        older.segments.iter().filter(unexpired).any(|old| {
-            let began = old.list.map_or(old.name.began, |it| it.began.0);
-            let may_hold = |it: &Segment| {
-                it.kind == old.kind && it.name.began >= began && it.overlaps(&old.range())
-            };
-            !self.segments.iter().any(may_hold)
-        })
+        let named: HashSet<_> = older.names().collect();
+        older.lost_through >= Some(dropped_before)
+            || older.segments.iter().filter(unexpired).any(|old| {
+                let began = old.list.map_or(old.name.began, |it| it.began.0);
+                let may_hold = |it: &Segment| {
+                    (it.name == old.name || !named.contains(&it.name))
+                        && it.kind == old.kind
+                        && it.name.began >= began
+                        && it.overlaps(&old.range())
+                };
+                !self.segments.iter().any(may_hold)
+            })
     }
 
     /// The time of the newest row under the id for which that is the earliest. `None` if it has no ids.
@@ -122,6 +130,27 @@ impl Manifest {
             }
         };
         stream::iter(0..self.segments.len()).then(read).boxed()
+    }
+
+    /// Of one that was rebuilt: as [`Ids::oldest_row_beside`]. A segment that cannot be read may have any.
+    pub async fn oldest_row_beside(
+        &self,
+        store: Arc<dyn SegmentStore>,
+        lost: TimeRange,
+    ) -> Option<Nanos> {
+        let (reader, mut oldest) = (Reader::new(store, 0), Vec::new());
+        for segment in self.segments.iter().filter(|it| it.kind == IdKind::Request) {
+            let Ok(pages) = reader.all_pages(segment).await else {
+                return Some(Nanos::MIN);
+            };
+            oldest.extend(
+                pages
+                    .iter()
+                    .filter_map(|it| oldest_row_beside(it, lost))
+                    .min(),
+            );
+        }
+        oldest.into_iter().min()
     }
 
     /// Of one that was rebuilt: as [`Ids::has_timeless_record`]. A segment that cannot be read may have one.
@@ -177,6 +206,12 @@ impl Ids {
         has_timeless(&self[IdKind::Block], lost)
     }
 
+    /// The time of the oldest row of any request that may have one of the `lost` times. Once its id is
+    /// forgotten, such a row may have no other.
+    pub fn oldest_row_beside(&self, lost: TimeRange) -> Option<Nanos> {
+        oldest_row_beside(&self[IdKind::Request], lost)
+    }
+
     /// Those that cannot stand for a row of the `lost` times.
     #[must_use]
     pub fn outside(&self, lost: TimeRange) -> Self {
@@ -187,6 +222,11 @@ impl Ids {
                 .collect()
         })
     }
+}
+
+fn oldest_row_beside(requests: &IdSet, lost: TimeRange) -> Option<Nanos> {
+    let forgotten = requests.iter().filter(|it| !is_outside(it, lost));
+    forgotten.filter_map(|it| Some(it.1?.times().min)).min()
 }
 
 fn has_timeless(blocks: &IdSet, lost: TimeRange) -> bool {

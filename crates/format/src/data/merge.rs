@@ -61,6 +61,9 @@ impl MergeOptions<'_> {
     pub const LEFT_UNCOVERED: TimeRange = TimeRange::ALL;
 }
 
+/// Twice what a merged file's inputs and ancestors take.
+const MERGED_LINEAGE_BYTES_MAX: u32 = 64 << 10;
+
 /// Merges whole files of one signal, holding about one row group of each in memory at a time. Full
 /// row groups are copied as they are, where that keeps the file nearly in order.
 ///
@@ -79,8 +82,8 @@ pub fn merge_files(
         .collect::<Result<Vec<_>, _>>()?;
     let schema = schema_of(first.signal, &files)?;
     let parents = std::iter::zip(inputs, &files).map(|((entry, bytes), file)| {
-        // A flushed file has no ancestors, and its ids are large.
-        if entry.merges == 0 {
+        // A flushed file has no ancestors, and its ids may be large. But a recovery lists merged files as such too.
+        if entry.merges == 0 && file.footer.contents.lineage.length > MERGED_LINEAGE_BYTES_MAX {
             return Ok(Lineage::default());
         }
         let sealed = verified(&entry.object, bytes, file.footer.contents.lineage)?;

@@ -16,10 +16,13 @@ use crate::{AttributeMap, Fixed, Storage};
 pub enum Likeness {
     /// None.
     Content,
-    /// All but that of a block, since a retry may be cut into other blocks.
+    /// All but that of a block, since a retry may be cut into other blocks. Nor does the order of any map's
+    /// keys count.
     Retry,
     /// All.
     Record,
+    /// All. But of a span, or a log with this uid attribute, that came without a key, only the name and the time count.
+    Name(&'static str),
 }
 
 impl Rows {
@@ -83,12 +86,29 @@ impl Table {
         let counts = match likeness {
             Likeness::Content => false,
             Likeness::Retry => !delivery.starts_with(Delivery::BLOCK_LETTER),
-            Likeness::Record => true,
+            Likeness::Record | Likeness::Name(_) => true,
         };
-        write(Some(signatures), bytes);
+        if let Likeness::Name(uid_key) = likeness
+            && let Some(name) = self.name(row, uid_key)
+        {
+            write(None::<&str>, bytes);
+            return write(Some(name), bytes);
+        }
+        let origin = self.text_at(Fixed::Origin, row).unwrap_or_default();
+        let is_nested =
+            likeness == Likeness::Retry && (signatures.contains('{') || origin.contains('{'));
+        let sorted = is_nested
+            .then(|| self.values_with_sorted_keys(row))
+            .flatten();
+        write(Some(sorted.as_deref().unwrap_or(signatures)), bytes);
         write(Some(if counts { delivery } else { "" }), bytes);
         let columns = Fixed::of(self.signal).iter().copied();
-        for column in columns.filter(|it| !matches!(it, Fixed::Template | Fixed::Types)) {
+        let is_written = |column: &Fixed| match column {
+            Fixed::Template | Fixed::Types => true,
+            Fixed::Body | Fixed::Events | Fixed::Links | Fixed::Origin => sorted.is_some(),
+            _ => false,
+        };
+        for column in columns.filter(|it| !is_written(it)) {
             match column.storage() {
                 Storage::Time | Storage::Integer => {
                     write(self.integer(column, row).map(i64::to_le_bytes), bytes)
@@ -96,6 +116,9 @@ impl Table {
                 Storage::Label | Storage::Prose => write(self.text_at(column, row), bytes),
                 Storage::Id(_) => bytes.extend(self.id(column, row).to_le_bytes()),
             }
+        }
+        if sorted.is_some() {
+            return;
         }
         for map in AttributeMap::ALL.map(|it| self.attribute_map(it)) {
             let pairs = map.of_row(row).iter();

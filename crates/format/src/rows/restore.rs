@@ -62,6 +62,48 @@ impl Table {
         })
     }
 
+    /// What makes it the same record as another, if it is [`Row::named`] and its uid is a text.
+    pub(super) fn name(&self, row: usize, uid_key: &str) -> Option<String> {
+        let service = self.text_at(Fixed::Service, row);
+        let (table, number) = (self, row);
+        match (Row { table, number }).named(uid_key)?.1 {
+            Named::Span(it) => {
+                let ids = (it.trace_id, it.span_id, it.parent_span_id);
+                let rest = (it.start, it.duration_ns, it.kind, it.name);
+                Some(format!("{:?}", (service, ids, rest)))
+            }
+            Named::Log(it) => {
+                let uid = it.attributes.into_iter().next()?.1;
+                let is_named = matches!(&uid, Value::Text(text) if !text.trim().is_empty());
+                is_named.then(|| format!("{:?}", (service, uid, it.time, it.body, it.event_name)))
+            }
+        }
+    }
+
+    /// A text with all that can hold a map: the attributes, the body or the events and links, and the origin. It
+    /// begins as no signatures do.
+    pub(super) fn values_with_sorted_keys(&self, row: usize) -> Option<String> {
+        let mut signature = self.text_at(Fixed::Types, row)?;
+        let attributes = self.attributes(AttributeMap::Attributes, row, &mut signature)?;
+        let mut origin = self.origin(row)?;
+        let mut values = vec![
+            Value::Map(attributes),
+            Value::Map(std::mem::take(&mut origin.resource)),
+        ];
+        let columns = [Fixed::Body, Fixed::Events, Fixed::Links].into_iter();
+        for column in columns.filter(|it| Fixed::of(self.signal).contains(it)) {
+            let text = self.text_at(column, row).unwrap_or_default();
+            values.push(Value::restore(text, &mut signature)?);
+        }
+        values.push(Value::Map(std::mem::take(&mut origin.scope_attributes)));
+        let mut values = Value::Array(values);
+        sort_keys(&mut values);
+        let mut text = format!(" {}", values.to_text());
+        values.write_signature(&mut text);
+        details::write_origin(&origin, &mut text);
+        Some(text)
+    }
+
     fn origin(&self, row: usize) -> Option<Origin<'static>> {
         let mut written = self.text_at(Fixed::Origin, row)?;
         let resource = self.attributes(AttributeMap::Resource, row, &mut written)?;
@@ -143,5 +185,17 @@ impl Table {
             .unwrap_or_default()
             .to_owned()
             .into()
+    }
+}
+
+/// The values of a repeated key stay in the order in which they were sent.
+fn sort_keys(value: &mut Value) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(sort_keys),
+        Value::Map(fields) => {
+            fields.sort_by(|a, b| a.0.cmp(&b.0));
+            fields.iter_mut().for_each(|it| sort_keys(&mut it.1));
+        }
+        _ => {}
     }
 }

@@ -134,11 +134,59 @@ async fn a_replaced_flush_that_is_gone_may_have_taken_ids_with_it() {
         recent: vec![flush.entry.object.clone()],
         ..Checkpoint::default()
     }];
-    let forgets =
-        |it: &Remains| Sources::of(it, &Vouched::default(), &Recovery::default()).forgets_any;
-    assert!(forgets(&remains), "it says nothing");
+    let (vouched, recovery) = Default::default();
+    let forgets = async |it: &Remains| {
+        Sources::of(it, &vouched, &recovery, &bucket)
+            .await
+            .forgets_any
+    };
+    assert!(forgets(&remains).await, "it says nothing");
     remains.survey.uploads.push(flush);
-    assert!(!forgets(&remains));
+    assert!(!forgets(&remains).await);
+}
+
+/// Each id goes to a segment at once.
+fn without_memory(bucket: Arc<StoreBucket>) -> Surroundings {
+    Surroundings {
+        host: Arc::new(Process::new(Peers::new(""))),
+        bucket,
+        replica: Arc::default(),
+        config: Arc::new(Config {
+            id_memory_bytes: 8,
+            ..Config::default()
+        }),
+        settings: Settings::default(),
+        is_new_store: false,
+    }
+}
+
+#[tokio::test]
+async fn the_segments_of_killed_attempts_raise_no_alarm() {
+    let store = Store::in_memory();
+    let bucket = Arc::new(StoreBucket::new(store.clone()));
+    let files = Flushes(vec![flush_with_key("1:a", b"key", 1)]);
+    let file = &files.0[0].entry.object;
+    store.put(file, Bytes::from_static(b"rows")).await.unwrap();
+    let copy = CommitCopy {
+        files: vec![file.clone()],
+        names_all_files: true,
+        ..CommitCopy::of(&Head::default(), Settings::default(), 0)
+    };
+    let (version, epoch) = (Version(2), 1);
+    (CopyName { version, epoch }.write(&*bucket, &copy).await).unwrap();
+    let mut left = Vec::new();
+    for attempt in 0..3 {
+        let around = without_memory(bucket.clone());
+        let recovery = recover_in(around, &files, InDoubt::Stop, &drop).await;
+        assert!(!recovery.unwrap().has_forgotten_ids, "attempt {attempt}");
+        // As if it had been killed just before its checkpoint.
+        take(&*bucket, &["checkpoints", "spare", "catalog"]).await;
+        left.extend(take(&*bucket, &["ids"]).await);
+        assert!(!left.is_empty());
+        for (path, bytes) in left.clone() {
+            bucket.write(&path, bytes, Condition::Always).await.unwrap();
+        }
+    }
 }
 
 /// Has a file's ids in segments alone, and then recovers after each of the `losses`, with no leader
@@ -149,17 +197,7 @@ async fn lose_in_turn(losses: &[&[&str]]) -> (bool, Recovery) {
     let files = Flushes(vec![flush_with_key("1:a", b"key", 1)]);
     let file = &files.0[0].entry.object;
     store.put(file, Bytes::from_static(b"rows")).await.unwrap();
-    let around = Surroundings {
-        host: Arc::new(Process::new(Peers::new(""))),
-        bucket: bucket.clone(),
-        replica: Arc::default(),
-        config: Arc::new(Config {
-            id_memory_bytes: 8,
-            ..Config::default()
-        }),
-        settings: Settings::default(),
-        is_new_store: false,
-    };
+    let around = without_memory(bucket.clone());
     let recover = async || {
         let recovery = recover_in(around.clone(), &files, InDoubt::KeepAll, &drop).await;
         recovery.unwrap()

@@ -127,3 +127,23 @@ async fn a_lost_manifest_is_rebuilt_from_the_segments_that_are_sound() {
     leader.commit(&ids(3000..3100), 400).await;
     assert_eq!(leader.find(&wanted).await.0[0], 3100);
 }
+
+/// At first the lost segments are still named, and newer ones overlap them. Then they are merged as if empty.
+#[tokio::test]
+async fn a_recovery_sees_that_ids_were_lost_however_long_the_leader_went_on() {
+    for is_lost in [false, true] {
+        let mut leader = Leader::new(1 << 30);
+        leader.commit(&ids(0..100), 300).await;
+        let first = *leader.bucket.objects.lock().keys().next().unwrap();
+        leader.bucket.objects.lock().retain(|_, _| !is_lost);
+        leader = leader.restart();
+        for round in 1..20 {
+            let more = ids(100 * round..100 * (round + 1));
+            leader.commit(&more, 300).await;
+            let rebuilt = Manifest::rebuild(&*leader.bucket, Version(0)).await;
+            let lacks_any = rebuilt.unwrap().0.lacks_any_of(&leader.index.manifest(), 0);
+            assert_eq!(lacks_any, is_lost, "in round {round}");
+        }
+        assert!(leader.index.manifest().names().all(|it| it != first));
+    }
+}

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 use stratum_lab::check::Shim;
 
+use super::salvage::recover;
 use super::{data_files, node_with_grace, stop, store_batch, under_load, until_logged};
 use crate::bed::{Bed, eventually, node, status_of};
 use crate::records::{CENSUS, DAY, census_of, log, logs_of, now, numbered};
@@ -61,6 +62,24 @@ async fn a_node_that_starts_while_the_clock_is_ahead_loses_nothing() {
 #[tokio::test]
 async fn a_node_that_starts_while_the_clock_is_behind_loses_nothing() {
     check_jump(-40).await;
+}
+
+/// A folder's clock is the machine's, so the two are wrong together.
+#[tokio::test]
+async fn a_store_that_is_recovered_under_a_wrong_clock_loses_nothing() {
+    for days_ahead in [40, -2] {
+        let shim = Shim::build().unwrap();
+        let mut bed = Bed::start([shim.preload(node("all"), 0).unwrap()]).await;
+        store_batch(&bed, 0).await;
+        stop(&mut bed).await;
+        shim.shift_clock(0, (days_ahead * 24).into()).unwrap();
+        let shifted = bed.bucket.shift_clock(days_ahead * DAY_SECONDS).await;
+        shifted.unwrap();
+        recover(&bed).await;
+        bed.cluster.start_stopped().await.unwrap();
+        store_batch(&bed, 1).await;
+        assert_eq!(bed.rows(CENSUS).await, census_of(20));
+    }
 }
 
 #[tokio::test]

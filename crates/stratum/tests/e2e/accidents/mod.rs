@@ -9,6 +9,7 @@ mod histories;
 mod lifecycle;
 mod power_cut;
 mod present;
+mod put_back;
 mod recovery;
 mod resending;
 mod salvage;

@@ -1,15 +1,19 @@
 //! Everything is sent again after a recovery that has lost ids. What is live must stay single, and what
 //! is missing must be stored.
 
+use std::time::Duration;
+
+use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValueList, any_value::Value};
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use stratum_lab::client::Export;
+use stratum_lab::s3::{Faults, Outage};
 use stratum_model::ObjectName;
 
 use super::histories::{
     STRANGER, UNMERGING, going_on, named, only, settle, store_all, synced, with_batch,
     with_merged_batch,
 };
-use super::salvage::{holding, recover, recover_in_doubt, without};
+use super::salvage::{holding, recover, recover_in_doubt, run, without};
 use super::{Objects, copy_of, lose_all, put_all, stop};
 use crate::bed::{Bed, node};
 use crate::records::{DAY, attributes, log, logs_of, now, numbered, span, spans_of};
@@ -30,6 +34,16 @@ async fn send_all(bed: &Bed, exports: &[Export]) {
     for export in exports {
         bed.client(0).send(export).await.unwrap();
     }
+}
+
+fn without_the_file_of(rows: u64, store: &Objects) -> Objects {
+    let mut store = store.clone();
+    store.retain(|path, bytes| {
+        let name = ObjectName::parse(path).filter(|_| path.starts_with("data/"));
+        let file = name.map(|it| stratum_format::describe(&it, &bytes.clone().into()));
+        file.is_none_or(|it| it.unwrap().entry.rows != rows)
+    });
+    store
 }
 
 async fn counts(bed: &Bed) -> [u64; 2] {
@@ -119,13 +133,8 @@ async fn a_backup_whose_ids_are_newer_than_its_files_stores_just_what_it_lacks()
 #[tokio::test]
 async fn a_lost_file_costs_the_records_of_later_ones_nothing() {
     let exports = [numbered(now() - 3 * DAY, 0..100), numbered(now(), 100..150)];
-    let mut store = merged(&Objects::new(), &exports).await;
-    store.retain(|path, bytes| {
-        let name = ObjectName::parse(path).filter(|_| path.starts_with("data/"));
-        let file = name.map(|it| stratum_format::describe(&it, &bytes.clone().into()));
-        file.is_none_or(|it| it.unwrap().entry.rows != 100)
-    });
-    let mut bed = holding(&store).await;
+    let store = merged(&Objects::new(), &exports).await;
+    let mut bed = holding(&without_the_file_of(100, &store)).await;
     recover_in_doubt(&bed, "is not in the bucket").await;
     bed.cluster.start_stopped().await.unwrap();
     assert_eq!(bed.count("logs").await, 50);
@@ -172,6 +181,155 @@ async fn an_ingester_that_was_overlooked_doubles_no_record_that_is_known_by_its_
     bed.cluster.start_stopped().await.unwrap();
     reply.await.unwrap().ok();
     assert_eq!(bed.count("logs").await, 100);
+}
+
+/// It is looking for the lost file all through the recovery.
+#[tokio::test]
+async fn an_ingester_that_was_overlooked_acknowledges_no_retry_of_what_a_recovery_gave_up() {
+    let exports = [numbered(now(), 0..100)];
+    let store = merged(&Objects::new(), &exports).await;
+    let lost = only(&store, &["data/"]).pop_first().unwrap().0;
+    let mut bed = Bed::stopped([node("query,catalog"), node("ingest")]);
+    put_all(&bed, &without(&store, &["cluster/lease", &lost])).await;
+    bed.cluster.start_stopped().await.unwrap();
+    let silence = Faults {
+        outage: Some(Outage::Silence),
+        path_contains: lost,
+        ..Faults::default()
+    };
+    bed.bucket.set_faults(&silence).await.unwrap();
+    let (client, export) = (bed.client(1).clone(), exports[0].clone());
+    let reply = tokio::spawn(async move { client.send(&export).await });
+    // Were its ids not looked up by then, the test would pass and show nothing.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    assert_eq!(run(&bed, "recover", &["--keep-all"]).await.0, 3);
+    bed.cluster.start_stopped().await.unwrap();
+    bed.bucket.set_faults(&Faults::default()).await.unwrap();
+    if reply.await.unwrap().is_err() {
+        bed.store(&exports[0]).await;
+    }
+    assert_eq!(bed.count("logs").await, 100);
+}
+
+/// The runbook's steps: a merged file is lost, its records are sent `again`, and then it turns up.
+async fn kept_once_a_lost_file_is_back(first: &[Export], again: &[Export]) -> [u64; 2] {
+    let store = merged(&Objects::new(), first).await;
+    let mut bed = holding(&without(&store, &["data/"])).await;
+    recover_in_doubt(&bed, "is not in the bucket").await;
+    bed.cluster.start_stopped().await.unwrap();
+    store_all(&bed, again).await;
+    stop(&mut bed).await;
+    put_all(&bed, &only(&store, &["data/"])).await;
+    recover_in_doubt(&bed, STRANGER).await;
+    bed.cluster.start_stopped().await.unwrap();
+    counts(&bed).await
+}
+
+#[tokio::test]
+async fn a_file_that_turns_up_doubles_no_named_record_that_was_changed_on_its_way() {
+    let time = now();
+    let exports = |via, other: u64| {
+        let line = |(uid, time)| LogRecord {
+            attributes: attributes(&[("log.record.uid", uid), ("via", via)]),
+            observed_time_unix_nano: now(),
+            ..log(time, "paid")
+        };
+        let mut spans = [1, 2 + other].map(|it| span(1, it, "pay", time));
+        spans[0].attributes = attributes(&[("via", via)]);
+        // The first of each is the same record in both tries, and no other is.
+        let lines = [
+            ("same", time),
+            ("reused", time + other),
+            (via, time),
+            ("", time),
+        ];
+        [logs_of("shop", lines.map(line)), spans_of("shop", spans)]
+    };
+    let kept = kept_once_a_lost_file_is_back(&exports("a", 0), &exports("b", 1)).await;
+    assert_eq!(kept, [7, 3]);
+}
+
+/// A row does not say whether it stated its time. If it did, its uid may be another log's too.
+#[tokio::test]
+#[should_panic(expected = "is kept twice")]
+async fn known_issue_a_file_that_turns_up_doubles_a_resent_log_without_a_time() {
+    let line = LogRecord {
+        attributes: attributes(&[("log.record.uid", "1")]),
+        ..log(0, "paid")
+    };
+    let exports = [logs_of("shop", [line])];
+    let [logs, _] = kept_once_a_lost_file_is_back(&exports, &exports).await;
+    assert!(logs == 1, "the log is kept twice");
+}
+
+/// Each request has 3 coarse logs of one day and 10 of another, too few for an identity of their own.
+#[tokio::test]
+async fn a_lost_file_costs_the_other_rows_of_its_requests_nothing() {
+    let noon = now() / DAY * DAY - DAY / 2;
+    let lines = |time, count| (0..count).map(move |it| log(time + it * MILLISECOND, "paid"));
+    let exports = [("web", 0), ("shop", 6)].map(|(service, more)| {
+        let logs = lines(noon - DAY, 3).chain(lines(noon, 10 + more));
+        logs_of(service, logs).with_key(service)
+    });
+    let store = merged(&Objects::new(), &exports).await;
+    let check = async |lost| {
+        let mut bed = holding(&without_the_file_of(lost, &store)).await;
+        recover_in_doubt(&bed, "is not in the bucket").await;
+        bed.cluster.start_stopped().await.unwrap();
+        store_all(&bed, &exports).await;
+        assert_eq!(bed.count("logs").await, 32, "{lost} were lost");
+    };
+    tokio::join!(check(6), check(26));
+}
+
+#[tokio::test]
+async fn a_row_is_known_whatever_the_order_of_its_nested_keys() {
+    let time = now();
+    let export = |pairs: &[(&str, &str)]| {
+        let values = attributes(pairs);
+        let map = Some(AnyValue {
+            value: Some(Value::KvlistValue(KeyValueList { values })),
+        });
+        let lines = (0..10).map(|it| {
+            let mut line = log((time + 1234 * it) | 1, "");
+            line.attributes = attributes(&[("map", "")]);
+            (line.body, line.attributes[0].value) = (map.clone(), map.clone());
+            line
+        });
+        logs_of("shop", lines)
+    };
+    let store = merged(&Objects::new(), &[export(&[("a", "1"), ("b", "2")])]).await;
+    let mut bed = holding(&without(&store, &IDS)).await;
+    recover(&bed).await;
+    bed.cluster.start_stopped().await.unwrap();
+    send_all(&bed, &[export(&[("b", "2"), ("a", "1")])]).await;
+    assert_eq!(bed.count("logs").await, 10);
+    send_all(&bed, &[export(&[("b", "1"), ("a", "2")])]).await;
+    assert_eq!(bed.count("logs").await, 20);
+}
+
+/// Only the checkpoint of the first recovery told which rows it had lacked.
+#[tokio::test]
+async fn old_ids_that_are_put_back_without_a_checkpoint_vouch_for_no_lost_row() {
+    let exports = [numbered(now() - 3 * DAY, 0..100), numbered(now(), 100..150)];
+    let backup = merged(&Objects::new(), &exports).await;
+    let check = async |has_run| {
+        let bed = holding(&without_the_file_of(100, &backup)).await;
+        recover_in_doubt(&bed, "is not in the bucket").await;
+        let mut store = copy_of(&bed, "").await;
+        if has_run {
+            store = going_on(&store, UNMERGING, async |_| {}).await;
+        }
+        let store = without(&store, &["catalog/", "checkpoints/", "spare/"]);
+        let mut bed = holding(&synced(&store, &only(&backup, &IDS))).await;
+        let (code, said) = run(&bed, "recover", &["--keep-all"]).await;
+        assert!(code == 0 || code == 3, "{said}");
+        bed.cluster.start_stopped().await.unwrap();
+        send_all(&bed, &exports).await;
+        assert_eq!(bed.count("logs").await, 150, "{has_run}: {said}");
+    };
+    tokio::join!(check(true), check(false));
 }
 
 /// Counts the logs of the service `web`, once the flush of one history has been put beside another that

@@ -591,11 +591,3 @@ async fn so_is_one_of_a_request_with_a_key() {
     bed.store(&last).await;
     assert_eq!(bed.count("logs").await, 11);
 }
-
-#[tokio::test]
-#[should_panic(expected = "is served without its last commit")]
-async fn known_issue_a_backup_of_all_but_the_data_that_lacks_one_commit_is_served() {
-    let bed = started_without_the_commit_of(&logs_of("shop", [LogRecord::default()])).await;
-    let is_whole = bed.count("logs").await == 11;
-    assert!(is_whole, "the store is served without its last commit");
-}
