@@ -493,3 +493,5 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-rows-id-depends-on-nested-keys.md) | After a recovery, a retry with its nested keys in another order is doubled | fixed | `accidents::resending::a_row_is_known_whatever_the_order_of_its_nested_keys` |
 | [N](N-a-file-that-turns-up-doubles-named-records.md) | A lost file that turns up doubles the named records that were sent again | partly fixed | `accidents::resending::known_issue_a_file_that_turns_up_doubles_a_resent_log_without_a_time` |
 | [N](N-a-recovered-merge-hands-on-no-ancestors.md) | `recover --keep-all` doubles rows that were merged again after an earlier recovery | fixed | `tests::recovery::a_merged_file_that_was_recovered_hands_on_its_ancestors` |
+| [N](N-a-chart-renames-an-attribute.md) | The Chart tab offers a log's `duration_ns` as `duration` | fixed | `web/e2e/figures.test.ts` |
+| [N](N-a-tests-lost-replies-hide-a-refusal.md) | Tests of the Collector wait in vain if a node refuses a request whose reply is lost | fixed | `go::collector::outages::a_backlog_is_neither_joined_nor_sent_all_at_once` |

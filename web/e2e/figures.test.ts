@@ -192,3 +192,12 @@ test("a server span with its client's id is opened by a click, and from its row"
     await expectPanel(title);
   }
 });
+
+test("a chart measures the attributes of logs that are named like columns", async () => {
+  await sendLines("timed", [{ ms: START_MS, body: "done", attributes: { duration_ns: "7", time: "9" } }]);
+  const page = await explore("service:timed | stats sum(n) by service", { grid: "1" });
+  for (const [name, sum] of Object.entries({ duration_ns: "7", "attributes.time": "9" })) {
+    await page.getByLabel("Of", { exact: true }).selectOption(name);
+    await expect.poll(() => cells(page)).toEqual([["timed", sum]]);
+  }
+});

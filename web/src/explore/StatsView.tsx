@@ -105,7 +105,8 @@ export function StatsView({ scope, now, elapsed, query, fields, onCompare }: Pro
 
 function Controls(props: { stats: SimpleStats; fields: api.Field[]; onChange(stats: SimpleStats): void }) {
   const { stats, fields, onChange } = props;
-  const spelt = ({ name }: api.Field) => (name === "duration_ns" ? "duration" : name);
+  const spelt = ({ name, source }: api.Field) =>
+    source === "column" ? name.replace(/^duration_ns$/, "duration") : name === "time" ? `${source}.time` : name;
   const isNumber = ({ values }: api.Field) =>
     values.length > 0 && values.every(({ value }) => /^-?[\d.]+$/.test(value) && !isNaN(+value));
   const [names, numbers] = [fields.map(spelt), fields.filter(isNumber).map(spelt)];

@@ -110,10 +110,18 @@ impl Rig {
 
     /// Leaves the Collector with requests that Stratum has stored, and that it must send again.
     async fn store_unacknowledged_wave(&mut self) {
+        let (before, refused) = (self.distinct().await, refusals(&self.bed).await);
         self.balancer.lose_replies();
         self.write_wave();
-        self.stored(0).await;
+        let look = async || (self.distinct().await - before, refusals(&self.bed).await);
+        let is_done = |it: &(u64, u64)| it.0 >= WAVE || it.1 > refused;
+        eventually("the wave is stored, or refused in part", look, is_done).await;
         assert!(self.collector.queued().await > Some(0));
+    }
+
+    async fn distinct(&self) -> u64 {
+        let from = format!("(SELECT DISTINCT body FROM logs {NUMBERED})");
+        self.bed.count(&from).await
     }
 
     async fn assert_each_line_once(&mut self) {
@@ -123,6 +131,12 @@ impl Rig {
             census_of(self.lines)
         );
     }
+}
+
+/// A node that is short of processor refuses a part of a burst. While replies are lost, that part is
+/// not sent again.
+async fn refusals(bed: &Bed) -> u64 {
+    metric(bed, r#"stratum_exports_refused_total{cause="overload"}"#).await
 }
 
 async fn lines_arrive_once_through_faults(exporter: &str) {
@@ -180,14 +194,19 @@ async fn lines_arrive_once_over_http_while_ingesters_die_and_replies_are_lost() 
 /// Kills the Collector while its queue is full of requests that are already stored, and starts
 /// another on that queue, which must send them all again.
 async fn restart_with_a_full_queue(rig: &mut Rig) {
+    let (acknowledged, refused) = (rig.lines, refusals(&rig.bed).await);
+    let read = rig.collector.received().await.unwrap() + 2 * WAVE;
     rig.store_unacknowledged_wave().await;
     rig.store_unacknowledged_wave().await;
+    let received = async || rig.collector.received().await;
+    eventually("both are queued", received, |it| *it >= Some(read)).await;
     // A file's position is saved at the end of a poll. To die before that is to read lines again,
     // as new records, which no store could recognise. A line from a new file proves that the poll
     // which read the others has ended.
     rig.collector.append("marker", "marker\n");
-    let markers = async || rig.bed.count("logs WHERE body = 'marker'").await;
-    eventually("the marker is stored", markers, |count| *count > 0).await;
+    eventually("the marker is queued", received, |it| *it > Some(read)).await;
+    let stored = rig.distinct().await - acknowledged;
+    assert!(stored == 2 * WAVE || refusals(&rig.bed).await > refused);
     rig.collector.kill();
     let duplicates = "stratum_ingest_duplicate_records_total";
     let before = metric(&rig.bed, duplicates).await;
@@ -197,7 +216,7 @@ async fn restart_with_a_full_queue(rig: &mut Rig) {
     rig.drain().await;
     // No reply to either wave ever reached the Collector, and no ingester has lost its counters.
     let resent = metric(&rig.bed, duplicates).await - before;
-    assert!(resent >= 2 * WAVE, "only {resent} lines came again");
+    assert!(resent >= stored, "only {resent} lines came again");
 }
 
 #[tokio::test]

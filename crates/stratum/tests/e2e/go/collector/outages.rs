@@ -17,7 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tonic::service::{AxumBody, AxumRouter};
 use tonic::transport::{Server, server::TcpIncoming};
 
-use super::Collector;
+use super::{Collector, refusals};
 use crate::balancer::Balancer;
 use crate::bed::{Bed, eventually, node};
 use crate::go::repository;
@@ -104,10 +104,12 @@ async fn a_backlog_is_neither_joined_nor_sent_all_at_once() {
     let first = spans_of("shop", [span(2, 1, "connect", now())]);
     collector.receiver().send(&first).await.unwrap();
     drain(&collector).await;
+    let refused = refusals(&bed).await;
     balancer.lose_replies();
     queue_spans(&collector, 2 * IN_FLIGHT, 10).await;
     let stored = async || bed.count("spans WHERE name = 'pay'").await;
-    let count = eventually("requests are stored", stored, |it| *it >= IN_FLIGHT).await;
+    let arrived = async || stored().await + refusals(&bed).await - refused;
+    let count = eventually("requests have come", arrived, |it| *it >= IN_FLIGHT).await;
     assert_eq!(count, IN_FLIGHT);
     balancer.heal();
     drain(&collector).await;
@@ -129,8 +131,8 @@ async fn the_lines_of_many_quiet_files_are_sent_together() {
     for number in 0..400 {
         collector.append(&number.to_string(), &format!("{number}\n"));
     }
-    let stored = async || bed.count("logs").await;
-    eventually("all are in flight", stored, |it| *it == 401).await;
+    let look = async || (bed.count("logs").await, refusals(&bed).await);
+    eventually("all are in flight", look, |it| it.0 == 401 || it.1 > 0).await;
 }
 
 /// With a shorter timeout and a faster link, so that it takes seconds.
