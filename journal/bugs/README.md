@@ -495,3 +495,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-recovered-merge-hands-on-no-ancestors.md) | `recover --keep-all` doubles rows that were merged again after an earlier recovery | fixed | `tests::recovery::a_merged_file_that_was_recovered_hands_on_its_ancestors` |
 | [N](N-a-chart-renames-an-attribute.md) | The Chart tab offers a log's `duration_ns` as `duration` | fixed | `web/e2e/figures.test.ts` |
 | [N](N-a-tests-lost-replies-hide-a-refusal.md) | Tests of the Collector wait in vain if a node refuses a request whose reply is lost | fixed | `go::collector::outages::a_backlog_is_neither_joined_nor_sent_all_at_once` |
+| [N](N-left-out-merges-double-after-a-loss.md) | Within a day of a recovery, one lost file makes `--keep-all` double what that recovery left out | partly fixed | `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows` |

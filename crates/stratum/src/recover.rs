@@ -297,7 +297,7 @@ impl DataFiles for Files {
         let likeness = match by {
             Equality::Content => Likeness::Content,
             Equality::Record => Likeness::Record,
-            Equality::Name => Likeness::Name(StoredRowIds::UID_KEY),
+            Equality::Name | Equality::OnlyName => Likeness::Name(StoredRowIds::UID_KEY),
         };
         let (whole, shares) = (self.get(file).await?, file.rows.div_ceil(SHARE_ROWS));
         let mut repeats = vec![false; file.rows as usize];
@@ -306,6 +306,17 @@ impl DataFiles for Files {
                 EqualRows::of_share(file, &whole, likeness, share, shares).map_err(unusable)?;
             self.find(&mut rows, others, likeness).await?;
             std::iter::zip(&mut repeats, rows.repeats()).for_each(|(all, it)| *all |= it);
+        }
+        if by == Equality::OnlyName {
+            let mut repeats = repeats.iter_mut();
+            let spare = |row: Row| {
+                let is_named = match row.named(StoredRowIds::UID_KEY) {
+                    Some((_, Named::Log(log))) => StoredRowIds::names_itself(&log),
+                    other => other.is_some(),
+                };
+                repeats.next().into_iter().for_each(|it| *it &= is_named);
+            };
+            stratum_format::visit_rows(file, &whole, spare).map_err(unusable)?;
         }
         Ok(repeats)
     }

@@ -34,6 +34,27 @@ impl Recovery {
         self.live.extend(file);
     }
 
+    /// Keeps merged files that no catalog listed, each with its repeats so far. While a live file may be lost, an
+    /// equal row may be another record, and theirs its last copy. But a row of the same name is the same.
+    pub(super) async fn add_unlisted(
+        &mut self,
+        unlisted: Vec<(Arc<Entry>, Vec<bool>)>,
+        remains: &Remains,
+        around: &Surroundings,
+        files: &dyn DataFiles,
+    ) -> Result<()> {
+        for (entry, mut repeats) in unlisted {
+            let mut others = self.live.clone();
+            others.retain(|it| it.object.kind == Kind::Data && may_share_rows(it, &entry));
+            if !others.is_empty() {
+                let found = files.repeats(&entry, &others, Equality::OnlyName);
+                self.add_repeats(&mut repeats, found.await?);
+            }
+            self.keep(cut(entry, &repeats, remains, around, files).await?, true);
+        }
+        Ok(())
+    }
+
     /// Keeps flushes that may never have been committed, each with its repeats so far and whether it is
     /// doubtful. They come last, since the other files may have given rows up to them.
     pub(super) async fn add_uploads(

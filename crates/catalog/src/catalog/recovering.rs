@@ -93,6 +93,8 @@ pub enum Equality {
     Record,
     /// The same, or they name themselves alike and have the same time, whatever else differs.
     Name,
+    /// Only the latter. That is for a merged file.
+    OnlyName,
 }
 
 /// What reading a data file showed.
@@ -394,7 +396,7 @@ impl<'a> Rebuilt<'a> {
         in_question.retain(|it| !recovery.doubts.is_empty() && survey.is_sound(&it.entry.object));
         let in_question: HashMap<_, _> =
             (in_question.into_iter().map(|it| (&it.entry.object, it))).collect();
-        let mut uploads = Vec::new();
+        let (mut uploads, mut unlisted) = (Vec::new(), Vec::new());
         for file in plan.files {
             let entry = file.entry;
             let mut repeats = file.repeats;
@@ -424,9 +426,16 @@ impl<'a> Rebuilt<'a> {
                 uploads.push((upload, repeats, file.is_doubtful));
                 continue;
             }
+            if file.is_doubtful && survey.markers.has(&entry.object) {
+                unlisted.push((entry, repeats));
+                continue;
+            }
             let kept = cut(entry, &repeats, remains, around, files).await?;
             recovery.keep(kept, file.is_doubtful);
         }
+        recovery
+            .add_unlisted(unlisted, remains, around, files)
+            .await?;
         recovery
             .add_uploads(uploads, remains, around, files)
             .await?;

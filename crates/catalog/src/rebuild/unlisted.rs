@@ -64,6 +64,10 @@ impl Markers {
         })
     }
 
+    pub fn has(&self, file: &ObjectName) -> bool {
+        self.files.contains(file)
+    }
+
     pub fn is_abandoned(&self, file: &ObjectName) -> bool {
         self.abandoned.contains(file)
     }

@@ -263,6 +263,28 @@ async fn known_issue_a_file_that_turns_up_doubles_a_resent_log_without_a_time() 
     assert!(logs == 1, "the log is kept twice");
 }
 
+/// Both merges have the first request and another of their own, and their inputs are gone.
+#[tokio::test]
+async fn a_merge_that_was_never_listed_doubles_no_named_record() {
+    let time = now();
+    let with = async |store: &Objects, first| {
+        let [_, spans] = named(first, time);
+        going_on(store, UNMERGING, async |bed| bed.store(&spans).await).await
+    };
+    let shared = with(&Objects::new(), 1).await;
+    let merged_with = async |first| merged(&with(&shared, first).await, &[]).await;
+    let (live, other) = tokio::join!(merged_with(11), merged_with(21));
+    let mut store = only(&live, &["data/"]);
+    for (path, bytes) in only(&other, &["data/"]) {
+        let marker = path.replace("data/", "unlisted/").replace(".parquet", "");
+        store.extend([(path, bytes), (marker, Vec::new())]);
+    }
+    let mut bed = holding(&store).await;
+    assert_eq!(run(&bed, "recover", &["--keep-all"]).await.0, 3);
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(bed.count("spans").await, 30);
+}
+
 /// Each request has 3 coarse logs of one day and 10 of another, too few for an identity of their own.
 #[tokio::test]
 async fn a_lost_file_costs_the_other_rows_of_its_requests_nothing() {
