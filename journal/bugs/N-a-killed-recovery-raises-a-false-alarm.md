@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of [the fix for killed recoveries](N-a-killed-recovery-costs-ids.md), on 831e09a
-- **Test:** `catalog::recovering::tests::the_segments_of_killed_attempts_raise_no_alarm`
+- **Test:** `catalog::recovering::tests::the_segments_of_killed_attempts_raise_no_alarm`, which was seen to fail without the fix
 
 ## How it showed
 Only `catalog/` was lost. The second attempt advised sending records again, though none was missing. In 12 such cases no retry was doubled.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** random histories of losses and returns, on 831e09a and on 08b98cda (seed 629)
-- **Test:** `tests::recovery::a_merged_file_that_was_recovered_hands_on_its_ancestors` in `stratum-compact`. In the store that showed it, such a merge of 08b98cda named no ancestor
+- **Test:** `tests::recovery::a_merged_file_that_was_recovered_hands_on_its_ancestors` in `stratum-compact`, which was seen to fail without the fix. In the store that showed it, such a merge of 08b98cda named no ancestor
 
 ## How it showed
 A store was recovered, and ran on. An older backup was synced into it, and some files were lost. `recover --keep-all` then kept 38 rows twice, with exit 3. An earlier such history had doubled about 300, and did not repeat.

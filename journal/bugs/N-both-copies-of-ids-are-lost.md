@@ -1,7 +1,7 @@
 # N: Retries are doubled once `ids/` and `id-copies/` have both been lost
 
 - **State:** partly fixed
-- **Test:** `a_recovery_restores_either_copy_of_the_ids`, `a_recovery_sees_that_ids_were_lost_however_long_the_leader_went_on` (whose case failed on real nodes of 08b98cda); open: `known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once`
+- **Test:** `a_recovery_restores_either_copy_of_the_ids`, `a_recovery_sees_that_ids_were_lost_however_long_the_leader_went_on`, which was seen to fail without its fix; open: `known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once`
 
 ## How it showed
 In seed 61025 of [the checks from outside](../outside-checks.md#runs-on-3207f60), on 3207f60, at a load average of about 100. `id-copies/` was deleted with the catalog, and the store was recovered. Three nodes ran just long enough for two counts and some 60 retries, none of which was doubled.
