@@ -472,7 +472,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-decimal-misses-its-float.md) | A decimal misses the float that is nearest to it | fixed | `sql::scripts::floats_beside_decimals` |
 | [N](N-a-decimal-modulo-one-is-zero.md) | A decimal modulo 1 is 0 | fixed | `sql::scripts::optimizer` |
 | [N](N-a-joined-pattern-binds-otherwise.md) | `x ~ a \|\| b` binds otherwise, and `lag` drops its default's zone | fixed | `sql::scripts::grammar` |
-| [N](N-a-float-in-a-filter-rounds-a-half.md) | A float in a `FILTER` changes how a half is rounded | fixed | `sql::scripts::case_types` |
+| [N](N-a-float-in-a-filter-rounds-a-half.md) | A float in a `FILTER` changes how a half is rounded | partly fixed | `sql::scripts::case_types`; open: `known_issue_a_half_beside_a_literal_that_is_cast_to_a_float_is_rounded_up` |
 | [N](N-tests-take-a-signal-for-its-effect.md) | Three tests fail when a signal or a count comes a moment late | fixed | `process::tests::a_child_has_stopped_when_its_pause_returns` |
 | [N](N-a-replica-without-a-number-is-stored-once.md) | `stratum ingest` takes `worker.2.log` for a copy of `worker.log` | fixed | `ingest::identity::tests::numbers::replicas_keep_text_at_even_steps_through_rotation` |
 | [N](N-four-small-misreadings.md) | `stratum ingest` misreads two kinds of level, a dated name and an encrypted file | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |

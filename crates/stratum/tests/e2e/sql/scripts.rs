@@ -225,3 +225,9 @@ async fn known_issue_a_test_with_a_subquery_guards_nothing_within_a_correlated_o
 async fn known_issue_a_short_char_that_is_mixed_with_other_texts_is_refused() {
     run("mixed_padding").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "query result mismatch")]
+async fn known_issue_a_half_beside_a_literal_that_is_cast_to_a_float_is_rounded_up() {
+    run("halves").await;
+}
