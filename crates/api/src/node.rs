@@ -4,7 +4,7 @@
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -51,6 +51,7 @@ struct Shared {
     said_ready: Mutex<[Option<Instant>; 2]>,
     /// For the bodies of queries while there is nothing to answer them.
     unanswerable: Arc<FairPool>,
+    slow_export_bytes: AtomicU64,
     render_metrics: Box<dyn Fn() -> String + Send + Sync>,
 }
 
@@ -95,8 +96,14 @@ impl Node {
             leaving: AtomicBool::new(false),
             said_ready: Mutex::default(),
             unanswerable: FairPool::new(BODY_BYTES_MIN),
+            slow_export_bytes: AtomicU64::new(0),
             render_metrics,
         }))
+    }
+
+    /// Counts what has come of the exports that are slow to arrive.
+    pub(crate) fn slow_export_bytes(&self) -> &AtomicU64 {
+        &self.0.slow_export_bytes
     }
 
     /// Only the first call counts.

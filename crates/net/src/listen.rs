@@ -296,13 +296,15 @@ impl Port {
             let (budget, others) = (&self.listening.requests, exchanges.under_way());
             let needs_charge = others > 0 && request.version() >= Version::HTTP_2;
             let charge = needs_charge.then(|| budget.admit(&request, standing.tenant(), others));
-            let is_refused = matches!(charge, Some(None));
-            let admitted = (!is_refused).then(|| routes.call(request));
+            let admitted = match charge {
+                Some(None) => Err(Box::new(request_budget::refusal(request.headers()))),
+                _ => Ok(routes.call(request)),
+            };
             exchanges.watch(charge.flatten(), async move {
                 let _unanswered = unanswered;
                 match admitted {
-                    Some(answer) => answer.await,
-                    None => Ok(request_budget::refusal()),
+                    Ok(answer) => answer.await,
+                    Err(refusal) => Ok(*refusal),
                 }
             })
         });

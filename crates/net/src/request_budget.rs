@@ -8,7 +8,10 @@
 use std::sync::Arc;
 
 use axum::{
-    http::{Request, StatusCode, header::RETRY_AFTER},
+    http::{
+        HeaderMap, Request, StatusCode,
+        header::{CONTENT_TYPE, RETRY_AFTER},
+    },
     response::{IntoResponse, Response},
 };
 
@@ -25,6 +28,7 @@ const HEADER_BYTES: usize = 128;
 /// A larger reply is shared, or has been charged by its route.
 const REPLY_BYTES_MAX: usize = 64 << 10;
 const FEW_REQUESTS: usize = 16;
+const GRPC: &str = "application/grpc";
 
 /// See the module. Ports may share one.
 pub struct RequestBudget {
@@ -88,9 +92,55 @@ impl Charge {
     }
 }
 
-/// gRPC clients take it for `UNAVAILABLE`. It has no body, which a client could refuse to take.
-pub(crate) fn refusal() -> Response {
+/// It has no body, which a client could refuse to take. A gRPC call gets `UNAVAILABLE` in the headers of
+/// a 200, since Java's OTLP exporter does not retry a bare 503.
+pub(crate) fn refusal(request: &HeaderMap) -> Response {
     metrics::counter!("stratum_streams_refused_total").increment(1);
     let retry_after = [(RETRY_AFTER, RETRY_AFTER_SECONDS)];
+    let media_type = request.get(CONTENT_TYPE);
+    if media_type.is_some_and(|it| it.as_bytes().starts_with(GRPC.as_bytes())) {
+        let unavailable = [
+            ("content-type", GRPC),
+            ("grpc-status", "14"),
+            ("grpc-message", "too many requests are under way: try again"),
+        ];
+        return (retry_after, unavailable).into_response();
+    }
     (StatusCode::SERVICE_UNAVAILABLE, retry_after).into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Router, body::Body, routing::post};
+    use futures::stream;
+    use tokio::net::TcpListener;
+    use tokio_util::sync::CancellationToken;
+
+    use super::*;
+    use crate::Listening;
+
+    #[tokio::test]
+    async fn a_refused_grpc_call_gets_a_grpc_status() {
+        let endless = async || Body::from_stream(stream::pending::<std::io::Result<String>>());
+        let routes = Router::new().route("/", post(endless));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let listening = Listening {
+            requests: RequestBudget::new(0),
+            ..Listening::default()
+        };
+        tokio::spawn(listening.serve(listener, routes, CancellationToken::new()));
+        let client = reqwest::Client::builder().no_proxy();
+        let client = client.http2_prior_knowledge().build().unwrap();
+        let send = |media_type| client.post(&url).header(CONTENT_TYPE, media_type).send();
+
+        let _under_way = send(GRPC).await.unwrap();
+        for media_type in [GRPC, "application/grpc+proto"] {
+            let refused = send(media_type).await.unwrap();
+            assert_eq!(refused.status(), StatusCode::OK);
+            assert_eq!(refused.headers()["grpc-status"], "14");
+        }
+        let refused = send("application/x-protobuf").await.unwrap();
+        assert_eq!(refused.status(), StatusCode::SERVICE_UNAVAILABLE);
+    }
 }

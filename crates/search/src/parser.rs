@@ -295,9 +295,9 @@ impl Parser<'_> {
             comparison,
             ..scope
         })?;
-        if let Query::Term(term) = &mut query
-            && !is_bracketed
-        {
+        if is_bracketed {
+            foreign::refuse_list(&name, is_assignment, &query)?;
+        } else if let Query::Term(term) = &mut query {
             let is_address = is_plain_colon
                 && !name.contains('_')
                 && is_port(&term.value)

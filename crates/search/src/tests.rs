@@ -207,6 +207,34 @@ fn what_would_be_misread_from_other_languages_is_refused() {
 }
 
 #[test]
+fn a_list_of_values_without_or_is_refused() {
+    for marked in [
+        "-service:(«web or pay»)",
+        "-service:(«web, pay»)",
+        "-service:(«web,pay»)",
+        "-service:(«web|pay»)",
+        "-service:(«web* or pay*»)",
+        "-service:(«web*, pay*»)",
+        "-service:(«cart OR web pay»)",
+        r#"service!=(«"web", "pay"»)"#,
+        "service = («'web', 'pay'»)",
+        "code != («500, 503»)",
+        "-code=(«500 or 503»)",
+        "code:(>=«400 and <500»)",
+        "| stats count() by host | where -host:(«a b»)",
+    ] {
+        check_mistake(Logs, marked, "with OR in capitals");
+    }
+    for query in [
+        r#"service:(web* *prod -web-1) tags:("a,b") tags:(a,b OR c) tags:a,b host:(web -pay)"#,
+        "body:(card declined) in_trace:(card declined)",
+        "failed error=(12, 'refused') size = (3, 4)",
+    ] {
+        assert!(Search::compile(Logs, query).is_ok(), "{query}");
+    }
+}
+
+#[test]
 fn what_has_two_readings_is_told_by_its_surroundings() {
     let same = |query: &str, plain: &str| {
         check(

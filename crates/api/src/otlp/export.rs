@@ -2,10 +2,7 @@
 //! left out.
 
 use std::{
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -25,7 +22,7 @@ use tokio::{select, time::sleep};
 use super::{
     compression::{Compression, REQUEST_BYTES_MAX, over_the_limit},
     json, json_salvage,
-    progress::{Progress, until_too_slow},
+    progress::Progress,
     protobuf::{self, Decoded},
     skipped,
 };
@@ -129,18 +126,12 @@ pub async fn export(
         }
         allowance.admit_write(Instant::now())?;
         let mut memory = ingester.admit(&envelope.tenant)?;
-        let (growth, own_bytes) = (packing.growth(), AtomicU64::new(0));
-        let chunks = (&mut body).inspect_ok(|chunk| {
-            own_bytes.fetch_add(chunk.len() as u64, Relaxed);
-        });
-        let progress = || Progress {
-            body_bytes: own_bytes.load(Relaxed),
-            connection_bytes: bytes_received(extensions),
-        };
+        let (growth, progress) = (packing.growth(), Progress::new(node.slow_export_bytes()));
+        let chunks = (&mut body).inspect_ok(|chunk| progress.add(chunk.len()));
         let bytes = select! {
             biased;
             bytes = read(chunks, claimed_bytes, growth, &allowance, &mut memory) => bytes?,
-            () = until_too_slow(progress) => {
+            () = progress.until_too_slow(|| bytes_received(extensions)) => {
                 return Err(WriteError::unavailable("the body did not arrive in time").into());
             }
         };

@@ -311,18 +311,25 @@ impl<'de> Visitor<'de> for FieldValue<'_> {
         let Type::Repeated(kind) = self.kind else {
             return Err(de::Error::invalid_type(Unexpected::Seq, &self));
         };
-        while items
-            .next_element_seed(FieldValue {
+        loop {
+            let start = self.out.len();
+            let item = FieldValue {
                 number: self.number,
                 kind,
                 out: self.out,
                 skipped: self.skipped,
                 // A list of digits would outgrow its JSON.
                 mends_texts: self.mends_texts && !matches!(kind, Type::Text),
-            })?
-            .is_some()
-        {}
-        Ok(())
+            };
+            if items.next_element_seed(item)?.is_none() {
+                return Ok(());
+            }
+            // `null` is how JavaScript writes a hole in an array. The items after it keep their places.
+            if self.out.len() == start && kind.is_value() {
+                encode_key(self.number, WireType::LengthDelimited, self.out);
+                self.out.push(0);
+            }
+        }
     }
 
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<(), A::Error> {

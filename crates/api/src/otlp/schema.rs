@@ -27,6 +27,13 @@ pub enum Type {
     Repeated(&'static Type),
 }
 
+impl Type {
+    /// Whether it is OTLP's `AnyValue`.
+    pub fn is_value(&self) -> bool {
+        matches!(self, Message(schema) if std::ptr::eq(*schema, &VALUE))
+    }
+}
+
 pub struct Schema(pub &'static [(&'static str, u32, Type)]);
 
 pub fn request(signal: Signal) -> &'static Schema {

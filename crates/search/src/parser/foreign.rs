@@ -6,9 +6,10 @@
 
 use super::{Parser, Scope, ends_word, spaced::OPERATORS};
 use crate::{
+    field::is_column,
     mistake::{Mistake, Result},
     quantity,
-    syntax::{Comparison, Form, Query, closing_quote},
+    syntax::{Comparison, Form, Query, Term, closing_quote},
 };
 
 impl Parser<'_> {
@@ -71,6 +72,53 @@ impl Parser<'_> {
                 "a range is written as comparisons: {instead}; to search for that text, put it in quotes"
             ),
         ))
+    }
+}
+
+/// SQL's `(web, pay)` and a small `or`, in the brackets of the field `name`. Values side by side must
+/// all hold, and a field has only one, so `-service:(web, pay)` would exclude nothing.
+///
+/// After the `=` of a name that is no column's, a list is a log's text, as in `error=(12, 'refused')`.
+pub(super) fn refuse_list(name: &str, is_assigned: bool, values: &Query) -> Result<()> {
+    let is_or = |it: &&Term| it.form == Form::Word && it.value.eq_ignore_ascii_case("or");
+    let terms = values.terms();
+    let is_text = is_assigned && !is_column(name) && !terms.iter().any(is_or);
+    // A body is searched for words, and may have many.
+    if name == "body" || is_text {
+        return Ok(());
+    }
+    let is_list = match values {
+        Query::Term(only) => only.form == Form::Word && only.value.contains([',', '|']),
+        _ => has_values_side_by_side(values),
+    };
+    match (terms.first(), terms.last()) {
+        (Some(first), Some(last)) if is_list => Err(Mistake::new(
+            first.at.start..last.at.end,
+            format!(
+                "{name} has one value: for any of several write {name}:(a OR b), with OR in capitals; put a value with spaces or commas in quotes"
+            ),
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// Patterns, bounds and negations may all hold of one value, as in `(web* *prod -web-1)`.
+fn has_values_side_by_side(query: &Query) -> bool {
+    let is_whole_value = |part: &Query| {
+        matches!(part, Query::Term(term) if term.comparison == Comparison::Is && match term.form {
+            Form::Word => !term.value.contains('*') || term.value.ends_with(','),
+            form => form == Form::Quoted,
+        })
+    };
+    match query {
+        Query::All(parts) => {
+            let wanted = parts.iter().filter(|it| !matches!(it, Query::Not(_)));
+            wanted.count() > 1 && parts.iter().any(is_whole_value)
+                || parts.iter().any(has_values_side_by_side)
+        }
+        Query::Any(parts) => parts.iter().any(has_values_side_by_side),
+        Query::Not(part) => has_values_side_by_side(part),
+        Query::Term(_) | Query::Related(..) => false,
     }
 }
 

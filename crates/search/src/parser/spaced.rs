@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use super::{Parser, Scope, ends_word, starts_value};
+use super::{Parser, Scope, ends_word, foreign::refuse_list, starts_value};
 use crate::{
     mistake::Result,
     quantity,
@@ -36,13 +36,16 @@ impl Parser<'_> {
         if !self.sees_value(name, comparison) {
             return Ok(None);
         }
-        let is_negated = operator == "!=";
+        let (is_negated, is_bracketed) = (operator == "!=", self.sees("("));
         let mut test = self.operand(Scope {
             field: Some(name),
             comparison,
             is_tentative: !is_negated && !self.is_after_stats,
             ..scope
         })?;
+        if is_bracketed {
+            refuse_list(name, !is_negated, &test)?;
+        }
         // Whoever types `shard = 3` also means what `shard=3` finds.
         if let Query::Term(term) = &mut test
             && operator == "="

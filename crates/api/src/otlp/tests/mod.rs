@@ -194,6 +194,14 @@ fn json_in_every_allowed_spelling() {
         body(Value::Array(Vec::new())),
     );
     check(
+        r#""body":{"arrayValue":{"values":[null,{"intValue":1},{}]}},"attributes":[null]"#,
+        body(Value::Array(vec![
+            Value::Empty,
+            Value::Int(1),
+            Value::Empty,
+        ])),
+    );
+    check(
         r#""body":{"stringValue":"a\ud800"}"#,
         body("a\u{fffd}\u{fffd}\u{fffd}".into()),
     );
