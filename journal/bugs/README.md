@@ -496,3 +496,8 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-chart-renames-an-attribute.md) | The Chart tab offers a log's `duration_ns` as `duration` | fixed | `web/e2e/figures.test.ts` |
 | [N](N-a-tests-lost-replies-hide-a-refusal.md) | Tests of the Collector wait in vain if a node refuses a request whose reply is lost | fixed | `go::collector::outages::a_backlog_is_neither_joined_nor_sent_all_at_once` |
 | [N](N-left-out-merges-double-after-a-loss.md) | Within a day of a recovery, one lost file makes `--keep-all` double what that recovery left out | partly fixed | `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows` |
+| [N](N-a-narrow-link-behind-nginx-never-drains.md) | Behind nginx, a backlog never drains over a narrow link | fixed | `otlp::progress::tests::a_body_with_a_connection_of_its_own_has_time_beside_other_slow_ones` |
+| [N](N-java-does-not-retry-a-refused-stream.md) | Java's gRPC exporter does not retry a refusal for too many requests | fixed | `request_budget::tests::a_refused_grpc_call_gets_a_grpc_status` |
+| [N](N-a-json-array-loses-its-nulls.md) | An array in JSON loses its `null` items | fixed | `otlp::tests::json_in_every_allowed_spelling` |
+| [N](N-a-list-without-or-excludes-nothing.md) | `-service:(web, pay)` excludes nothing | fixed | `tests::a_list_of_values_without_or_is_refused` |
+| [N](N-the-collector-acknowledges-json-that-it-skips.md) | The Collector acknowledges JSON that it does not read | open | `go::collector::values::known_issue_a_second_json_document_is_dropped` |

@@ -101,6 +101,35 @@ async fn known_issue_a_value_of_the_wrong_type_costs_its_batch() {
     assert!(stored > 0, "the plain log is stored");
 }
 
+/// Posts one log so many times in one body. A node answers either case with a 400.
+async fn check_acknowledged_logs_are_stored(path: &str, times: usize) {
+    let rig = Rig::start().await;
+    let logs = json!({ "resourceLogs": [{ "scopeLogs": [{ "logRecords": [{}] }] }] });
+    let url = format!("http://{}{path}", rig.collector.http_address());
+    let request = reqwest::Client::new().post(url);
+    let request = request.header("content-type", "application/json");
+    let reply = request.body(format!("{logs}\n").repeat(times)).send().await;
+    let is_acknowledged = reply.unwrap().status().is_success();
+    rig.stored("logs", json!({})).await;
+    let stored = rig.bed.count("logs WHERE trace_id IS NULL").await;
+    assert!(
+        !is_acknowledged || stored == times as u64,
+        "what is acknowledged is stored"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "what is acknowledged is stored")]
+async fn known_issue_a_second_json_document_is_dropped() {
+    check_acknowledged_logs_are_stored("/v1/logs", 2).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "what is acknowledged is stored")]
+async fn known_issue_json_logs_on_the_route_for_spans_are_dropped() {
+    check_acknowledged_logs_are_stored("/v1/traces", 1).await;
+}
+
 /// nginx refuses a request of over 1 MiB by default, and the Collector then drops it.
 #[tokio::test]
 async fn requests_are_cut_to_the_largest_record_that_a_node_takes() {
