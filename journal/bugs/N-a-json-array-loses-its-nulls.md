@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of 08b98cd, as a lead
-- **Test:** `otlp::tests::json_in_every_allowed_spelling`, which fails without the fix
+- **Test:** `otlp::tests::json_in_every_allowed_spelling`. The case below repeats on 08b98cd
 
 ## How it showed
 An `arrayValue` of `1`, `null` and `3` was stored as `[1,3]`, so the items after the `null` changed places. JavaScript writes a hole in an array so.

@@ -11,7 +11,7 @@ The recommended Collector had 64 requests of 220 kB queued, and a link of 1 Mbit
 A node [waited for a slow body](CL7-the-collector-on-a-narrow-link.md) only while its connection carried 1 MiB a minute. nginx gives each call a connection of its own, so each was cut off after a minute, and began again.
 
 ## Fix
-The 1 MiB may also come of all the node's bodies that have been arriving for over 2 s. RESULT
+The 1 MiB may also come of all the node's bodies that have been arriving for over 2 s. The case now takes 120 s too. With the narrow link between nginx and the node, it went from never to 190 s, or 120 s with a longer `grpc_read_timeout`.
 
 ## Cost
 A client that trickles 4 KiB a minute is waited for as long as other slow bodies bring that much. It could have that before, by sending them itself. Each piece of a body costs a reading of the clock.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of 08b98cd, as a lead
-- **Test:** `request_budget::tests::a_refused_grpc_call_gets_a_grpc_status`, which fails without the fix
+- **Test:** `request_budget::tests::a_refused_grpc_call_gets_a_grpc_status`. On 08b98cd a flood of calls gets no 200
 
 ## How it showed
 By reading, and not with Java itself. With too many requests under way over HTTP/2, a gRPC call got a bare 503. The SDK's `OkHttpGrpcSender` retries only a reply that has a `grpc-status` among its headers, so it would drop the batch.
