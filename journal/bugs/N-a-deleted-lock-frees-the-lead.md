@@ -24,3 +24,7 @@ None.
 
 It also took two things for granted that no system can give on a busy machine: that the leader answers a status call within a second, and that it never stalls for the 2 s after which it is rightly replaced.
 It now waits until *both* nodes name one leader. That must be the first, and the second must never have led, unless its log says that it took over from a paused node. Its write is retried, at the second node alone.
+
+## Review
+
+A second engineer deleted the lock or `cluster/` 60 times under three nodes, also with the leader then paused, killed or stopped, and under load beside nodes of 08b98cd. No record was lost or doubled, and a leader that was left alone kept the lead.

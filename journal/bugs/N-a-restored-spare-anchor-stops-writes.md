@@ -25,3 +25,8 @@ A GET a minute.
 ## Evidence
 
 On 08b98cd, with 12 s between the two accidents, every write got a 503 that said "it is a copy of the store".
+
+## Review
+
+A second engineer put the spare back once and twice, and deleted it, under three nodes, and then emptied `probe/`. Writes went on, and an untouched spare was left alone through a takeover.
+A standby does not read the renewed spare until it needs it, so a later copy that lacks `probe/` is refused by the leader, but not by that standby.

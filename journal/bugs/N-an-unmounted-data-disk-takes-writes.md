@@ -18,8 +18,12 @@ If `data/` is a link or on another device, a write leaves a mark in it and then 
 
 ## Cost
 
-One or two `stat` calls in each check of a folder. Whoever replaces the disk, or moves its files without the hidden one, must delete the note, as the refusal says.
+One `stat` call in each check of a folder. While a network mount of `data/` hangs, that call hangs `/ready` and soon the whole node, as only uploads did before. Whoever replaces the disk, or moves its files without the hidden one, must delete the note, as the refusal says.
 
 ## Limits
 
-The store must have been written to by this release while its disk was mounted. A `data/` that is no link, but a bind mount from the store's own device, gets no mark.
+The store must have been written to by this release while its disk was mounted and had held a data file. A `data/` that is no link, but a bind mount from the store's own device, gets no mark.
+
+## Review
+
+A second engineer tried new stores, four kinds of backup, a read-only disk, and unmounts under load beside kills and pauses. No record was lost or doubled. A disk that is late at an upgrade [was then refused](N-a-bare-mount-point-is-marked.md).

@@ -19,3 +19,7 @@ The calls that are let past a claim are counted together, and may hold only the 
 ## Cost
 
 While a claim is unmet, more calls of middle size are refused and sent again.
+
+## Review
+
+A second engineer ran the room by itself under 1,500 random mixes of tenants. It was never overfilled, and kept no tenant out for 30 s, which the old rule did in 15. It was not filled on real processes.

@@ -15,3 +15,8 @@
 ## Fix
 `Node::pause` returns once the node has stopped, for every test that uses it. The second test accepts a worker whose SIGKILL is pending, and the third waits for the count.
 The three then passed 60 repeats on the same machine. The server is unchanged.
+
+## Review
+
+A second engineer found each test as strict as before. On real processes, a leader whose main thread was starved of a core gave the 200 in 4 of 9 tries, each time before it had stopped, and with the new retention.
+Once the leader had stopped, 60 of 60 tries got the 503.

@@ -501,3 +501,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-json-array-loses-its-nulls.md) | An array in JSON loses its `null` items | fixed | `otlp::tests::json_in_every_allowed_spelling` |
 | [N](N-a-list-without-or-excludes-nothing.md) | `-service:(web, pay)` excludes nothing | fixed | `tests::a_list_of_values_without_or_is_refused` |
 | [N](N-the-collector-acknowledges-json-that-it-skips.md) | The Collector acknowledges JSON that it does not read | open | `go::collector::values::known_issue_a_second_json_document_is_dropped` |
+| [N](N-a-bare-mount-point-is-marked.md) | A disk that is late at an upgrade is refused, and its mount point passes for it from then on | fixed | `folder_disk::tests::a_mount_point_that_was_used_before_its_disk_came_does_not_pass_for_the_disk` |

@@ -56,6 +56,7 @@ pub(crate) struct Root {
     itself: Directory,
     /// Each as it was first seen.
     main: [OnceLock<Directory>; MAIN_DIRECTORIES.len()],
+    mark: folder_disk::Mark,
 }
 
 #[derive(Debug)]
@@ -116,7 +117,7 @@ impl Root {
                 self.path.display()
             )));
         }
-        folder_disk::check(&self.path)?;
+        self.mark.check(&self.path)?;
         for (name, seen) in MAIN_DIRECTORIES.iter().zip(&self.main) {
             if seen.get().is_none()
                 && let Ok(directory) = Directory::open(self.path.join(name))
@@ -174,6 +175,7 @@ impl Folder {
             root: Arc::new(Root {
                 itself: Directory::open(path.clone())?,
                 main: Default::default(),
+                mark: Default::default(),
                 path,
             }),
         })
@@ -230,7 +232,7 @@ impl Folder {
         let file = self.root.path.join(object.as_ref());
         let root = self.root.clone();
         let write = move || {
-            folder_disk::mark(&root.path);
+            folder_disk::mark(&root.path).ok();
             folder_write::write(&file, &payload, may_replace).map_err(|error| {
                 let path = file.display().to_string();
                 match error.kind() {

@@ -4,44 +4,82 @@
 //! that were written there would be hidden once the disk was back. Inodes cannot show that to a node that
 //! starts meanwhile, since they may differ at every boot.
 //!
-//! So a store leaves a *mark* in such a directory, and then a *note* in its own. With the note and
-//! without the mark, it is not used. A copy of both is as good as the original, wherever its `data/` lies.
+//! So a store leaves a *mark* in such a directory, and then a *note* in its own, which names the mark. With the
+//! note and without that mark, it is not used. A copy of both is as good as the original, wherever its `data/` lies.
+//!
+//! A directory is marked only once it has held data files, since an empty one may be the bare mount point.
+//! One that was used all the same keeps its mark under the disk, so each mark has a name of its own.
 
-use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
+use std::{
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
 
-use crate::folder_write;
+use parking_lot::Mutex;
+
+use crate::{folder_listing::is_spread, folder_write};
 
 const DATA: &str = "data";
-const MARK: &str = "data/.stratum-disk";
+/// Hexadecimal digits follow.
+const MARK: &str = "data/.stratum-disk-";
 /// Not hidden, so that `mv store/*` takes it along.
 const NOTE: &str = "data.elsewhere";
-const TEXT: &str = "Stratum uses this store only while it has data/.stratum-disk, which shows that \
-                    the disk of data/ is mounted.\n";
 
-pub(crate) fn check(root: &Path) -> io::Result<()> {
-    if !root.join(NOTE).exists() {
-        return Ok(());
+/// The mark that the note named when it was last read. While that is there, a check opens no file.
+#[derive(Debug, Default)]
+pub(crate) struct Mark(Mutex<Option<PathBuf>>);
+
+impl Mark {
+    pub fn check(&self, root: &Path) -> io::Result<()> {
+        let known = self.0.lock().clone();
+        if known.is_some_and(|it| it.exists()) || !root.join(NOTE).exists() {
+            return Ok(());
+        }
+        let find = || {
+            let note = fs::read_to_string(root.join(NOTE))?;
+            let mark = note.split_whitespace().find(|it| is_mark(it));
+            let mark = root.join(mark.ok_or(io::ErrorKind::InvalidData)?);
+            *self.0.lock() = Some(mark.clone());
+            fs::metadata(mark).map(drop)
+        };
+        find().map_err(|error| {
+            io::Error::other(format!(
+                "{} is not the directory that this store has used: is its disk mounted? It should \
+                 have the hidden file that {NOTE} names ({error}). If that disk is lost for good, \
+                 or its files are here, delete {}",
+                root.join(DATA).display(),
+                root.join(NOTE).display(),
+            ))
+        })
     }
-    fs::metadata(root.join(MARK)).map(drop).map_err(|error| {
-        io::Error::other(format!(
-            "{} is not the directory that this store has used: is its disk mounted? It should have \
-             {MARK} ({error}). If that disk is lost for good, or its files have been moved here, \
-             delete {}",
-            root.join(DATA).display(),
-            root.join(NOTE).display(),
-        ))
-    })
 }
 
-/// Leaves the mark and the note, if `data/` lies elsewhere and they can be written.
-pub(crate) fn mark(root: &Path) {
-    let (Ok(data), Ok(own)) = (fs::symlink_metadata(root.join(DATA)), fs::metadata(root)) else {
-        return;
-    };
-    if (data.is_symlink() || data.dev() != own.dev()) && !root.join(NOTE).exists() {
-        let write = |name| folder_write::write(&root.join(name), &TEXT.into(), true);
-        write(MARK).and_then(|_| write(NOTE)).ok();
+fn is_mark(path: &str) -> bool {
+    (path.strip_prefix(MARK)).is_some_and(|it| u64::from_str_radix(it, 16).is_ok())
+}
+
+/// Leaves the mark and the note, if `data/` lies elsewhere and has been used.
+pub(crate) fn mark(root: &Path) -> io::Result<()> {
+    let (data, own) = (fs::symlink_metadata(root.join(DATA))?, fs::metadata(root)?);
+    if (!data.is_symlink() && data.dev() == own.dev()) || root.join(NOTE).exists() {
+        return Ok(());
     }
+    let entries = fs::read_dir(root.join(DATA))?.flatten();
+    let names = Vec::from_iter(entries.filter_map(|it| it.file_name().into_string().ok()));
+    if !names.iter().any(|it| is_spread(it)) {
+        return Ok(());
+    }
+    let mut paths = names.iter().map(|name| format!("{DATA}/{name}"));
+    let new = || format!("{MARK}{:016x}", rand::random::<u64>());
+    let mark = paths.find(|it| is_mark(it)).unwrap_or_else(new);
+    let text = format!(
+        "Stratum uses this store only while {mark} shows that the disk of data/ is mounted.\n"
+    );
+    for name in [&mark, NOTE] {
+        folder_write::write(&root.join(name), &text.clone().into(), true)?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -60,7 +98,7 @@ mod tests {
         let running = open();
         fs::create_dir(&point).unwrap();
         std::os::unix::fs::symlink(&point, root.join(DATA)).unwrap();
-        let (old, new) = ("data/old".into(), "data/new".into());
+        let (old, new) = ("data/00/old".into(), "data/00/new".into());
         running.put(&old, "rows".into()).await.unwrap();
         let unmount = || fs::rename(&point, &disk).and_then(|()| fs::create_dir(&point));
 
@@ -87,14 +125,40 @@ mod tests {
         unmount().unwrap();
         fs::remove_file(root.join(NOTE)).unwrap();
         running.put(&new, "rows".into()).await.unwrap();
-        assert!(root.join(MARK).exists() && root.join(NOTE).exists());
+        fs::rename(&point, dir.path().join("successor")).unwrap();
+        fs::create_dir(&point).unwrap();
+        running.put(&new, "rows".into()).await.unwrap_err();
+    }
+
+    #[tokio::test]
+    async fn a_mount_point_that_was_used_before_its_disk_came_does_not_pass_for_the_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let [root, bare, disk] = ["store", "bare", "disk"].map(|it| dir.path().join(it));
+        let store = Store::open(root.to_str().unwrap()).unwrap().raw();
+        let put = async |data: &Path, path: &str| {
+            fs::create_dir_all(data).unwrap();
+            fs::remove_file(root.join(DATA)).ok();
+            std::os::unix::fs::symlink(data, root.join(DATA)).unwrap();
+            store.put(&path.into(), "".into()).await
+        };
+        put(&bare, "probe/x").await.unwrap();
+        put(&disk, "probe/x").await.unwrap();
+
+        // Here the disk hides a file, so it is refused until the note is deleted.
+        put(&bare, "data/00/x").await.unwrap();
+        put(&disk, "data/01/x").await.unwrap_err();
+        fs::remove_file(root.join(NOTE)).unwrap();
+        put(&disk, "data/01/x").await.unwrap();
+        let refusal = put(&bare, "data/00/y").await.unwrap_err().to_string();
+        assert!(refusal.contains("is its disk mounted?"), "{refusal}");
+        put(&disk, "data/01/y").await.unwrap();
     }
 
     #[tokio::test]
     async fn a_plain_directory_gets_no_note() {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::open(dir.path().to_str().unwrap()).unwrap().raw();
-        store.put(&"data/file".into(), "".into()).await.unwrap();
+        store.put(&"data/00/x".into(), "".into()).await.unwrap();
         assert!(!dir.path().join(NOTE).exists());
     }
 }

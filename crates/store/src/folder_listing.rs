@@ -126,13 +126,17 @@ fn could_be_own_folder(path: &Path) -> bool {
     if !Kind::ALL.iter().any(|kind| kind.folder() == parts[0]) {
         return parts.len() <= DEPTH_MAX && parts.into_iter().all(is_name);
     }
-    let is_spread = |name: &str| name.len() == 2 && name.bytes().all(|it| it.is_ascii_hexdigit());
     match parts[1..] {
         [] => true,
         [spread] => is_spread(spread),
         [spread, tenant] => is_spread(spread) && is_name(tenant),
         _ => false,
     }
+}
+
+/// Whether it is the `xx` of `kind/xx/tenant/`.
+pub(crate) fn is_spread(name: &str) -> bool {
+    name.len() == 2 && name.bytes().all(|it| it.is_ascii_hexdigit())
 }
 
 fn naming(path: &std::path::Path) -> impl Fn(io::Error) -> io::Error {
