@@ -1,6 +1,6 @@
 //! The accidents that only a store in a folder can have.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, path::Path, process::Command, time::Instant};
 
 use serde_json::json;
 use stratum_lab::client::Fleet;
@@ -30,6 +30,7 @@ async fn without_the_cluster_folder_there_is_still_one_leader() {
         .unwrap();
     fs::rename(dir.path().join("cluster"), dir.path().join("gone")).unwrap();
     cluster.add(node("all")).unwrap();
+    let began = Instant::now();
     cluster.start_stopped().await.unwrap();
     // A status names nobody if the leader takes over a second to answer.
     let named = async |node: usize| cluster.nodes[node].client().status().await.unwrap().leader;
@@ -39,14 +40,16 @@ async fn without_the_cluster_folder_there_is_still_one_leader() {
         |[first, second]| first.is_some() && first == second,
     )
     .await;
-    // A busy machine may stall the first node for so long that it is rightly replaced.
+    let second = Fleet::new([cluster.nodes[1].client().clone()]);
+    second.send(&numbered(now(), 10..20)).await.unwrap();
+    // That ack took a new term. Only a stall of 2 s, as on a busy machine, may cost the first node the lead.
     let log = fs::read_to_string(cluster.nodes[1].log_path()).unwrap();
-    if !log.contains("taking the lead from a node that seems to be paused") {
+    let has_stalled = log.contains("taking the lead from a node that seems to be paused")
+        && began.elapsed().as_secs() >= 2;
+    if !has_stalled {
         assert_eq!(leader, Some(cluster.nodes[0].advertised()));
         assert!(!log.contains("leading the catalog"), "{log}");
     }
-    let second = Fleet::new([cluster.nodes[1].client().clone()]);
-    second.send(&numbered(now(), 10..20)).await.unwrap();
     check_census(&cluster, 20).await;
 }
 
