@@ -453,6 +453,21 @@ On 3207f60, from a fresh clone whose dependencies were already compiled. `make d
 The documents were also wrong in these ways, and have been corrected. [The projected bill](../docs/sizing.md#a-month-projected) left out the space for ids, which nearly doubles it at full rate. The runbook said that retries double nothing,
 and did not explain the alert for records that equal stored ones. The guarantees said that a catalog always gets its last commit back. `verify`, `recover` and `retention` left an empty folder behind if `--store` is mistyped, which was [changed later](bugs/N-a-mistyped-store-leaves-a-folder.md).
 
+### Again, on 71e8f959
+From a build of that commit with its web UI, and not from a fresh clone. The demo's own command, `stratum-lab demo`, printed its link after 54 s. In Chromium "Find the cause" offered two spikes, and named release 2.4.1 of `payments` and `ledger-db`.
+
+| followed as written | outcome |
+|---|---|
+| The README's commands | worked |
+| The guide, on the stand-in for S3: keys, TLS, two nodes, the Collector through its script, `/metrics`, the rules of the alerts, `verify`, a rolling restart | worked. Upgrades, AWS, Docker and Kubernetes were not run |
+| The runbook, on a folder: backups of a running store by `rsync`, and of a stopped one by `tar`, and their restores; an older or absent catalog; `--recent-only`; `--keep-all` without `commits/`; a lost manifest; a damaged merge; a moved folder; a mistaken retention; a disk of `data/` that is absent, and one that is lost for good | each ended with every record once, also when all were sent again |
+| The same on S3: a backup by `aws s3 sync` and its restore, a lost catalog, deleted indexes, a new secret | the same |
+| A full disk of 24 MiB, with a grace of 20 s | the data's space came free 40 s after the retention was shortened, and writes went on |
+| A full disk of 12 MiB, whose retention was not shortened | within four minutes the catalog had used up its reserve of 600 kB, and could write no more. At that grace it grew by 4 kB a second |
+
+The runbook said to run `stratum retention` without saying that it then goes to `./stratum-data`, and left out the recovery that must follow the loss of the disk of `data/`. Both are corrected.
+A leader that is stopped with SIGTERM logs an `ERROR` of SlateDB, `background task failed to clean up on shutdown`. Nothing was lost by that.
+
 ## What the runs do not show
 - **Most sets on any commit after a9116f6,** such as f26ac6a, which changes how cursors are checked. On that, its author ran only `cursors` (67036, as before) and `restored` (67040, held), and all 99 of the bugs' own scripts, which held. Most sets last ran on 77ead25.
 - The intended scale, tail latency over 20,000 reads, the leader's memory over time, and answers from samples.
