@@ -81,8 +81,11 @@ fn has_name(epochs: &[Epoch], began: Version, tag: u64) -> bool {
 }
 
 pub fn has_file(epochs: &[Epoch], file: &ObjectName) -> bool {
-    let needs_no_tag =
-        |it: &Epoch| (it.first..=it.last).contains(&file.began) && file.began < it.untagged_before;
+    // Until its first write, a leader tells of the last version of the one before.
+    let needs_no_tag = |it: &Epoch| {
+        (it.first.0.saturating_sub(1)..=it.last.0).contains(&file.began.0)
+            && file.began < it.untagged_before
+    };
     has_name(epochs, file.began, file.unique >> FILE_TAG_SHIFT) || epochs.iter().any(needs_no_tag)
 }
 
@@ -231,5 +234,8 @@ mod tests {
         for (began, epoch) in [(3, 8), (31, 1), (25, 7), (41, 2)] {
             assert!(!accounts(&file(began, epoch)));
         }
+        let mut epochs = provenance.epochs.clone();
+        epochs[2].untagged_before = Version(35);
+        assert!(has_file(&epochs, &file(30, 7)) && !has_file(&epochs, &file(29, 7)));
     }
 }

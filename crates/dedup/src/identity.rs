@@ -395,6 +395,7 @@ impl IdentityBuilder {
             is_accepted: verdict.is_ok(),
         };
         self.add(row, record, legacy, verdict);
+        self.add_former_span(origin, span, service);
     }
 
     /// For a record that is refused whenever it comes, and was not decoded.

@@ -29,7 +29,7 @@ use futures::{
 use nix::sys::statvfs::statvfs;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, UploadPart,
     local::LocalFileSystem, path::Path,
 };
 use parking_lot::Mutex;
@@ -248,6 +248,32 @@ impl Folder {
     }
 }
 
+/// Of a file, which is written as any other once it has them all. A table has some 32 MiB.
+#[derive(Debug)]
+struct Parts(PathBuf, Vec<PutPayload>);
+
+#[async_trait]
+impl MultipartUpload for Parts {
+    fn put_part(&mut self, part: PutPayload) -> UploadPart {
+        self.1.push(part);
+        Box::pin(future::ok(()))
+    }
+
+    async fn complete(&mut self) -> Result<PutResult> {
+        let (file, payload) = (self.0.clone(), self.1.iter().flatten().cloned().collect());
+        let write = move || folder_write::write(&file, &payload, true).map_err(failed);
+        Ok(PutResult {
+            e_tag: Some(tokio::task::spawn_blocking(write).await??),
+            version: None,
+            extensions: Default::default(),
+        })
+    }
+
+    async fn abort(&mut self) -> Result<()> {
+        Ok(())
+    }
+}
+
 fn sync_directory(path: &std::path::Path) -> io::Result<()> {
     #[cfg(test)]
     tests::SYNCED.lock().push(path.into());
@@ -296,13 +322,11 @@ impl ObjectStore for Folder {
     async fn put_multipart_opts(
         &self,
         path: &Path,
-        options: PutMultipartOptions,
+        _: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        self.in_place(async {
-            self.prepare_directories(path).await?;
-            self.files.put_multipart_opts(path, options).await
-        })
-        .await
+        self.in_place(self.prepare_directories(path)).await?;
+        let file = self.root.path.join(path.as_ref());
+        Ok(Box::new(Parts(file, Vec::new())))
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
@@ -422,6 +446,22 @@ mod tests {
         for above in ["", "new", "new/store", "new/store/data"] {
             assert!(SYNCED.lock().contains(&top.join(above)), "{above}");
         }
+    }
+
+    #[tokio::test]
+    async fn what_root_uploads_in_parts_is_the_folders_owners() {
+        let dir = tempfile::tempdir().unwrap();
+        // Only root can. For anybody else the owner is right anyway.
+        std::os::unix::fs::chown(dir.path(), Some(65534), Some(65534)).ok();
+        let folder = Folder::open(dir.path().to_str().unwrap()).unwrap();
+        let mut upload = folder.put_multipart(&"catalog/table".into()).await.unwrap();
+        let parts = ["one ", "two"].map(|it| upload.put_part(it.into()));
+        future::try_join_all(parts.into_iter().rev()).await.unwrap();
+        upload.complete().await.unwrap();
+        let file = dir.path().join("catalog/table");
+        assert_eq!(fs::read(&file).unwrap(), b"one two");
+        let owners = [&*file, dir.path()].map(|it| fs::metadata(it).unwrap().uid());
+        assert_eq!(owners[0], owners[1]);
     }
 
     #[test]

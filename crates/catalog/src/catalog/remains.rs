@@ -142,6 +142,8 @@ impl Remains {
     ) -> Result<()> {
         let (mut done, mut has_checked_all) = (0, in_doubt == InDoubt::StopOnRecentFiles);
         let present: HashSet<_> = self.present.iter().map(|it| it.unique).collect();
+        let listed = self.checkpoints.iter().flat_map(|it| &it.live);
+        let footers: HashMap<_, _> = listed.map(|it| (&it.object, it.footer)).collect();
         loop {
             let checkpoint = self.checkpoint_of_files();
             let mut to_open = files_to_open(checkpoint, &self.survey);
@@ -168,6 +170,9 @@ impl Remains {
                 .map(async |file| files.open(&file).await.map(|opened| (file, opened)))
                 .buffered(FILES_AT_ONCE_MAX);
             while let Some((file, Opened { upload, is_damaged })) = opened.try_next().await? {
+                // Another file under its name says nothing of it, however sound that is.
+                let footer = footers.get(&file);
+                let upload = upload.filter(|it| footer.is_none_or(|own| *own == it.entry.footer));
                 if is_damaged || upload.is_none() {
                     self.survey.damaged.insert(file);
                 }

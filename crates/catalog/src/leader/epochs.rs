@@ -5,10 +5,7 @@
 //! writes, its *epoch*, and updates it with every version. In one history the epochs follow each
 //! other. If two claim a version, or none does, the ledger is a mixture.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use futures::TryStreamExt;
 use stratum_model::Version;
@@ -18,6 +15,7 @@ use crate::{
     error::{CatalogError, Result},
     provenance::{Baseline, Epoch, Provenance},
     state::Revision,
+    watched::Watched,
     world::{Batch, Ledger},
 };
 
@@ -35,8 +33,28 @@ pub struct Epochs {
     pub baseline: Arc<Baseline>,
     pub own_id: u64,
     own_first: Version,
-    /// See [`Epoch::untagged_before`]. Clones share it.
-    own_untagged_before: Arc<AtomicU64>,
+    /// Clones share it.
+    untagged: Arc<Watched<Untagged>>,
+}
+
+/// See [`Epoch::untagged_before`].
+#[derive(Default)]
+struct Untagged {
+    /// The newest version that a node of format 3 was to hear of.
+    heard: Option<Version>,
+    /// As the ledger has it.
+    durable_before: Version,
+}
+
+impl Untagged {
+    fn before(&self) -> Version {
+        let end = |it: Version| Version(it.0.saturating_add(VERSIONS_BETWEEN_CALLS_MAX));
+        self.heard.map(end).unwrap_or_default()
+    }
+
+    fn is_durable(&self) -> bool {
+        self.heard < Some(self.durable_before)
+    }
 }
 
 impl Epochs {
@@ -54,7 +72,7 @@ impl Epochs {
             earlier,
             baseline: Arc::new(rows::decode(&baseline.unwrap_or_default())?),
             own_id,
-            own_untagged_before: Arc::default(),
+            untagged: Arc::default(),
             own_first: Version(version.0.saturating_add(1)),
         })
     }
@@ -98,19 +116,29 @@ impl Epochs {
         earlier.iter().copied().chain(own).collect()
     }
 
-    /// A node of format 3 is about to hear of this `version`.
-    pub fn allow_untagged_files(&self, version: Version) {
-        let end = version.0.saturating_add(VERSIONS_BETWEEN_CALLS_MAX);
-        self.own_untagged_before.fetch_max(end, Relaxed);
+    /// A node of format 3 is about to hear of this `version`. Returns once the next leader would know that.
+    pub async fn allow_untagged_files(&self, version: Version) {
+        (self.untagged).update(|it| it.heard = it.heard.max(Some(version)));
+        (self.untagged.wait_until(|it| version < it.durable_before)).await;
     }
 
-    fn own(&self, last: Version) -> Epoch {
+    /// Returns when such a node waits for a write.
+    pub async fn needs_write(&self) {
+        self.untagged.wait_until(|it| !it.is_durable()).await;
+    }
+
+    /// The [`Self::rows`] of this epoch are durable.
+    pub fn note_written(&self, own: Epoch) {
+        (self.untagged).update(|it| it.durable_before = own.untagged_before);
+    }
+
+    pub fn own(&self, last: Version) -> Epoch {
         Epoch {
             id: self.own_id,
             first: self.own_first,
             last,
             has_tags: true,
-            untagged_before: Version(self.own_untagged_before.load(Relaxed)),
+            untagged_before: self.untagged.read(Untagged::before),
         }
     }
 
@@ -121,12 +149,11 @@ impl Epochs {
         Some(starts.rfind(|(first, _)| *first <= version)?.1)
     }
 
-    /// What this leader must write with `version`.
-    pub fn rows(&self, version: Version) -> Batch {
-        let own = self.own(version);
+    /// What this leader must write with the last version of its `own` epoch.
+    pub fn rows(&self, own: Epoch) -> Batch {
         let key = |epoch: &Epoch| rows::epoch_key(epoch.first, epoch.id);
         let oldest = self.earlier.iter().rev().skip(EPOCHS_MAX);
-        let oldest = oldest.filter(|_| version == own.first);
+        let oldest = oldest.filter(|_| own.last == own.first);
         let deletions = oldest.map(|epoch| (key(epoch), None));
         deletions
             .chain([(key(&own), Some(rows::encode(&own)))])

@@ -28,6 +28,8 @@ pub use arrival::is_put_back;
 pub use clocks::SUSPENSION_IGNORED;
 pub use collector::UNKNOWN_PATH;
 pub use commit_copy::{CommitCopy, CopyName};
+#[cfg(test)]
+pub use epochs::Epochs;
 pub use leadership::{Confirmation, Leadership};
 pub use recovery::{Known, empty_state, inspect, recover};
 pub use service::Leader;

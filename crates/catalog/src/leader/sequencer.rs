@@ -61,6 +61,7 @@ impl Sequencer {
                 biased;
                 _ = timeout(self.idle_time(), operations) => {}
                 () = self.ids.needs_write() => {}
+                () = self.watermark.epochs.needs_write() => self.must_write = true,
             }
             self.step(group).await?;
         }
@@ -117,7 +118,8 @@ impl Sequencer {
 
         let refused = std::mem::take(&mut transaction.refused);
         if let Some((state, mut batch)) = transaction.finish() {
-            batch.extend(self.watermark.epochs.rows(state.version()));
+            let own = self.watermark.epochs.own(state.version());
+            batch.extend(self.watermark.epochs.rows(own));
             // The copy is about as large.
             let bytes: usize = batch.values().flatten().map(|row| row.len()).sum();
             let limit = WRITE_TIMEOUT + transfer_time(2 * bytes);
@@ -136,6 +138,7 @@ impl Sequencer {
             log_retention(self.state.head(), state.head(), self.settings.grace);
             // If the bucket ignores conditions, a deposed leader's write is not fenced.
             self.leadership.until_valid().await?;
+            self.watermark.epochs.note_written(own);
             self.garbage.add_refused(refused);
             self.copies.supersede_before(state.head());
             if state.head().clock.stamped_until != stamped_until {

@@ -179,15 +179,19 @@ impl Leader {
                 cursor,
                 in_touch,
             } => {
-                if !node.tags_files {
-                    self.epochs.allow_untagged_files(self.state().version());
-                }
+                let (tags_files, mut waited) = (node.tags_files, Duration::ZERO);
                 self.membership.lock().hear(node, in_touch, now);
+                if !tags_files {
+                    // It takes a longer silence for this leader's death.
+                    let allowed = self.epochs.allow_untagged_files(self.state().version());
+                    timeout(FOLLOW_HOLD, allowed).await.ok();
+                    waited = self.around.host.since(now);
+                }
                 if in_touch {
                     // A lapse is news too: the sooner a standby hears of it, the sooner it leads.
                     let news = pin!(self.news_for(cursor));
                     let lapse = pin!(self.leadership.until_lapsed());
-                    timeout(FOLLOW_HOLD, select(news, lapse)).await.ok();
+                    timeout(FOLLOW_HOLD.saturating_sub(waited), select(news, lapse)).await.ok();
                 }
                 let state = self.state();
                 Reply::Heartbeat(

@@ -1,11 +1,11 @@
-//! The ids that releases up to commit c796b1d gave to logs whose keys were not sent in order.
+//! The ids that releases up to commit c796b1d gave to records whose keys were not sent in order.
 //!
 //! They are looked up, so that a retry of what such a release stored is known. And they are stored, so
-//! that it knows a retry of ours while both run. Only logs that it may have stored get them.
+//! that it knows a retry of ours while both run. Only records that it may have stored get them.
 
 use std::collections::HashSet;
 
-use stratum_model::{Log, Nanos, Origin, Value};
+use stratum_model::{Log, Nanos, Origin, Span, Value};
 
 use super::{
     Block, IdentityBuilder, OriginHashes, PARTS_MAX, Part, Record, Shape, TooManyIds,
@@ -19,7 +19,7 @@ use crate::{
 
 #[derive(Default)]
 pub(super) struct FormerIds {
-    /// No log from this time on has former ids. `None` if none has.
+    /// No record from this time on has former ids. `None` if none has.
     before: Option<Nanos>,
     pub origin: OriginHashes,
     /// The records of the open block whose hashes differ, each after its place.
@@ -38,7 +38,7 @@ impl FormerIds {
 }
 
 impl IdentityBuilder {
-    /// Gives former ids to the logs `before` that time, and to those that state none.
+    /// Gives former ids to the records `before` that time, and to those that state none.
     #[must_use]
     pub fn with_former_ids(mut self, before: Option<Nanos>) -> Self {
         self.former.before = before;
@@ -60,6 +60,25 @@ impl IdentityBuilder {
                 hash,
                 neighbourhood,
                 ..record
+            };
+            self.former.records.push((at, record));
+        }
+    }
+
+    /// For the span that has just been added, whose `service` has this hash. Nothing else that its id
+    /// covers can be a map.
+    pub(super) fn add_former_span(&mut self, origin: &Origin, span: &Span, service: u128) {
+        let at = self.block.records.len() - 1;
+        if (self.former.before).is_none_or(|before| self.block.rows[at].time >= before) {
+            return;
+        }
+        self.hasher.order = KeyOrder::AsSent;
+        let former = self.former.origin.service(&mut self.hasher, origin);
+        self.hasher.order = KeyOrder::Sorted;
+        if former != service {
+            let record = Record {
+                hash: self.hasher.span(former, span),
+                ..self.block.records[at]
             };
             self.former.records.push((at, record));
         }

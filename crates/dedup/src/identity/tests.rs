@@ -416,3 +416,22 @@ proptest! {
         prop_assert_eq!(one, other);
     }
 }
+
+#[test]
+fn a_span_whose_service_is_an_unsorted_map_has_its_former_id_too() {
+    let name = Value::Map(["z", "y"].map(|key| (key.into(), "x".into())).into());
+    let origin = Origin {
+        resource: vec![("service.name".into(), name)],
+        ..Origin::default()
+    };
+    let ids = |mut builder: IdentityBuilder| {
+        builder.add_span(&origin, &span(1000), LegacyDigest::default(), 1000, Ok(()));
+        let identity = builder.finish().unwrap();
+        Vec::from_iter(identity.all_parts().map(|it| it.id).chain(identity.request))
+    };
+    let mut former = builder();
+    former.hasher.order = crate::digest::KeyOrder::AsSent;
+    let (former, newer) = (ids(former), ids(builder().with_former_ids(Some(1001))));
+    assert!(former.iter().all(|it| newer.contains(it)));
+    assert_eq!(ids(builder().with_former_ids(Some(1000))), ids(builder()));
+}

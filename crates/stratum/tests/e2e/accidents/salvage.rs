@@ -174,6 +174,25 @@ async fn a_merged_file_is_kept_if_one_of_its_inputs_is_lost_or_damaged() {
 }
 
 #[tokio::test]
+async fn another_sound_file_under_a_listed_name_counts_as_damage() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    store_batch(&bed, 0).await;
+    store_batch(&bed, 1).await;
+    stop(&mut bed).await;
+    // For its checkpoint.
+    recover(&bed).await;
+    let mut files = Vec::from_iter(copy_of(&bed, "data/").await);
+    // A file that is too short is found out by the listing.
+    files.sort_by_key(|(_, bytes)| bytes.len());
+    let [(name, _), (_, other)] = files.try_into().unwrap();
+    put_all(&bed, &Objects::from([(name.clone(), other)])).await;
+    recover_in_doubt(&bed, &name).await;
+    assert_eq!(copy_of(&bed, "damaged/").await.len(), 1);
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(bed.rows("SELECT count(*) FROM logs").await, json!([[10]]));
+}
+
+#[tokio::test]
 async fn a_merge_that_was_never_committed_is_not_kept_without_a_word() {
     let mut bed = Bed::start([node_with_grace("all", "1h")]).await;
     let foreign = [
