@@ -502,3 +502,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-list-without-or-excludes-nothing.md) | `-service:(web, pay)` excludes nothing | fixed | `tests::a_list_of_values_without_or_is_refused` |
 | [N](N-the-collector-acknowledges-json-that-it-skips.md) | The Collector acknowledges JSON that it does not read | open | `go::collector::values::known_issue_a_second_json_document_is_dropped` |
 | [N](N-a-bare-mount-point-is-marked.md) | A disk that is late at an upgrade is refused, and its mount point passes for it from then on | fixed | `folder_disk::tests::a_mount_point_that_was_used_before_its_disk_came_does_not_pass_for_the_disk` |
+| [N](N-a-span-whose-service-is-a-map-is-doubled.md) | A span whose `service.name` is a map is doubled across an upgrade | fixed | `identity::tests::a_span_whose_service_is_an_unsorted_map_has_its_former_id_too` |
+| [N](N-recover-passes-another-file-under-a-listed-name.md) | `stratum recover` passes a sound file that has taken another's name | fixed | `accidents::salvage::another_sound_file_under_a_listed_name_counts_as_damage` |
+| [N](N-sudo-keeps-the-catalogs-large-tables.md) | Large tables that `sudo stratum recover` writes stay root's | fixed | `folder::tests::what_root_uploads_in_parts_is_the_folders_owners` |
+| [N](N-an-old-node-refuses-numbers-after-a-cold-start.md) | Old and new nodes refuse each other's snapshots after all catalog nodes were down | open | `catalog::tests::upgrade::known_issue_a_leader_that_followed_no_other_has_numbers_that_an_old_node_lacks` |
