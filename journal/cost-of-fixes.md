@@ -459,3 +459,4 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | A search for `field:(a b)`, `field:(a, b)` or `field:(a or b)` is a 400 | [N](bugs/N-a-list-without-or-excludes-nothing.md) |
 | A node of c796b1d that finds a new leader costs that one write, and waits up to half a second for it | [N](bugs/N-an-old-ingesters-upload-is-a-stranger.md#at-a-change-of-leader) |
 | In a folder, each table of the catalog is held in memory until it is whole | [N](bugs/N-sudo-keeps-the-catalogs-large-tables.md#cost) |
+| A flushed file's lineage has one more field, of about 10 bytes, which older releases pass over | [N](bugs/N-recover-passes-another-file-under-a-listed-name.md) |

@@ -50,8 +50,10 @@ pub struct FileIds {
     revised: Ids,
     /// Whether its rows have their deliveries. Those of releases up to commit 831e09a do not.
     pub has_deliveries: bool,
+    /// The `unique` of the name under which it was uploaded. Those releases do not say.
+    pub uploaded_as: Option<u64>,
 }
-message!(FileIds { 1 asked_after, 2 requests, 3 revised, 4 has_deliveries });
+message!(FileIds { 1 asked_after, 2 requests, 3 revised, 4 has_deliveries, 5 uploaded_as });
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct RequestIds {
@@ -272,6 +274,7 @@ impl FileIds {
         Self {
             asked_after,
             has_deliveries: true,
+            uploaded_as: None,
             requests: requests.map(of_request).collect(),
             revised: Ids::from_fn(|kind| {
                 let items = selection.ids[kind].iter();

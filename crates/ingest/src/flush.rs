@@ -249,7 +249,8 @@ impl Flusher {
             let left_out = kept.iter().flatten().filter(|is_kept| !**is_kept);
             left_out.count() as u32
         }));
-        let ids = FileIds::of(&identities(&members), &selection, Some(object.began));
+        let mut ids = FileIds::of(&identities(&members), &selection, Some(object.began));
+        ids.uploaded_as = Some(object.unique);
         let time_check = TimeCheck::begin(&self.catalog, members.iter().map(|it| &it.request));
         let file = match self
             .encode(

@@ -29,8 +29,8 @@ use futures::{
 use nix::sys::statvfs::statvfs;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, UploadPart,
-    local::LocalFileSystem, path::Path,
+    ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    UploadPart, local::LocalFileSystem, path::Path,
 };
 use parking_lot::Mutex;
 use stratum_model::Kind;

@@ -12,7 +12,7 @@ use stratum_model::{Entry, Kind, Nanos, ObjectName, Version};
 
 use super::{
     last_commit::LastCommit,
-    recovering::{DataFiles, InDoubt, Opened, Progress},
+    recovering::{DataFiles, InDoubt, Progress},
 };
 use crate::{
     error::{CatalogError, Result},
@@ -169,22 +169,30 @@ impl Remains {
             let mut opened = stream::iter(to_open)
                 .map(async |file| files.open(&file).await.map(|opened| (file, opened)))
                 .buffered(FILES_AT_ONCE_MAX);
-            while let Some((file, Opened { upload, is_damaged })) = opened.try_next().await? {
+            while let Some((file, opened)) = opened.try_next().await? {
+                let (mut upload, is_damaged) = (opened.upload, opened.is_damaged);
+                let is_wanted = is_damaged || !only_checks;
+                let wanted = upload.as_mut().filter(|_| is_wanted);
+                let ids = wanted.map(Upload::take_ids).transpose()?;
                 // Another file under its name says nothing of it, however sound that is.
-                let footer = footers.get(&file);
-                let upload = upload.filter(|it| footer.is_none_or(|own| *own == it.entry.footer));
+                upload.take_if(|it| match footers.get(&file) {
+                    Some(footer) => *footer != it.entry.footer,
+                    None => {
+                        let first_name = ids.and_then(|it| it.uploaded_as);
+                        first_name.is_some_and(|it| it != file.unique)
+                            && self.survey.committed.contains(&file)
+                    }
+                });
                 if is_damaged || upload.is_none() {
                     self.survey.damaged.insert(file);
                 }
-                let mut upload = upload.filter(|_| is_damaged || !only_checks);
+                let mut upload = upload.filter(|_| is_wanted);
                 // Most are long gone, and all of them would not fit in memory.
                 for ancestors in upload.iter_mut().flat_map(|it| &mut it.lineage.ancestors) {
                     ancestors.files.retain(|it| present.contains(it));
                     ancestors.files.shrink_to_fit();
                 }
-                self.survey
-                    .uploads
-                    .extend(upload.map(Upload::without_ids).transpose()?);
+                self.survey.uploads.extend(upload);
                 done += 1;
                 progress(Progress::Reading { files: done, of });
             }

@@ -191,7 +191,9 @@ impl Leader {
                     // A lapse is news too: the sooner a standby hears of it, the sooner it leads.
                     let news = pin!(self.news_for(cursor));
                     let lapse = pin!(self.leadership.until_lapsed());
-                    timeout(FOLLOW_HOLD.saturating_sub(waited), select(news, lapse)).await.ok();
+                    timeout(FOLLOW_HOLD.saturating_sub(waited), select(news, lapse))
+                        .await
+                        .ok();
                 }
                 let state = self.state();
                 Reply::Heartbeat(

@@ -28,9 +28,8 @@ impl Upload {
     }
 
     /// Checks its ids, and lets go of them. [`Lineages`] reads them again.
-    pub fn without_ids(mut self) -> Result<Self> {
-        decode_ids(&self.entry, &std::mem::take(&mut self.lineage.ids))?;
-        Ok(self)
+    pub fn take_ids(&mut self) -> Result<FileIds> {
+        decode_ids(&self.entry, &std::mem::take(&mut self.lineage.ids))
     }
 }
 

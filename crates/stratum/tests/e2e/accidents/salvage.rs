@@ -179,17 +179,20 @@ async fn another_sound_file_under_a_listed_name_counts_as_damage() {
     store_batch(&bed, 0).await;
     store_batch(&bed, 1).await;
     stop(&mut bed).await;
-    // For its checkpoint.
+    let without_checkpoint = copy_of(&bed, "").await;
     recover(&bed).await;
     let mut files = Vec::from_iter(copy_of(&bed, "data/").await);
     // A file that is too short is found out by the listing.
     files.sort_by_key(|(_, bytes)| bytes.len());
     let [(name, _), (_, other)] = files.try_into().unwrap();
-    put_all(&bed, &Objects::from([(name.clone(), other)])).await;
-    recover_in_doubt(&bed, &name).await;
-    assert_eq!(copy_of(&bed, "damaged/").await.len(), 1);
-    bed.cluster.start_stopped().await.unwrap();
-    assert_eq!(bed.rows("SELECT count(*) FROM logs").await, json!([[10]]));
+    for mut store in [without_checkpoint, copy_of(&bed, "").await] {
+        store.insert(name.clone(), other.clone());
+        let mut bed = holding(&store).await;
+        recover_in_doubt(&bed, &name).await;
+        assert_eq!(copy_of(&bed, "damaged/").await.len(), 1);
+        bed.cluster.start_stopped().await.unwrap();
+        assert_eq!(bed.rows("SELECT count(*) FROM logs").await, json!([[10]]));
+    }
 }
 
 #[tokio::test]
