@@ -1,5 +1,7 @@
 //! A node of format 3 follows a newer leader.
 
+use stratum_model::ObjectName;
+
 use super::*;
 use crate::{
     leader::Epochs,
@@ -35,11 +37,15 @@ async fn a_leader_writes_at_once_that_an_old_nodes_files_need_no_tag() {
     // So that its ticks are hours apart.
     config.new_store.snapshot_lifetime = Duration::from_hours(24 * 365);
     let leader = join(&store, config).await;
-    let mut file = entry(&leader, 0).object;
-    (file.began, file.unique) = (follow_as_an_old_node(&leader).await.version, !file.unique);
+    let named = entry(&leader, 0).object;
     let is_accounted_for = async || {
+        let version = follow_as_an_old_node(&leader).await.version;
+        let file = ObjectName {
+            began: version,
+            unique: !named.unique,
+            ..named.clone()
+        };
         let ledger = StoreBucket::new(store.clone()).read_ledger().await.unwrap();
-        let version = leader.latest().unwrap().heartbeat.version;
         let epochs = Epochs::read(&*ledger, version, 0).await.unwrap();
         epochs.provenance(version).accounts()(&file)
     };
