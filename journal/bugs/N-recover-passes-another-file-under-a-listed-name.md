@@ -12,7 +12,7 @@ If no checkpoint listed it yet, the recovery exited with 0 too, and the store ha
 A file was checked only against its own footer, and was then listed with the checkpoint's entry.
 
 ## Fix
-A file whose footer does not have the place and the checksum that a checkpoint states is damaged (`catalog/src/catalog/remains.rs`). `--keep-all` saves it under `damaged/`.
+A file whose footer does not have the place and the checksum that a checkpoint states is damaged (`catalog/src/catalog/remains.rs`). `--keep-all` leaves it out, as any damaged file.
 Of newer files `commits/` has only the names. So a flush now says under which name it was uploaded, and one that lies under another name that was committed is damaged too.
 
 ## Limits

@@ -189,7 +189,7 @@ async fn another_sound_file_under_a_listed_name_counts_as_damage() {
         store.insert(name.clone(), other.clone());
         let mut bed = holding(&store).await;
         recover_in_doubt(&bed, &name).await;
-        assert_eq!(copy_of(&bed, "damaged/").await.len(), 1);
+        assert_eq!(copy_of(&bed, "data/").await[&name], other);
         bed.cluster.start_stopped().await.unwrap();
         assert_eq!(bed.rows("SELECT count(*) FROM logs").await, json!([[10]]));
     }
