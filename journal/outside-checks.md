@@ -339,7 +339,7 @@ So the overload was reached, and its refusals were judged under R1 and B7, which
 | the recorder, seed 70107, on ed3cd31 | 11,546,701 records acknowledged, through 52 faults and 21 changes of leader. Only G1 and G3 broke. Vacuous for "floods told 429" |
 
 ## An upgrade from c796b1d under load
-The steps were those of [the guide](../docs/guide.md#6-upgrading), [the loader](../docs/cli.md#upgrading) and [the Collector](../docs/collector.md#upgrading), in that order, with default lifetimes.
+The steps were those of [the guide](../docs/guide.md#6-upgrading), [the loader](../docs/cli.md#upgrading) and [the Collector](../docs/collector.md#upgrading), in that order.
 Meanwhile four clients sent seven kinds of request and repeated them, whole and cut. A program sent logs and spans through the Collector, which also tailed three files.
 `stratum ingest` loaded four growing files every 2 s. logrotate rotated the files three times. The old Collector was stopped in an outage, with requests in its queue.
 
@@ -350,9 +350,10 @@ Each record was counted after the upgrade, after everything was sent and loaded 
 | 08b98cd | four, with separate roles | a folder | 342 requests, for HTTP | 208,550 | held |
 | 80eabfc9, with the fix of [an old node's uploads](bugs/N-an-old-ingesters-upload-is-a-stranger.md#at-a-change-of-leader) and the three that came with it | the same | the stand-in for S3 | 393, for gRPC | 127,552 | held |
 | the same | three, with all roles | a folder | 342, for HTTP | 174,331 | held |
+| be031c46, with the same fixes | four, with lifetimes of seconds and a grace of 30 s | the stand-in for S3 | 370, for gRPC | 128,876 | held |
 
 Every record was there once at each count, and `stratum verify` and `stratum recover` exited with 0. Retries of logs with times in milliseconds were counted as rejected, as documented. Nodes that gave up the lead logged errors of SlateDB.
-In the second build, SQL, the API and the binary's own crate were not optimised. The bucket was not backed up first, no backup was restored, and no node was killed. Each run lasted about three minutes, so none reached a checkpoint of the old release.
+In the later builds, the crates from `cluster` and `sql` up were mostly not optimised. Only the folders were backed up first, no backup was restored, and no node was killed. Each run lasted about three minutes, so only the last recovery began from a checkpoint.
 
 ## Random histories of copies and recoveries
 
