@@ -189,7 +189,8 @@ rewind_queues() {
 # A file that `include` finds under two names is read twice while it is short. So a link is excluded for as long as its
 # file is read under another name. The patterns are the Collector's own account of them, with all its flags applied.
 otelcol=${OTELCOL:-otelcol-contrib}
-flags=(--config "$config" --feature-gates stanza.synchronousLogEmitter "${@:2}")
+# With the second gate, a SIGHUP reloads no queue unless more than the receivers has changed. A reload is not rewound.
+flags=(--config "$config" --feature-gates stanza.synchronousLogEmitter,service.partialReload "${@:2}")
 export HOSTNAME
 settings=$("$otelcol" print-config "${flags[@]}" 2>/dev/null) || say "cannot print the settings, so links are not excluded"
 # The lines of the receiver $1's list $2.
@@ -325,6 +326,16 @@ look_at_room() {
     done
 }
 
+# The script's last run may have lowered the size. So at its start a backlog that is short of room counts as grown.
+find_cramped() {
+    local queue bytes held smallest=
+    for queue in "$directory"/exporter_otlp_grpc_{_logs,_traces,files_logs}; do
+        if [[ -s $queue ]] && ! has_room && find_metadata && ((held > least_bytes && held <= ${smallest:-held})); then
+            cramped=$queue smallest=$held
+        fi
+    done
+}
+
 # While the Collector is stopped, since its pages can be read only then.
 resize_queues() {
     local queue=$cramped held=$STRATUM_QUEUE_BYTES
@@ -388,12 +399,13 @@ stop() {
     done
 }
 
-needs_start=true is_short=false cramped=
+needs_start=true is_short=false cramped= collector=
 while $needs_start && ! is_stopping; do
     needs_start=false used=()
     # Here and below, since one look can miss a link that is being moved.
     look_at_links ''
     rewind_queues
+    [[ $collector ]] || find_cramped
     resize_queues
     look_at_room
     look_at_links "$links"

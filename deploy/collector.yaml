@@ -64,13 +64,18 @@ receivers:
 
 processors:
   # A queue drops a request that it cannot read back, as one with a value that is nested some 30 deep. So a record's values
-  # become their JSON if, flattened by 28 levels, they could be flattened further.
+  # become their JSON if, flattened by 28 levels, they could be flattened further. Flattening takes the square of the
+  # number of values, so it is spared those whose JSON has few brackets or, outside its strings, at most 16 levels of them.
   transform/depth:
     error_mode: silent
     log_statements:
       - statements:
           - set(log.cache["flat"], log.attributes)
           - set(log.cache["flat"]["the body"], log.body) where IsMap(log.body) or IsList(log.body)
+          - set(log.cache["shape"], String(log.cache["flat"]))
+          - set(log.cache["shape"], "") where Len(Split(log.cache["shape"], "{")) + Len(Split(log.cache["shape"], "[")) <= 16
+          - replace_pattern(log.cache["shape"], "\"(?:[^\"\\\\]|\\\\.)*\"|[^][{}\"]+", "")
+          - set(log.cache["flat"], {}) where IsMatch(log.cache["shape"], "^([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{][]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*$$")
           - flatten(log.cache["flat"], depth = 28)
           - set(log.cache["keys"], Keys(log.cache["flat"]))
           - flatten(log.cache["flat"], depth = 1)
@@ -79,12 +84,20 @@ processors:
     trace_statements:
       - statements:
           - set(span.cache["flat"], span.attributes)
+          - set(span.cache["shape"], String(span.cache["flat"]))
+          - set(span.cache["shape"], "") where Len(Split(span.cache["shape"], "{")) + Len(Split(span.cache["shape"], "[")) <= 16
+          - replace_pattern(span.cache["shape"], "\"(?:[^\"\\\\]|\\\\.)*\"|[^][{}\"]+", "")
+          - set(span.cache["flat"], {}) where IsMatch(span.cache["shape"], "^([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{][]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*$$")
           - flatten(span.cache["flat"], depth = 28)
           - set(span.cache["keys"], Keys(span.cache["flat"]))
           - flatten(span.cache["flat"], depth = 1)
           - stringify_all(span.attributes) where span.cache["keys"] != Keys(span.cache["flat"])
       - statements:
           - set(spanevent.cache["flat"], spanevent.attributes)
+          - set(spanevent.cache["shape"], String(spanevent.cache["flat"]))
+          - set(spanevent.cache["shape"], "") where Len(Split(spanevent.cache["shape"], "{")) + Len(Split(spanevent.cache["shape"], "[")) <= 16
+          - replace_pattern(spanevent.cache["shape"], "\"(?:[^\"\\\\]|\\\\.)*\"|[^][{}\"]+", "")
+          - set(spanevent.cache["flat"], {}) where IsMatch(spanevent.cache["shape"], "^([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{][]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*$$")
           - flatten(spanevent.cache["flat"], depth = 28)
           - set(spanevent.cache["keys"], Keys(spanevent.cache["flat"]))
           - flatten(spanevent.cache["flat"], depth = 1)

@@ -460,3 +460,5 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | A node of c796b1d that finds a new leader costs that one write, and waits up to half a second for it | [N](bugs/N-an-old-ingesters-upload-is-a-stranger.md#at-a-change-of-leader) |
 | In a folder, each table of the catalog is held in memory until it is whole | [N](bugs/N-sudo-keeps-the-catalogs-large-tables.md#cost) |
 | A flushed file's lineage has one more field, of about 10 bytes, which older releases pass over | [N](bugs/N-recover-passes-another-file-under-a-listed-name.md) |
+| `collector.sh` lowers the queues' size at its start, if the disk is full and a backlog is short of room | [N](bugs/N-a-killed-script-forgets-its-lowered-queues.md) |
+| `collector.sh` needs a Collector that knows the feature gate `service.partialReload`, which is alpha in 0.165 | [N](bugs/N-a-reload-of-the-collector-skips-the-rewind.md) |

@@ -15,3 +15,6 @@ Any change of the query, and any choice of a range, takes a new snapshot.
 
 ## Cost
 A change of a chart's measure reads the rows, the histogram and the fields again.
+
+## Review
+A second engineer typed 65 queries or went back, each after a write. Every count had that write.

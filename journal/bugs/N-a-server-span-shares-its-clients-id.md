@@ -12,3 +12,6 @@ All three knew a span by its id alone. [SE2](SE2-dependencies-miss-bursts.md) ha
 
 ## Fix
 A span of the kind SERVER is the child of another span that has its id, and the parent of those that name the id. In the web UI's address a repeated id has a number, and a link from a row names its service.
+
+## Review
+A second engineer made a service fail behind two calls with shared ids. Suspects named it alone, and nobody in a healthy stretch.

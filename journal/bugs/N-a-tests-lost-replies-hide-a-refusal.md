@@ -12,3 +12,6 @@ The node was short of processor, and rightly refused three. The test's balancer 
 
 ## Fix
 The test counts the requests that came, stored or refused. The others that send a burst while replies are lost wait until all of it is stored or a node has refused some, and then demand that all which was stored comes again.
+
+## Review
+A second engineer read the tests. Where no node refuses, each is as strict as it was. After a refusal, that of the quiet files showed nothing, so it now counts the requests too. The others then demand less of the lost replies, but still each record once.

@@ -19,3 +19,6 @@ Up to 384 MiB more for each queue. On a full disk without that room, a queue of 
 
 ## Limits
 No margin is a proof, since a file can fragment without bound, and the script looks only twice a second. A `STRATUM_QUEUE_BYTES` of a few MiB can be outgrown between two looks.
+
+## Review
+A second engineer added kills of the script, and found that [each start let a queue grow again](N-a-killed-script-forgets-its-lowered-queues.md).

@@ -12,3 +12,6 @@ In `before=a(b typed=c)d`, `typed` was `c`. Commit 831e09a gave `c)d`.
 
 ## Fix
 Only a bracket of the kind that is open ends a value. One that an earlier value left open counts only if that has a pair in it, or ends in a comma. Nodes share no scans with those that read lines the earlier way.
+
+## Review
+A second engineer made 4,000 lines of pairs with brackets in their values, inside eight kinds of surroundings. Every value was read as written.

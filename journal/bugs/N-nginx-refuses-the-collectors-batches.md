@@ -15,3 +15,6 @@ It splits at the largest record that a node takes, which is 1 MiB before compres
 
 ## Cost
 A large batch takes up to four times as many places in flight. A record of over 1 MiB is now dropped and logged by the Collector, and so not counted by a node.
+
+## Review
+A second engineer upgraded from the settings of 08b98cd with 19 MB queued, stored but unacknowledged, and went on through kills and lost replies. Each of 13,221 records was there once.

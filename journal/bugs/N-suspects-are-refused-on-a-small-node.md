@@ -15,3 +15,6 @@ Both are read in pieces of time once they have been refused. The rows are the sa
 
 ## Limits
 A node still refuses a sample that it has no room to compare: that one, on 512 MiB. Without that bound a node of 256 MiB reached 376. A smaller sample would make the answer depend on the node.
+
+## Review
+A second engineer asked nodes of 512 MiB to 4 GiB about 720,000 spans and logs, for four selections. Every node that answered gave the same answer. That of 512 MiB refused three.

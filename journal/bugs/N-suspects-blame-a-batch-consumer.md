@@ -12,3 +12,6 @@ Missing calls were excused up to twice the average backlog. Just before a batch,
 
 ## Fix
 Lateness also explains as many calls as were ever overdue at one time and still came.
+
+## Review
+A second engineer ran ten kinds of healthy lag again, each with 14 selections, and nobody was blamed.

@@ -20,3 +20,6 @@ About 16 µs of the Collector's CPU for each log or span with eight attributes, 
 ## Still open
 A value of the wrong type fails in the receiver, before any stage that can be configured. With `@opentelemetry/exporter-logs-otlp-proto` the same batches were all stored.
 So deep a value still costs its batch among the attributes of a link, which no statement can reach, or of a resource or scope.
+
+## Review
+A second engineer sent 13,221 records with random values through it and straight to a node, and both stored the same. But [long lists were slow](N-a-long-list-holds-the-collector-up.md).

@@ -16,3 +16,6 @@ At first the pipe's end was the sign. But a kill closes it too, an instant befor
 
 ## Cost
 One more process. If a further signal comes just as the script ends, its exit code can be 255.
+
+## Review
+A second engineer sent 71 signals at random moments, and each ended it with 0. SIGINT does nothing if the script inherits it as ignored, as after a script's `&`, since bash cannot catch it then.

@@ -506,3 +506,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-recover-passes-another-file-under-a-listed-name.md) | `stratum recover` passes a sound file that has taken another's name | fixed | `accidents::salvage::another_sound_file_under_a_listed_name_counts_as_damage` |
 | [N](N-sudo-keeps-the-catalogs-large-tables.md) | Large tables that `sudo stratum recover` writes stay root's | fixed | `folder::tests::what_root_uploads_in_parts_is_the_folders_owners` |
 | [N](N-an-old-node-refuses-numbers-after-a-cold-start.md) | Old and new nodes refuse each other's snapshots after all catalog nodes were down | open | `catalog::tests::upgrade::known_issue_a_leader_that_followed_no_other_has_numbers_that_an_old_node_lacks` |
+| [N](N-a-long-list-holds-the-collector-up.md) | A long list in one record holds its batch up at the Collector | fixed | `go::collector::values::a_long_list_holds_no_batch_up` |
+| [N](N-a-killed-script-forgets-its-lowered-queues.md) | On a full disk, each start of the Collector's script lets a queue grow again | partly fixed | `go::collector::outages::known_issue_on_a_full_disk_huge_headers_outgrow_the_queues_room` |
+| [N](N-a-reload-of-the-collector-skips-the-rewind.md) | A kill just after a SIGHUP loses the Collector's requests in flight | partly fixed | `go::collector::outages::a_reload_of_the_receivers_deletes_nothing` |

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::Signal;
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
 use opentelemetry_proto::tonic::collector::trace::v1::trace_service_client::TraceServiceClient;
 use opentelemetry_proto::tonic::trace::v1::Span;
@@ -19,7 +20,7 @@ use tonic::transport::{Server, server::TcpIncoming};
 
 use super::{Collector, refusals};
 use crate::balancer::Balancer;
-use crate::bed::{Bed, eventually, node};
+use crate::bed::{Bed, eventually, metric, node};
 use crate::go::repository;
 use crate::records::{SECOND, attributes, log, logs_of, now, resource_spans, span, spans_of};
 
@@ -133,6 +134,15 @@ async fn the_lines_of_many_quiet_files_are_sent_together() {
     }
     let look = async || (bed.count("logs").await, refusals(&bed).await);
     eventually("all are in flight", look, |it| it.0 == 401 || it.1 > 0).await;
+    // After a refusal that has shown nothing, so the requests are counted too, as they come again.
+    let route = "/opentelemetry.proto.collector.logs.v1.LogsService/Export";
+    let name = format!(r#"stratum_request_seconds_count{{route="{route}",status="200"}}"#);
+    let before = metric(&bed, &name).await;
+    balancer.heal();
+    let sent = async || collector.sent().await;
+    eventually("all is sent", sent, |it| *it >= Some(401)).await;
+    let requests = metric(&bed, &name).await - before;
+    assert!(requests < 300, "{requests} requests for 400 lines");
 }
 
 /// With a shorter timeout and a faster link, so that it takes seconds.
@@ -261,11 +271,15 @@ fn the_script_takes_half_of_the_free_room_though_one_queue_has_grown() {
 
 /// Queues one span with a header that the queue stores, but does not count. False if it is held up.
 async fn queue_tiny_request(collector: &Collector, id: u64) -> bool {
+    queue_with_header(collector, large_span(id, 2000), 20_000).await
+}
+
+async fn queue_with_header(collector: &Collector, span: Span, header_bytes: usize) -> bool {
     let url = format!("http://{}/v1/traces", collector.http_address());
     let request = (reqwest::Client::new().post(url))
         .header("content-type", "application/x-protobuf")
-        .header("x-padding", "x".repeat(20_000))
-        .body(spans_of("shop", [large_span(id, 2000)]).body)
+        .header("x-padding", "x".repeat(header_bytes))
+        .body(spans_of("shop", [span]).body)
         .timeout(Duration::from_secs(2));
     (request.send().await).is_ok_and(|it| it.status().is_success())
 }
@@ -298,11 +312,8 @@ async fn the_script_reserves_more_for_tiny_requests_before_they_need_it() {
     eventually("room is left", spare, |it| *it >= 2 * bytes + bytes / 2).await;
 }
 
-/// The disk only seems full to the script, since a real one takes privileges.
-#[tokio::test]
-async fn on_a_full_disk_tiny_requests_are_held_up_before_they_outgrow_their_room() {
-    let bytes = 1 << 20;
-    let mut collector = Collector::through_script(bytes);
+/// The disk only seems full to the script, since a real one takes privileges: while there is a file `full`.
+async fn start_on_a_made_up_disk(collector: &mut Collector) {
     let [full, functions] = ["full", "functions"].map(|it| collector.folder().join(it));
     let stat = format!(
         r#"stat() {{ [[ $1 == --file-system && -e {} ]] && echo 0 || command stat "$@"; }}"#,
@@ -312,7 +323,17 @@ async fn on_a_full_disk_tiny_requests_are_held_up_before_they_outgrow_their_room
     collector.start(NOWHERE, &[("BASH_ENV", functions.to_str().unwrap())]);
     let nothing = spans_of("shop", []);
     collector.receiver().send(&nothing).await.unwrap();
-    let reserved = reserved_for_spans(&collector);
+}
+
+#[tokio::test]
+async fn on_a_full_disk_tiny_requests_are_held_up_before_they_outgrow_their_room() {
+    let bytes = 1 << 20;
+    let mut collector = Collector::through_script(bytes);
+    start_on_a_made_up_disk(&mut collector).await;
+    let (reserved, full) = (
+        reserved_for_spans(&collector),
+        collector.folder().join("full"),
+    );
     std::fs::write(&full, "").unwrap();
     // Until the file has entered the last sixth of its room.
     let mut ids = 0..;
@@ -326,9 +347,29 @@ async fn on_a_full_disk_tiny_requests_are_held_up_before_they_outgrow_their_room
     assert!(!queue_tiny_request(&collector, 1 << 32).await);
     assert!(used_by_spans(&collector) < reserved);
 
+    collector.kill();
+    start_on_a_made_up_disk(&mut collector).await;
+    let is_taken = queue_tiny_request(&collector, 1 << 32).await;
+    assert!(!is_taken, "a kill of the script keeps the lower size");
+
     std::fs::remove_file(full).unwrap();
     let is_taken = async || queue_tiny_request(&collector, 1 << 32).await;
     eventually("it takes requests again", is_taken, |it| *it).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the queue stays within its room")]
+async fn known_issue_on_a_full_disk_huge_headers_outgrow_the_queues_room() {
+    let mut collector = Collector::through_script(1 << 20);
+    start_on_a_made_up_disk(&mut collector).await;
+    let reserved = reserved_for_spans(&collector);
+    std::fs::write(collector.folder().join("full"), "").unwrap();
+    let send = async || {
+        queue_with_header(&collector, large_span(0, 0), 500_000).await;
+        used_by_spans(&collector)
+    };
+    let used = eventually("the queue has grown", send, |it| *it > reserved).await;
+    assert!(used <= reserved, "the queue stays within its room");
 }
 
 /// As Bash 5.0 and older would, for a here-string.
@@ -469,6 +510,39 @@ async fn through_the_script_a_start_deletes_nothing_and_so_may_be_killed() {
     }
     assert!(!collector.output().contains(DELETING));
     assert_every_span_is_stored(collector).await;
+}
+
+/// What the Collector logs for a SIGHUP, with a request in flight, once its settings have got `change`.
+async fn log_of_a_reload(change: Value) -> String {
+    let mut collector = Collector::through_script(1 << 20);
+    collector.set(json!({}));
+    let mut collector = listening(collector, NOWHERE).await;
+    queue_spans(&collector, 1, 10).await;
+    let tried = async || failures(&collector.output());
+    eventually("it is in flight", tried, |it| *it > 0).await;
+    collector.set(change);
+    let before = collector.output().len();
+    let log = async || {
+        // It ignores the signal until a moment after it has begun to listen.
+        collector.signal_beneath_script(Signal::SIGHUP);
+        collector.output().split_off(before)
+    };
+    let is_over = |it: &String| it.contains("partial receiver reload") || it.contains(DELETING);
+    eventually("it has reloaded", log, is_over).await
+}
+
+#[tokio::test]
+async fn a_reload_of_the_receivers_deletes_nothing() {
+    let change = json!({ "receivers": { "file_log": { "poll_interval": "100ms" } } });
+    assert!(!log_of_a_reload(change).await.contains(DELETING));
+}
+
+#[tokio::test]
+#[should_panic(expected = "nothing is deleted")]
+async fn known_issue_a_reload_of_other_settings_deletes_the_requests_in_flight_for_a_moment() {
+    let change = json!({ "exporters": { "otlp_grpc": { "timeout": "2h" } } });
+    let log = log_of_a_reload(change).await;
+    assert!(!log.contains(DELETING), "nothing is deleted");
 }
 
 /// Those have left gaps after the request that is still in flight.

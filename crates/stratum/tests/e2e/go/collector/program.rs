@@ -7,10 +7,12 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::{Value, json};
 use stratum_lab::client::{Client, Fleet};
 use stratum_lab::cluster::Port;
+use stratum_lab::process::children;
 use tempfile::TempDir;
 
 use crate::bed::eventually;
@@ -152,6 +154,15 @@ impl Collector {
         let daemon = self.daemon.as_mut().unwrap();
         daemon.process.signal(Signal::SIGTERM);
         self.end().await;
+    }
+
+    /// To the Collector itself, which the script's second process runs.
+    pub fn signal_beneath_script(&self, signal: Signal) {
+        for pid in children(self.pid()).into_iter().flat_map(children) {
+            if fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it == "collector\n") {
+                kill(Pid::from_raw(pid as i32), signal).unwrap();
+            }
+        }
     }
 
     /// Waits for it.

@@ -1,5 +1,7 @@
 //! One odd record in a batch that a program sends to the recommended Collector.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use super::Collector;
@@ -82,6 +84,21 @@ async fn a_value_that_is_nested_deep_costs_no_record() {
     }
     let whole = r#"logs WHERE body LIKE '{"k":{"k":%{}}%' OR attributes['odd'] LIKE '[[[%{}]%'"#;
     assert_eq!(rig.bed.count(whole).await, 2);
+}
+
+/// To flatten it takes minutes, and an SDK waits ten seconds.
+#[tokio::test]
+async fn a_long_list_holds_no_batch_up() {
+    let rig = Rig::start().await;
+    let long = json!({ "arrayValue": { "values": vec![json!({ "boolValue": true }); 200_000] } });
+    for (table, odd) in [
+        ("logs", json!({ "body": long })),
+        ("spans", with(&long)),
+        ("spans", json!({ "events": [with(&long)] })),
+    ] {
+        let stored = tokio::time::timeout(Duration::from_secs(60), rig.stored(table, odd)).await;
+        assert_eq!(stored, Ok(2), "{table}");
+    }
 }
 
 #[tokio::test]
