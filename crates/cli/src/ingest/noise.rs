@@ -1,8 +1,8 @@
 //! Finds the archives within a text, as in `cat app.log app.log.2.gz`.
 //!
-//! An archive begins where a line begins with its signature. Sound gzip or zstd is unpacked to find its
-//! end. Any other runs to the last line with a control character before text resumes. It is left out,
-//! but for any text with which its lines end.
+//! An archive begins where a line begins with its signature. Gzip or zstd whose checksum holds is
+//! unpacked to find its end. Any other runs to the last line with a control character before text
+//! resumes. It is left out, but for any text with which its lines end.
 //!
 //! Invariant: nothing is left out without such a signature. A log keeps whatever bytes it quotes.
 
@@ -212,6 +212,12 @@ mod tests {
         [b"\x1f\x8b\x08", &random(length)[..], b"\0"].concat()
     }
 
+    fn zstd_of(plain: &[u8], has_checksum: bool) -> Vec<u8> {
+        let mut packer = zstd::bulk::Compressor::new(1).unwrap();
+        packer.include_checksum(has_checksum).unwrap();
+        packer.compress(plain).unwrap()
+    }
+
     #[test]
     fn only_the_text_around_an_archive_passes() {
         let xz = [b"\xfd7zXZ\0", &random(100)[..]].concat();
@@ -266,12 +272,22 @@ mod tests {
             let mut packer = flate2::write::GzEncoder::new(Vec::new(), Default::default());
             std::io::Write::write_all(&mut packer, &plain).unwrap();
             let gzip = packer.finish().unwrap();
-            let zstd = zstd::bulk::compress(&plain, 1).unwrap();
+            let zstd = zstd_of(&plain, true);
             for archive in [[&gzip[..], &zstd, &gzip].concat(), gzip, zstd] {
                 let stored = text_in(&[&archive[..], &text, &archive, &text].concat());
                 let lines = stored.split_inclusive(|it| *it == b'\n');
                 assert_eq!(lines.filter(|it| *it == line).count(), 4, "{length}");
             }
+        }
+    }
+
+    #[test]
+    fn a_frame_that_is_cut_short_takes_none_of_the_text_after_it() {
+        let text = b"the order is paid, and will be shipped\n".repeat(200);
+        for has_checksum in [false, true] {
+            let frame = zstd_of(&random(7000), has_checksum);
+            let stored = text_in(&[&frame[..2000], b"\0", &text].concat());
+            assert!(stored == text, "{has_checksum}");
         }
     }
 

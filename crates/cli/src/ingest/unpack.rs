@@ -16,6 +16,7 @@ const LAYERS_MAX: usize = 16;
 const HEADER_BYTES: usize = 512;
 /// As `zstd --long=31` needs.
 const WINDOW_LOG_MAX: u32 = 31;
+const ZSTD_CHECKSUM_FLAG: u8 = 4;
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
 /// Where what is not text has which signature, and what makes text of it.
 const CONVERTERS: [(usize, &[u8], &str); 14] = [
@@ -223,13 +224,17 @@ pub enum EndFinder {
 }
 
 impl EndFinder {
-    /// `None` if `start` begins neither.
+    /// `None` if `start` begins neither, or a frame without a checksum. If that were cut short, it could
+    /// seem to end within the text that follows.
     pub fn of(start: &[u8]) -> Option<Self> {
         if start.starts_with(GZIP_MAGIC) {
             let decoder = flate2::write::GzDecoder::new(io::sink());
             return Some(Self::Gzip(Box::new(decoder)));
         }
-        is_zstd(start).then(|| zstd::stream::raw::Decoder::new().ok().map(Self::Zstd))?
+        let is_unchecked =
+            matches!(start, [0x28, _, _, _, flags, ..] if flags & ZSTD_CHECKSUM_FLAG == 0);
+        (is_zstd(start) && !is_unchecked)
+            .then(|| zstd::stream::raw::Decoder::new().ok().map(Self::Zstd))?
     }
 
     /// Takes the next bytes, and returns those that follow the end, if it is among them. Damage is an error.

@@ -13,7 +13,7 @@ use std::{os::unix::fs::MetadataExt, path::Path};
 
 use super::{
     File, Owner, names,
-    notes::{Note, Sighting},
+    notes::{self, Note, Sighting},
 };
 
 /// From the strongest to the weakest.
@@ -155,6 +155,15 @@ impl File {
         let [this, other] = [new, old].map(|it| names::inner_counter(&it.name));
         let is_one_live = [new, old].iter().any(|it| it.name == it.seed);
         this != other && is_one_live && !new.opening.is_unique() && old.keeps_its_text()
+    }
+
+    /// Whether its first block has stayed, and it has the two equal times that `touch` gives. Neither
+    /// would do alone: `scp` writes over the blocks, and `tail -f` reads in the tick of a write.
+    fn was_touched_since(&self, old: &Sighting) -> bool {
+        let (new, read) = (&self.seen, self.source.metadata.accessed());
+        (new.born.is_some() && new.block.is_some() && new.block == old.block)
+            && new.has_fine_time()
+            && read.is_ok_and(|it| notes::nanos(it) == new.written)
     }
 
     /// Whether a program may write to it, since it does not lie beside the file that its name is of.
@@ -487,15 +496,13 @@ fn was_emptied(shorter: &Sighting, longer: &Sighting, file: &File, files: &[File
     })
 }
 
-/// Whether it has the noted inode under another name, and nothing shows that this was used again.
-fn may_be_renamed(new: &Sighting, note: &Note) -> bool {
-    let old = &note.file;
-    // Without births only the names can: rotation takes no file back, nor to another program.
+/// Whether it has the noted inode under another name, and has grown or was touched. Any other write
+/// may have given it the same text anew.
+fn may_be_renamed(file: &File, note: &Note) -> bool {
+    let (new, old) = (&file.seen, &note.file);
+    // Without births only the names show that the inode was not used again.
     let is_onward = || match old.name == old.seed {
-        true => {
-            new.name.starts_with(&names::service(&old.name))
-                && !names::differ_in_numbers(&new.name, &old.name)
-        }
+        true => new.seed == old.seed,
         false => {
             names::is_renumbered(&new.name, &old.name)
                 && names::counter(&new.name) > names::counter(&old.name)
@@ -503,6 +510,7 @@ fn may_be_renamed(new: &Sighting, note: &Note) -> bool {
     };
     let was_emptied = new.born.is_some() && note.until.is_some() && !note.has_made_way;
     new.continues(old)
+        && (new.opening.bytes > old.opening.bytes || file.was_touched_since(old))
         && !(new.has_path_of(old) || note.is_taken || was_emptied)
         && (new.born.is_some() || is_onward())
 }
@@ -515,7 +523,7 @@ fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
         return false;
     }
     let has_all = file.begins_with(old);
-    if has_all && may_be_renamed(new, note) {
+    if has_all && may_be_renamed(file, note) {
         return true;
     }
     if new.folder != old.folder {
@@ -562,11 +570,7 @@ fn by_length(file: &File, note: &Note, files: &[File]) -> bool {
     let is_next_generation = new.opening.bytes > old.opening.bytes
         && names::counter(&new.name).is_some_and(|it| it > 0)
         && !(file.may_be_live() || new.has_inode_of(old) || new.is_copy_with_time());
-    // As `zcat` makes it. A later generation would have been renamed.
-    let is_unpacked = names::is_packed(&old.name)
-        && old.is_named_as_copy_of(new)
-        && !(new.is_handled || new.name == new.seed);
-    (has_all && note.is_free() && (is_unpacked || (new.name == old.name && !is_next_generation)))
+    (has_all && new.name == old.name && note.is_free() && !is_next_generation)
         || is_left_behind
         || (new.is_named_as_copy_of(old) && note.is_free())
         || (names::without_backup_suffix(&new.name) == old.name && new.name != old.name)

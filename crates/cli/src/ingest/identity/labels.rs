@@ -230,8 +230,9 @@ impl Labelling<'_> {
             former: None,
         };
         let others = candidates.iter().map(|it| &self.notes.all[*it].file);
-        let is_related =
-            |it: &Sighting| it.seed == *seed || names::program(&it.seed) == names::program(seed);
+        let is_related = |it: &Sighting| {
+            names::program(&it.seed) == names::program(seed) || it.has_inode_of(&file.seen)
+        };
         let alike = others.filter(|it| file.agrees_with(it) && is_related(it));
         let mut doubt = alike
             .map(|it| it.opening.lines.min(opening.lines))

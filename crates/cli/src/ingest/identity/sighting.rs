@@ -102,7 +102,10 @@ impl Sighting {
     }
 
     fn is_of(&self, file: &Metadata) -> bool {
-        (file.ino(), file.created().ok().map(notes::nanos)) == (self.inode, self.born)
+        // An earlier loader forgot the number once that file was emptied, but not its birth.
+        let is_forgotten = self.inode == 0 && self.born.is_some();
+        (file.ino() == self.inode || is_forgotten)
+            && file.created().ok().map(notes::nanos) == self.born
     }
 
     /// Whether it was renamed or deleted. In a mirror each fetch may do that, so it shows nothing.

@@ -176,7 +176,8 @@ impl Objects {
         });
 
         let mut offer = Offer {
-            time: time.and_then(|(_, (name, stamp))| time_offer(name, stamp, level.is_some())),
+            time: time
+                .and_then(|(_, (name, stamp))| time_offer(name, stamp, level.is_some(), &flat)),
             seems_timed: time.is_some() || seems_timed(&flat, calendar),
             ..Offer::default()
         };
@@ -330,11 +331,14 @@ fn seems_timed(flat: &Flat, calendar: Calendar) -> bool {
     })
 }
 
-fn time_offer(name: &'static str, stamp: Stamp, has_level: bool) -> Option<TimeOffer> {
+fn time_offer(name: &'static str, stamp: Stamp, has_level: bool, flat: &Flat) -> Option<TimeOffer> {
     // These may as well be a birthday and a duration.
     let is_weak = name == "date" || (name == "time" && stamp.form == UNIX && stamp.bytes == 10);
     // Programs use these for their own dates as often as loggers do, so they must get no line refused.
-    let is_guess = ["Time", "t"].contains(&name) || (is_weak && !has_level);
+    let is_grafanas = name == "t"
+        && stamp.form != UNIX
+        && ["level", "logger", "msg"].map(|it| flat.get(it).is_some()) == [true; 3];
+    let is_guess = (["Time", "t"].contains(&name) && !is_grafanas) || (is_weak && !has_level);
     Some(TimeOffer {
         time: stamp.time?,
         zone: Zone::None,

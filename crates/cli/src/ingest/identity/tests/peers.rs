@@ -14,7 +14,8 @@ impl Disk {
     }
 
     /// As commit c796b1d noted files that it took for one.
-    fn write_and_note_formerly<const N: usize>(&self, names: [&str; N], text: &str) {
+    /// Returns the name of the file of its notes.
+    fn write_and_note_formerly<const N: usize>(&self, names: [&str; N], text: &str) -> String {
         let sightings = names.map(|name| {
             tick();
             self.append(name, text);
@@ -30,6 +31,7 @@ impl Disk {
         let folder = uid::hasher_of(["job.log", "job", ""]).finalize().to_hex();
         let shard = format!("state/openings/{}/0", &folder[..32]);
         self.append(&shard, format!("[{note}]"));
+        shard
     }
 }
 
@@ -443,6 +445,23 @@ fn a_long_file_that_stayed_behind_in_a_mirror_is_not_stored_again_after_the_upgr
     disk.append("job.log", text(0..300, untimed));
     disk.write_and_note_formerly(["job.log.1"], &text(0..310, untimed));
     assert_eq!(disk.load(&["job.log", "job.log.1"]), 310);
+}
+
+#[test]
+fn an_archive_of_copytruncate_is_known_though_an_earlier_loader_forgot_the_inode() {
+    let mut disk = Disk::new();
+    let shard = disk.write_and_note_formerly(["job.log"], "started\n");
+    let inode = disk.path("job.log").metadata().unwrap().ino();
+    let notes = fs::read_to_string(disk.path(&shard)).unwrap();
+    let notes = notes.replace(&format!(r#""inode":{inode}"#), r#""inode":null"#);
+    fs::write(disk.path(&shard), notes).unwrap();
+    tick();
+    disk.copy("job.log", "job.log.1", false);
+    fs::write(disk.path("job.log"), "").unwrap();
+    tick();
+    disk.pack("job.log.1", "job.log.2.gz", true);
+    disk.load(&["job.log.2.gz"]);
+    assert_eq!([disk.former_ids, disk.taken_for_new], [1, 0]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Files that keep their inode. Where the temporary folder does not show blocks, some tests check nothing.
 
-use super::*;
+use super::{peers::knows_births, *};
 
 impl Disk {
     fn first_block(&self, name: &str) -> Option<u64> {
@@ -23,6 +23,33 @@ impl Disk {
         let mut file = open(new);
         file.digests = opening::digests(&file.source, [note.file.opening.bytes].into()).unwrap();
         (file, note)
+    }
+
+    fn set_times(&self, name: &str, read: SystemTime, written: SystemTime) {
+        let times = fs::FileTimes::new().set_accessed(read);
+        let file = fs::File::open(self.path(name)).unwrap();
+        file.set_times(times.set_modified(written)).unwrap();
+    }
+
+    fn touch(&self, name: &str) {
+        tick();
+        let now = SystemTime::now();
+        self.set_times(name, now, now);
+    }
+
+    /// Returns how many lines are stored once `text`, written as `name`, has replaced its archive.
+    fn replace_archive(&mut self, name: &str, text: &str) -> usize {
+        self.append("source", text);
+        self.pack("source", "job.log.1.gz", true);
+        self.load(&["job.log.1.gz"]);
+        tick();
+        self.append(name, text);
+        if name != "job.log.1" {
+            tick();
+            self.rename(name, "job.log.1");
+        }
+        fs::remove_file(self.path("job.log.1.gz")).unwrap();
+        self.load(&["job.log.1"])
     }
 
     /// As the shell's `>` does. Returns whether the file system shows that.
@@ -82,13 +109,7 @@ fn a_later_nights_equal_line_may_be_written_over_the_last() {
         for night in 1..4 {
             disk.write_over(name, "failed\n");
             let written = SystemTime::now() - Duration::from_secs((4 - night) * 86_400);
-            let times = fs::FileTimes::new()
-                .set_modified(written)
-                .set_accessed(written);
-            fs::File::open(disk.path(name))
-                .unwrap()
-                .set_times(times)
-                .unwrap();
+            disk.set_times(name, written, written);
             assert_eq!(disk.load(&[name]), night as usize, "{name}");
         }
     }
@@ -116,11 +137,45 @@ fn a_long_file_may_be_touched_and_then_rotated() {
     for (name, rotated) in [("job.log", "job.log.1"), ("job.log.1", "job.log.2")] {
         let mut disk = Disk::new();
         disk.load_each(&[name], &text(0..256, untimed));
-        tick();
-        disk.set_written(name, SystemTime::now());
+        let block = disk.first_block(name);
+        disk.touch(name);
         disk.rename(name, rotated);
-        assert_eq!(disk.load(&[rotated]), 256, "{name}");
+        let stored = disk.load(&[rotated]);
+        let is_shown = block.is_some() && block == disk.first_block(rotated) && knows_births();
+        assert_eq!(stored, if is_shown { 256 } else { 512 }, "{name}");
     }
+}
+
+/// As where blocks show nothing. `scp -p` gives both times in whole seconds.
+#[test]
+fn a_long_file_that_is_written_over_and_then_rotated_keeps_its_equal_lines() {
+    let second = std::time::UNIX_EPOCH + Duration::from_secs(1_700_000_000);
+    for given in [None, Some(second)] {
+        let mut disk = Disk::new();
+        disk.load_each(&["job.log"], &text(0..256, untimed));
+        disk.write_over("job.log", &text(0..256, untimed));
+        let now = SystemTime::now();
+        let read = given.unwrap_or(now - Duration::from_secs(60));
+        disk.set_times("job.log", read, given.unwrap_or(now));
+        disk.rename("job.log", "job.log.1");
+        assert_eq!([disk.load(&["job.log.1"]), disk.taken_for_new], [512, 1]);
+    }
+}
+
+/// A run sees the same if the file was written over.
+#[test]
+#[should_panic(expected = "each line is stored once")]
+fn known_issue_a_long_file_that_is_touched_and_read_and_rotated_is_stored_again() {
+    let mut disk = Disk::new();
+    disk.load_each(&["job.log"], &text(0..256, untimed));
+    let now = SystemTime::now();
+    disk.set_times(
+        "job.log",
+        now + Duration::from_secs(60),
+        now + Duration::from_secs(2),
+    );
+    disk.rename("job.log", "job.log.1");
+    assert_eq!(disk.load(&["job.log.1"]), 256, "each line is stored once");
 }
 
 #[test]
@@ -133,27 +188,43 @@ fn a_long_file_that_is_overwritten_and_then_rotated_keeps_its_equal_lines() {
     }
 }
 
+/// By renaming, or by `copytruncate`.
 #[test]
-fn long_text_may_be_unpacked_in_place_of_its_archive_but_not_rotated_there() {
-    for (written_as, stored) in [("job.log.1", 256), ("job.log", 512)] {
-        let (mut disk, text) = (Disk::new(), text(0..256, untimed));
-        disk.append("source", &text);
-        disk.pack("source", "job.log.1.gz", true);
-        disk.load(&["job.log.1.gz"]);
-        tick();
-        disk.append(written_as, &text);
-        tick();
-        disk.rename(written_as, "job.log.1");
-        fs::remove_file(disk.path("job.log.1.gz")).unwrap();
-        assert_eq!(disk.load(&["job.log.1"]), stored, "{written_as}");
+fn equal_long_text_may_be_rotated_to_the_place_of_an_archive_that_is_gone() {
+    for name in ["job.log", "job.log.1"] {
+        let mut disk = Disk::new();
+        let stored = disk.replace_archive(name, &text(0..256, untimed));
+        assert_eq!([stored, disk.taken_for_new], [512, 1], "{name}");
     }
+}
+
+/// A run sees the same after `copytruncate`, as above.
+#[test]
+#[should_panic(expected = "each line is stored once")]
+fn known_issue_what_zcat_makes_of_a_file_without_dates_is_stored_again_if_the_archive_is_removed() {
+    let stored = Disk::new().replace_archive("job.log.1", &text(0..256, untimed));
+    assert_eq!(stored, 256, "each line is stored once");
+}
+
+/// The date could be a banner's, with which the next generation begins too.
+#[test]
+#[should_panic(expected = "the line is stored once")]
+fn known_issue_what_zcat_makes_of_one_dated_line_is_stored_again() {
+    let mut disk = Disk::new();
+    disk.append("source", text(0..1, timed));
+    disk.set_written("source", SystemTime::now() - Duration::from_secs(60));
+    disk.pack("source", "job.log.1.gz", true);
+    disk.load(&["job.log.1.gz"]);
+    let stored = disk.load_each(&["job.log.1"], &text(0..1, timed));
+    assert!(stored == 1 && knows_births(), "the line is stored once");
 }
 
 #[test]
 fn without_births_long_text_stays_with_its_inode_unless_the_names_rule_that_out() {
     for (old, new, is_renamed) in [
         ("job.log.1", "job.log.2", true),
-        ("job.log", "job-done.log", true),
+        ("job.log", "job.log.1", true),
+        ("job.log", "job-eu.log", false),
         ("job.log.2", "job.log.1", false),
         ("job.log.1", "job.log", false),
         ("job-20270101.log", "job-20270108.log", false),
@@ -165,4 +236,17 @@ fn without_births_long_text_stays_with_its_inode_unless_the_names_rule_that_out(
         let holds = evidence::Evidence::Length.holds(&file, &note, &[], &disk.owner());
         assert_eq!(holds, is_renamed, "{old} {new}");
     }
+}
+
+/// A run sees the same if that is another program's file, which has got the inode of a deleted one.
+#[test]
+#[should_panic(expected = "it is that file")]
+fn known_issue_without_births_a_file_without_dates_that_grows_and_gets_any_name_is_stored_again() {
+    let (disk, text) = (Disk::new(), text(0..256, untimed));
+    let (file, note) = disk.rename_without_births("job.log", "job-done.log", &text);
+    let holds = |it: evidence::Evidence| it.holds(&file, &note, &[], &disk.owner());
+    assert!(
+        evidence::Evidence::ALL.into_iter().any(holds),
+        "it is that file"
+    );
 }
