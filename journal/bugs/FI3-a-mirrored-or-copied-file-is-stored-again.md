@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `ingest::identity::tests::a_link_or_a_newer_copy_beside_a_file_doubles_nothing`, `a_copy_with_its_time_is_the_same_file`, `a_file_that_stays_behind_in_a_mirror_has_only_one_successor`, `sweep::no_history_loses_a_line_or_doubles_one_that_could_not_recur`; open: `known_issue_a_file_without_times_that_is_rotated_by_copy_is_stored_again`
+- **Test:** `ingest::identity::tests::a_link_or_a_newer_copy_beside_a_file_doubles_nothing`, `a_copy_with_its_time_is_the_same_file`, `a_file_that_stays_behind_in_a_mirror_has_only_one_successor`, `sweep::no_history_loses_a_line_or_doubles_one_that_could_not_recur`; open: `known_issue_a_file_without_times_that_is_rotated_by_copy_is_stored_again`, `peers::known_issue_a_long_copy_from_before_an_earlier_loaders_last_run_is_stored_again`
 
 ## How it showed
 A mirror with a link to the file of the day had 2,000 rows of 800 lines after four runs. A rotated file was stored again once `app.log.1.bak` lay beside it. Seven nights of two lines, fetched by `scp -p`, made 26 rows.
@@ -17,7 +17,9 @@ The three scripts that showed it fail on c796b1d and now pass.
 ## Still open
 logrotate's `copy` of a short file without dates, or of a mirrored one without any times, looks like `copytruncate` with a program that writes the same lines again. Those lines are kept, so they are doubled at each rotation, and the command says so. In a mirror without times that now and then holds for a short file with dates too.
 
-c796b1d kept no note of a file that it took for a copy, and under `copytruncate` it lost lines that way. After an upgrade nothing shows whether such a file's lines were stored, so they are stored, and the command says so. That doubled lines in 1 of 400 such histories.
+c796b1d kept no note of a file that it took for a copy, and under `copytruncate` it lost lines that way. After an upgrade nothing shows whether such a file's lines were stored, so they are stored, and the command says so. That doubled lines in 1 of 400 such histories. It shows every time if c796b1d ran between the copy and the truncation of a file of over 256 lines that had grown meanwhile, since its note hashes only 256 lines one by one.
 
 ## Review
 A second engineer ran 240 random histories that upgrade from c796b1d midway: none lost lines, and the four that doubled some rotate by `copy`. Mirrors without times [doubled renumbered files](N-a-renumbered-file-in-a-mirror-is-doubled.md).
+
+A further one found [an ordinary double under `copytruncate`](N-an-archive-of-copytruncate-is-doubled-at-the-upgrade.md), which is fixed.

@@ -11,4 +11,4 @@ Lines such as `{"level":"info","msg":"booked","Time":…}`, with a date next mon
 The two names were added for Grafana and others, and were trusted as `@timestamp` is.
 
 ## Fix
-They are guesses, which are not used if the node would refuse them. So an expired line of Grafana gets the time of arrival, as from 831e09a, and is counted. The tester's script failed before, and passes.
+They are guesses, which are not used if the node would refuse them. [Grafana's own lines](N-an-expired-grafana-file-is-stored-as-todays.md) are known by their other members. The tester's script failed before, and passes.

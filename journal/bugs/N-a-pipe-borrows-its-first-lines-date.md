@@ -14,3 +14,6 @@ A doubtful time counts if most lines have one. At a pause, one line of one is mo
 After a pause, the last time is lent no further if it has since expired, or if it is doubtful, of one or two lines, and no longer of most. The next lines get the time of their arrival. The tester's script failed on 08b98cd, and passes.
 
 The first line keeps the date, since it was sent before any other was seen. An old log that is piped slowly still lends its times, expired or not.
+
+## Review
+A second engineer read the change and ran the script again, and found nothing.

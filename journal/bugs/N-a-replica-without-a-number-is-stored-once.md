@@ -20,3 +20,6 @@ Two names that no one rotation gives are two programs', whatever their steps and
 ## Cost
 A copy under such a name is stored again, with a warning, if its times are in whole seconds or it has none. So is each copy that logrotate's `copy` makes with `extension`, unless its lines have dates at uneven steps and it was made 30 s after the original.
 [What is still taken for a copy](N-ingest-takes-peers-for-copies.md#still-open) is a known issue.
+
+## Review
+A second engineer ran 200 random histories of single files with names such as `ceph-osd.0.log` and `10.0.0.1.log`, upgraded from 08b98cd midway. None lost a line. Three doubled a few lines without dates under `renamecopy`, and the one that was traced does so on 08b98cd too.

@@ -12,3 +12,6 @@ The terminal of `app | stratum ingest` was closed, and the program's last line h
 
 ## Fix
 The commands write to stderr with `say!`, which ignores that error. The tester's script failed on 08b98cd, and passes.
+
+## Review
+A second engineer read the change and ran the script again, and found nothing.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a reviewer of the fix of FI1
-- **Test:** `ingest::identity::tests::copies::fractions_that_could_not_recur_show_a_copy_wherever_it_lies`, and the rest of that module; open: its `known_issue_a_short_log_with_times_of_day_that_begins_in_minute_0_is_stored_again`, and `numbers::known_issue_a_copy_with_a_number_before_its_extension_is_stored_again`
+- **Test:** `ingest::identity::tests::copies::fractions_that_could_not_recur_show_a_copy_wherever_it_lies`, and the rest of that module; open: its `known_issue_a_short_log_with_times_of_day_that_begins_in_minute_0_is_stored_again`, `rewrites::known_issue_what_zcat_makes_of_one_dated_line_is_stored_again`, and `numbers::known_issue_a_copy_with_a_number_before_its_extension_is_stored_again`
 
 ## How it showed
 831e09a stores each of these twice.
@@ -28,6 +28,7 @@ Equal times of day at uneven steps are stored once, though a simulation with one
 ## Still open
 - A short log whose times of day begin in the first minute is the same bytes as a stopwatch's, and is stored again if it is fetched without its time. So is one with under 8 such times.
 - A copy in whole seconds or without times, under a name such as `app.1.log` or `app-2.log`, is the same as [a replica's file](N-a-replica-without-a-number-is-stored-once.md), whose loss is the worse. The command says that it stores it again.
+- What `zcat` makes of a file with only one dated line is stored again, and the command says so. That line could be a banner, with which `copytruncate`'s next copy begins too.
 - Without the notes, only the frozen measures count.
 
 ## Review

@@ -33,8 +33,9 @@ gzip and zstd are now unpacked to find where they end, and all that follows is k
 Bytes without a signature after some text, and an archive that is joined to an unfinished line, are stored as nonsense. From 4 KiB on the command says so, and exits with 5.
 
 ## Still open
-Where a damaged archive ends cannot be known, and the command has no decoder for xz, bzip2, lz4 or zip. Their ends are judged by their bytes. To keep all in doubt would store the archives themselves, as rows that nobody can delete.
+Where a damaged archive or a zstd frame without a checksum ends cannot be known, and the command has no decoder for xz, bzip2, lz4 or zip. Their ends are judged by their bytes. To keep all in doubt would store the archives themselves, as rows that nobody can delete.
 A line that begins with no word and no 16 characters of text, has a control character, and comes within 4 KiB after such an archive is left out with it. The exit code is 5.
 
 ## Review
 A second engineer tried archives, programs and encrypted files after some text, and lost no line. The replaced test is less strict by design, as the cost above says. Nothing tested the report of that, so `a_long_stretch_of_other_bytes_is_reported` was added.
+A further one put sound and cut archives of five kinds into 120 texts, also across an upgrade. One [lost part of a line](N-a-cut-frame-takes-part-of-a-line.md).

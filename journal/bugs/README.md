@@ -476,7 +476,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-tests-take-a-signal-for-its-effect.md) | Three tests fail when a signal or a count comes a moment late | fixed | `process::tests::a_child_has_stopped_when_its_pause_returns` |
 | [N](N-a-replica-without-a-number-is-stored-once.md) | `stratum ingest` takes `worker.2.log` for a copy of `worker.log` | fixed | `ingest::identity::tests::numbers::replicas_keep_text_at_even_steps_through_rotation` |
 | [N](N-four-small-misreadings.md) | `stratum ingest` misreads two kinds of level, a dated name and an encrypted file | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
-| [N](N-a-long-file-that-is-touched-and-rotated.md) | A long file without dates is stored again if it is touched or grows as it is renamed | fixed | `ingest::identity::tests::rewrites::a_long_file_may_be_touched_and_then_rotated` |
+| [N](N-a-long-file-that-is-touched-and-rotated.md) | A long file without dates is stored again if it is touched or grows as it is renamed | partly fixed | `ingest::identity::tests::rewrites::a_long_file_may_be_touched_and_then_rotated` |
 | [N](N-a-warning-after-a-hang-up-drops-lines.md) | A warning after a hang-up drops the end of a pipe | fixed | `cli::reading::a_warning_that_cannot_be_written_stops_no_load` |
 | [N](N-a-pipe-borrows-its-first-lines-date.md) | A whole pipe borrows a date of its first line, until that expires | fixed | `ingest::reading::tests::mixtures::a_doubtful_time_of_a_pipes_first_line_is_not_lent_to_those_after_a_pause` |
 | [N](N-large-requests-outgrow-the-collectors-reserve.md) | Large requests outgrow the room that the Collector's script reserves | fixed | `go::collector::outages::the_script_reserves_more_for_tiny_requests_before_they_need_it` |
@@ -509,3 +509,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-long-list-holds-the-collector-up.md) | A long list in one record holds its batch up at the Collector | fixed | `go::collector::values::a_long_list_holds_no_batch_up` |
 | [N](N-a-killed-script-forgets-its-lowered-queues.md) | On a full disk, each start of the Collector's script lets a queue grow again | partly fixed | `go::collector::outages::known_issue_on_a_full_disk_huge_headers_outgrow_the_queues_room` |
 | [N](N-a-reload-of-the-collector-skips-the-rewind.md) | A kill just after a SIGHUP loses the Collector's requests in flight | partly fixed | `go::collector::outages::a_reload_of_the_receivers_deletes_nothing` |
+| [N](N-a-new-long-file-is-taken-for-a-touched-one.md) | A later night's equal long text is taken for a touched, renamed or unpacked file | fixed | `ingest::identity::tests::rewrites::a_long_file_that_is_written_over_and_then_rotated_keeps_its_equal_lines` |
+| [N](N-a-cut-frame-takes-part-of-a-line.md) | A zstd frame that is cut short takes part of a later line | fixed | `ingest::noise::tests::a_frame_that_is_cut_short_takes_none_of_the_text_after_it` |
+| [N](N-an-archive-of-copytruncate-is-doubled-at-the-upgrade.md) | After the upgrade from c796b1d, an archive of `copytruncate` is stored again | fixed | `ingest::identity::tests::peers::an_archive_of_copytruncate_is_known_though_an_earlier_loader_forgot_the_inode` |
+| [N](N-an-expired-grafana-file-is-stored-as-todays.md) | An expired file of Grafana's JSON is stored as today's | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly`, row "Grafana, expired" |

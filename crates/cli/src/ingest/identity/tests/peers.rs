@@ -14,8 +14,16 @@ impl Disk {
     }
 
     /// As commit c796b1d noted files that it took for one.
-    /// Returns the name of the file of its notes.
-    fn write_and_note_formerly<const N: usize>(&self, names: [&str; N], text: &str) -> String {
+    fn write_and_note_formerly<const N: usize>(&self, names: [&str; N], text: &str) {
+        self.write_and_note_as(names, text, |_| {});
+    }
+
+    fn write_and_note_as<const N: usize>(
+        &self,
+        names: [&str; N],
+        text: &str,
+        amend: impl FnOnce(&mut serde_json::Value),
+    ) {
         let sightings = names.map(|name| {
             tick();
             self.append(name, text);
@@ -30,8 +38,8 @@ impl Disk {
         note["sightings"] = serde_json::to_value(&sightings[..]).unwrap();
         let folder = uid::hasher_of(["job.log", "job", ""]).finalize().to_hex();
         let shard = format!("state/openings/{}/0", &folder[..32]);
+        amend(&mut note);
         self.append(&shard, format!("[{note}]"));
-        shard
     }
 }
 
@@ -450,11 +458,9 @@ fn a_long_file_that_stayed_behind_in_a_mirror_is_not_stored_again_after_the_upgr
 #[test]
 fn an_archive_of_copytruncate_is_known_though_an_earlier_loader_forgot_the_inode() {
     let mut disk = Disk::new();
-    let shard = disk.write_and_note_formerly(["job.log"], "started\n");
-    let inode = disk.path("job.log").metadata().unwrap().ino();
-    let notes = fs::read_to_string(disk.path(&shard)).unwrap();
-    let notes = notes.replace(&format!(r#""inode":{inode}"#), r#""inode":null"#);
-    fs::write(disk.path(&shard), notes).unwrap();
+    disk.write_and_note_as(["job.log"], "started\n", |note| {
+        note["sightings"][0]["inode"].take();
+    });
     tick();
     disk.copy("job.log", "job.log.1", false);
     fs::write(disk.path("job.log"), "").unwrap();
@@ -462,6 +468,33 @@ fn an_archive_of_copytruncate_is_known_though_an_earlier_loader_forgot_the_inode
     disk.pack("job.log.1", "job.log.2.gz", true);
     disk.load(&["job.log.2.gz"]);
     assert_eq!([disk.former_ids, disk.taken_for_new], [1, 0]);
+}
+
+/// Returns how many lines of a copy with so many `lines` are looked up. An earlier loader ran after
+/// `copytruncate` had made it, and before the file was emptied.
+fn former_ids_of_an_earlier_copy(lines: u64) -> usize {
+    let mut disk = Disk::new();
+    disk.append("job.log", "");
+    tick();
+    disk.append("job.log.1", text(0..lines, untimed));
+    disk.write_and_note_as(["job.log"], &text(0..305, untimed), |note| {
+        note["hashes"].as_array_mut().unwrap().truncate(256);
+    });
+    fs::write(disk.path("job.log"), "").unwrap();
+    disk.load(&["job.log.1"]);
+    disk.former_ids
+}
+
+/// That loader's note has the hashes of only 256 lines, so it does not show that the rest agree.
+#[test]
+#[should_panic(expected = "every line is looked up")]
+fn known_issue_a_long_copy_from_before_an_earlier_loaders_last_run_is_stored_again() {
+    assert!(former_ids_of_an_earlier_copy(256) == 256 || !knows_births());
+    assert_eq!(
+        former_ids_of_an_earlier_copy(300),
+        300,
+        "every line is looked up"
+    );
 }
 
 #[test]
