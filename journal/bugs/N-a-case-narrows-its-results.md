@@ -29,3 +29,6 @@ A union's coercion starts from the types that it was planned with, so it is buil
 
 ## Cost
 Such a result is a `float` in the answer, and no longer a `decimal`. An average of integers is a float here, so a decimal beside one keeps only 17 digits.
+
+## Review of the rule for floats
+A second engineer put 10,000 nested set operations of mixed types to PostgreSQL, and found none that was wrong or newly refused. [A half was rounded otherwise](N-a-coerced-decimal-rounds-to-even.md) in `least` and `nullif`.

@@ -12,3 +12,6 @@ The simplifier takes `a % 1` for 0 if `a` is never NULL and is no float. It over
 
 ## Fix
 The divisor is hidden from it, unless the dividend is a constant (`sql::dialect::simplifier`).
+
+## Review
+A second engineer tried `%` in the keys of groups, rollups, windows, joins and correlated subqueries. All agreed with PostgreSQL.

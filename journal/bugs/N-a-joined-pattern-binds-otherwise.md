@@ -13,3 +13,6 @@ In PostgreSQL `~` and `||` bind alike, from the left. Our parser binds `~` as it
 ## Fix
 As a condition, PostgreSQL has no answer, and `a || b` can only be meant as the pattern. That stays. Anywhere else it is refused by name (`sql::dialect::pattern_operands`), since nobody wants PostgreSQL's answer.
 A wall clock whose default is an instant becomes one (`calls`).
+
+## Review
+A second engineer found that the refusal also meets `bool_or(x ~ a || b)` and `(x ~ a || b) IS TRUE`, which PostgreSQL refuses too. [A plus sign still bound otherwise](N-a-plus-and-computed-places.md).

@@ -472,7 +472,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-decimal-misses-its-float.md) | A decimal misses the float that is nearest to it | fixed | `sql::scripts::floats_beside_decimals` |
 | [N](N-a-decimal-modulo-one-is-zero.md) | A decimal modulo 1 is 0 | fixed | `sql::scripts::optimizer` |
 | [N](N-a-joined-pattern-binds-otherwise.md) | `x ~ a \|\| b` binds otherwise, and `lag` drops its default's zone | fixed | `sql::scripts::grammar` |
-| [N](N-a-float-in-a-filter-rounds-a-half.md) | A float in a `FILTER` changes how a half is rounded | partly fixed | `sql::scripts::case_types`; open: `known_issue_a_half_beside_a_literal_that_is_cast_to_a_float_is_rounded_up` |
+| [N](N-a-float-in-a-filter-rounds-a-half.md) | A float in a `FILTER` changes how a half is rounded | fixed | `sql::scripts::case_types` |
 | [N](N-tests-take-a-signal-for-its-effect.md) | Three tests fail when a signal or a count comes a moment late | fixed | `process::tests::a_child_has_stopped_when_its_pause_returns` |
 | [N](N-a-replica-without-a-number-is-stored-once.md) | `stratum ingest` takes `worker.2.log` for a copy of `worker.log` | fixed | `ingest::identity::tests::numbers::replicas_keep_text_at_even_steps_through_rotation` |
 | [N](N-four-small-misreadings.md) | `stratum ingest` misreads two kinds of level, a dated name and an encrypted file | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
@@ -513,3 +513,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-cut-frame-takes-part-of-a-line.md) | A zstd frame that is cut short takes part of a later line | fixed | `ingest::noise::tests::a_frame_that_is_cut_short_takes_none_of_the_text_after_it` |
 | [N](N-an-archive-of-copytruncate-is-doubled-at-the-upgrade.md) | After the upgrade from c796b1d, an archive of `copytruncate` is stored again | fixed | `ingest::identity::tests::peers::an_archive_of_copytruncate_is_known_though_an_earlier_loader_forgot_the_inode` |
 | [N](N-an-expired-grafana-file-is-stored-as-todays.md) | An expired file of Grafana's JSON is stored as today's | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly`, row "Grafana, expired" |
+| [N](N-a-coerced-decimal-rounds-to-even.md) | A decimal beside an average or a quotient rounds a half to even | fixed | `sql::scripts::case_types` |
+| [N](N-a-decimal-is-slow-to-become-a-float.md) | A decimal is slow to become a float | fixed | `dialect::decimals::tests::a_decimal_becomes_the_float_that_its_digits_are_read_as` |
+| [N](N-a-plus-and-computed-places.md) | `2 ^ +3 ^ 2` binds otherwise, and `round(d, 1 + 1)` shows ten places | fixed | `sql::scripts::grammar` |
+| [N](N-ilike-misses-a-dotted-i.md) | `ILIKE '%i%'` does not find `İ` | open | `sql::scripts::known_issue_ilike_finds_no_i_in_a_dotted_capital` |

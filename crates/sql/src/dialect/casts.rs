@@ -43,7 +43,7 @@ use super::{
     function::Function,
     lists::{LIST_TO_TEXT, TO_LIST, item_of},
     nested::{holds, replaced, type_of},
-    numbers::with_asked_places,
+    numbers::{has_field, with_asked_places},
     planned_types::is_implied,
     simplifier::rewrite_keeping_names,
     unsupported,
@@ -81,8 +81,16 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
                 return Ok(Transformed::no(expr));
             }
             // Only a list of literals such as `0.5` holds what are decimals in PostgreSQL.
+            let is_cast_decimal = |part: &Expr| {
+                Ok(
+                    matches!(part, Expr::Cast(it) if it.field.data_type().is_floating()
+                    && !is_implied(it) && decimals::source_of(&it.expr).get_type(schema)?.is_decimal()),
+                )
+            };
             let has_floats = holds(&from, DataType::is_floating)
-                && (value.any_column_refs() || is_written_as_float(value, schema));
+                && (value.any_column_refs()
+                    || is_written_as_float(value, schema)
+                    || has_in_value(value, schema, is_cast_decimal));
             match has_floats && holds(to, DataType::is_integer) {
                 true => to_list(ROUND_TO_EVEN.call([old()]))?,
                 false => to_list(old())?,
@@ -124,7 +132,7 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
         // DataFusion believes that this cast keeps the order, and would leave out a sort.
         (Timestamp(..), DataType::Time32(_) | Time64(_)) => UNORDERED.call([old()]),
         (Float64, Decimal128(..) | Decimal256(..)) => FLOAT_TO_DIGITS.call([old()]),
-        (_, Float32 | Float64) if let Some(digits) = decimals::digits(value, &from) => digits,
+        (_, Float32 | Float64) if let Some(float) = decimals::nearest_float(value, &from) => float,
         // Arrow would cut the fraction off.
         (Float32 | Float64, _) if to.is_integer() => match is_written_as_float(value, schema) {
             true => ROUND_TO_EVEN.call([old()]),
@@ -443,7 +451,8 @@ fn float_texts<F: Display + LowerExp>(
 }
 
 /// A half is rounded to even if it is a float, and away from zero if it is a decimal. What is made of
-/// integers and of literals such as `1e6` is a decimal in PostgreSQL.
+/// integers, decimals and literals such as `1e6` is a decimal in PostgreSQL. A cast of one that has no name is a
+/// coercion, or else a constant, which [`round_float_columns`] has seen.
 fn is_written_as_float(value: &Expr, schema: &DFSchema) -> bool {
     let is_cast = |node: &Expr| {
         Ok(match node {
@@ -452,8 +461,8 @@ fn is_written_as_float(value: &Expr, schema: &DFSchema) -> bool {
                     if field.data_type().is_floating())
             }
             Expr::Cast(it) if it.field.data_type().is_floating() => {
-                let from = it.expr.get_type(schema)?;
-                !(from.is_integer() || !from.is_floating() && is_implied(it))
+                let from = decimals::source_of(&it.expr).get_type(schema)?;
+                !(from.is_integer() || from.is_decimal())
             }
             _ => false,
         })
@@ -491,14 +500,20 @@ fn has_in_value(expr: &Expr, schema: &DFSchema, test: impl Fn(&Expr) -> Result<b
     false
 }
 
-/// The same for a column that a subquery has cast to a float. This is for a plan whose types are not
-/// coerced yet, in which every cast was written.
+/// The same for a column that a subquery has cast to a float, and for `2::float8`. This is for a plan whose
+/// types are not coerced yet, in which every cast was written.
 pub(super) fn round_float_columns(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let schema = merge_schema(&plan.inputs());
+    let is_constant = |part: &Expr| {
+        Ok(
+            matches!(part, Expr::Cast(it) if it.field.data_type().is_floating()
+            && !is_implied(it) && !it.expr.any_column_refs() && !has_field(&it.expr)),
+        )
+    };
     let is_one = |node: &Expr| {
         matches!(node, Expr::Cast(it) if it.field.data_type().is_integer()
             && it.expr.get_type(&schema).is_ok_and(|it| it.is_floating())
-            && has_float_column(&it.expr, &plan))
+            && (has_float_column(&it.expr, &plan) || has_in_value(&it.expr, &schema, is_constant)))
     };
     let mut casts = Vec::new();
     plan.apply_expressions(|expr| {

@@ -3,18 +3,24 @@
 //! - To compare or mix them, DataFusion casts the float to a decimal of 15 places, which holds no NaN and nothing
 //!   tiny or huge. That is right only for a literal such as `0.5`, which is a decimal in SQL. Beside any other
 //!   float, the decimals become floats.
-//! - Arrow makes a float of a decimal by dividing two floats, and so may miss the nearest. It is read from its digits.
+//! - Arrow makes a float of a decimal by dividing two floats, and so may miss the nearest. We divide integers.
 //! - In arithmetic with a literal, a decimal becomes a float too soon: `0.1::numeric + 0.2` must be `0.3`.
 
-use arrow::datatypes::{DataType, Decimal256Type, DecimalType, i256};
+use std::sync::Arc;
+
+use arrow::{
+    array::{AsArray, Float64Array},
+    datatypes::{DataType, Decimal128Type, Decimal256Type, DecimalType, i256},
+};
 use datafusion::{
-    common::{DFSchema, Result, ScalarValue, tree_node::Transformed},
+    common::{DFSchema, Result, ScalarValue, internal_err, tree_node::Transformed},
     logical_expr::{
         BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit,
     },
 };
 
 use super::{
+    function::Function,
     lists::item_of,
     numbers::in_units,
     planned_types::{implied, is_implied},
@@ -133,10 +139,58 @@ pub(super) fn of_set_operation(mut plan: LogicalPlan) -> Result<Transformed<Logi
 }
 
 /// What a cast to a float is to be given in place of a decimal, unless Arrow has only one rounding to make.
-pub(super) fn digits(decimal: &Expr, data_type: &DataType) -> Option<Expr> {
+pub(super) fn nearest_float(decimal: &Expr, data_type: &DataType) -> Option<Expr> {
     use DataType::{Decimal128, Decimal256};
-    matches!(data_type, Decimal128(16.., 1..) | Decimal256(..))
-        .then(|| implied(decimal.clone(), DataType::Utf8View))
+    matches!(data_type, Decimal128(16.., 1..) | Decimal256(_, 0..))
+        .then(|| NEAREST_FLOAT.call([decimal.clone()]))
+}
+
+/// The value of a cast to a float, as it was before [`nearest_float`].
+pub(super) fn source_of(value: &Expr) -> &Expr {
+    match value {
+        Expr::ScalarFunction(call) if call.name() == NEAREST_FLOAT.name => &call.args[0],
+        other => other,
+    }
+}
+
+pub(super) const NEAREST_FLOAT: Function = Function {
+    name: "nearest_float",
+    returns: |_| Ok(DataType::Float64),
+    kernel: |arguments| {
+        let decimals = &arguments[0];
+        let floats: Float64Array = match *decimals.data_type() {
+            DataType::Decimal128(_, places @ 0..) => {
+                let float = floats_of(places);
+                (decimals.as_primitive::<Decimal128Type>()).unary(|it| float(it.into()))
+            }
+            DataType::Decimal256(_, places @ 0..) => {
+                (decimals.as_primitive::<Decimal256Type>()).unary(floats_of(places))
+            }
+            ref other => return internal_err!("{other} is no decimal with places"),
+        };
+        Ok(Arc::new(floats))
+    },
+};
+
+/// Gives the float nearest to `units / 10^places`, which is `units / 5^places` halved so many times.
+fn floats_of(places: i8) -> impl Fn(i256) -> f64 {
+    /// More than a float has, so that the last can stand for all that is cut off.
+    const QUOTIENT_BITS: i32 = 62;
+    let bits = |it: i256| 256 - it.leading_zeros() as i32;
+    let divisor = i256::from(5).wrapping_pow(places as u32);
+    move |units| {
+        let size = units.wrapping_abs();
+        let shift = bits(divisor) + QUOTIENT_BITS - bits(size);
+        let (dividend, divisor) = match shift {
+            0.. => (size << shift as u8, divisor),
+            _ => (size, divisor << -shift as u8),
+        };
+        let quotient = dividend.wrapping_div(divisor);
+        let is_cut = quotient.wrapping_mul(divisor) != dividend;
+        let rounded = (quotient.as_i128() as u64 | u64::from(is_cut)) as f64;
+        let float = rounded * 2_f64.powi(-shift - i32::from(places));
+        if units.is_negative() { -float } else { float }
+    }
 }
 
 /// `CAST(0.1::numeric AS DOUBLE) + 0.2` is a sum of floats. A second cast keeps [`exactly`] from taking the written
@@ -206,12 +260,7 @@ impl Exact {
     fn of(float: &Expr, schema: &DFSchema) -> Option<Self> {
         use DataType::{Decimal128, Decimal256, Float64};
         let value = match float {
-            Expr::Cast(it) if *it.field.data_type() == Float64 => match &*it.expr {
-                Expr::Cast(text) if is_implied(text) && text.field.data_type().is_string() => {
-                    (*text.expr).clone()
-                }
-                other => other.clone(),
-            },
+            Expr::Cast(it) if *it.field.data_type() == Float64 => source_of(&it.expr).clone(),
             _ => {
                 let (units, places) = in_units(float)?;
                 let digits = (units.abs() as u64).to_string().len().max(places as usize);
@@ -235,5 +284,28 @@ impl Exact {
     fn widened(self, more_places: u8) -> Expr {
         let to = DataType::Decimal256(self.digits + more_places, self.places + more_places as i8);
         cast(self.value, to)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_decimal_becomes_the_float_that_its_digits_are_read_as() {
+        // Halfway between two floats, of which first the lower and then the higher is even.
+        let halves = [(1_i64 << 53) + 1, (1 << 53) + 3];
+        for start in [0, 1, 7, 1_798_859_045_679].into_iter().chain(halves) {
+            for zeros in 0..=60 {
+                let round = i256::from(start) * i256::from(10).wrapping_pow(zeros);
+                for units in [round, -round, round + i256::ONE, round - i256::ONE] {
+                    for places in 0..=Decimal256Type::MAX_SCALE {
+                        let digits = format!("{units}e-{places}");
+                        let nearest: f64 = digits.parse().unwrap();
+                        assert_eq!(floats_of(places)(units), nearest, "{digits}");
+                    }
+                }
+            }
+        }
     }
 }

@@ -211,14 +211,14 @@ impl Dialect for Grammar {
     }
 
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
-        parser.consume_token(&Token::Minus).then(|| {
-            Ok(Expr::UnaryOp {
-                op: UnaryOperator::Minus,
-                expr: parser
-                    .parse_subexpr(self.prec_value(Precedence::Caret))?
-                    .into(),
-            })
-        })
+        let op = match parser.peek_token_ref().token {
+            Token::Minus => UnaryOperator::Minus,
+            Token::Plus => UnaryOperator::Plus,
+            _ => return None,
+        };
+        parser.advance_token();
+        let operand = parser.parse_subexpr(self.prec_value(Precedence::Caret));
+        Some(operand.map(Box::new).map(|expr| Expr::UnaryOp { op, expr }))
     }
 
     fn parse_infix(

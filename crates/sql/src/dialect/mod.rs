@@ -248,6 +248,7 @@ pub(super) fn functions() -> impl Iterator<Item = ScalarUDF> {
         casts::ROUND_TO_EVEN,
         casts::UNORDERED,
         casts::WITHOUT_EXPONENT,
+        decimals::NEAREST_FLOAT,
         dimensions::AS_ARRAY,
         dimensions::INNERMOST,
         domain::FLOAT_FROM_BYTES,

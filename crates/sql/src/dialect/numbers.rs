@@ -3,7 +3,11 @@
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, DecimalType};
 use datafusion::{
     common::{DFSchema, Result, ScalarValue, tree_node::Transformed},
-    logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast, lit, planner::RawBinaryExpr},
+    logical_expr::{
+        BinaryExpr, Expr, ExprSchemable, Operator, cast, lit, planner::RawBinaryExpr,
+        simplify::SimplifyContext,
+    },
+    optimizer::simplify_expressions::ExprSimplifier,
     sql::sqlparser::ast::BinaryOperator,
 };
 
@@ -46,7 +50,12 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<E
     let types = (left.get_type(schema).ok()?, right.get_type(schema).ok()?);
     // The fields of a time are integers here, and decimals in PostgreSQL.
     if types.0.is_integer() && types.1.is_integer() && (has_field(left) || has_field(right)) {
-        *left = cast(std::mem::take(left), DataType::Float64);
+        let field = if has_field(left) {
+            &mut *left
+        } else {
+            &mut *right
+        };
+        *field = cast(std::mem::take(field), DataType::Float64);
     }
     divide_decimals(left, right, types)
 }
@@ -112,7 +121,7 @@ fn widen_factors(left: &mut Expr, right: &mut Expr, schema: &DFSchema) {
     }
 }
 
-fn has_field(expr: &Expr) -> bool {
+pub(super) fn has_field(expr: &Expr) -> bool {
     match expr {
         Expr::ScalarFunction(call) if call.name() == NAMED_CAST => has_field(&call.args[0]),
         Expr::ScalarFunction(call) => call.name() == "date_part",
@@ -272,7 +281,15 @@ pub(super) fn with_asked_places(value: &Expr, data_type: &DataType) -> Option<Ex
             Expr::Literal(ScalarValue::Int64(number), _) => *number,
             Expr::Cast(it) if it.field.data_type().is_integer() => literal(&it.expr),
             Expr::ScalarFunction(call) if call.name() == NAMED_CAST => literal(&call.args[0]),
-            _ => None,
+            // Such as `1 + 1`, which has not been folded yet.
+            _ if expr.any_column_refs() => None,
+            _ => {
+                let simplifier = ExprSimplifier::new(SimplifyContext::builder().build());
+                match simplifier.simplify(cast(expr.clone(), DataType::Int64)) {
+                    Ok(Expr::Literal(ScalarValue::Int64(number), _)) => number,
+                    _ => None,
+                }
+            }
         }
     }
     let rounded = match value {

@@ -228,6 +228,6 @@ async fn known_issue_a_short_char_that_is_mixed_with_other_texts_is_refused() {
 
 #[tokio::test]
 #[should_panic(expected = "query result mismatch")]
-async fn known_issue_a_half_beside_a_literal_that_is_cast_to_a_float_is_rounded_up() {
-    run("halves").await;
+async fn known_issue_ilike_finds_no_i_in_a_dotted_capital() {
+    run("dotted_i").await;
 }
