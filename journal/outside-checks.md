@@ -476,7 +476,8 @@ From a build of that commit with its web UI, and not from a fresh clone. The dem
 | followed as written | outcome |
 |---|---|
 | The README's commands | worked |
-| The guide, on the stand-in for S3: keys, TLS, two nodes, the Collector through its script, `/metrics`, the rules of the alerts, `verify`, a rolling restart | worked. Upgrades, AWS, Docker and Kubernetes were not run |
+| The guide, on the stand-in for S3: keys, TLS, two nodes, the Collector through its script, `/metrics`, the rules of the alerts, `verify`, a rolling restart | worked. AWS, Docker and Kubernetes were not run |
+| The guide's upgrades from c796b1d and 831e09a: two nodes in turn without load, then the loader, then a recovery | every line was there once. Afterwards c796b1d refused the store's format, and 831e09a started |
 | The runbook, on a folder: backups of a running store by `rsync`, and of a stopped one by `tar`, and their restores; an older or absent catalog; `--recent-only`; `--keep-all` without `commits/`; a lost manifest; a damaged merge; a moved folder; a mistaken retention; a disk of `data/` that is absent, and one that is lost for good | each ended with every record once, also when all were sent again |
 | The same on S3: a backup by `aws s3 sync` and its restore, a lost catalog, deleted indexes, a new secret | the same |
 | A full disk of 24 MiB, with a grace of 20 s | the data's space came free 40 s after the retention was shortened, and writes went on |
