@@ -15,3 +15,6 @@ A merge reads the lineage of every input, unless that is listed as a flush and i
 
 ## Cost
 A first merge decodes up to 64 KiB more for each input.
+
+## Review
+A second engineer checked by reading that a flush's damaged lineage still stops no merge.

@@ -16,3 +16,6 @@ If `commits/` is lost, or only 831e09a or an earlier release has written there, 
 
 ## Cost
 A copy has about 10 more bytes. After a restore, what came of age since the backup expires only after the grace.
+
+## Review
+A second engineer tried seven histories of a folder's clock, from 400 days behind to 45 ahead. After each, a recovered store took, stamped and showed logs just as one that had only been stopped.

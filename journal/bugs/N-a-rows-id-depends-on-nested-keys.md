@@ -15,3 +15,6 @@ If a row has a map within it, its values are restored and hashed with sorted key
 
 ## Cost
 Such a row takes longer to hash, in a recovery that forgets ids and in later requests of those times.
+
+## Review
+A second engineer resent random nested values after recoveries that had lost their ids, and none was lost or doubled. The hash of such a row has changed, so by reading, a store that 08b98cda recovered in that way doubles their retries. No earlier build has such ids.

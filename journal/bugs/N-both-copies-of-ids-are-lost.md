@@ -41,3 +41,4 @@ Such requests are indeed stored again if they are resent, but nothing was lost a
 A second engineer deleted only the catalog of 18 sound stores of six requests each, written by this build, 3207f60 and e3ae1b8, and stopped or killed after 0 to 75 s. Those of e3ae1b8 needed `--keep-all`. Every recovery had the right number of records.
 None of the nine with fine times gave the warning, and the six of those that were sent their requests again stored nothing twice. Of the nine without ids, the three that had been merged gave the warning, which then spoke only of a loss.
 The copying of segments was only read.
+Another engineer killed and recovered sound stores again and again under load, with short lifetimes, and some from earlier releases. No recovery said that ids were lost, and no retry was doubled.

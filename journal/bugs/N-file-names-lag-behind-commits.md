@@ -1,7 +1,7 @@
 # N: A backup of all but `data/` is served without the newer records
 
 - **State:** partly fixed
-- **Test:** `catalog::tests::names::a_file_is_named_by_the_version_of_its_nodes_last_commit`, `catalog::tests::names::a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone`, `accidents::salvage::a_lost_commit_of_records_with_an_identity_is_made_again` (which failed on 79a50df0 as a known issue), `so_is_one_of_a_request_with_a_key` (which failed on 831e09a), `accidents::put_back` (whose other three failed on 08b98cda), `ingest::tests::adoption`; open: `accidents::put_back::known_issue_a_catalog_that_is_rolled_back_with_its_times_lacks_its_last_commit`
+- **Test:** `catalog::tests::names::a_file_is_named_by_the_version_of_its_nodes_last_commit`, `catalog::tests::names::a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone`, `accidents::salvage::a_lost_commit_of_records_with_an_identity_is_made_again` (which failed on 79a50df0 as a known issue), `so_is_one_of_a_request_with_a_key` (which failed on 831e09a), `so_is_one_of_a_log_with_neither`, `accidents::put_back` (whose other three failed on 08b98cda), `ingest::tests::adoption`; open: `accidents::put_back::known_issue_a_catalog_that_is_rolled_back_with_its_times_lacks_its_last_commit`
 
 ## How it showed
 In the check from outside, seeds 58032, 58126 and 58132. `catalog/`, `cluster/`, `watermark/` and `commits/` were put back from a copy that lacked the last 1 to 20 commits, and `data/` stayed as it was.
@@ -31,7 +31,7 @@ A running node was backed up, took one more log without a time, and was killed. 
 ## Cost
 A leader that has just started lists the bucket once more, in the background, and reads the few uploads that it does not know. For that long it answers without them. After a crash, more of the requests that got no answer turn out to be stored.
 It also reads the last commit's copy as it starts, beside its first write. If the catalog has been put back and has such an upload, it reads the last quarter of an hour's flushes.
-A whole store that is copied after a crash counts as put back too. So a log without an identity whose ingester died before its commit is then stored, and is there twice if it was sent again.
+A whole store that is copied after a crash [counts as put back too](N-a-crashed-store-is-taken-for-a-backup.md#still-open). So a log without an identity whose ingester died before its commit is then stored, and is there twice if it was sent again.
 A lock is taken once more for each operation. No request or format changes.
 A catalog that lacks only its last commit is refused, and not mended from `commits/`, if a later upload has that version in its name. That was so before, but only from the next heartbeat on.
 With such a backup, `stratum recover` now sees that `commits/` is old, and asks for `--keep-all`. With that, copies that lacked 2, 5 and 20 commits had every record once.
@@ -72,3 +72,6 @@ Since a starting leader commits undecided uploads, `compaction::a_file_that_was_
 `so_is_one_without_an_identity_if_the_leader_dies_too` kills the leader as well, as the old test did.
 A further engineer tried the adoption with old and new ingesters, eleven kinds of logs, and kills under load. It [doubled a retry that an old node took](N-an-adopted-upload-doubles-an-old-nodes-retry.md), and nothing else.
 `check_uploaded_twice` only hides its upload from the adoption, and is as strict as before. The known issue's test does not wait for an adoption, so it would not notice a cure that runs in the background.
+
+Another engineer left an undecided upload without an identity in real stores. A restart, a takeover, `mv`, `touch`, a lost `cluster/`, an earlier recovery, and upgrades from three releases did not have it committed. [A rewritten manifest and a whole copy did](N-a-crashed-store-is-taken-for-a-backup.md).
+`accidents::put_back` asserts the same count as the known issue's test that it replaced, for three kinds of restore, but waits for it, and uses only folders. So that test's own case, on S3, is back as `so_is_one_of_a_log_with_neither`.

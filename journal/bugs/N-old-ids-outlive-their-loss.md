@@ -16,3 +16,6 @@ Only the epochs that the copy names count, and a recovery's copy names its losse
 
 ## Cost
 If both copies of the checkpoint are lost, the segments of leaders before it are forgotten. Their records are then [known by their rows](N-forgotten-ids-double-retries.md), and the command says so.
+
+## Review
+A second engineer ran random histories of losses, returns and recoveries. No record that was sent again was missing afterwards, and no recovery of a sound store forgot an id.

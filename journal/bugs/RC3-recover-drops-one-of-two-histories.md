@@ -35,6 +35,8 @@ Logs without an identity that are sent again after their file was lost are there
 One of two equal records is still left out if neither has a delivery: both were stored by 831e09a or earlier, for which no fix is possible, or both are logs in different blocks with certain times.
 The latter takes two histories that each got the same line from the same resource, at the same microsecond or nanosecond. A delivery for every block would tell those apart. But it would cost every store room for most of its logs, and double what a client has sent to both histories in different cuts, which is the likelier cause of such rows.
 No format could be right in both cases. Let one history get the block `e x`, and the other `e y`. Either a client cut the records `e`, `x` and `y` anew when it sent them again, or two threads logged `e` in the same nanosecond. The nodes get the same bytes, so whatever they store, one `e` is lost in the second case or doubled in the first.
+That delivery for every block was built, in one line of `note_weakness`, and undone. The known issue's test then kept both records. But on real nodes, 60 logs that one history got in two blocks and the other in three became 120, where they are 60 now.
+To spare those, a recovery would have to compare the two histories block by block, and count a match only where the shared rows have an identity together. That has not been built. It needs the same room in every store.
 A mark of the history in each row, such as its leader's epoch, would cost next to no room. But it would double even what was sent again unchanged, as the runbook advises after every restore.
 The command exits with 3, and the other file stays until it expires.
 
@@ -42,3 +44,4 @@ The command exits with 3, and the other file stays until it expires.
 A second engineer's 126 random recoveries had restores, syncs of several histories and files that were put back. None left out a record of a sound file, and only those that exited with 3 doubled any.
 A third had nodes of c796b1d and 831e09a read and merge rows with deliveries, in a rolling upgrade. SQL, searches, Jaeger and Flight SQL answered as without them, and none showed one. They did cause [a double](N-deliveries-double-a-retry-in-another-history.md).
 The three known issues that became passing tests assert exact counts, and are stricter than they were.
+A fourth checked the argument about `e x` and `e y`. It shows that no format is right in both cases, but not that the loss is the only choice: within one history `e` is stored twice, and no promise forbids that. Hence the attempt above.

@@ -517,3 +517,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-decimal-is-slow-to-become-a-float.md) | A decimal is slow to become a float | fixed | `dialect::decimals::tests::a_decimal_becomes_the_float_that_its_digits_are_read_as` |
 | [N](N-a-plus-and-computed-places.md) | `2 ^ +3 ^ 2` binds otherwise, and `round(d, 1 + 1)` shows ten places | fixed | `sql::scripts::grammar` |
 | [N](N-ilike-misses-a-dotted-i.md) | `ILIKE '%i%'` does not find `İ` | open | `sql::scripts::known_issue_ilike_finds_no_i_in_a_dotted_capital` |
+| [N](N-a-crashed-store-is-taken-for-a-backup.md) | A crashed store is taken for a backup, and an upload whose client had gone is committed | partly fixed | `ingest::tests::adoption`; open: `known_issue_a_crashed_store_that_is_copied_whole_commits_an_upload_without_an_identity` |

@@ -3,23 +3,26 @@
 //! Their bytes may be the same. But a bucket knows when each object arrived in it, and a store writes
 //! these in order: the manifest's copy under `catalog/`, then a leader opens the ledger, then the copy of a
 //! commit, and then the uploads that are named by that commit's version. Any other order shows that
-//! somebody else has put them there.
+//! somebody else has put them there. If the store has to write the manifest's copy again, that says when.
 
 use std::time::Duration;
 
 use futures::future::try_join;
-use stratum_model::{Nanos, ObjectName, Version};
+use stratum_model::{Nanos, ObjectName, SECOND, Version};
 
 use super::commit_copy::CopyName;
 use crate::{
     error::Result,
     identity,
     state::Revision,
+    system::ClusterManifest,
     world::{Bucket, within},
 };
 
 /// A leader's start waits for it.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
+/// From the time that the manifest's copy states until it has arrived.
+const WRITING_TIME_MAX: Nanos = 10 * SECOND;
 
 /// The copy of the last commit that a leader found as it began, and which it soon removes.
 #[derive(Clone, Copy)]
@@ -56,10 +59,12 @@ pub async fn is_put_back(
     upload: &ObjectName,
 ) -> Result<bool> {
     let manifest = async {
-        match identity::check_unmixed(bucket).await? {
-            Some(path) => bucket.arrival(&path).await,
-            None => Ok(None),
-        }
+        let Some(path) = identity::check_unmixed(bucket).await? else {
+            return Ok(None);
+        };
+        let written = ClusterManifest::written_again(bucket, &path).await;
+        let arrived = bucket.arrival(&path).await?;
+        Ok(arrived.filter(|it| Some(it - WRITING_TIME_MAX) > written))
     };
     let (manifest, Some(uploaded)) =
         try_join(manifest, bucket.arrival(&upload.to_string())).await?

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use stratum_model::Nanos;
 
 use crate::{
     error::{CatalogError, Result},
@@ -31,6 +32,9 @@ pub struct ClusterManifest {
     /// Whoever can read the bucket is a peer.
     pub secret: String,
     pub settings: Settings,
+    /// The bucket's time just before the store wrote this copy again. Only the one under `catalog/` says so.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    written_again: Option<Nanos>,
 }
 
 impl ClusterManifest {
@@ -40,6 +44,7 @@ impl ClusterManifest {
             id: format!("{:016x}", rand::random::<u64>()),
             secret: format!("{:032x}", rand::random::<u128>()),
             settings,
+            written_again: None,
         }
     }
 
@@ -146,11 +151,28 @@ impl ClusterManifest {
             return Err(identity::mixed(PATH, other));
         }
         for (path, is_there) in [(PATH, main.is_some()), (&copy_path, copy.is_some())] {
-            if !is_there && self.create(bucket, path).await? {
+            if !is_there && self.dated(bucket, path).await.create(bucket, path).await? {
                 tracing::warn!(path, "wrote the cluster's manifest again: it was not there");
             }
         }
         Ok(())
+    }
+
+    /// To be written again at `path`. A copy that arrives late without saying why is taken for part of a backup.
+    async fn dated(&self, bucket: &dyn Bucket, path: &str) -> Self {
+        Self {
+            written_again: match path {
+                PATH => None,
+                _ => bucket.now().await.ok(),
+            },
+            ..self.clone()
+        }
+    }
+
+    /// When the store itself began to write the copy at `path`, unless that was as it was created, or it
+    /// cannot be read.
+    pub async fn written_again(bucket: &dyn Bucket, path: &str) -> Option<Nanos> {
+        Self::read(bucket, path).await.ok()??.written_again
     }
 
     pub fn is_of_older_format(&self) -> bool {
@@ -166,12 +188,13 @@ impl ClusterManifest {
             format: FORMAT,
             ..self.clone()
         };
-        let bytes = serde_json::to_vec_pretty(&raised).expect("plain data always encodes");
         // The one that is read first comes last, so that an attempt that is cut short is made again.
         for path in [&self.copy_path(), PATH] {
+            let dated = raised.dated(bucket, path).await;
+            let bytes = serde_json::to_vec_pretty(&dated).expect("plain data always encodes");
             // This fails if a later release has raised it further.
             Self::read(bucket, path).await?;
-            (bucket.write(path, bytes.clone().into(), Condition::Always)).await?;
+            (bucket.write(path, bytes.into(), Condition::Always)).await?;
         }
         tracing::warn!(
             from = self.format,

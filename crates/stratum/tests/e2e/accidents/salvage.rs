@@ -585,6 +585,8 @@ async fn started_without_the_commit_of(last: &Export) -> Bed {
     bed.store(last).await;
     let mut newer = without(&copy_of(&bed, "data/").await, &[&first]);
     store.insert(renamed(&first), newer.pop_first().unwrap().1);
+    // S3 tells times in whole seconds.
+    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
     let mut bed = holding(&store).await;
     bed.cluster.start_stopped().await.unwrap();
     bed
@@ -612,4 +614,11 @@ async fn so_is_one_of_a_request_with_a_key() {
     .await;
     bed.store(&last).await;
     assert_eq!(bed.count("logs").await, 11);
+}
+
+#[tokio::test]
+async fn so_is_one_of_a_log_with_neither() {
+    let bed = started_without_the_commit_of(&logs_of("shop", [LogRecord::default()])).await;
+    let count = async || bed.count("logs").await;
+    eventually("it is adopted", count, |it| *it == 11).await;
 }
