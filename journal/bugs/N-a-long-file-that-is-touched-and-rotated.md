@@ -14,7 +14,7 @@ An inode under a new name counted only if the file was unchanged or had grown, a
 It is also presumed to be that of its inode if it has grown or shows a touch, unless the blocks, the notes or, without births, the names show that the inode was used again. The command says when it presumes so.
 
 ## Cost
-A file that is written over with equal long text, keeps its first block, is read or touched in the tick of its last write, and is then rotated [is taken for a copy](N-equal-openings-of-a-file.md#still-open), as it is without the rotation.
+A file that is written over with equal long text, keeps its first block, is read or touched in the tick of its last write, and is then rotated [is taken for a copy](N-equal-openings-of-a-file.md#still-open), as it is without the rotation. `known_issue_a_long_file_that_is_written_over_and_read_in_one_tick_and_rotated_seems_touched` shows that.
 
 ## Still open
 These leave the same files as [a history with new lines](N-a-new-long-file-is-taken-for-a-touched-one.md). So they are stored again, and the command says so. Each of the tester's two scripts still fails for one of the last two.

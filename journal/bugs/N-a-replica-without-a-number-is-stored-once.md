@@ -22,4 +22,4 @@ A copy under such a name is stored again, with a warning, if its times are in wh
 [What is still taken for a copy](N-ingest-takes-peers-for-copies.md#still-open) is a known issue.
 
 ## Review
-A second engineer ran 200 random histories of single files with names such as `ceph-osd.0.log` and `10.0.0.1.log`, upgraded from 08b98cd midway. None lost a line. Three doubled a few lines without dates under `renamecopy`, and the one that was traced does so on 08b98cd too.
+A second engineer ran 200 random histories of single files with names such as `ceph-osd.0.log` and `10.0.0.1.log`, upgraded from 08b98cd midway. None lost a line. Three [doubled a few lines without dates under `renamecopy`](N-renamecopy-is-doubled-file-by-file.md), and the one that was traced does so on 08b98cd too.

@@ -17,4 +17,4 @@ A line that begins with `level` and has its time as JavaScript writes it is the 
 A file whose name begins with a date, and that was partly loaded before, has its further lines under the new service.
 
 ## Review
-A second engineer upgraded 40 files with dated names from c796b1d and 08b98cd, and none was doubled. Docker's lines were read rightly. Without `pid` and `hostname`, pino's lines with a local or a fractional time now have no level; with them, Python's numbers are still taken for pino's.
+A second engineer upgraded 40 files with dated names from c796b1d and 08b98cd, and none was doubled. Docker's lines were read rightly. But [pino's and Python's levels were still confused](N-pinos-and-pythons-levels-are-confused.md), so that rule has changed.

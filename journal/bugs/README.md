@@ -518,3 +518,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-plus-and-computed-places.md) | `2 ^ +3 ^ 2` binds otherwise, and `round(d, 1 + 1)` shows ten places | fixed | `sql::scripts::grammar` |
 | [N](N-ilike-misses-a-dotted-i.md) | `ILIKE '%i%'` does not find `İ` | open | `sql::scripts::known_issue_ilike_finds_no_i_in_a_dotted_capital` |
 | [N](N-a-crashed-store-is-taken-for-a-backup.md) | A crashed store is taken for a backup, and an upload whose client had gone is committed | partly fixed | `ingest::tests::adoption`; open: `known_issue_a_crashed_store_that_is_copied_whole_commits_an_upload_without_an_identity` |
+| [N](N-a-rename-in-one-tick-passes-for-a-copy.md) | A file that is made anew and renamed at once passes for a copy of the last one | open | `ingest::identity::tests::rewrites::known_issue_an_equal_file_that_is_made_anew_and_renamed_in_one_tick_is_taken_for_a_copy` |
+| [N](N-renamecopy-is-doubled-file-by-file.md) | A file that `renamecopy` has rotated twice is stored again if it is loaded alone | open | `ingest::identity::tests::rewrites::known_issue_a_file_that_renamecopy_has_rotated_twice_is_stored_again_if_it_is_loaded_alone` |
+| [N](N-pinos-and-pythons-levels-are-confused.md) | pino's lines lose their level, and Python's get pino's | partly fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |

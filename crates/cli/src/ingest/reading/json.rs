@@ -381,17 +381,20 @@ fn level_in_digits(
         return Some((level::of_syslog(number)?, Needs::Nothing));
     }
     // Python has the same numbers, each for the next higher level.
-    let is_pinos_time = |time: &Value| match time.as_str() {
-        Some(text) => flat.0[0].0 == "level" && is_javascripts_time(text),
-        None => time.is_u64(),
+    let is_first = flat.0[0].0 == "level";
+    let has_host = has("pid") && has("hostname");
+    let is_nodes_time = |time: &Value| match time.as_str() {
+        Some(text) if is_first && is_javascripts_time(text) => true,
+        None if time.is_u64() => true,
+        _ if has_pythons_fraction(time) => has_host && (has("v") || (is_first && has("msg"))),
+        _ => has_host || (is_pinos && has("msg")),
     };
-    let has_other_time = place_of_time.is_some_and(|it| !is_pinos_time(&flat.0[it].1));
-    if has_other_time && !(has("pid") && has("hostname")) {
+    if place_of_time.is_some_and(|it| !is_nodes_time(&flat.0[it].1)) {
         return None;
     }
     // pino's and bunyan's are the tens, between which a program may define its own.
     let needs = match number % 10 {
-        0 if is_of_node || is_pinos || (has("msg") && flat.0[0].0 == "level") => Needs::Nothing,
+        0 if is_of_node || is_pinos || (has("msg") && is_first) => Needs::Nothing,
         _ if is_of_node && (is_pinos || has("v")) => Needs::Nothing,
         0 if has("msg") => Needs::Info,
         _ => return None,
@@ -403,4 +406,15 @@ fn level_in_digits(
 /// It is in UTC, and does not have Python's six decimals.
 fn is_javascripts_time(text: &str) -> bool {
     (text.strip_suffix('Z')).is_some_and(|it| it.rsplit('.').next().is_none_or(|it| it.len() != 6))
+}
+
+/// Its seconds have a comma, or the decimals of Python's clock. JavaScript's has three, or nine.
+fn has_pythons_fraction(time: &Value) -> bool {
+    let text = time.to_string();
+    let clock = text.split_once(':').map_or(&text[..], |it| it.1);
+    clock.split_once(['.', ',']).is_some_and(|(whole, rest)| {
+        let decimals = rest.bytes().take_while(u8::is_ascii_digit).count();
+        let has_comma = clock[whole.len()..].starts_with(',');
+        (4..=7).contains(&decimals) || (has_comma && decimals == 3)
+    })
 }

@@ -334,6 +334,14 @@ fn known_issue_a_listing_in_the_layout_of_a_file_without_levels_is_taken_for_log
     );
 }
 
+/// pino writes the same bytes for a warning.
+#[test]
+#[should_panic(expected = "it is no warning")]
+fn known_issue_a_level_of_pythons_in_a_line_that_pino_could_have_written_is_one_too_low() {
+    let (logs, _) = load(&[r#"{"level":40,"time":"2027-01-01 04:00:00","msg":"failed"}"#]);
+    assert_ne!(level(&logs[0].0), "WARN", "it is no warning");
+}
+
 #[test]
 fn a_time_after_a_level_counts_among_more_lines_that_have_none() {
     let untimed = [("INFO", "INFO: GET /"); 3];

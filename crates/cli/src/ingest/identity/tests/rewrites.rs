@@ -250,3 +250,53 @@ fn known_issue_without_births_a_file_without_dates_that_grows_and_gets_any_name_
         "it is that file"
     );
 }
+
+/// A rename in the tick of the last write leaves no trace, so the file is written under its new name
+/// here. A run sees the same after logrotate's `renamecopy`.
+#[test]
+#[should_panic(expected = "both lines are stored")]
+fn known_issue_an_equal_file_that_is_made_anew_and_renamed_in_one_tick_is_taken_for_a_copy() {
+    let mut disk = Disk::new();
+    disk.load_each(&["job.log"], "failed\n");
+    // Kept elsewhere, so that its inode is not used again.
+    disk.rename("job.log", "deleted/first");
+    let stored = disk.load_each(&["job.log.1"], "failed\n");
+    assert_eq!(stored, 2, "both lines are stored");
+}
+
+/// Returns how many lines are stored if `renamecopy` rotates a loaded file and its successor.
+fn after_two_renamecopies(runs: &[&[&str]]) -> usize {
+    let mut disk = Disk::new();
+    disk.load_each(&["job.log"], "started\n");
+    tick();
+    disk.copy("job.log", "job.log.1", false);
+    disk.rename("job.log", "deleted/first");
+    tick();
+    disk.rename("job.log.1", "job.log.2");
+    disk.append("job.log.1", "failed\n");
+    runs.iter().map(|it| disk.load(it)).last().unwrap()
+}
+
+/// Alone, `job.log.2` looks like a later file that was renamed. Only `job.log.1` shows the copying.
+#[test]
+#[should_panic(expected = "each line is stored once")]
+fn known_issue_a_file_that_renamecopy_has_rotated_twice_is_stored_again_if_it_is_loaded_alone() {
+    assert_eq!(after_two_renamecopies(&[&["job.log.2", "job.log.1"]]), 2);
+    let stored = after_two_renamecopies(&[&["job.log.2"], &["job.log.1"]]);
+    assert!(stored == 2 && knows_births(), "each line is stored once");
+}
+
+/// `touch` leaves the same blocks and times.
+#[test]
+#[should_panic(expected = "both nights are stored")]
+fn known_issue_a_long_file_that_is_written_over_and_read_in_one_tick_and_rotated_seems_touched() {
+    let mut disk = Disk::new();
+    disk.load_each(&["job.log"], &text(0..256, untimed));
+    let block = disk.first_block("job.log");
+    disk.write_over("job.log", &text(0..256, untimed));
+    disk.touch("job.log");
+    disk.rename("job.log", "job.log.1");
+    let stored = disk.load(&["job.log.1"]);
+    let is_shown = block.is_some() && block == disk.first_block("job.log.1") && knows_births();
+    assert!(stored == 512 && is_shown, "both nights are stored");
+}

@@ -1,0 +1,14 @@
+# N: A file that `renamecopy` has rotated twice is stored again if it is loaded alone
+
+- **State:** open
+- **Found by:** a reviewer of the loader's fixes, in 3 of 200 random histories; it repeated on 08b98cd
+- **Test:** `ingest::identity::tests::rewrites::known_issue_a_file_that_renamecopy_has_rotated_twice_is_stored_again_if_it_is_loaded_alone`
+
+## How it showed
+`job.log`, without dates, was loaded. logrotate rotated it twice with `renamecopy`, and `job.log.2` was then loaded alone. Its 3 or 300 lines were stored again, and the command said so. They are stored once if `job.log.1` is named in the same run, or if there is a load after each rotation.
+
+## Cause
+`job.log.2` was born after the noted file's last write, and was renamed. So is a later file with equal lines, which c796b1d [lost](N-equal-openings-of-a-file.md#a-second-pass), though it stores this one once. Only `job.log.1`, which was never renamed, shows that rotation copies. A run looks at a neighbour only if that begins with the same line.
+
+## Still open
+To look at every neighbour would cure this. It was not done, since any `cp job.log job.log.old`, or [a rename in one tick](N-a-rename-in-one-tick-passes-for-a-copy.md), gives the same sign, and more runs would then lose lines. The loss is the worse.
