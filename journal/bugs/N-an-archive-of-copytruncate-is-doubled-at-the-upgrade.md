@@ -12,3 +12,6 @@ c796b1d drops the inode from a note once that file has other text. So the noted 
 
 ## Fix
 The note still has the file's birth, which shows that it is in its place. Of 900 random histories under `copytruncate` that upgrade midway, none doubled a line.
+
+## Review
+The test now changes the note before it is written, and no longer its text afterwards. A second engineer saw that it still fails without the fix.
