@@ -440,7 +440,7 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | While a tenant's claim on the leader's room for ids is unmet, other tenants' calls share a third of that room or more, and those beyond it are sent again | [N](bugs/N-small-tenants-starve-a-claim-on-ids.md) |
 | `collector.sh` is two processes, and restarts the Collector for hard links and linked folders too | [N](bugs/N-the-collectors-script-misses-links.md) |
 | The web UI reads the rows, the histogram and the fields again when only a `stats` step changes | [N](bugs/N-a-new-step-reads-an-old-snapshot.md) |
-| A folder whose `data/` is a link or on another disk has `data/.stratum-disk-…` and `data.elsewhere`, and is not used with the second alone. Each check of a folder takes one more `stat` call. While a network mount of `data/` hangs, so do nodes that take no writes | [N](bugs/N-an-unmounted-data-disk-takes-writes.md) |
+| A folder whose `data/` is a link or on another disk has `data/.stratum-disk-…` and `data.elsewhere`, and is not used with the second alone. Each check of a folder takes two or three more `stat` calls, and for such a folder a change of threads. While a network mount of `data/` hangs, the catalog is not written either | [N](bugs/N-an-unmounted-data-disk-takes-writes.md), [N](bugs/N-a-hung-data-disk-freezes-the-node.md) |
 | A decimal beside a computed `DOUBLE` is a `DOUBLE` in `UNION`, `VALUES`, `coalesce` and their like. A decimal takes longer to become a float, also in arithmetic with a literal. `x ~ a \|\| b` outside a condition is a 400, and so is `NULLS FIRST` in a distinct list of lists. Such lists are sorted, and their statements are not shuffled | [N](bugs/N-a-case-narrows-its-results.md#cost), [N](bugs/N-a-decimal-misses-its-float.md#cost), [N](bugs/N-a-joined-pattern-binds-otherwise.md), [N](bugs/N-distinct-values-come-in-any-order.md) |
 | `stratum ingest` stores a copy again that is named as a replica could be, such as `app.1.log` beside `app.log`, and on XFS a file of under 4 KiB without dates that grows after `cp` has copied it. It says so | [N](bugs/N-a-replica-without-a-number-is-stored-once.md#cost), [N](bugs/N-equal-openings-of-a-file.md#xfs) |
 | The lines of `20270103-app.log` get the service `app`. A numbered level beside a time that pino would not write is only an attribute. JSON within Docker's JSON is parsed, for its level, and gzip or zstd within a text is unpacked, for its end | [N](bugs/N-four-small-misreadings.md), [N](bugs/N-text-is-left-out-as-noise.md) |

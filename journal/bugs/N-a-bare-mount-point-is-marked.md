@@ -20,3 +20,7 @@ An empty `data/` is not marked. Each mark has a random name, which the note stat
 ## Limits
 
 A write that comes before the disk has ever been marked or mounted still goes into the mount point. The disk is then refused, and the runbook says to move those files to it. If they are copied with their mark, both directories pass for the disk.
+
+## Review
+
+A second engineer read it for nodes that mark at once, and for marks that a node remembers, and found nothing.

@@ -16,3 +16,6 @@ There it is an empty value, as it is to the Collector.
 ## Cost
 Such a record differs from what an earlier release made of it. So a request that has one, and is stored by one release and retried on the other, can be stored twice.
 For that reason half a surrogate pair still becomes three U+FFFD, and not one: no valid text is lost by that.
+
+## Review
+A second engineer tried `null` in nested arrays and maps, beside unreadable values, and a million times over. Every item kept its place, or its record was counted as rejected.

@@ -13,3 +13,7 @@ Terms side by side must all hold, so the service had to be `web`, `or` and `pay`
 ## Fix
 A whole value beside another wanted term in a field's brackets is refused, with the way to write it. So is a lone word there that has a `,` or a `|`.
 That leaves out `body`, which has many words, and a list after the `=` of a name that is no column's, which logs have. A pasted line that is refused so is found as one text.
+
+## Review
+A second engineer compared 74 searches and pasted lines with 08b98cd. No pasted line was lost, and more are found. Only redundant lists, such as `code:(500 >400)`, were right before and are refused.
+`-code=(500, 503)` is taken for a text, as the guide says, and a comma beside an `OR`, as in `(web, OR pay)`, is still part of its value.

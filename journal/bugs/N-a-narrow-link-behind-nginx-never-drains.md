@@ -15,3 +15,6 @@ The 1 MiB may also come of all the node's bodies that have been arriving for ove
 
 ## Cost
 A client that trickles 4 KiB a minute is waited for as long as other slow bodies bring that much. It could have that before, by sending them itself. Each piece of a body costs a reading of the clock.
+
+## Review
+A second engineer trickled 900 bodies into a node of 1 GiB. Over 500 kept each other alive, where 08b98cd cut them off after a minute. Ordinary writes beside them took 0.1 s, and the node's memory was the same.

@@ -18,7 +18,7 @@ If `data/` is a link or on another device, a write leaves a mark in it and then 
 
 ## Cost
 
-One `stat` call in each check of a folder. While a network mount of `data/` hangs, that call hangs `/ready` and soon the whole node, as only uploads did before. Whoever replaces the disk, or moves its files without the hidden one, must delete the note, as the refusal says.
+One `stat` call in each check of a folder. While a network mount of `data/` hangs, [so does that call](N-a-hung-data-disk-freezes-the-node.md). Whoever replaces the disk, or moves its files without the hidden one, must delete the note, as the refusal says.
 
 ## Limits
 

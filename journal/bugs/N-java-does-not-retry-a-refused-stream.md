@@ -12,3 +12,6 @@ The refusal is made before any route is chosen, and relied on clients to read a 
 
 ## Fix
 A request whose `Content-Type` is gRPC's gets a 200 with `grpc-status: 14` in its headers, as from every other refusal.
+
+## Review
+A second engineer flooded a node with 25,000 calls. Each refusal was one frame of headers that ended its stream, and Python's gRPC read `UNAVAILABLE`.

@@ -521,3 +521,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-rename-in-one-tick-passes-for-a-copy.md) | A file that is made anew and renamed at once passes for a copy of the last one | open | `ingest::identity::tests::rewrites::known_issue_an_equal_file_that_is_made_anew_and_renamed_in_one_tick_is_taken_for_a_copy` |
 | [N](N-renamecopy-is-doubled-file-by-file.md) | A file that `renamecopy` has rotated twice is stored again if it is loaded alone | open | `ingest::identity::tests::rewrites::known_issue_a_file_that_renamecopy_has_rotated_twice_is_stored_again_if_it_is_loaded_alone` |
 | [N](N-pinos-and-pythons-levels-are-confused.md) | pino's lines lose their level, and Python's get pino's | partly fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
+| [N](N-a-hung-data-disk-freezes-the-node.md) | While the mount of `data/` hangs, so does the whole node | fixed | `folder_hang::tests::a_disk_that_hangs_holds_up_only_the_requests_to_the_folder` |

@@ -79,7 +79,7 @@ impl Bucket {
     /// go on as a last one does, until one has ended.
     pub async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
         if let Some(folder) = &self.backend.folder {
-            let has_room = folder.check_room(object.kind, bytes.len() as u64);
+            let has_room = folder.ask_for_room(object.kind, bytes.len() as u64).await;
             has_room.map_err(|error| StoreError::Unavailable(error.to_string()))?;
         }
         let (path, bytes) = (&path(object), &bytes);

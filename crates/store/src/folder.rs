@@ -35,7 +35,7 @@ use object_store::{
 use parking_lot::Mutex;
 use stratum_model::Kind;
 
-use crate::{folder_disk, folder_links, folder_listing::FolderListing, folder_write};
+use crate::{folder_disk, folder_hang, folder_links, folder_listing::FolderListing, folder_write};
 
 /// Any one of them may be lost, or be set aside by a recovery.
 const MAIN_DIRECTORIES: [&str; 3] = ["cluster", "catalog", "data"];
@@ -57,6 +57,7 @@ pub(crate) struct Root {
     /// Each as it was first seen.
     main: [OnceLock<Directory>; MAIN_DIRECTORIES.len()],
     mark: folder_disk::Mark,
+    pub looks: folder_hang::Looks,
 }
 
 #[derive(Debug)]
@@ -109,7 +110,7 @@ impl Disk {
 }
 
 impl Root {
-    pub fn check(&self) -> io::Result<()> {
+    fn check_itself(&self) -> io::Result<()> {
         if !self.itself.is_in_place()? || self.is_emptied()? {
             return Err(io::Error::other(format!(
                 "{} has been moved, emptied, replaced or unmounted: put it back, or restart this \
@@ -117,6 +118,12 @@ impl Root {
                 self.path.display()
             )));
         }
+        Ok(())
+    }
+
+    /// Blocks for as long as the disk of `data/` hangs.
+    pub fn check(&self) -> io::Result<()> {
+        self.check_itself()?;
         self.mark.check(&self.path)?;
         for (name, seen) in MAIN_DIRECTORIES.iter().zip(&self.main) {
             if seen.get().is_none()
@@ -128,9 +135,41 @@ impl Root {
         Ok(())
     }
 
+    /// What it says of the disk of `data/` may be from the call before.
+    pub fn check_at_once(self: &Arc<Self>) -> io::Result<()> {
+        if !folder_disk::is_noted(&self.path) {
+            return self.check();
+        }
+        self.check_itself()?;
+        let root = self.clone();
+        self.looks.glance(move || root.check())
+    }
+
+    /// Leaves the runtime's thread only if `data/` lies elsewhere.
+    async fn look(
+        self: &Arc<Self>,
+        look: impl FnOnce(&Self) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        if !folder_disk::is_noted(&self.path) {
+            return look(self);
+        }
+        let root = self.clone();
+        self.looks.wait_for(move || look(&root)).await
+    }
+
+    async fn confirm(self: &Arc<Self>) -> Result<()> {
+        self.look(Self::check).await.map_err(failed)
+    }
+
+    pub async fn ask_for_room(self: &Arc<Self>, kind: Kind, bytes: u64) -> io::Result<()> {
+        let look = self.look(move |root| root.check_room(kind, bytes));
+        let answer = tokio::time::timeout(folder_hang::SILENCE_MAX, look).await;
+        answer.unwrap_or_else(|_| Err(folder_hang::silence()))
+    }
+
     /// Fails if a data file or a derived object of so many `bytes` would take the disk's reserve. Only
     /// writes of the catalog, the ids and a checkpoint can make room, by expiring files.
-    pub fn check_room(&self, kind: Kind, bytes: u64) -> io::Result<()> {
+    fn check_room(&self, kind: Kind, bytes: u64) -> io::Result<()> {
         // Its directory may be a link to another disk, or may not be there yet.
         let mut paths = [self.path.join(kind.folder()), self.path.clone()].into_iter();
         let Some((disk, path)) = paths.find_map(|it| Some((statvfs(&it).ok()?, it))) else {
@@ -176,15 +215,16 @@ impl Folder {
                 itself: Directory::open(path.clone())?,
                 main: Default::default(),
                 mark: Default::default(),
+                looks: Default::default(),
                 path,
             }),
         })
     }
 
     async fn in_place<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
-        self.root.check().map_err(failed)?;
+        self.root.confirm().await?;
         let result = request.await;
-        self.root.check().map_err(failed)?;
+        self.root.confirm().await?;
         result
     }
 
@@ -195,7 +235,10 @@ impl Folder {
     ) -> BoxStream<'static, Result<T>> {
         let root = self.root.clone();
         let items = items.map_ok(Some).chain(stream::iter([Ok(None)]));
-        let check = move |item| future::ready(root.check().map(|()| item).map_err(failed));
+        let check = move |item| {
+            let root = root.clone();
+            async move { root.confirm().await.map(|()| item) }
+        };
         items.try_filter_map(check).boxed()
     }
 
@@ -332,7 +375,7 @@ impl ObjectStore for Folder {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let found = self.files.get_opts(path, options).await;
         if found.is_err() {
-            self.root.check().map_err(failed)?;
+            self.root.confirm().await?;
         }
         found
     }

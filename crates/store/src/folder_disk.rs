@@ -33,7 +33,7 @@ pub(crate) struct Mark(Mutex<Option<PathBuf>>);
 impl Mark {
     pub fn check(&self, root: &Path) -> io::Result<()> {
         let known = self.0.lock().clone();
-        if known.is_some_and(|it| it.exists()) || !root.join(NOTE).exists() {
+        if !is_noted(root) || known.is_some_and(|it| it.exists()) {
             return Ok(());
         }
         let find = || {
@@ -55,6 +55,11 @@ impl Mark {
     }
 }
 
+/// Whether `data/` is known to lie elsewhere. It does not touch that disk.
+pub(crate) fn is_noted(root: &Path) -> bool {
+    root.join(NOTE).exists()
+}
+
 fn is_mark(path: &str) -> bool {
     (path.strip_prefix(MARK)).is_some_and(|it| u64::from_str_radix(it, 16).is_ok())
 }
@@ -62,7 +67,7 @@ fn is_mark(path: &str) -> bool {
 /// Leaves the mark and the note, if `data/` lies elsewhere and has been used.
 pub(crate) fn mark(root: &Path) -> io::Result<()> {
     let (data, own) = (fs::symlink_metadata(root.join(DATA))?, fs::metadata(root)?);
-    if (!data.is_symlink() && data.dev() == own.dev()) || root.join(NOTE).exists() {
+    if (!data.is_symlink() && data.dev() == own.dev()) || is_noted(root) {
         return Ok(());
     }
     let entries = fs::read_dir(root.join(DATA))?.flatten();

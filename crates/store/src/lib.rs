@@ -19,6 +19,7 @@ mod error;
 pub mod faulty;
 mod folder;
 mod folder_disk;
+mod folder_hang;
 mod folder_links;
 mod folder_listing;
 pub mod folder_owner;
@@ -142,7 +143,7 @@ impl Store {
     /// Fails if the store is a folder that is no longer at its path, or lacks the disk of its `data/`, as
     /// then every request does.
     pub fn check_in_place(&self) -> std::io::Result<()> {
-        (self.bucket.backend.folder.as_ref()).map_or(Ok(()), |root| root.check())
+        (self.bucket.backend.folder.as_ref()).map_or(Ok(()), |root| root.check_at_once())
     }
 
     /// Makes sure that the bucket can be written, and that it honours conditional PUTs.
