@@ -464,3 +464,4 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | `collector.sh` needs a Collector that knows the feature gate `service.partialReload`, which is alpha in 0.165 | [N](bugs/N-a-reload-of-the-collector-skips-the-rewind.md) |
 | `d / 1000.0` of a decimal takes about 12 times as long as on 08b98cd, `d * 0.001` six times, and `d::float8` two to three times | [N](bugs/N-a-decimal-is-slow-to-become-a-float.md#cost) |
 | The manifest's copy has a new field if the store has written it again, which takes a reading of the bucket's clock | [N](bugs/N-a-crashed-store-is-taken-for-a-backup.md) |
+| A damaged file that no checkpoint listed stays in `data/` after a recovery | [N](bugs/N-a-sound-copy-of-a-recent-file-is-deleted.md#cost) |

@@ -12,3 +12,6 @@ A node of c796b1d and a new one were each sent the same 20 spans, and stored 40.
 
 ## Fix
 A span gets its former id too, where that differs (`dedup/src/identity/former.rs`).
+
+## Review
+A second engineer sent such spans to both an old node, of c796b1d or 831e09a, and a new one, and some again after recoveries. Each was stored once.

@@ -21,3 +21,6 @@ Files of a copy that bear those versions go after the grace, as they did in form
 A tester of 08b98cda found it again, in four of six stores whose new leader was killed before its next write. The record was durable only with that write, and did not cover the version before the epoch's first.
 It now covers that. If the ledger lacks it, the leader writes a version at once, and holds the old node's call until that is durable (`leader/epochs.rs`).
 It holds it for at most half a second, since the node would take a longer silence for its death. So the case needs a write that is slower than that, and a leader that dies in it.
+
+## Review
+A second engineer read the change for a new leader, and ran its case again on real nodes. It held.

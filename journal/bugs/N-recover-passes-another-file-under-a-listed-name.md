@@ -1,8 +1,9 @@
 # N: `stratum recover` passes a sound file that has taken another's name
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a tester of 08b98cda, by reading
-- **Test:** `accidents::salvage::another_sound_file_under_a_listed_name_counts_as_damage`. On real nodes the case fails on 08b98cda, and holds with the fix
+- **Test:** `accidents::salvage::another_sound_file_under_a_listed_name_counts_as_damage`. On real nodes the case fails on 08b98cda, and holds with the fix.
+  For what is open, `known_issue_files_that_have_swapped_their_names_are_left_out_by_the_first_recovery`
 
 ## How it showed
 One data file was copied over another that a checkpoint listed. The recovery exited with 0, also with `--keep-all`. Every query then failed, and the lost records got a 503 when they were sent again.
@@ -17,3 +18,11 @@ Of newer files `commits/` has only the names. So a flush now says under which na
 
 ## Limits
 Merged files do not say that, nor do flushes of 831e09a or earlier. If one is copied over a file that no checkpoint lists yet, only the lineages and the number of records can show it.
+
+## Still open
+If two files swap their names, or one is moved over another, the misplaced file is the only one with its records. `--keep-all` names it as damaged, leaves it out and exits with 3. Before the fix it kept those that no checkpoint listed.
+A second `--keep-all`, after a node has run, keeps them as files of another history. To do so at once, one name would have to stand for a lost file and for a stranger in the same plan. That was not tried.
+
+## Review
+A second engineer ran 19 random histories with files of e3ae1b8, c796b1d and 831e09a: old and new recoveries, copies to another folder, lost checkpoints and `verify --repair`. No file in its own place was taken for another, and c796b1d and 831e09a served and recovered the new flushes.
+That found what is still open, and [an older loss](N-a-sound-copy-of-a-recent-file-is-deleted.md).

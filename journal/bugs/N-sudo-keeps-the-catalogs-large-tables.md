@@ -15,3 +15,6 @@ The parts are gathered, and written as any other file is (`store/src/folder.rs`)
 
 ## Cost
 In a folder, a table of about 32 MiB at most is in memory until it is whole.
+
+## Review
+A second engineer only read the change, and found no fault.

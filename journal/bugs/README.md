@@ -503,7 +503,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-the-collector-acknowledges-json-that-it-skips.md) | The Collector acknowledges JSON that it does not read | open | `go::collector::values::known_issue_a_second_json_document_is_dropped` |
 | [N](N-a-bare-mount-point-is-marked.md) | A disk that is late at an upgrade is refused, and its mount point passes for it from then on | fixed | `folder_disk::tests::a_mount_point_that_was_used_before_its_disk_came_does_not_pass_for_the_disk` |
 | [N](N-a-span-whose-service-is-a-map-is-doubled.md) | A span whose `service.name` is a map is doubled across an upgrade | fixed | `identity::tests::a_span_whose_service_is_an_unsorted_map_has_its_former_id_too` |
-| [N](N-recover-passes-another-file-under-a-listed-name.md) | `stratum recover` passes a sound file that has taken another's name | fixed | `accidents::salvage::another_sound_file_under_a_listed_name_counts_as_damage` |
+| [N](N-recover-passes-another-file-under-a-listed-name.md) | `stratum recover` passes a sound file that has taken another's name | partly fixed | `accidents::salvage::another_sound_file_under_a_listed_name_counts_as_damage` |
 | [N](N-sudo-keeps-the-catalogs-large-tables.md) | Large tables that `sudo stratum recover` writes stay root's | fixed | `folder::tests::what_root_uploads_in_parts_is_the_folders_owners` |
 | [N](N-an-old-node-refuses-numbers-after-a-cold-start.md) | Old and new nodes refuse each other's snapshots after all catalog nodes were down | open | `catalog::tests::upgrade::known_issue_a_leader_that_followed_no_other_has_numbers_that_an_old_node_lacks` |
 | [N](N-a-long-list-holds-the-collector-up.md) | A long list in one record holds its batch up at the Collector | fixed | `go::collector::values::a_long_list_holds_no_batch_up` |
@@ -522,3 +522,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-renamecopy-is-doubled-file-by-file.md) | A file that `renamecopy` has rotated twice is stored again if it is loaded alone | open | `ingest::identity::tests::rewrites::known_issue_a_file_that_renamecopy_has_rotated_twice_is_stored_again_if_it_is_loaded_alone` |
 | [N](N-pinos-and-pythons-levels-are-confused.md) | pino's lines lose their level, and Python's get pino's | partly fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
 | [N](N-a-hung-data-disk-freezes-the-node.md) | While the mount of `data/` hangs, so does the whole node | fixed | `folder_hang::tests::a_disk_that_hangs_holds_up_only_the_requests_to_the_folder` |
+| [N](N-a-sound-copy-of-a-recent-file-is-deleted.md) | The sound copy of a recent damaged file is ignored, and then deleted | fixed | `accidents::salvage::a_sound_copy_is_kept_in_the_place_of_a_damaged_file_that_no_checkpoint_listed` |

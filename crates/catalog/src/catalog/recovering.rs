@@ -516,8 +516,12 @@ impl<'a> Rebuilt<'a> {
             .clone()
             .for_each(|it| _ = compared.remove(&it.unique));
         // A sound copy may be put in the place of a damaged file, and must then be a stranger.
-        let present = remains.present.iter();
-        let files = listed.chain(present.filter(|it| !self.recovery.unreadable.contains(it)));
+        let damaged = self.recovery.doubts.iter().filter_map(|it| match it {
+            Doubt::Damaged(file) => Some(file),
+            _ => None,
+        });
+        let given_up: HashSet<_> = damaged.chain(&self.recovery.unreadable).collect();
+        let files = listed.chain(remains.present.iter().filter(|it| !given_up.contains(it)));
         let files = files.filter(|it| !provenance::has_file(&baseline.file_epochs, it));
         let files = files
             .map(|it| it.unique)

@@ -67,6 +67,9 @@ pub struct Oracle {
     /// What was put back after a recovery had given it up, and then left out for equal rows. Those are no
     /// proof, so it is kept until it expires.
     pub put_back: HashSet<ObjectName>,
+    /// What a recovery has named as damaged, and had no entry for. It is kept until it expires, for a
+    /// sound copy may take its place.
+    pub given_up: HashSet<String>,
     /// Whether a node may have heard of versions of a copy of the store.
     pub has_copies: bool,
     pub objects: BTreeMap<ObjectName, Vec<Row>>,
@@ -553,6 +556,7 @@ impl Oracle {
             .keys()
             .filter(|object| !needed.contains(object) && !self.foreign.contains(object))
             .filter(|object| !self.put_back.contains(object))
+            .filter(|object| !self.given_up.contains(&object.to_string()))
             .collect();
         assert!(left.is_empty(), "never collected {left:?}");
         let last = self

@@ -34,6 +34,7 @@ use crate::{
     catalog::recover_in,
     leader::{CopyName, rows},
     provenance::Baseline,
+    rebuild::Doubt,
     state::Head,
 };
 
@@ -265,6 +266,7 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     }
 
     let mut recovery = outcome.unwrap();
+    note_given_up(universe, &recovery);
     if recovery.refused > 0 {
         universe.note("recovery that leaves out a refused request");
     }
@@ -283,6 +285,7 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
         universe.oracle.lock().check_recovery(&head, &recovery);
         (universe.oracle.lock().put_back).extend(recovery.unreadable);
         recovery = recover(cluster, InDoubt::KeepAll).await.unwrap();
+        note_given_up(universe, &recovery);
     }
     let stored = universe.stored.lock();
     if (stored.id_segments.keys()).any(|it| !intact.segments.contains_key(it)) && !has_lost_ids {
@@ -293,6 +296,15 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     let mut oracle = universe.oracle.lock();
     oracle.recovered(&head, &recovery, has_lost_ids);
     (oracle.put_back).retain(|it| baseline.compared.contains(&it.unique));
+}
+
+/// Those that an attempt gave up before it was killed are among the `damaged`.
+fn note_given_up(universe: &Universe, recovery: &Recovery) {
+    let named = recovery.doubts.iter().filter_map(|it| match it {
+        Doubt::Damaged(file) if !recovery.unreadable.contains(file) => Some(file.to_string()),
+        _ => None,
+    });
+    (universe.oracle.lock().given_up).extend(named.chain(recovery.damaged.clone()));
 }
 
 /// Returns whether there were any, which a second recovery must then take in. A recovery must name each

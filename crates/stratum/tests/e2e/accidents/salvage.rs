@@ -196,6 +196,37 @@ async fn another_sound_file_under_a_listed_name_counts_as_damage() {
 }
 
 #[tokio::test]
+async fn a_sound_copy_is_kept_in_the_place_of_a_damaged_file_that_no_checkpoint_listed() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    store_batch(&bed, 0).await;
+    store_batch(&bed, 1).await;
+    stop(&mut bed).await;
+    let (name, sound) = copy_of(&bed, "data/").await.pop_first().unwrap();
+    let cut = sound[..100].to_vec();
+    put_all(&bed, &Objects::from([(name.clone(), cut)])).await;
+    recover_in_doubt(&bed, &name).await;
+    put_all(&bed, &Objects::from([(name, sound)])).await;
+    let (code, said) = run(&bed, "recover", &["--keep-all"]).await;
+    assert_eq!(code, 3, "{said}");
+    assert_eq!(census(bed).await, census_of(20));
+}
+
+#[tokio::test]
+#[should_panic(expected = "are left out")]
+async fn known_issue_files_that_have_swapped_their_names_are_left_out_by_the_first_recovery() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    store_batch(&bed, 0).await;
+    store_batch(&bed, 1).await;
+    stop(&mut bed).await;
+    let files = copy_of(&bed, "data/").await;
+    let swapped = files.keys().cloned().zip(files.values().rev().cloned());
+    put_all(&bed, &swapped.collect()).await;
+    run(&bed, "recover", &["--keep-all"]).await;
+    let is_whole = census(bed).await == census_of(20);
+    assert!(is_whole, "their records are left out");
+}
+
+#[tokio::test]
 async fn a_merge_that_was_never_committed_is_not_kept_without_a_word() {
     let mut bed = Bed::start([node_with_grace("all", "1h")]).await;
     let foreign = [
