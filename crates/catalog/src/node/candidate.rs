@@ -239,7 +239,10 @@ async fn hold(
     let outdone = async {
         until_it_may_resign(resigned.outdone).await;
         link.health.wait_until(Health::should_hand_over).await;
-        resigned.outdone = Some(host.now());
+        // Without the bucket it loses the lease anyway, so that is no choice that it could repeat.
+        if !link.health.read(Health::has_lost_bucket) {
+            resigned.outdone = Some(host.now());
+        }
     };
     let leaving = async {
         link.is_leaving.wait_until(|it| *it).await;

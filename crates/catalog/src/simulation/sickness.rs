@@ -3,6 +3,8 @@
 //! `story` adds them to the random faults, for the oracle to judge. The scenarios say how soon each
 //! is noticed, and that a fault which all nodes share makes none of them sick.
 
+mod resignations;
+
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;

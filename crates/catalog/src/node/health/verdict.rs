@@ -144,9 +144,13 @@ impl Health {
         &self.better_peers
     }
 
+    pub fn has_lost_bucket(&self) -> bool {
+        self.silent_rounds >= ROUNDS
+    }
+
     /// Why a write would only wait and then fail, if it would.
     pub fn obstacle_to_writes(&self) -> Option<String> {
-        if self.silent_rounds >= ROUNDS {
+        if self.has_lost_bucket() {
             return Some("the bucket does not answer this node".into());
         }
         let is_cut_off = self.ailment == Some(Ailment::CutOff) && self.good_rounds == 0;

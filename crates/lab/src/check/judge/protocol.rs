@@ -12,6 +12,9 @@ use crate::check::promise::Promise;
 use crate::check::route::Route;
 use crate::client::equal_records_in;
 
+const DISPUTED_EXPIRY: &str =
+    "InvalidArgument: the clocks of the leader and the bucket disagree on which records have expired";
+
 /// How an error says that a file is not as the catalog has it.
 const DAMAGE_WORDS: [&str; 7] = [
     "not found",
@@ -147,6 +150,13 @@ pub fn check_readings(facts: &Facts, findings: &mut Findings) {
             Reply::Failure { status: 410, .. } if reading.pinned.is_some() => {
                 findings.expect(Promise::SnapshotLifetime, !is_alive(reading), evidence);
             }
+            // Flight cannot mark an answer as stale, so it ends with this error.
+            Reply::Failure { error, .. }
+                if reading.route == Route::Flight && error.contains(DISPUTED_EXPIRY) =>
+            {
+                let has_cause = is_during(&[FaultKind::BucketClock], facts, reading);
+                findings.expect(Promise::QueryStatus, has_cause, evidence);
+            }
             Reply::Failure {
                 status,
                 error,
@@ -176,11 +186,12 @@ pub fn speaks_of_damage(error: &str) -> bool {
 }
 
 fn is_during_damage(facts: &Facts, reading: &Reading) -> bool {
-    let mut damage = facts
-        .faults
-        .iter()
-        .filter(|f| matches!(f.kind, FaultKind::FlippedBytes | FaultKind::LostFile));
-    damage.any(|fault| {
+    is_during(&[FaultKind::FlippedBytes, FaultKind::LostFile], facts, reading)
+}
+
+fn is_during(kinds: &[FaultKind], facts: &Facts, reading: &Reading) -> bool {
+    let mut faults = facts.faults.iter().filter(|it| kinds.contains(&it.kind));
+    faults.any(|fault| {
         fault.during.start < reading.during.end && reading.during.start < fault.during.end
     })
 }

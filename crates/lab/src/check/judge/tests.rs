@@ -492,6 +492,22 @@ fn failures_are_honest() {
 }
 
 #[test]
+fn only_flight_may_fail_for_a_disputed_expiry_and_only_while_the_buckets_clock_is_wrong() {
+    let refused = |route| {
+        let error = "InvalidArgument: the clocks of the leader and the bucket disagree on which \
+                     records have expired, so this answer may lack some";
+        let Event::Asked(reading) = failed(10.0, None, 500, error) else {
+            unreachable!()
+        };
+        Event::Asked(Reading { route, ..reading })
+    };
+    let clock = |during| fault(FaultKind::BucketClock, during);
+    check(&[refused(Route::Flight), clock(9.0..12.0)], &[]);
+    check(&[refused(Route::Flight), clock(5.0..8.0)], &[QueryStatus]);
+    check(&[refused(Route::Usual), clock(9.0..12.0)], &[QueryStatus]);
+}
+
+#[test]
 fn lateness_is_neither_an_outage_nor_a_partial_answer() {
     use FaultKind::{ClockWeeks, KillNode, LostFile, Overload, PauseLeader, StoreHangs};
     let partial = amended(saw(50.0, 5, &[]), |reading, answer| {
