@@ -2,6 +2,21 @@
 
 Every run of `stratum-lab check` since the fixes in [bugs/](bugs/README.md) began, but for [overload](overload.md). Earlier ones are in [checker.md](checker.md).
 
+## On 6fbf685
+The machine's load average was 80 to 150. No record was lost or doubled, and no answer was wrong. On 08b98cd an hour's `soak` passed, with seed 74001 and 41.4M records.
+
+| scenario | seeds | faults | records | outcome |
+|---|---|--:|--:|---|
+| `mixed` | 74010, 74011 | 140 | 17.3M | passed |
+| `accidents` | 74020 | 50 | 7.3M | **failed** `QueryStatus`, by the judge's mistake |
+| `oddities` | 74030 | 100 | 1.1M | passed |
+| `failover` | 74040 | 15 | 3.6M | passed |
+| `sickness` | 74050 | 8 | 2.5M | **failed** `LeadMoves` and `StepsAside` |
+| `shuffles` | 74060 | 30 | 2.3M | passed |
+
+- **74020:** while the bucket's clock was wrong, two Flight queries ended with the error that [the guarantees](../docs/guarantees.md) name for a disputed expiry. The judge did not know it. It now accepts that one error, over Flight and during that fault, and passes the same history.
+- **74050** found [a slow leader that did not hand over](bugs/N-a-lost-bucket-uses-up-a-resignation.md). In the same run a leader that had lost its peers was seen to be ready for 5.45 s, where 5 are promised. The cause of that is not known.
+
 ## On ed3cd31
 The machine was busy with other work. `overload` and `soak` were not run.
 

@@ -8,8 +8,13 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - Where files have no time of birth, `stratum ingest` doubles more copies, mirrors and archives that kept their time. With `TMPDIR` on bindfs, seven tests of `ingest::identity` fail for that, all for doubled lines. They pass on ext4 and tmpfs.
 - `((n / 2.0) ^ 1)::int` rounds a half to even, as a `DOUBLE` does, and so does a decimal in a `UNION` with such a power. In PostgreSQL both are decimals.
 - In random set operations, `-(time - time::date)` and an output with the name of another column now and then got a 400 in DataFusion's words. `f = 1 OR …` with 300 terms over a subquery takes seconds to plan, and took 0.1 s on c796b1d.
+- `-service:(web;pay)` and `-service:(web, OR pay)` do not exclude `web`, since the punctuation is read as part of the value.
+- A decimal beside `extract(epoch …)` is a float, so `% 1` of it shows a float's noise.
+- On a disk of 12 MiB, with a grace of 20 s, the catalog used up its reserve and could write no more. At 24 MiB the runbook's steps worked.
+- Once, on a very busy machine, a leader that had lost its peers was ready for 5.45 s ([seed 74050](lab-runs.md)).
 - `stddev` in a sliding window takes about eight times as long.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.
 
 **From reading**
+- A leader that began under a clock from before the store was made may [take the store for a backup](bugs/N-a-crashed-store-is-taken-for-a-backup.md). And `forget_shared` may double a partly kept upload that is then committed.
 - Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.

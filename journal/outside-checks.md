@@ -338,6 +338,13 @@ So the overload was reached, and its refusals were judged under R1 and B7, which
 | the 99 cases of the earlier bugs, on ed3cd31 | 98 held. `half-written-files-stay-in-a-folder` again showed nothing |
 | the recorder, seed 70107, on ed3cd31 | 11,546,701 records acknowledged, through 52 faults and 21 changes of leader. Only G1 and G3 broke. Vacuous for "floods told 429" |
 
+## Runs on 6fbf685
+| set | outcome |
+| --- | --- |
+| the 143 cases of the bugs found in c796b1d | 141 held. Two **broke**, both in the Collector: CL4's full disk, which starts it without the script, and CL6's banner across an upgrade |
+| the 99 cases of the earlier bugs | 98 held. `half-written-files-stay-in-a-folder` again showed nothing |
+| the recorder, seed 70108 | 8,720,569 records acknowledged, through 52 faults and 16 changes of leader. Only G1 and G3 broke. Vacuous for "floods told 429", H4, H6 and H7 |
+
 ## An upgrade from c796b1d under load
 The steps were those of [the guide](../docs/guide.md#6-upgrading), [the loader](../docs/cli.md#upgrading) and [the Collector](../docs/collector.md#upgrading), in that order.
 Meanwhile four clients sent seven kinds of request and repeated them, whole and cut. A program sent logs and spans through the Collector, which also tailed three files.

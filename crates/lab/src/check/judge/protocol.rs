@@ -12,8 +12,7 @@ use crate::check::promise::Promise;
 use crate::check::route::Route;
 use crate::client::equal_records_in;
 
-const DISPUTED_EXPIRY: &str =
-    "InvalidArgument: the clocks of the leader and the bucket disagree on which records have expired";
+const DISPUTED_EXPIRY: &str = "InvalidArgument: the clocks of the leader and the bucket disagree on which records have expired";
 
 /// How an error says that a file is not as the catalog has it.
 const DAMAGE_WORDS: [&str; 7] = [
@@ -186,7 +185,11 @@ pub fn speaks_of_damage(error: &str) -> bool {
 }
 
 fn is_during_damage(facts: &Facts, reading: &Reading) -> bool {
-    is_during(&[FaultKind::FlippedBytes, FaultKind::LostFile], facts, reading)
+    is_during(
+        &[FaultKind::FlippedBytes, FaultKind::LostFile],
+        facts,
+        reading,
+    )
 }
 
 fn is_during(kinds: &[FaultKind], facts: &Facts, reading: &Reading) -> bool {
