@@ -524,3 +524,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-hung-data-disk-freezes-the-node.md) | While the mount of `data/` hangs, so does the whole node | fixed | `folder_hang::tests::a_disk_that_hangs_holds_up_only_the_requests_to_the_folder` |
 | [N](N-a-sound-copy-of-a-recent-file-is-deleted.md) | The sound copy of a recent damaged file is ignored, and then deleted | fixed | `accidents::salvage::a_sound_copy_is_kept_in_the_place_of_a_damaged_file_that_no_checkpoint_listed` |
 | [N](N-a-lost-bucket-uses-up-a-resignation.md) | A slow leader does not hand over if it lost the bucket in the last five minutes | fixed | `simulation::sickness::resignations::a_leader_that_had_lost_the_bucket_still_hands_over_when_it_is_slow` |
+| [N](N-a-power-rounds-a-half-to-even.md) | A power of a decimal rounds a half to even | fixed | `sql::scripts::case_types` |

@@ -28,8 +28,18 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<E
         if let Some(power) = powers::of_decimals(left, right, schema) {
             return Some(power);
         }
-        for operand in [&mut *left, &mut *right] {
-            *operand = cast(std::mem::take(operand), DataType::Float64);
+        // A power of integers is a float in PostgreSQL. Beside a `DOUBLE`, which may stand for a decimal,
+        // a number is only coerced.
+        let types = [&*left, &*right].map(|it| it.get_type(schema).ok());
+        let has_double = types.contains(&Some(DataType::Float64));
+        for (operand, from) in [&mut *left, &mut *right].into_iter().zip(types) {
+            *operand = match (std::mem::take(operand), from) {
+                (it, Some(DataType::Float64)) => it,
+                (it, Some(from)) if has_double && from.is_numeric() => {
+                    implied(it, DataType::Float64)
+                }
+                (it, _) => cast(it, DataType::Float64),
+            };
         }
     }
     if matches!(
