@@ -13,8 +13,9 @@ The machine's load average was 80 to 150. No record was lost or doubled, and no 
 | `failover` | 74040 | 15 | 3.6M | passed |
 | `sickness` | 74050 | 8 | 2.5M | **failed** `LeadMoves` and `StepsAside` |
 | `shuffles` | 74060 | 30 | 2.3M | passed |
+| `outage` | 74070 | 1 | 0.3M | passed |
 
-- **74020:** while the bucket's clock was wrong, two Flight queries ended with the error that [the guarantees](../docs/guarantees.md) name for a disputed expiry. The judge did not know it. It now accepts that one error, over Flight and during that fault, and passes the same history.
+- **74020:** while the bucket's clock was wrong, two Flight queries ended with the error that [the guarantees](../docs/guarantees.md) name for a disputed expiry. The judge did not know it. It now accepts that one error, over Flight and during that fault, and passes the same history. A second engineer found it as strict as the history's facts allow.
 - **74050** found [a slow leader that did not hand over](bugs/N-a-lost-bucket-uses-up-a-resignation.md). In the same run a leader that had lost its peers was seen to be ready for 5.45 s, where 5 are promised. The cause of that is not known.
 
 ## On ed3cd31

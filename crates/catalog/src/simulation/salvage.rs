@@ -304,7 +304,11 @@ fn note_given_up(universe: &Universe, recovery: &Recovery) {
         Doubt::Damaged(file) if !recovery.unreadable.contains(file) => Some(file.to_string()),
         _ => None,
     });
-    (universe.oracle.lock().given_up).extend(named.chain(recovery.damaged.clone()));
+    let named = named.chain(recovery.damaged.clone()).collect_vec();
+    let mut oracle = universe.oracle.lock();
+    let damaged = oracle.damaged.keys().map(ToString::to_string);
+    let given_up = damaged.filter(|it| named.contains(it)).collect_vec();
+    oracle.given_up.extend(given_up);
 }
 
 /// Returns whether there were any, which a second recovery must then take in. A recovery must name each

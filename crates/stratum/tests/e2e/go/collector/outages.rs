@@ -142,7 +142,8 @@ async fn the_lines_of_many_quiet_files_are_sent_together() {
     let sent = async || collector.sent().await;
     eventually("all is sent", sent, |it| *it >= Some(401)).await;
     let requests = metric(&bed, &name).await - before;
-    assert!(requests < 300, "{requests} requests for 400 lines");
+    assert!((1..300).contains(&requests), "{requests} requests");
+    assert_eq!(bed.count("logs").await, 401);
 }
 
 /// With a shorter timeout and a faster link, so that it takes seconds.
