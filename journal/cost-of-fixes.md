@@ -321,6 +321,7 @@ Later, 79a50df was timed against 6b660e92, in three runs each. `stratum ingest` 
 
 Then 831e09a was timed against bf52d8f, in the same way. `stratum ingest` went from 11.1 s (11.1–12.0) to 12.1 s (11.3–12.5), **+8%**, and the node's CPU for it from 5.8 s to 6.7 s, **+16%**. The ranges overlap, but each pair was worse.
 Live records for a second of CPU, 85,000 and 82,000, the acks' p99, 898 and 921 ms, retried requests and logs with coarse times stayed within their ranges. Queries were not timed.
+Last, 08b98cd was timed against 3896872. `stratum ingest`, 12.0 and 12.2 s, live records for a second of CPU, 84,000 and 82,000, the acks' p99, 895 and 893 ms, and retried requests stayed within their ranges. The live run ended with 58 files (58–60), and had had 51 (49–54).
 Not timed: commits after those, sums of floats, `/difference`, `/suspects`, `/api/dependencies`, large SQL, small nodes, overload, and a store in its first two days after the upgrade, which hashes logs twice.
 
     taskset -c 0-9 stratum-lab bench --preset ingest --records 2M --span 1h --rate 250k --cores 6 --duration 35s --settle-max 8s
