@@ -2,6 +2,9 @@
 
 Every run of `stratum-lab check` since the fixes in [bugs/](bugs/README.md) began, but for [overload](overload.md). Earlier ones are in [checker.md](checker.md).
 
+## On 380c65e
+`mixed` passed with seed 74130, 60 faults and 8.4M records. So did `accidents`, with seed 74120, 50 faults and 5.8M records, and `sickness`, with seed 74050.
+
 ## On 6fbf685
 The machine's load average was 80 to 150. No record was lost or doubled, and no answer was wrong. On 08b98cd an hour's `soak` passed, with seed 74001 and 41.4M records.
 

@@ -15,5 +15,6 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.
 
 **From reading**
+- A start that raises the store's format may [hide a restore](bugs/N-file-names-lag-behind-commits.md#a-changed-secret-hides-a-restore) as a changed secret does. So may a manifest's copy that was written again while the bucket's clock was ahead.
 - A leader that began under a clock from before the store was made may [take the store for a backup](bugs/N-a-crashed-store-is-taken-for-a-backup.md). And `forget_shared` may double a partly kept upload that is then committed.
 - Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.

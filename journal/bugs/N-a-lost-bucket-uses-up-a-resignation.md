@@ -13,3 +13,10 @@ A standby had taken the lease, which the node could not know, and so it resigned
 
 ## Fix
 A resignation does not count if the bucket is not answering the node, since it then loses the lease in any case.
+
+## Cost
+The lead can move more often if a leader's probes fail while its lease is still renewed, and that fault follows the lead: 10 times in 100 s, where it had moved twice. Nothing was lost or doubled.
+A silent or a slow link moves it no more often than before.
+
+## Review
+A second engineer found that cost. Seed 74050 passed on 380c65e, and met the case again: the lead moved after 7.2 s.

@@ -75,3 +75,7 @@ A further engineer tried the adoption with old and new ingesters, eleven kinds o
 
 Another engineer left an undecided upload without an identity in real stores. A restart, a takeover, `mv`, `touch`, a lost `cluster/`, an earlier recovery, and upgrades from three releases did not have it committed. [A rewritten manifest and a whole copy did](N-a-crashed-store-is-taken-for-a-backup.md).
 `accidents::put_back` asserts the same count as the known issue's test that it replaced, for three kinds of restore, but waits for it, and uses only folders. So that test's own case, on S3, is back as `so_is_one_of_a_log_with_neither`.
+
+## A changed secret hides a restore
+A tester of [a later fix](N-a-crashed-store-is-taken-for-a-backup.md) found that it brings one case back, in 3 runs of 3. A folder's backup is moved back with `mv`, and the secret is changed before the first start.
+The manifest's copy has then been written again, so its time is no longer a sign of a restore. `cp -Rp` and a `stratum recover` before the start each avoid the loss. This case is open, and has no test of its own.
