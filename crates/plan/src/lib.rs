@@ -35,7 +35,6 @@ pub use request::{InvalidRequest, Measure, Output, ScanRequest, SortKey};
 pub use scalar::Scalar;
 pub use slices::TimeCuts;
 pub use sources::{Counter, RollupPlan, Share, Sources};
-pub use sql_text::has_wildcard;
 pub use stratum_extract::{
     CompiledRegex, Extraction, Extractor, LOTS, RegexBudget, RegexError, RegexUse,
     UNINTERRUPTED_STEPS_MAX, as_duration, as_number, lot_of,

@@ -8,6 +8,7 @@ use std::fmt::{Display, Formatter, Result};
 use chrono::{DateTime, SecondsFormat};
 use itertools::Itertools;
 use stratum_format::Column;
+use stratum_kernels::has_wildcard;
 use stratum_model::Nanos;
 
 use crate::{Extraction, Literal, Measure, Output, Pattern, Predicate, Scalar, ScanRequest};
@@ -19,16 +20,6 @@ impl Display for Quoted<'_> {
     fn fmt(&self, out: &mut Formatter) -> Result {
         write!(out, "'{}'", self.0.replace('\'', "''"))
     }
-}
-
-/// Whether a regular expression has a `.` that is not escaped.
-pub fn has_wildcard(regex: &str) -> bool {
-    let mut is_escaped = false;
-    regex.chars().any(|letter| {
-        let is_plain = !is_escaped;
-        is_escaped = is_plain && letter == '\\';
-        is_plain && letter == '.'
-    })
 }
 
 /// In SQL a `.` matches a line break unless the expression says otherwise. In a request it does not.

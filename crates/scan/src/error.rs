@@ -7,6 +7,7 @@ use datafusion::{
 };
 use stratum_catalog::CatalogError;
 use stratum_format::FormatError;
+use stratum_kernels::InvalidQuery;
 use stratum_memory::Stopped;
 use stratum_plan::RegexError;
 use stratum_store::StoreError;
@@ -164,6 +165,9 @@ impl From<DataFusionError> for QueryError {
         match root {
             DataFusionError::External(ours) if let Some(ours) = ours.downcast_ref::<Self>() => {
                 ours.clone()
+            }
+            DataFusionError::External(ours) if ours.is::<InvalidQuery>() => {
+                Self::Invalid(ours.to_string())
             }
             DataFusionError::ResourcesExhausted(why) if why.contains(TOO_LARGE_ALONE) => {
                 Stopped::TooLarge.into()

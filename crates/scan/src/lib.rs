@@ -58,7 +58,7 @@ mod waves;
 
 pub use self::{
     aggregate::{
-        AggregateCache, FloatTotal, STATES_VERSION, WIDE_INTEGER, average_function, count_function,
+        AggregateCache, STATES_VERSION, WIDE_INTEGER, average_function, count_function,
         max_function, min_function, percentile_function, state_schema, sum_function,
     },
     batch_size::{bytes_of, slices, unshared},

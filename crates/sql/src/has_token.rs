@@ -13,9 +13,8 @@ use datafusion::{
         simplify::{ExprSimplifyResult, SimplifyContext},
     },
 };
+use stratum_dialect::text_of;
 use stratum_model::token::Needle;
-
-use crate::pushdown::text_of;
 
 /// The function, for a session of DataFusion to register.
 #[derive(Debug, PartialEq, Eq, Hash)]

@@ -14,11 +14,9 @@
 //! It puts no bound on a statement's time, memory or stack, so a node runs it in a worker process.
 
 mod buffers;
-mod dialect;
 mod extract;
 mod has_token;
 mod host;
-mod json;
 mod leaf;
 mod lower;
 mod negation;
@@ -43,9 +41,10 @@ use datafusion::{
     physical_plan::{ExecutionPlan, execute_stream},
 };
 use futures::{StreamExt, TryStreamExt};
+use stratum_dialect as dialect;
 use stratum_model::Signal;
 use stratum_scan::{
-    Batches, Result, average_function, count_function, max_function, min_function,
+    Batches, QueryError, Result, average_function, count_function, max_function, min_function,
     percentile_function, sum_function,
 };
 
@@ -166,7 +165,7 @@ impl Planner {
                     .with_optimizer_rules(dialect::cautious_rules())
                     .build();
                 let retried = self.prepare(&mut state, &host, &plan).await;
-                retried.map_err(dialect::name_fault)?
+                retried.map_err(name_fault)?
             }
         };
         Ok(Plan { physical, state })
@@ -206,6 +205,27 @@ impl Planner {
     }
 }
 
+/// For a plan that has failed twice: names the construct, if DataFusion's words for the fault are known.
+fn name_fault(error: QueryError) -> QueryError {
+    const FAULTS: [[&str; 3]; 2] = [
+        [
+            "does not satisfy order requirements",
+            "this use of a computed key in a join or an aggregate that must sort by it",
+            "work the key out in a subquery, or read fewer rows so that a join need not sort",
+        ],
+        [
+            "Unnest should be rewritten",
+            "unnest in this place, such as among the outputs of DISTINCT ON,",
+            "put unnest among the outputs of a query of its own",
+        ],
+    ];
+    let text = error.to_string();
+    match FAULTS.iter().find(|[words, ..]| text.contains(words)) {
+        Some([_, construct, advice]) => dialect::unsupported(construct, advice).into(),
+        None => error,
+    }
+}
+
 /// A statement that is ready to run.
 pub struct Plan {
     physical: Arc<dyn ExecutionPlan>,
@@ -240,7 +260,7 @@ pub fn with_dialect(session: SessionStateBuilder) -> SessionStateBuilder {
 
 /// Ours, some of which take the place of DataFusion's.
 pub fn register_functions(registry: &mut dyn FunctionRegistry) -> datafusion::common::Result<()> {
-    json::register(registry)?;
+    dialect::register_json(registry)?;
     for function in dialect::named_functions() {
         registry.register_udf(function.into())?;
     }
@@ -263,4 +283,14 @@ pub fn register_functions(registry: &mut dyn FunctionRegistry) -> datafusion::co
         registry.register_udaf(function)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_dialect_knows_each_stored_table() {
+        assert_eq!(Signal::ALL.map(Signal::name), dialect::STORED_TABLES);
+    }
 }

@@ -11,9 +11,8 @@ use datafusion::{
     },
 };
 use itertools::Itertools;
+use stratum_dialect::{self as dialect, Guess};
 use stratum_scan::{QueryError, Result};
-
-use crate::dialect::{self, Guess};
 
 /// Room for 25,000 trace ids.
 const SQL_BYTES_MAX: usize = 1 << 20;

@@ -17,6 +17,7 @@ use datafusion::{
     },
     logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, cast},
 };
+use stratum_dialect::{FLOAT_KEY, ROUND_TIME, text_of};
 use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND, Signal};
 use stratum_plan::{
     AttributeMap, Column, Comparison, Extraction, Fixed, Literal, Pattern, Predicate, Scalar,
@@ -80,7 +81,7 @@ pub(crate) fn scalar(signal: Signal, expr: &Expr) -> Option<Scalar> {
             Some(text.extract(Extraction::Pattern))
         }
         // A scan's zero and NaN have no sign, so each of its floats is its own key.
-        Expr::ScalarFunction(call) if call.name() == crate::dialect::FLOAT_KEY.name => {
+        Expr::ScalarFunction(call) if call.name() == FLOAT_KEY.name => {
             scalar(signal, &call.args[0])
         }
         Expr::ScalarFunction(call) if call.name() == "as_number" => {
@@ -258,10 +259,6 @@ pub(crate) fn input(place: usize) -> Expr {
     Expr::Column(common::Column::new_unqualified(format!("#{place}")))
 }
 
-pub(crate) fn text_of(literal: &Expr) -> Option<&str> {
-    literal.as_literal()?.try_as_str()?
-}
-
 /// A test may also be of a text in lower case. As a value of its own, that is left to the worker.
 fn operand(signal: Signal, expr: &Expr) -> Option<Scalar> {
     match expr {
@@ -378,9 +375,7 @@ fn distance_from_time(signal: Signal, expr: &Expr) -> Option<Nanos> {
             DataType::Timestamp(_, zone) => of(&cast.expr, if is_utc(zone) { SECOND } else { DAY }),
             _ => None,
         },
-        Expr::ScalarFunction(call) if call.name() == crate::dialect::ROUND_TIME.name => {
-            of(&call.args[0], SECOND)
-        }
+        Expr::ScalarFunction(call) if call.name() == ROUND_TIME.name => of(&call.args[0], SECOND),
         Expr::ScalarFunction(call) if call.name() == "timezone" => {
             text_of(&call.args[0]).and_then(|_| of(&call.args[1], DAY))
         }

@@ -27,7 +27,6 @@ pub use self::{
     cache::AggregateCache,
     distinct::count_function,
     extremes::{max_function, min_function},
-    float_sums::FloatTotal,
     operators::state_schema,
     percentile::percentile_function,
     widened::{WIDE_INTEGER, average_function, sum_function},

@@ -17,12 +17,12 @@ use datafusion_proto::{
     protobuf,
 };
 use prost::Message;
+use stratum_dialect::{ForgetExec, Replay, ReplayExec};
 use stratum_plan::{ScanRequest, TimeCuts};
 use stratum_wire::message;
 
 use crate::{
     Host,
-    dialect::{ForgetExec, Replay, ReplayExec},
     leaf::{Leaf, Slicing},
     split::{Remainder, Split},
 };

@@ -37,7 +37,7 @@ use stratum_scan::Result;
 use url::Url;
 
 use self::codec::Codec;
-use crate::{Host, Plan, Planner, buffers, dialect, leaf::Leaf, register_functions};
+use crate::{Host, Plan, Planner, buffers, leaf::Leaf, register_functions};
 
 /// Opens connections to the other nodes' [`Worker`]s.
 pub type Channels = Arc<dyn ChannelResolver + Send + Sync>;
@@ -101,7 +101,7 @@ impl TaskSession {
         let mut state = builder.build();
         register_functions(&mut state)?;
         // A plan names these too, though a statement cannot.
-        for function in dialect::functions().chain([buffers::function()]) {
+        for function in stratum_dialect::functions().chain([buffers::function()]) {
             datafusion::execution::FunctionRegistry::register_udf(&mut state, function.into())?;
         }
         Ok(state)

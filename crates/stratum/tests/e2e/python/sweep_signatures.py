@@ -13,7 +13,7 @@ from sweep_rows import GRID_ROWS, PLACES, column, constant, quoted
 from sweep_values import Refused
 
 HERE = pathlib.Path(__file__).parent
-LIST = HERE.parents[3] / "sql/src/dialect/signatures.txt"
+LIST = HERE.parents[3] / "dialect/src/signatures.txt"
 # The types of `sweep_rows` that stand for each kind.
 KINDS = {
     "text": ["text"], "integer": ["int", "bigint"], "float": ["float"], "decimal": ["decimal"], "boolean": ["bool"], "binary": ["bytes"],
