@@ -2,19 +2,15 @@
 
 mod access;
 mod allocator;
-mod direct;
+mod commands;
 mod flags;
-mod key;
 mod machine;
 mod own_traces;
-mod recover;
 mod reload;
-mod retention;
 mod runtimes;
 mod scratch;
 mod serve;
 mod shares;
-mod verify;
 mod vitals;
 
 use std::{io::IsTerminal, process::ExitCode};
@@ -26,6 +22,8 @@ use tracing_subscriber::{
     layer::SubscriberExt,
     util::SubscriberInitExt,
 };
+
+use self::commands::{key, recover, retention, verify};
 
 /// A store for logs and traces that lives in an object-storage bucket.
 #[derive(Parser)]

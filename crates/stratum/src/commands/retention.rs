@@ -14,7 +14,8 @@ use stratum_cli::{Client, Connection, Failure};
 use stratum_store::Store;
 use tokio::time::{error::Elapsed, timeout};
 
-use crate::{direct, flags::STORE_DEFAULT};
+use super::direct;
+use crate::flags::STORE_DEFAULT;
 
 /// Nodes hear of the change with their next heartbeat. Whoever goes on to load old records should
 /// find them accepted at the first attempt.

@@ -22,7 +22,8 @@ use stratum_search::{format_time, parse_time};
 use stratum_store::{Store, StoreError};
 use tokio::sync::Semaphore;
 
-use crate::{direct, flags::STORE_DEFAULT};
+use super::direct;
+use crate::flags::STORE_DEFAULT;
 
 const FILES_AT_ONCE_MAX: usize = 32;
 const BYTES_AT_ONCE_MAX: u32 = 512 << 20;

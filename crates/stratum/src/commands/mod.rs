@@ -1,0 +1,8 @@
+//! The commands that work on a store or on its file of keys. Those that only talk to a node are in
+//! `stratum_cli`.
+
+mod direct;
+pub mod key;
+pub mod recover;
+pub mod retention;
+pub mod verify;
