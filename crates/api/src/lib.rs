@@ -13,6 +13,7 @@ mod distinct;
 mod failure;
 mod flight;
 mod forwarding;
+mod inputs;
 mod jaeger;
 mod lazy;
 mod node;

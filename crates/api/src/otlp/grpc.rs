@@ -21,11 +21,15 @@ use stratum_model::Signal;
 use stratum_net::RETRY_AFTER_SECONDS;
 use tonic_types::{ErrorDetails, StatusExt};
 
-use super::{
-    compression::Compression,
-    export::{self, Encoding, Packing},
+use crate::{
+    Node,
+    access::Grant,
+    failure::Failure,
+    inputs::{
+        compression::Compression,
+        export::{self, Encoding, Packing},
+    },
 };
-use crate::{Node, access::Grant, failure::Failure};
 
 pub async fn call(
     State(node): State<Node>,

@@ -12,8 +12,13 @@ use serde::Serialize;
 use serde_json::{Map, Value, json};
 use stratum_model::Signal;
 
-use super::export::{self, Encoding, Packing, Stored};
-use crate::{Node, access::Grant, failure::Failure, openapi::Operation};
+use crate::{
+    Node,
+    access::Grant,
+    failure::Failure,
+    inputs::export::{self, Encoding, Packing, Stored},
+    openapi::Operation,
+};
 
 const PROTOBUF: &str = "application/x-protobuf";
 /// OTLP's ack is an empty 200, which a proxy or a Collector could give too. This tells ours apart.

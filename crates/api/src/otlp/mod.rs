@@ -1,16 +1,12 @@
-//! OTLP. A request passes through `http` or `grpc`, then `export`, `compression`, perhaps `json`,
-//! and `protobuf`.
+//! OTLP. A request passes through `http` or `grpc`, then `inputs`, perhaps `json`, and `protobuf`.
 
-mod compression;
-mod export;
 pub mod grpc;
 pub mod http;
-mod json;
-mod json_salvage;
-mod progress;
+pub mod json;
+pub mod json_salvage;
 pub mod protobuf;
 mod schema;
-mod skipped;
+pub mod skipped;
 pub mod trace_json;
 mod wire;
 

@@ -14,8 +14,8 @@ use stratum_ingest::WriteError;
 use stratum_model::{DAY, Extent, HOUR, Kind, ObjectName, Signal, Tenant, TimeRange, Version};
 
 use super::{random, wrap};
+use crate::inputs::compression::Compression;
 use crate::otlp::{
-    compression::Compression,
     json,
     protobuf::{self, Decoded},
     trace_json,

@@ -21,12 +21,20 @@ use tokio::{select, time::sleep};
 
 use super::{
     compression::{Compression, REQUEST_BYTES_MAX, over_the_limit},
-    json, json_salvage,
     progress::Progress,
-    protobuf::{self, Decoded},
-    skipped,
 };
-use crate::{Node, access::Allowance, body::EXPORT_TIME_MAX, failure::Failure, outcome};
+use crate::{
+    Node,
+    access::Allowance,
+    body::EXPORT_TIME_MAX,
+    failure::Failure,
+    otlp::{
+        json, json_salvage,
+        protobuf::{self, Decoded},
+        skipped,
+    },
+    outcome,
+};
 
 /// Compression makes random bytes a little longer, and gRPC adds a prefix.
 const BODY_BYTES_MAX: usize = REQUEST_BYTES_MAX + (1 << 20);
