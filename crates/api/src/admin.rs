@@ -1,24 +1,49 @@
 //! What operators ask of a node: readiness, metrics, status and retention.
 
 use axum::{Json, body::Body, extract::State, response::IntoResponse};
-use http::header::CONTENT_TYPE;
+use http::{Method, header::CONTENT_TYPE};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{
     Node,
-    access::{Caller, Grant},
+    access::{
+        Caller, Grant,
+        Scope::{Admin, Metrics, Read},
+        policy::{Kind, Policy},
+    },
     body::read_json,
     failure::Failure,
-    openapi::Operation,
+    openapi::{DescribedRouter, Operation},
 };
 
-pub async fn ready(State(node): State<Node>) -> Result<&'static str, Failure> {
+/// Adds them all.
+pub fn routes(router: DescribedRouter) -> DescribedRouter {
+    const RETENTION: &str = "/api/v1/retention";
+    let public = Policy::json(Kind::Public);
+    let scrape = Policy::json(Kind::Control(&[Metrics, Admin]));
+    let look = Policy::json(Kind::Control(&[Read, Admin]));
+    let change = Policy::json(Kind::Control(&[Admin]));
+    router
+        .route(Method::GET, "/api/v1/status", look, status, about_status)
+        .route(Method::GET, RETENTION, look, retention, about_retention)
+        .route(
+            Method::PUT,
+            RETENTION,
+            change,
+            set_retention,
+            about_set_retention,
+        )
+        .route(Method::GET, "/ready", public, ready, about_ready)
+        .route(Method::GET, "/metrics", scrape, metrics, about_metrics)
+}
+
+async fn ready(State(node): State<Node>) -> Result<&'static str, Failure> {
     node.answer_check().map(|()| "ready\n")
 }
 
-pub async fn metrics(State(node): State<Node>) -> impl IntoResponse {
+async fn metrics(State(node): State<Node>) -> impl IntoResponse {
     (
         [(CONTENT_TYPE, "text/plain; version=0.0.4")],
         node.metrics(),
@@ -59,7 +84,7 @@ struct Member {
     roles: Vec<String>,
 }
 
-pub async fn status(State(node): State<Node>, grant: Grant) -> Result<Json<Status>, Failure> {
+async fn status(State(node): State<Node>, grant: Grant) -> Result<Json<Status>, Failure> {
     let catalog = node.catalog()?;
     if !catalog.is_ready() {
         // Zeros would read as an empty store.
@@ -108,7 +133,7 @@ pub struct Retention {
     retention: String,
 }
 
-pub async fn retention(State(node): State<Node>, _: Caller) -> Result<Json<Retention>, Failure> {
+async fn retention(State(node): State<Node>, _: Caller) -> Result<Json<Retention>, Failure> {
     node.check_ready()?;
     let retention = node.catalog()?.confirmed_retention().await?;
     Ok(Json(Retention {
@@ -116,7 +141,7 @@ pub async fn retention(State(node): State<Node>, _: Caller) -> Result<Json<Reten
     }))
 }
 
-pub async fn set_retention(
+async fn set_retention(
     State(node): State<Node>,
     caller: Caller,
     uri: http::Uri,
@@ -135,26 +160,26 @@ pub async fn set_retention(
     Ok(Json(request))
 }
 
-pub fn about_ready(it: &mut Operation) {
+fn about_ready(it: &mut Operation) {
     it.summary("Succeeds while this node can do its roles")
         .gives_text();
 }
 
-pub fn about_metrics(it: &mut Operation) {
+fn about_metrics(it: &mut Operation) {
     it.summary("This node's metrics, for Prometheus")
         .gives_text();
 }
 
-pub fn about_status(it: &mut Operation) {
+fn about_status(it: &mut Operation) {
     it.summary("The cluster's nodes, and how much it holds")
         .gives::<Status>();
 }
 
-pub fn about_retention(it: &mut Operation) {
+fn about_retention(it: &mut Operation) {
     it.summary("How long records are kept").gives::<Retention>();
 }
 
-pub fn about_set_retention(it: &mut Operation) {
+fn about_set_retention(it: &mut Operation) {
     it.summary(
         "Changes how long records are kept, for all tenants. What expired within the grace period comes back",
     )

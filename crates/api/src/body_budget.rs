@@ -5,8 +5,9 @@
 use std::sync::Arc;
 
 use axum::{
+    Extension,
     body::Body,
-    extract::{MatchedPath, Request, State},
+    extract::{Request, State},
     middleware::Next,
     response::Response,
 };
@@ -20,13 +21,10 @@ use crate::{
     access::{
         Grant,
         person::PERSON,
-        policy::{self, Need},
+        policy::{Kind, Policy},
     },
     failure::Failure,
 };
-
-/// Words a refusal for the clients of a route.
-pub type Refuse = fn(Failure, &str, &HeaderMap) -> Response;
 
 tokio::task_local! {
     /// While a query's handler runs.
@@ -35,13 +33,12 @@ tokio::task_local! {
 
 /// It stands behind the guard, which has said whose the request is.
 pub async fn charge(
-    State((node, refuse)): State<(Node, Refuse)>,
-    route: MatchedPath,
+    State(node): State<Node>,
+    Extension(policy): Extension<Policy>,
     request: Request,
     next: Next,
 ) -> Response {
-    let is_query = policy::need(request.method(), route.as_str()) == Need::Query;
-    let (true, Some(grant)) = (is_query, request.extensions().get::<Grant>()) else {
+    let (Kind::Query(_), Some(grant)) = (policy.kind, request.extensions().get::<Grant>()) else {
         return next.run(request).await;
     };
     let owner = Owner {
@@ -64,5 +61,5 @@ pub async fn charge(
     }
     let message = "too many large queries are being received: try again";
     let failure = Failure::new(StatusCode::TOO_MANY_REQUESTS, message);
-    refuse(failure, route.as_str(), &HeaderMap::new())
+    (policy.refuse)(failure, &HeaderMap::new())
 }

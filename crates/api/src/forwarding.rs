@@ -12,9 +12,9 @@
 use std::{io, time::Duration};
 
 use axum::{
-    Router,
+    Extension, Router,
     body::{Body, Bytes},
-    extract::{MatchedPath, Request, State},
+    extract::{Request, State},
     middleware::Next,
     response::{IntoResponse, Response},
     routing::post,
@@ -38,7 +38,7 @@ use crate::{
     access::{
         Allowance, Grant,
         person::PERSON,
-        policy::{self, Need},
+        policy::{Delivery, Kind, Policy},
     },
     body::read_bytes,
     search::{TailFromNow, tail_wait},
@@ -105,12 +105,12 @@ pub struct Forwarded(pub Grant);
 
 pub async fn pass_on_if_outdone(
     State(node): State<Node>,
-    route: MatchedPath,
+    Extension(policy): Extension<Policy>,
     request: Request,
     next: Next,
 ) -> Response {
     let is_own = request.extensions().get::<Forwarded>().is_none();
-    let is_query = policy::need(request.method(), route.as_str()) == Need::Query;
+    let is_query = matches!(policy.kind, Kind::Query(_));
     let (true, Ok(catalog)) = (is_own && is_query && node.has_queries(), node.catalog()) else {
         return next.run(request).await;
     };
@@ -123,7 +123,7 @@ pub async fn pass_on_if_outdone(
         next.clone()
             .run(Request::from_parts(head.clone(), body.into()))
     };
-    let (is_tail, started) = (route.as_str().ends_with("/tail"), Instant::now());
+    let (is_tail, started) = (policy.kind == Kind::Query(Delivery::Tail), Instant::now());
     let from_now = is_tail.then(|| TailFromNow::of(&body)).flatten();
     // Until the leader confirms a tail's start, it is the newest version that this node has heard of.
     let heard = from_now.as_ref().zip(catalog.newest_heard());
@@ -285,7 +285,7 @@ fn open(envelope: Envelope) -> Option<Request> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{routes::http_routes, tests::ready_node};
+    use crate::{routes, tests::ready_node};
 
     #[tokio::test]
     async fn a_peer_is_awaited_for_a_tails_own_wait_and_timeout() {
@@ -298,7 +298,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_peer_gives_a_query_only_the_time_that_it_has_left() {
-        let routes = peer_routes(http_routes(ready_node().await));
+        let routes = peer_routes(routes(ready_node().await, Router::new()));
         for (spent_seconds, status) in [(0, 200), (200, 504)] {
             let sql = "SELECT count(*) FROM range(20000000) WHERE value % 7 = 0";
             let body = serde_json::json!({ "sql": sql, "timeout_ms": 200_000 });

@@ -29,7 +29,10 @@ use parking_lot::Mutex;
 use stratum_model::{Rejection, Rejections};
 use tonic::Code;
 
-use crate::{access::policy, failure::Failure};
+use crate::{
+    access::policy::{Kind, Policy},
+    failure::Failure,
+};
 
 const HUNG_UP: u16 = 499;
 /// OTLP's clients drop their data on each of these.
@@ -62,10 +65,14 @@ fn dropped(status: u16) -> metrics::Counter {
 pub struct LateFailure(pub Arc<OnceLock<u16>>);
 
 pub async fn record(mut request: Request, next: Next) -> Response {
+    let kind = request.extensions().get().map(|it: &Policy| it.kind);
     let mut record = Record {
         started: Instant::now(),
         route: request.extensions().get().cloned(),
-        posted_to: (request.method() == Method::POST).then(|| request.uri().clone()),
+        kind,
+        posted_to: (request.method() == Method::POST
+            || kind == Some(Kind::Write) && request.method() == Method::PUT)
+            .then(|| request.uri().clone()),
         client: request.extensions().get().copied(),
         status: HUNG_UP,
         failure: None,
@@ -108,7 +115,8 @@ pub fn grpc_status(headers: &HeaderMap) -> Option<u16> {
 struct Record {
     started: Instant,
     route: Option<MatchedPath>,
-    /// `None` for any other method.
+    kind: Option<Kind>,
+    /// `None` for a method that carries no records.
     posted_to: Option<Uri>,
     client: Option<IpAddr>,
     status: u16,
@@ -121,7 +129,7 @@ impl Record {
     fn export_path(&self) -> Option<&str> {
         let path = self.posted_to.as_ref()?.path();
         let is_export = match &self.route {
-            Some(route) => policy::is_export(route.as_str()) || self.status == 405,
+            Some(_) => self.kind == Some(Kind::Write) || self.status == 405,
             None => !METRICS_PATHS.contains(&path),
         };
         is_export.then_some(path)

@@ -12,8 +12,9 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
+    Extension,
     body::{Body, Bytes},
-    extract::{FromRequest, MatchedPath, Request},
+    extract::{FromRequest, Request},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -23,7 +24,12 @@ use serde_json::{Map, Value};
 use stratum_query::{Progress, Watch};
 use tokio::time::{Instant, sleep};
 
-use crate::{body::read_bytes, body_budget::OWNER, outcome::LateFailure};
+use crate::{
+    access::policy::{Delivery, Kind, Policy},
+    body::read_bytes,
+    body_budget::OWNER,
+    outcome::LateFailure,
+};
 
 pub const MEDIA_TYPE: &str = "application/x-ndjson";
 /// Most queries are done by then, and have one line.
@@ -54,13 +60,11 @@ pub fn start_again(watch: Option<Watch>) -> impl Fn() -> bool {
     move || watch.as_ref().is_none_or(Watch::start_again)
 }
 
-/// Whether a route can answer in lines.
-pub fn is_offered(route: &str) -> bool {
-    // A tail waits for rows. It does not search for them.
-    route == "/api/v1/sql" || route.starts_with("/api/v1/search") && !route.ends_with("/tail")
-}
-
-pub async fn answer_in_lines(route: MatchedPath, request: Request, next: Next) -> Response {
+pub async fn answer_in_lines(
+    Extension(policy): Extension<Policy>,
+    request: Request,
+    next: Next,
+) -> Response {
     let accepted = request
         .headers()
         .get_all(ACCEPT)
@@ -69,7 +73,7 @@ pub async fn answer_in_lines(route: MatchedPath, request: Request, next: Next) -
     let is_asked = accepted
         .into_iter()
         .any(|types| types.to_ascii_lowercase().contains(MEDIA_TYPE));
-    if !(is_asked && is_offered(route.as_str())) {
+    if !(is_asked && policy.kind == Kind::Query(Delivery::Progressive)) {
         return next.run(request).await;
     }
     let (head, body) = request.into_parts();

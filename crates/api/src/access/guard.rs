@@ -1,13 +1,14 @@
 //! The layer that every route stands behind.
 
 use axum::{
+    Extension,
     body::{Body, HttpBody},
-    extract::{MatchedPath, Request, State},
+    extract::{Request, State},
     middleware::Next,
     response::Response,
 };
 use http::{
-    HeaderMap, HeaderValue, StatusCode,
+    HeaderValue, StatusCode,
     header::{AUTHORIZATION, WWW_AUTHENTICATE},
 };
 use http_body_util::BodyExt;
@@ -18,7 +19,7 @@ use super::{
     keys::Scope,
     limits::RunningQuery,
     person::{PERSON, person_of},
-    policy::{self, Need},
+    policy::{Kind, Policy},
 };
 use crate::{
     body::{EXPORT_TIME_MAX, REQUEST_TIME_MAX},
@@ -26,39 +27,32 @@ use crate::{
     forwarding::Forwarded,
 };
 
-#[derive(Clone)]
-pub struct Guard {
-    pub gate: Gate,
-    /// Words a refusal for the clients of a route.
-    pub refuse: fn(Failure, &str, &HeaderMap) -> Response,
-}
-
 /// Marks a request that may only read and write, unless it has a key.
 #[derive(Clone)]
 pub struct AdminNeedsKey;
 
 pub async fn check(
-    State(guard): State<Guard>,
-    route: MatchedPath,
+    State(gate): State<Gate>,
+    Extension(policy): Extension<Policy>,
     mut request: Request,
     next: Next,
 ) -> Response {
     let person = person_of(&request);
-    match admit(&guard.gate, route.as_str(), &mut request) {
+    match admit(&gate, policy.kind, &mut request) {
         Ok(None) => next.run(request).await,
         Ok(Some(query)) => PERSON
             .scope(person, next.run(request))
             .await
             .map(|body| hold_while_streaming(body, query)),
         Err(failure) => {
-            let mut response = (guard.refuse)(failure, route.as_str(), request.headers());
+            let mut response = (policy.refuse)(failure, request.headers());
             if response.status() == StatusCode::UNAUTHORIZED {
                 response
                     .headers_mut()
                     .insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
             }
-            let time_max = match policy::need(request.method(), route.as_str()).scopes() {
-                [Scope::Write] => EXPORT_TIME_MAX,
+            let time_max = match policy.kind {
+                Kind::Write => EXPORT_TIME_MAX,
                 _ => REQUEST_TIME_MAX,
             };
             let (head, body) = request.into_parts();
@@ -69,25 +63,25 @@ pub async fn check(
     }
 }
 
-fn admit(gate: &Gate, route: &str, request: &mut Request) -> Result<Option<RunningQuery>, Failure> {
-    let need = policy::need(request.method(), route);
-    if need == Need::Nothing {
+fn admit(gate: &Gate, kind: Kind, request: &mut Request) -> Result<Option<RunningQuery>, Failure> {
+    if kind == Kind::Public {
         return Ok(None);
     }
+    let is_query = matches!(kind, Kind::Query(_));
     let mut grant = match request.extensions().get() {
-        Some(Forwarded(grant)) if need == Need::Query => grant.clone(),
-        _ => gate.admit(request.headers(), need.scopes())?,
+        Some(Forwarded(grant)) if is_query => grant.clone(),
+        _ => gate.admit(request.headers(), kind.scopes())?,
     };
     if !grant.has_key && request.extensions().get::<AdminNeedsKey>().is_some() {
         grant.is_admin = false;
-        if !(need.scopes().iter()).any(|it| matches!(it, Scope::Read | Scope::Write)) {
+        if !(kind.scopes().iter()).any(|it| matches!(it, Scope::Read | Scope::Write)) {
             let message = "a node without keys answers this only on the port of --http";
             return Err(Failure::new(StatusCode::FORBIDDEN, message));
         }
     }
     let tenant = grant.has_key.then(|| grant.tenant.to_string());
     authenticate(request.extensions(), tenant.as_deref());
-    let query = (need == Need::Query)
+    let query = is_query
         .then(|| grant.allowance.admit_query())
         .transpose()?;
     // What a handler never sees, it cannot log or pass on.

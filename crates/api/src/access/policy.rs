@@ -1,50 +1,105 @@
-//! What each route needs. One that is not listed needs `read` if it is a GET, and otherwise
-//! `admin`.
+//! What a route needs, as the route itself declares it.
+//!
+//! Invariant: nothing is inferred from a path or a method, and there is no default. A route cannot
+//! be added without a [`Policy`], which the layers around it then find among the request's
+//! extensions.
 
-use http::Method;
+use std::{collections::HashMap, sync::Arc};
 
-use super::keys::Scope::{self, Admin, Metrics, Read, Write};
+use axum::{
+    extract::{MatchedPath, Request, State},
+    response::{IntoResponse, Response},
+};
+use http::{HeaderMap, Method};
+
+use super::keys::Scope;
+use crate::failure::Failure;
+
+/// Words a refusal for a route's clients, given the headers of their request.
+pub type Refuse = fn(Failure, &HeaderMap) -> Response;
+
+/// Who may call a route, and how it is treated.
+#[derive(Clone, Copy)]
+pub struct Policy {
+    pub kind: Kind,
+    pub refuse: Refuse,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Need {
-    Nothing,
-    AnyOf(&'static [Scope]),
-    /// `read`, and a place among the tenant's concurrent queries.
-    Query,
+pub enum Kind {
+    /// Needs no key.
+    Public,
+    /// Stores records, and needs `write`. A final refusal is counted as dropped data.
+    Write,
+    /// Needs `read`, and a place among the tenant's concurrent queries. It must change nothing,
+    /// since it may run twice, or on a peer.
+    Query(Delivery),
+    /// Needs any one of these scopes. It runs once, on the node that was asked.
+    Control(&'static [Scope]),
 }
 
-/// `route` is the pattern that the router matched, so no spelling of a path can pass for another.
-pub fn need(method: &Method, route: &str) -> Need {
-    let is_get = [Method::GET, Method::HEAD].contains(method);
-    match route {
-        "/ready" => Need::Nothing,
-        "/metrics" => Need::AnyOf(&[Metrics, Admin]),
-        "/api/v1/status" | "/api/v1/retention" | "/api/v1/openapi.json" if is_get => {
-            Need::AnyOf(&[Read, Admin])
+/// How a query's answer comes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// Once, when it is complete.
+    Whole,
+    /// With previews, if the client accepts those. See `progressive`.
+    Progressive,
+    /// When there are new rows, so being slow is no sign of a sick node.
+    Tail,
+}
+
+impl Policy {
+    /// For a route whose failures are Stratum's own JSON.
+    pub const fn json(kind: Kind) -> Self {
+        Self {
+            kind,
+            refuse: |failure, _| failure.into_response(),
         }
-        _ if is_export(route) => Need::AnyOf(&[Write]),
-        "/api/v1/sql" => Need::Query,
-        _ if route.starts_with("/api/v1/search")
-            || route.starts_with("/arrow.flight.")
-            || is_get =>
-        {
-            Need::Query
-        }
-        _ => Need::AnyOf(&[Admin]),
     }
 }
 
-pub fn is_export(route: &str) -> bool {
-    matches!(route, "/v1/logs" | "/v1/lines" | "/v1/traces")
-        || route.starts_with("/opentelemetry.proto.collector.")
-}
-
-impl Need {
+impl Kind {
+    /// Any one is enough.
     pub fn scopes(self) -> &'static [Scope] {
         match self {
-            Self::Nothing => &[],
-            Self::AnyOf(scopes) => scopes,
-            Self::Query => &[Read],
+            Self::Public => &[],
+            Self::Write => &[Scope::Write],
+            Self::Query(_) => &[Scope::Read],
+            Self::Control(scopes) => scopes,
         }
     }
+}
+
+/// Each route's policies, by the pattern that the router matches, so that no spelling of a path can
+/// pass for another.
+#[derive(Default)]
+pub struct Policies(HashMap<String, Vec<(Method, Policy)>>);
+
+impl Policies {
+    pub fn declare(&mut self, method: Method, path: &str, policy: Policy) {
+        let declared = self.0.entry(path.to_owned()).or_default();
+        declared.push((method, policy));
+    }
+
+    /// A method that the path lacks is judged as its first, and then gets the router's 405.
+    fn of(&self, method: &Method, path: &str) -> Option<Policy> {
+        let method = if method == Method::HEAD {
+            &Method::GET
+        } else {
+            method
+        };
+        let declared = self.0.get(path)?;
+        let exact = declared.iter().find(|(it, _)| it == method);
+        exact.or(declared.first()).map(|(_, policy)| *policy)
+    }
+}
+
+/// The outermost layer: it puts the route's [`Policy`] among the request's extensions.
+pub async fn attach(State(policies): State<Arc<Policies>>, mut request: Request) -> Request {
+    let path = request.extensions().get::<MatchedPath>();
+    if let Some(policy) = path.and_then(|path| policies.of(request.method(), path.as_str())) {
+        request.extensions_mut().insert(policy);
+    }
+    request
 }

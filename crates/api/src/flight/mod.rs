@@ -17,12 +17,31 @@ use axum::{
 use tower::ServiceExt;
 
 use self::session::Session;
-use crate::{Node, access::Caller, body};
+use crate::{
+    Node,
+    access::{
+        Caller,
+        policy::{Delivery, Kind},
+    },
+    body,
+    openapi::DescribedRouter,
+    otlp::grpc,
+};
 
 /// Twice the longest SQL.
 const REQUEST_BYTES_MAX: usize = 512 << 10;
 
-pub async fn call(State(node): State<Node>, Caller(tenant): Caller, request: Request) -> Response {
+/// Adds all of Flight's calls.
+pub fn routes(router: DescribedRouter) -> DescribedRouter {
+    let policy = grpc::policy(Kind::Query(Delivery::Whole));
+    router.grpc(
+        "/arrow.flight.protocol.FlightService/{method}",
+        policy,
+        call,
+    )
+}
+
+async fn call(State(node): State<Node>, Caller(tenant): Caller, request: Request) -> Response {
     let service = FlightServiceServer::new(Session { node, tenant })
         .max_decoding_message_size(REQUEST_BYTES_MAX);
     let request = request.map(body::with_deadline);

@@ -1,5 +1,5 @@
-//! The OpenAPI description. A route is added to the router and to the description in one call, and
-//! the schemas come from the types that its handler reads and writes.
+//! The OpenAPI description. A route is added to the router, the policies and the description in
+//! one call, and the schemas come from the types that its handler reads and writes.
 //!
 //! Tested by `every_route_is_described`, and end to end by holding real answers against it.
 
@@ -8,7 +8,7 @@ mod operation;
 use axum::{
     Router,
     handler::Handler,
-    routing::{MethodFilter, get, on},
+    routing::{MethodFilter, get, on, post},
 };
 use bytes::Bytes;
 use http::{Method, header::CONTENT_TYPE};
@@ -16,41 +16,67 @@ use serde_json::{Value, json};
 
 pub use self::operation::Operation;
 use self::operation::Schemas;
-use crate::{Node, access::policy, progressive};
+use crate::{
+    Node,
+    access::{
+        Scope,
+        policy::{Delivery, Kind, Policies, Policy},
+    },
+};
 
 const PATH: &str = "/api/v1/openapi.json";
 
 /// Written next to the handler that it describes.
 pub type About = fn(&mut Operation);
 
+/// The routes so far.
 #[derive(Default)]
 pub struct DescribedRouter {
-    router: Router<Node>,
+    routes: Routes,
     paths: Value,
     schemas: Schemas,
 }
 
-impl DescribedRouter {
-    pub fn get<T: 'static>(self, path: &str, handler: impl Handler<T, Node>, about: About) -> Self {
-        self.route(Method::GET, path, handler, about)
-    }
+/// Handlers and their policies, without the layers that enforce those.
+#[derive(Default)]
+pub struct Routes {
+    pub http: Router<Node>,
+    pub grpc: Router<Node>,
+    pub policies: Policies,
+}
 
-    pub fn post<T: 'static>(
-        self,
+impl DescribedRouter {
+    /// Adds a route over HTTP.
+    pub fn route<T: 'static>(
+        mut self,
+        method: Method,
         path: &str,
+        policy: Policy,
         handler: impl Handler<T, Node>,
         about: About,
     ) -> Self {
-        self.route(Method::POST, path, handler, about)
+        let filter = MethodFilter::try_from(method.clone()).expect("it is a standard method");
+        self.routes.http = self.routes.http.route(path, on(filter, handler));
+        self.declare(method, path, policy, about);
+        self
     }
 
-    pub fn put<T: 'static>(self, path: &str, handler: impl Handler<T, Node>, about: About) -> Self {
-        self.route(Method::PUT, path, handler, about)
+    /// Adds a gRPC call, which its own protocol describes.
+    pub fn grpc<T: 'static>(
+        mut self,
+        path: &str,
+        policy: Policy,
+        handler: impl Handler<T, Node>,
+    ) -> Self {
+        self.routes.grpc = self.routes.grpc.route(path, post(handler));
+        self.routes.policies.declare(Method::POST, path, policy);
+        self
     }
 
     /// The routes, and one more that serves their description.
-    pub fn finish(mut self) -> Router<Node> {
-        self.describe(&Method::GET, PATH, |it| {
+    pub fn finish(mut self) -> Routes {
+        let policy = Policy::json(Kind::Control(&[Scope::Read, Scope::Admin]));
+        self.declare(Method::GET, PATH, policy, |it| {
             it.summary("This description")
                 .gives::<serde_json::Map<String, Value>>();
         });
@@ -62,28 +88,12 @@ impl DescribedRouter {
             "components": { "schemas": self.schemas.into_named(), "securitySchemes": { "key": bearer } },
         });
         let document = Bytes::from(format!("{document:#}\n"));
-        self.router.route(
-            PATH,
-            get(async || ([(CONTENT_TYPE, "application/json")], document)),
-        )
+        let describe = get(async || ([(CONTENT_TYPE, "application/json")], document));
+        self.routes.http = self.routes.http.route(PATH, describe);
+        self.routes
     }
 
-    fn route<T: 'static>(
-        mut self,
-        method: Method,
-        path: &str,
-        handler: impl Handler<T, Node>,
-        about: About,
-    ) -> Self {
-        self.describe(&method, path, about);
-        let method = MethodFilter::try_from(method).expect("it is GET, POST or PUT");
-        Self {
-            router: self.router.route(path, on(method, handler)),
-            ..self
-        }
-    }
-
-    fn describe(&mut self, method: &Method, path: &str, about: About) {
+    fn declare(&mut self, method: Method, path: &str, policy: Policy, about: About) {
         let name = method.as_str().to_lowercase();
         let words = path
             .split(|letter: char| !letter.is_alphanumeric())
@@ -91,9 +101,10 @@ impl DescribedRouter {
         let id = words.fold(name.clone(), |id, word| id + "_" + word);
         let mut operation = Operation::new(id, &mut self.schemas);
         about(&mut operation);
-        if progressive::is_offered(path) {
+        if policy.kind == Kind::Query(Delivery::Progressive) {
             operation.or_gives_lines();
         }
-        self.paths[path][name] = operation.finish(policy::need(method, path).scopes());
+        self.paths[path][name] = operation.finish(policy.kind.scopes());
+        self.routes.policies.declare(method, path, policy);
     }
 }

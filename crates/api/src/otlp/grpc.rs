@@ -23,13 +23,24 @@ use tonic_types::{ErrorDetails, StatusExt};
 
 use crate::{
     Node,
-    access::Grant,
+    access::{
+        Grant,
+        policy::{Kind, Policy},
+    },
     failure::Failure,
     inputs::{
         compression::Compression,
         export::{self, Encoding, Packing},
     },
 };
+
+/// For a call whose refusals are gRPC's.
+pub fn policy(kind: Kind) -> Policy {
+    Policy {
+        kind,
+        refuse: |failure, _| refuse(failure),
+    }
+}
 
 pub async fn call(
     State(node): State<Node>,

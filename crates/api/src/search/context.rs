@@ -35,7 +35,10 @@ use tokio::time::Instant;
 use super::relations::{self, Piece, RequestOf, Scans};
 use crate::{
     Node, Queries,
-    access::Caller,
+    access::{
+        Caller,
+        policy::{Delivery, Kind, Policy},
+    },
     body::read_json,
     failure::Failure,
     forwarding::time_spent,
@@ -128,6 +131,7 @@ pub trait Route: Clone + DeserializeOwned + JsonSchema + Send + 'static {
     const SUMMARY: &str;
     /// A request, in JSON.
     const EXAMPLE: &str;
+    const DELIVERY: Delivery = Delivery::Progressive;
     /// The route reads other times than the request's own, so it calls [`SearchContext::resolve`].
     const RESOLVES_ITSELF: bool = false;
 
@@ -193,7 +197,8 @@ pub struct SearchContext {
 
 /// Adds one route.
 pub fn add<T: Route>(router: DescribedRouter) -> DescribedRouter {
-    router.post(T::PATH, handle::<T>, |it| {
+    let policy = Policy::json(Kind::Query(T::DELIVERY));
+    router.route(http::Method::POST, T::PATH, policy, handle::<T>, |it| {
         let example = serde_json::from_str(T::EXAMPLE).expect("an example is JSON");
         it.summary(T::SUMMARY)
             .takes::<Request<T>>(example)

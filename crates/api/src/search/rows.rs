@@ -20,7 +20,7 @@ use super::{
     history,
     relations::RequestOf,
 };
-use crate::{failure::Failure, sql::Cells};
+use crate::{access::policy::Delivery, failure::Failure, sql::Cells};
 
 const ROWS_MAX: usize = 10_000;
 /// Of a search with `sort` or `limit`, whose every page reads those before it again.
@@ -109,6 +109,7 @@ pub fn tail_wait(millis: Option<u64>) -> Duration {
 impl Route for TailRequest {
     type Reply = RowsReply<'static>;
     const PATH: &str = "/api/v1/search/tail";
+    const DELIVERY: Delivery = Delivery::Tail;
     const SUMMARY: &str =
         "Waits for matching rows to be stored, and gives each once, whatever its time";
     const EXAMPLE: &str = r#"{"query": "timeout", "wait_ms": 100}"#;

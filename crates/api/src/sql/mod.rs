@@ -3,6 +3,7 @@
 mod cells;
 
 use axum::{extract::State, response::Response};
+use http::Method;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -13,10 +14,13 @@ use tokio::time::Instant;
 pub use self::cells::{Cells, Rows, Unit, type_name};
 use crate::{
     Node,
-    access::Caller,
+    access::{
+        Caller,
+        policy::{Delivery, Kind, Policy},
+    },
     body::read_json,
     failure::Failure,
-    openapi::Operation,
+    openapi::{DescribedRouter, Operation},
     progressive::{QueryBody, start_again},
 };
 
@@ -81,14 +85,20 @@ struct Coverage {
 /// For writing out an answer that was ready just in time.
 const DEADLINE_GRACE: std::time::Duration = std::time::Duration::from_millis(50);
 
-pub fn about(it: &mut Operation) {
+/// Adds the one route.
+pub fn routes(router: DescribedRouter) -> DescribedRouter {
+    let policy = Policy::json(Kind::Query(Delivery::Progressive));
+    router.route(Method::POST, "/api/v1/sql", policy, run, about)
+}
+
+fn about(it: &mut Operation) {
     let example = json!({ "sql": "SELECT service, count(*) FROM logs WHERE has_token(body, 'timeout') GROUP BY 1" });
     it.summary("Runs SQL on the tables `logs` and `spans`")
         .takes::<Request>(example)
         .gives::<SqlReply>();
 }
 
-pub async fn run(
+async fn run(
     State(node): State<Node>,
     Caller(tenant): Caller,
     QueryBody { body, watch }: QueryBody,
