@@ -6,7 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{noise::Sieve, reading::layout::Sequel, request::Encoder, source::Lines, stop};
+use stratum_logparse::layout::Sequel;
+
+use super::{noise::Sieve, request::Encoder, source::Lines, stop};
 use crate::output::counted;
 
 const RECORDS_MAX: u64 = 20_000;

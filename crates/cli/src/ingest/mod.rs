@@ -7,14 +7,14 @@
 //! A named file can be loaded again. A second run sends everything again, and the server knows each
 //! line by a uid that `identity` makes from the text alone.
 //!
-//! Invariant: no uid that `identity` gives a noted file depends on how `request` and `reading` read a line. So those
+//! Invariant: no uid that `identity` gives a noted file depends on how `request` and `logparse` read a line. So those
 //! can be mended without storing any file again.
 
 mod batches;
 mod blocks;
 mod identity;
-mod members;
 mod noise;
+#[cfg(test)]
 mod reading;
 mod request;
 mod source;
@@ -38,11 +38,11 @@ use itertools::Itertools;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceResponse;
 use prost::Message;
+use stratum_logparse::Calendar;
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use self::{
     identity::{Doubt, Identified, Owner},
-    reading::Calendar,
     request::Encoder,
     source::Lines,
 };

@@ -1,6 +1,6 @@
 //! Lines as the logs of OTLP requests.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Once, time::Duration};
 
 use chrono::{DateTime, Utc};
 use opentelemetry_proto::tonic::{
@@ -11,17 +11,17 @@ use opentelemetry_proto::tonic::{
 };
 use prost::Message;
 use serde_json::Value;
+use stratum_logparse::{
+    Calendar, header,
+    json::{Content, Objects},
+    layout::{Layouts, Offer, Sequel},
+    order::Order,
+};
 use stratum_model::Nanos;
 
 use super::{
     identity::{Uid, Uids},
     noise,
-    reading::{
-        Calendar, header,
-        json::{Content, Objects},
-        layout::{Layouts, Offer, Sequel},
-        order::Order,
-    },
     source::without_break,
 };
 
@@ -150,6 +150,14 @@ impl Encoder {
             };
             (offer, Content::default())
         });
+        if let Some(name) = offer.ambiguous_zone
+            && calendar.zone.local_minus_utc() == 0
+        {
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| {
+                say!("{name} names several zones, so such times are taken for UTC. Give --zone")
+            });
+        }
         let mut line = Line::of(&text, content);
         if line.bytes() > RECORD_BYTES_MAX {
             line = Line::of(&text, Content::default());

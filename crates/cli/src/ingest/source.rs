@@ -21,6 +21,7 @@ use std::{
 };
 
 use indicatif::ProgressBar;
+use stratum_logparse::LINE_BYTES_MAX;
 
 use super::{
     blocks,
@@ -28,9 +29,6 @@ use super::{
     writers,
 };
 
-/// A longer line becomes several. Even if every byte must be mended to make UTF-8, a record stays
-/// under 1 MiB.
-pub const LINE_BYTES_MAX: usize = 256 << 10;
 const LINES_AHEAD_MAX: usize = 256;
 /// After each read, so much of the file's start and of the read before must be as they were.
 const WITNESS_BYTES: usize = 4096;

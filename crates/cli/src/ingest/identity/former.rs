@@ -10,9 +10,10 @@ use std::{mem, sync::LazyLock};
 use chrono::{DateTime, Datelike, FixedOffset, Month, NaiveDate, TimeDelta, Utc};
 use regex::{Captures, Regex};
 use serde_json::Value;
+use stratum_logparse::members::Members;
 use stratum_model::Nanos;
 
-use crate::ingest::{members::Members, source::without_break};
+use crate::ingest::source::without_break;
 
 const TIME_KEYS: &str = "time timestamp @timestamp ts @t asctime date";
 const MESSAGE_KEYS: &str = "message msg body log event @m";

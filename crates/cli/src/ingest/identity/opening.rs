@@ -27,10 +27,7 @@ use serde::{Deserialize, Serialize};
 use stratum_model::{Nanos, SECOND};
 
 use super::former::is_header;
-use crate::ingest::{
-    reading,
-    source::{Source, without_break},
-};
+use crate::ingest::source::{Source, without_break};
 
 const FRACTIONS: usize = 8;
 const EVENTS: usize = 64;
@@ -323,7 +320,8 @@ impl Opening {
                 let lines = Some(this.lines);
                 if this.lines <= HASHED_LINES_MAX as u64
                     && !variety.is_unique()
-                    && let Some(time) = reading::certain_time(text.trim_start_matches('\0'))
+                    && let Some(time) =
+                        stratum_logparse::certain_time(text.trim_start_matches('\0'))
                 {
                     this.stated_lines = this.stated_lines.or(lines);
                     (variety.stated_fractions).extend(Some(time % SECOND).filter(|it| *it != 0));

@@ -92,6 +92,7 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
     Offer {
         seems_timed: time.is_none() && !is_indented && looks_timed(line),
         time,
+        ambiguous_zone: header.stamp.and_then(|it| it.ambiguous_zone),
         levels: header.levels,
         loose_level: (!is_indented && !header.is_level_sure())
             .then(|| level::loose(text))

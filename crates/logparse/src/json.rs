@@ -179,6 +179,7 @@ impl Objects {
             time: time
                 .and_then(|(_, (name, stamp))| time_offer(name, stamp, level.is_some(), &flat)),
             seems_timed: time.is_some() || seems_timed(&flat, calendar),
+            ambiguous_zone: time.and_then(|(_, (_, stamp))| stamp.ambiguous_zone),
             ..Offer::default()
         };
         offer.levels[0] = offered.map(|(_, (level, needs))| LevelOffer {

@@ -1,7 +1,5 @@
 //! The zone that a line states after its time.
 
-use std::sync::Once;
-
 use chrono::FixedOffset;
 
 use super::stamp::digits;
@@ -42,7 +40,8 @@ pub struct Stated<'t> {
     pub may_be_a_number: bool,
     /// As in `11:00:00 WEST gate opened`, or `11:00:00 -10`.
     pub may_be_a_word: bool,
-    pub is_ambiguous: bool,
+    /// A name that several zones have, so that `offset` is only the default.
+    pub ambiguous_name: Option<&'static str>,
 }
 
 /// From the text after a clock: `Z`, an offset, or a name, perhaps with an offset from it.
@@ -55,7 +54,7 @@ pub fn read(text: &str, default: FixedOffset, may_be_named: bool) -> Option<Stat
             rest,
             may_be_a_number: false,
             may_be_a_word: is_apart,
-            is_ambiguous: false,
+            ambiguous_name: None,
         })
     };
     if let Some(rest) = text.strip_prefix(['Z', 'z']).filter(|it| is_end(it)) {
@@ -88,15 +87,9 @@ pub fn read(text: &str, default: FixedOffset, may_be_named: bool) -> Option<Stat
         return stated(minutes, rest);
     }
     let default = default.local_minus_utc() / 60;
-    if AMBIGUOUS.contains(&name) {
-        static WARNING: Once = Once::new();
-        if default == 0 {
-            WARNING.call_once(|| {
-                say!("{name} names several zones, so such times are taken for UTC. Give --zone")
-            });
-        }
+    if let Some(name) = AMBIGUOUS.into_iter().find(|it| *it == name) {
         return Some(Stated {
-            is_ambiguous: true,
+            ambiguous_name: Some(name),
             ..stated(default, rest)?
         });
     }

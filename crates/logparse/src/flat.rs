@@ -9,7 +9,7 @@ use std::{
 use regex::{Captures, Regex};
 use serde_json::Value;
 
-use crate::ingest::{members::Members, source::LINE_BYTES_MAX};
+use crate::{LINE_BYTES_MAX, members::Members};
 
 /// Deeper objects stay JSON.
 const DEPTH_MAX: usize = 4;

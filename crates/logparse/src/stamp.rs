@@ -52,6 +52,8 @@ pub struct Stamp {
     /// `None` without a date, or if there is no such time.
     pub time: Option<Nanos>,
     pub zone: Zone,
+    /// The name that it gives its zone, if several have that.
+    pub ambiguous_zone: Option<&'static str>,
     pub form: &'static str,
     pub has_fraction: bool,
     /// It is in UTC and has its year, so that `time` says all that it does.
@@ -127,6 +129,7 @@ impl Calendar {
             Some(Stamp {
                 time: self.time_of(&parts, zone),
                 zone: stated.unwrap_or(Zone::Certain),
+                ambiguous_zone: parts.ambiguous_zone,
                 form,
                 has_fraction: !parts.fraction.is_empty(),
                 is_exact: zone.local_minus_utc() == 0
@@ -171,6 +174,7 @@ struct Parts<'t> {
     may_be_a_number: bool,
     may_be_a_word: bool,
     is_zone_unknown: bool,
+    ambiguous_zone: Option<&'static str>,
 }
 
 impl Parts<'_> {
@@ -250,7 +254,8 @@ impl Parts<'_> {
             (self.zone, self.rest) = (Some(stated.offset), stated.rest);
             self.may_be_a_number = stated.may_be_a_number;
             self.may_be_a_word = stated.may_be_a_word;
-            self.is_zone_unknown = stated.is_ambiguous;
+            self.is_zone_unknown = stated.ambiguous_name.is_some();
+            self.ambiguous_zone = stated.ambiguous_name;
         }
     }
 }
@@ -295,6 +300,7 @@ fn unix(text: &str) -> Option<Stamp> {
     (is_time && is_whole_field).then(|| Stamp {
         time: padded(&[whole, fraction].concat(), 19),
         zone: Zone::None,
+        ambiguous_zone: None,
         form: UNIX,
         has_fraction: !fraction.is_empty(),
         is_exact: whole.len() + fraction.len() <= 19,

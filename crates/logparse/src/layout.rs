@@ -62,6 +62,8 @@ pub struct Offer {
     pub time: Option<TimeOffer>,
     /// It offers no time, but has something like one.
     pub seems_timed: bool,
+    /// The name that its time gives its zone, if several have that. The user should be told.
+    pub ambiguous_zone: Option<&'static str>,
     pub levels: [Option<LevelOffer>; 2],
     pub loose_level: Option<LooseLevel>,
     /// If the file does not say which of two it is.
