@@ -35,7 +35,8 @@
 //! | `election` | who may lead |
 //! | `node` | finds the leader, follows it, stands in when it is gone, and judges its own health |
 //! | `system` | the real world: SlateDB, the store, HTTP |
-//! | `catalog` | the public handle, and writing a lost catalog anew |
+//! | `recover` | writes a lost catalog anew |
+//! | `catalog` | the public handle |
 //! | `simulation` | a world of faults drawn from a seed, which checks the invariants |
 
 mod catalog;
@@ -50,6 +51,7 @@ mod node;
 mod protocol;
 mod provenance;
 mod rebuild;
+mod recover;
 mod running_time;
 mod settings;
 #[cfg(test)]
@@ -60,13 +62,13 @@ mod watched;
 mod world;
 
 pub use catalog::{
-    Catalog, Claim, Clock, CommitOutcome, Committed, DataFiles, Equality, Holder, InDoubt, Now,
-    Opened, Progress, Recovery, Status, SwapOutcome, recover,
+    Catalog, Claim, Clock, CommitOutcome, Committed, Holder, Now, Status, SwapOutcome,
 };
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
 pub use protocol::{Node, Sought};
 pub use rebuild::{Doubt, Lineages, Upload};
+pub use recover::{DataFiles, Equality, InDoubt, Opened, Progress, Recovery, recover};
 pub use settings::Settings;
 pub use state::{Fingerprint, Revision, Snapshot, Totals};
 pub use stratum_dedup::{Ids, StoredRowIds};

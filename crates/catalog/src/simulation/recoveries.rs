@@ -13,7 +13,7 @@ use super::{
     scenarios::{LEADER, check, check_with, seconds, soon_collected},
 };
 use crate::{
-    CommitOutcome, InDoubt, Progress, Settings, catalog::recover_in, leader::rows, state::Head,
+    CommitOutcome, InDoubt, Progress, Settings, leader::rows, recover::recover_in, state::Head,
     system::ClusterManifest,
 };
 

@@ -31,10 +31,10 @@ use super::{
 };
 use crate::{
     CatalogError, DataFiles, Equality, InDoubt, Lineages, Opened, Recovery, Result, Upload,
-    catalog::recover_in,
     leader::{CopyName, rows},
     provenance::Baseline,
     rebuild::Doubt,
+    recover::recover_in,
     state::Head,
 };
 

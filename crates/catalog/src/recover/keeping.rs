@@ -7,8 +7,9 @@ use itertools::Itertools;
 use stratum_model::{Entry, Kind, ObjectName};
 
 use super::{
-    recovering::{DataFiles, Equality, Recovery},
+    data_files::{DataFiles, Equality},
     remains::Remains,
+    report::Recovery,
     retried_records::retried_records,
     stored_before::StoredBefore,
 };

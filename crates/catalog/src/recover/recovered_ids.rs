@@ -10,10 +10,7 @@ use stratum_dedup::{Archiver, IdIndex, IdKind, IdSet, Ids, Manifest, NextPack, N
 use stratum_model::{Entry, Kind, MINUTE, Nanos, TimeRange, Version};
 use tokio::time::sleep;
 
-use super::{
-    recovering::{DataFiles, Recovery},
-    remains::Remains,
-};
+use super::{data_files::DataFiles, remains::Remains, report::Recovery};
 use crate::{
     error::{CatalogError, Result},
     leader::Surroundings,

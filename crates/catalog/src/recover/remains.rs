@@ -11,8 +11,9 @@ use stratum_dedup::{Ids, Manifest};
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Version};
 
 use super::{
+    data_files::DataFiles,
     last_commit::LastCommit,
-    recovering::{DataFiles, InDoubt, Progress},
+    report::{InDoubt, Progress},
 };
 use crate::{
     error::{CatalogError, Result},

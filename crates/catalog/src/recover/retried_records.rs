@@ -13,7 +13,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use stratum_model::Entry;
 
-use super::recovering::{DataFiles, Equality};
+use super::data_files::{DataFiles, Equality};
 use crate::{
     error::Result,
     rebuild::{Upload, ids_of, may_share_rows},

@@ -1,11 +1,15 @@
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use stratum_dedup::IdIndex;
+use stratum_model::{DAY, Entry, ObjectName};
 
 use super::*;
 use crate::{
     leader::Mark,
-    rebuild::{ids_of, tests::flush_with_key},
+    rebuild::{Doubt, Lineages, Upload, ids_of, tests::flush_with_key},
+    state::Head,
+    world::Condition,
 };
 
 /// Flushes that share no row.

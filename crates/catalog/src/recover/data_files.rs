@@ -1,0 +1,48 @@
+//! What a recovery asks of data files.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use stratum_dedup::Ids;
+use stratum_model::{Entry, ObjectName};
+
+use crate::{
+    error::Result,
+    rebuild::{Lineages, Upload},
+};
+
+/// What a recovery needs done to data files, of whose insides the catalog knows nothing.
+#[async_trait]
+pub trait DataFiles: Lineages {
+    /// Reads all of the file.
+    async fn open(&self, file: &ObjectName) -> Result<Opened>;
+    /// For each row of `file`, whether an equal row of the `others` is left to cancel it.
+    async fn repeats(&self, file: &Entry, others: &[Arc<Entry>], by: Equality)
+    -> Result<Vec<bool>>;
+    /// The ids that follow from its rows. See [`stratum_dedup::StoredRowIds`].
+    async fn row_ids(&self, file: &Entry) -> Result<Vec<Ids>>;
+    /// Uploads as `output` the rows of `input` that are not `repeats`. Its lineage must be that of
+    /// a merge.
+    async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry>;
+}
+
+/// When two rows are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Equality {
+    /// They say the same. That is for a file which is known to hold no record of its own.
+    Content,
+    /// They also have the same [`Delivery`](stratum_model::Delivery), or none.
+    Record,
+    /// The same, or they name themselves alike and have the same time, whatever else differs.
+    Name,
+    /// Only the latter. That is for a merged file.
+    OnlyName,
+}
+
+/// What reading a data file showed.
+pub struct Opened {
+    /// `None` if its footer or its lineage is damaged.
+    pub upload: Option<Upload>,
+    /// Whether any part of it fails its checksum.
+    pub is_damaged: bool,
+}

@@ -1,0 +1,265 @@
+//! Writes a new catalog in place of one that is lost, damaged or out of date. It reads nothing of
+//! the old one.
+//!
+//! 1. Take the lead, as a node would, and hold it to the end.
+//! 2. Work out the live files and the stored ids, from the newest checkpoint and the uploads since
+//!    (`rebuild`). If that leaves a doubt, stop, unless told to go on. Nothing has changed so far.
+//! 3. Files that repeat some rows of another are written again without them.
+//! 4. Write a commit's copy. Its version is the bucket's time in microseconds, so that no other
+//!    recovery, of any copy, has used it. From here on nodes refuse the old catalog as out of date.
+//! 5. Gather the ids (`vouching`, `recovered_ids`), and save the outcome as a checkpoint. A second attempt starts
+//!    from that. Mark the files that are left out, as a sweep would.
+//! 6. Move the old catalog aside, and write the new one under a path of its own, its head last.
+//!    Nodes refuse a catalog without a head too.
+//! 7. Give each segment of ids its second copy, if that is lost. A leader would, but may not last.
+//!
+//! So it can be killed at any step and run again. It deletes no data file: those that it leaves out
+//! are unknown to the new catalog, and wait out the grace, or if they are strangers the retention.
+
+mod data_files;
+mod keeping;
+mod last_commit;
+mod rebuilt;
+mod recovered_ids;
+mod remains;
+mod report;
+mod retried_records;
+mod stored_before;
+#[cfg(test)]
+mod tests;
+mod vouching;
+
+use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
+
+use futures::TryStreamExt;
+use itertools::Itertools;
+use stratum_dedup::{Ids, Manifest, Pack};
+use stratum_model::{Nanos, Version};
+use stratum_net::Peers;
+use stratum_store::Store;
+use tokio::time::sleep;
+
+pub use self::{
+    data_files::{DataFiles, Equality, Opened},
+    report::{InDoubt, Progress, Recovery},
+};
+use self::{
+    rebuilt::Rebuilt,
+    recovered_ids::{RecoveredIds, Sources},
+    remains::Remains,
+};
+use crate::{
+    config::Config,
+    election::{self, Claim, Elector, Found},
+    error::{CatalogError, Result},
+    leader::{CommitCopy, CopyName, Leadership, Surroundings, UNKNOWN_PATH, rows},
+    provenance::{Baseline, Provenance},
+    rebuild::{Checkpoint, Markers},
+    settings::Settings,
+    state::{Position, Record, State, microseconds},
+    system::{ClusterManifest, Process, StoreBucket},
+    world::{Batch, Bucket, Ledger},
+};
+
+/// A lease that is still held after this long is being renewed.
+const LEASE_WAIT: Duration = Duration::from_secs(8);
+const LOOK_PERIOD: Duration = Duration::from_millis(200);
+/// How long it waits for the bucket's clock to pass the versions of an earlier recovery.
+const CLOCK_WAIT_MAX: Duration = Duration::from_secs(3);
+/// How far versions must be ahead of the time to skip by chance, and how far they then skip at most.
+const SKIPS: Range<u64> = 60_000_000..1 << 40;
+const RECORDS_PER_WRITE: usize = 50_000;
+
+/// Fails if a node leads the store.
+pub async fn recover(
+    store: Store,
+    files: &dyn DataFiles,
+    in_doubt: InDoubt,
+    progress: &(dyn Fn(Progress) + Sync),
+) -> Result<Recovery> {
+    let around = Surroundings {
+        host: Arc::new(Process::new(Peers::new(""))),
+        bucket: Arc::new(StoreBucket::new(store)),
+        replica: Arc::default(),
+        config: Arc::new(Config::default()),
+        settings: Settings::default(),
+        is_new_store: false,
+    };
+    recover_in(around, files, in_doubt, progress).await
+}
+
+pub(crate) async fn recover_in(
+    mut around: Surroundings,
+    files: &dyn DataFiles,
+    in_doubt: InDoubt,
+    progress: &(dyn Fn(Progress) + Sync),
+) -> Result<Recovery> {
+    let manifest = ClusterManifest::find(&*around.bucket).await?;
+    let known_settings = manifest.as_ref().map(|it| it.settings);
+    around.settings = known_settings.unwrap_or_default();
+    if manifest.is_none() && around.bucket.objects().try_next().await?.is_none() {
+        return Err(CatalogError::no_store());
+    }
+    let mut elector = election::elector(&around);
+    let leadership = Arc::new(take_the_lead(&around, &mut *elector).await?);
+    let work = async {
+        let bucket = &*around.bucket;
+        leadership.until_valid().await?;
+        progress(Progress::Listing);
+        let mut remains = Remains::find(bucket, leadership.version_min).await?;
+        remains.open_files(files, in_doubt, progress).await?;
+        let mut rebuilt = Rebuilt::from(&remains, &around, files, in_doubt).await?;
+        let settings = known_settings.or(remains.settings());
+        rebuilt.recovery.has_new_settings = settings.is_none();
+        let settings = settings.unwrap_or_default();
+
+        progress(Progress::Writing);
+        let (first, now) = first_version(bucket, remains.highest_number()).await?;
+        let epoch = around.host.random();
+        rebuilt.recovery.version = set_apart(first, now, epoch);
+        let state = rebuilt.state(&remains, &around, settings, now);
+        let version = state.version();
+        leadership.until_valid().await?;
+        // It fails if the two copies are of different stores, so the old catalog must still work.
+        let mut manifest = match manifest {
+            Some(manifest) => manifest,
+            None => ClusterManifest::replace_lost(bucket, settings).await?,
+        };
+        manifest.restore(bucket).await?;
+        manifest.raise_format(bucket).await?;
+        let mut copy = CommitCopy::of(state.head(), settings, now);
+        copy.is_of_recovery = true;
+        copy.has_doubts = !rebuilt.recovery.doubts.is_empty();
+        copy.unreadable.clone_from(&rebuilt.recovery.unreadable);
+        remains.last_commit.hand_on(&mut copy);
+        copy.epochs.clone_from(&rebuilt.vouched.epochs);
+        copy.losses.clone_from(&rebuilt.vouched.losses);
+        if remains.is_checkpoint_overruled {
+            // So a second attempt does not trust it either.
+            copy.checkpoint = Some(remains.newest);
+        }
+        CopyName { version, epoch }.write(bucket, &copy).await?;
+
+        let sources = Sources::of(&remains, &rebuilt.vouched, &rebuilt.recovery, bucket).await;
+        // In doubt, a flush loses its ids if it is not sound, or they also stand for other rows.
+        rebuilt.recovery.has_forgotten_ids = sources.forgets_any || rebuilt.flushed.may_lack_rows;
+        if let files @ 1.. = sources.to_hash.len() {
+            progress(Progress::Hashing { files });
+        }
+        let (kept, dropped_before) = (sources.kept.clone(), remains.dropped_before());
+        let ids = RecoveredIds::new(&around, kept, (remains.newest, epoch), dropped_before);
+        let (segments, ids) = ids.add_all(&sources, &rebuilt.flushed, files).await?;
+        let mut segments = Arc::unwrap_or_clone(segments);
+        let folded = segments.fold(bucket.id_segments(), version, around.host.random());
+        folded.await.map_err(CatalogError::unavailable)?;
+        leadership.until_valid().await?;
+        // Retries are acknowledged on the strength of these files from now on.
+        let (markers, live) = (&remains.survey.markers, &rebuilt.recovery.live);
+        markers.remove_of(bucket, live).await?;
+        let baseline = Arc::new(rebuilt.baseline(&remains, epoch, &sources.to_hash));
+        let history = Provenance {
+            epochs: Vec::new(),
+            baseline: baseline.clone(),
+        };
+        Checkpoint::save(bucket, &state, (&segments, ids.clone()), settings, history).await?;
+        let listed: HashSet<_> = live.iter().map(|it| &it.object).collect();
+        let left_out = remains
+            .present
+            .iter()
+            .filter(|it| !listed.contains(it) && !rebuilt.recovery.unreadable.contains(it));
+        let left_out: Markers = left_out.cloned().collect();
+        left_out.write(bucket, markers, &state).await?;
+        let mut recovery = rebuilt.recovery;
+        recovery.set_aside = bucket.replace_ledger(version, &*leadership).await?;
+        // Its times are in the lost catalog's uptime.
+        bucket.remove(UNKNOWN_PATH).await?;
+        let ledger = bucket.open_ledger(now, leadership.clone()).await?;
+        write(&*ledger, &state, &baseline, (&segments, ids)).await?;
+        // A recovery without checkpoints could not tell them from sound ones. A leader would sweep them.
+        for segments in [&sources.forgotten, &sources.cut] {
+            segments.delete(&*bucket.id_segments()).await.ok();
+        }
+
+        let announce = |segments| progress(Progress::CopyingIds { segments });
+        let copied = (sources.kept).restore_copies(bucket.id_segments(), announce);
+        recovery.copying_error = copied.await.err().map(|it| it.to_string());
+        Ok(recovery)
+    };
+    let outcome = tokio::select! {
+        biased;
+        kept = elector.keep(&leadership) => kept.and(Err(CatalogError::unavailable(
+            "a node has taken the lead: stop every node, and run this again"
+        ))),
+        outcome = work => outcome,
+    };
+    leadership.ended.cancel();
+    elector.leave().await.ok();
+    outcome
+}
+
+/// Returns it, and the bucket's time. No catalog has a million versions in a second, so none that was
+/// recovered earlier has come this far, unless the clock has gone back since.
+async fn first_version(bucket: &dyn Bucket, highest: u64) -> Result<(Version, Nanos)> {
+    let least = highest.saturating_add(Version::RECOVERY_GAP);
+    let mut now = bucket.now().await?;
+    let behind = Duration::from_micros(least.saturating_sub(microseconds(now)));
+    if !behind.is_zero() && behind <= CLOCK_WAIT_MAX {
+        sleep(behind).await;
+        now = bucket.now().await?;
+    }
+    Ok((Version(least.max(microseconds(now))), now))
+}
+
+/// A version that is ahead of the time follows from the backup alone, so each restore of that would get it.
+fn set_apart(first: Version, now: Nanos, random: u64) -> Version {
+    match first.0.saturating_sub(microseconds(now)) {
+        ahead if ahead < SKIPS.start => first,
+        ahead => Version(first.0.saturating_add(random % ahead.min(SKIPS.end))),
+    }
+}
+
+async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Result<Leadership> {
+    let began = around.host.now();
+    loop {
+        let is_last = around.host.since(began) > LEASE_WAIT;
+        match elector.look(Claim::Free).await {
+            Ok(Found::Won(leadership)) => return Ok(*leadership),
+            Ok(Found::Holder { address, .. }) if is_last || around.bucket.folder().is_some() => {
+                return Err(CatalogError::Unusable(format!(
+                    "the node at {address} is running on it: stop every node first"
+                )));
+            }
+            Err(error) if is_last || !error.is_retryable() => return Err(error),
+            _ => sleep(LOOK_PERIOD).await,
+        }
+    }
+}
+
+async fn write(
+    ledger: &dyn Ledger,
+    state: &State,
+    baseline: &Baseline,
+    (segments, ids): (&Manifest, Vec<Ids>),
+) -> Result<()> {
+    let records = state.records_from(Position::FIRST).collect_vec();
+    for records in records.chunks(RECORDS_PER_WRITE) {
+        let row = |it: &&Record| (rows::record_key(it.position()), Some(rows::encode(*it)));
+        ledger.write(records.iter().map(row).collect()).await?;
+    }
+    // As if the last versions of the gap had added them.
+    let first = state.version().0 - ids.len() as u64;
+    let packs = ids.into_iter().zip(first..).map(|(ids, version)| {
+        let pack = Pack {
+            version: Version(version),
+            ids,
+        };
+        (rows::id_pack_key(pack.version), Some(rows::encode(&pack)))
+    });
+    let mut last = Batch::from_iter(packs);
+    last.insert(rows::ID_MANIFEST_KEY, Some(rows::encode(segments)));
+    last.insert(rows::BASELINE_KEY, Some(rows::encode(baseline)));
+    last.insert(rows::HEAD_KEY, Some(rows::encode(&**state.head())));
+    ledger.write(last).await?;
+    ledger.close().await;
+    Ok(())
+}

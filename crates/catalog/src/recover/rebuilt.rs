@@ -1,0 +1,311 @@
+//! Turns a plan into the contents of the new catalog: its files, its baseline and its head.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use itertools::Itertools;
+use stratum_model::{DAY, Entry, Kind, Nanos, TimeRange, Version, nanos};
+
+use super::{
+    data_files::{DataFiles, Equality},
+    keeping::cut,
+    remains::Remains,
+    report::{InDoubt, Recovery},
+    stored_before::StoredBefore,
+    vouching::vouch,
+};
+use crate::{
+    error::{CatalogError, Result},
+    leader::{self, Surroundings},
+    provenance::{self, Baseline, Epoch, Vouched},
+    rebuild::{Doubt, Flushed, rebuild, rebuild_strangers},
+    settings::Settings,
+    state::{ClusterClock, DISAGREEMENT_MIN, Head, READING_LAG_MAX, Record, State, Timeline},
+    world::Condition,
+};
+
+/// Ten years. It stands in for a retention that is not known, and so must hide nothing, now or later.
+const RETENTION_IF_UNKNOWN: Duration = Duration::from_hours(87_660);
+/// Where damaged data files are copied, since what the catalog does not list is deleted in the end.
+const DAMAGED_FOLDER: &str = "damaged";
+const DOUBTS_SHOWN_MAX: usize = 20;
+
+/// All that goes into the new catalog.
+pub(super) struct Rebuilt<'a> {
+    pub recovery: Recovery,
+    pub flushed: Flushed<'a>,
+    pub vouched: Vouched,
+}
+
+impl<'a> Rebuilt<'a> {
+    pub async fn from(
+        remains: &'a Remains,
+        around: &Surroundings,
+        files: &dyn DataFiles,
+        in_doubt: InDoubt,
+    ) -> Result<Self> {
+        let (checkpoint, survey) = (remains.checkpoint_of_files(), &remains.survey);
+        let mut plan = rebuild(checkpoint, survey, files, remains.dropped_before()).await?;
+        if !remains.last_commit.is_current {
+            plan.doubts.push(Doubt::CommitsLost);
+        } else if plan.doubts.is_empty() {
+            plan.doubts = (remains.last_commit).losses(checkpoint, survey, plan.rows_found());
+        }
+        let strangers = remains.strangers.present.iter().sorted();
+        plan.doubts.extend(strangers.cloned().map(Doubt::Stranger));
+        if in_doubt != InDoubt::KeepAll && !plan.doubts.is_empty() {
+            return Err(refusal(&plan.doubts));
+        }
+        plan.keep_uncommitted_if_in_doubt(survey, files, remains.dropped_before())
+            .await?;
+
+        let vouched = vouch(remains, &plan, &*around.bucket).await;
+        let surveys = (survey, &remains.strangers);
+        let strangers = rebuild_strangers(&plan, surveys, files, remains.dropped_before()).await?;
+        let checkpoint = checkpoint.filter(|_| !plan.ignores_checkpoint);
+        let mut recovery = Recovery {
+            unreadable: plan.give_up_unreadable(survey),
+            checkpoint: checkpoint.map(|it| it.version),
+            repeats: plan.repeats + strangers.repeats - plan.refused,
+            unconfirmed: plan.unconfirmed,
+            refused: plan.refused,
+            doubts: plan.doubts,
+            damaged: remains.damaged.clone(),
+            ids_lost_before: remains.ids_lost_before(),
+            ..Recovery::default()
+        };
+        let copies = remains.last_commit.copies.iter();
+        let named_before = copies.flat_map(|it| &it.unreadable).unique();
+        let named_before =
+            named_before.filter(|it| !survey.is_sound(it) && !recovery.unreadable.contains(it));
+        let named_before = named_before.cloned().collect_vec();
+        recovery.unreadable.extend(named_before);
+        let partial_list = survey.last_live.as_ref().filter(|it| !it.is_current);
+        let stored_before = (partial_list.and_then(|it| it.version))
+            .map(|version| StoredBefore::new(around, &remains.segments, version));
+        let mut in_question = plan.flushed.in_question.clone();
+        in_question.retain(|it| !recovery.doubts.is_empty() && survey.is_sound(&it.entry.object));
+        let in_question: HashMap<_, _> =
+            (in_question.into_iter().map(|it| (&it.entry.object, it))).collect();
+        let (mut uploads, mut unlisted) = (Vec::new(), Vec::new());
+        for file in plan.files {
+            let entry = file.entry;
+            let mut repeats = file.repeats;
+            if !file.overlaps.is_empty() {
+                // Its retry had another delivery, unless the request has an id.
+                let is_set_aside = plan.flushed.set_aside.contains_key(&entry.object);
+                let by = match is_set_aside {
+                    true => Equality::Content,
+                    false => Equality::Record,
+                };
+                let mut found = files.repeats(&entry, &file.overlaps, by).await?;
+                if let Some(stored) = &stored_before
+                    && is_set_aside
+                {
+                    let mut uploads = survey.uploads.iter();
+                    let upload = uploads.find(|it| it.entry.object == entry.object);
+                    let upload = upload.expect("it was set aside by its lineage");
+                    let mut stored = stored.rows_of(upload, files).await?.into_iter();
+                    (found.iter_mut()).for_each(|it| *it &= stored.next() == Some(true));
+                }
+                recovery.add_repeats(&mut repeats, found);
+            }
+            if let Some(left_out) = plan.flushed.set_aside.get_mut(&entry.object) {
+                *left_out = Some(repeats.clone());
+            }
+            if let Some(&upload) = in_question.get(&entry.object) {
+                uploads.push((upload, repeats, file.is_doubtful));
+                continue;
+            }
+            if file.is_doubtful && survey.markers.has(&entry.object) {
+                unlisted.push((entry, repeats));
+                continue;
+            }
+            let kept = cut(entry, &repeats, remains, around, files).await?;
+            recovery.keep(kept, file.is_doubtful);
+        }
+        recovery
+            .add_unlisted(unlisted, remains, around, files)
+            .await?;
+        recovery
+            .add_uploads(uploads, remains, around, files)
+            .await?;
+        let mut flushed = plan.flushed;
+        flushed.in_question.extend(&strangers.flushed.committed);
+        flushed.in_question.extend(&strangers.flushed.in_question);
+        recovery
+            .add_strangers(strangers, &vouched, remains, around, files)
+            .await?;
+        if !recovery.doubts.is_empty() {
+            flushed.keep_only_proven(survey);
+        }
+        for doubt in &recovery.doubts {
+            if let Doubt::Damaged(file) = doubt
+                && !recovery.unreadable.contains(file)
+                && let Some((bytes, _)) = around.bucket.read(&file.to_string()).await?
+            {
+                let copy = format!("{DAMAGED_FOLDER}/{file}");
+                around.bucket.write(&copy, bytes, Condition::Always).await?;
+                recovery.saved.push(copy);
+            }
+        }
+        Ok(Self {
+            recovery,
+            flushed,
+            vouched,
+        })
+    }
+
+    /// `epoch` is that of the segments that it writes. The rows of the `hashed` files have been given ids.
+    pub fn baseline(&self, remains: &Remains, epoch: u64, hashed: &[Arc<Entry>]) -> Baseline {
+        let Recovery { version, live, .. } = &self.recovery;
+        let earlier = remains
+            .checkpoints
+            .iter()
+            .filter_map(|it| it.history.as_ref());
+        let earlier = earlier.filter_map(|it| it.baseline.times_of_row_ids);
+        let hashed = hashed.iter().map(|it| it.times.hull());
+        let mut baseline = Baseline {
+            times_of_row_ids: hashed.chain(earlier).reduce(TimeRange::hull),
+            version: *version,
+            seen: remains.seen.clone(),
+            ids: self.vouched.clone(),
+            ..Baseline::default()
+        };
+        baseline.ids.epochs.push(Epoch {
+            id: epoch,
+            first: Version(remains.newest.0 + 1),
+            last: *version,
+            has_tags: true,
+            ..Epoch::default()
+        });
+        let mut compared: HashSet<_> = remains
+            .strangers
+            .present
+            .iter()
+            .map(|it| it.unique)
+            .collect();
+        if let Some(checkpoint) = remains.checkpoint_of_files() {
+            let earlier = checkpoint.provenance();
+            compared.extend(&earlier.baseline.compared);
+            let epochs = provenance::before(&earlier.epochs, checkpoint.commit_floor);
+            let epochs = earlier.baseline.file_epochs.iter().copied().chain(epochs);
+            (baseline.doubted_epochs).clone_from(&earlier.baseline.doubted_epochs);
+            // If any record may be missing, any file that turns up may have it.
+            if self.recovery.doubts.is_empty() {
+                baseline.file_epochs.extend(epochs);
+                baseline.files.clone_from(&earlier.baseline.files);
+            } else {
+                baseline.doubted_epochs.extend(epochs);
+            }
+        }
+        let listed = live
+            .iter()
+            .map(|it| &it.object)
+            .filter(|it| it.kind == Kind::Data);
+        listed
+            .clone()
+            .for_each(|it| _ = compared.remove(&it.unique));
+        // A sound copy may be put in the place of a damaged file, and must then be a stranger.
+        let damaged = self.recovery.doubts.iter().filter_map(|it| match it {
+            Doubt::Damaged(file) => Some(file),
+            _ => None,
+        });
+        let given_up: HashSet<_> = damaged.chain(&self.recovery.unreadable).collect();
+        let files = listed.chain(remains.present.iter().filter(|it| !given_up.contains(it)));
+        let files = files.filter(|it| !provenance::has_file(&baseline.file_epochs, it));
+        let files = files
+            .map(|it| it.unique)
+            .filter(|it| !compared.contains(it));
+        baseline.files = files
+            .chain(baseline.files.clone())
+            .sorted()
+            .dedup()
+            .collect();
+        baseline.compared = compared.into_iter().sorted().collect();
+        baseline
+    }
+
+    /// `now` is the bucket's time.
+    pub fn state(
+        &mut self,
+        remains: &Remains,
+        around: &Surroundings,
+        settings: Settings,
+        now: Nanos,
+    ) -> State {
+        let Recovery {
+            version, ref live, ..
+        } = self.recovery;
+        let copied = remains.last_commit.copies.iter().map(|it| it.retention);
+        let mut retention = copied.max().unwrap_or_default();
+        if !remains.last_commit.is_current {
+            let oldest = live.iter().map(|it| it.times.hull().min);
+            let days = now.saturating_sub(oldest.fold(now, Ord::min)) / DAY + 366;
+            let saved = remains.checkpoints.iter().take(1).map(|it| it.retention);
+            let enough = Duration::from_hours(24 * days as u64);
+            retention = saved
+                .chain([settings.retention, enough, RETENTION_IF_UNKNOWN])
+                .fold(retention, Ord::max);
+        }
+        let mut state = leader::empty_state(around, now);
+        for (entry, id) in live.iter().zip(0..) {
+            state.apply(Record {
+                id,
+                added: version,
+                removed: None,
+                entry: entry.clone(),
+            });
+        }
+        // The version can be read as a snapshot, and must then hide what has expired.
+        let mut timeline = Timeline::starting_at(version, remains.dropped_before());
+        // As after a stop, a time that is far from the last must hold for the grace before it is believed.
+        let last = remains.last_commit.copies.iter().filter_map(|it| it.time);
+        let last = last
+            .min()
+            .filter(|it| it.abs_diff(now) > DISAGREEMENT_MIN as u64);
+        let mut clock = last.map_or_else(|| state.head().clock.clone(), ClusterClock::starting_at);
+        let time = clock.time(Duration::ZERO).min(now);
+        let expire_before = time.saturating_sub(nanos(retention));
+        timeline.tick(
+            version,
+            Duration::ZERO,
+            expire_before,
+            Nanos::MIN,
+            &settings,
+        );
+        let stamps = remains.last_commit.copies.iter().map(|it| it.stamped_until);
+        // Otherwise no clock has gone back.
+        let stamps = stamps.filter(|it| it.saturating_sub(now) > READING_LAG_MAX);
+        clock.stamped_until = stamps.max().unwrap_or_default();
+        state.seal(Arc::new(Head {
+            version,
+            clock,
+            next_entry: live.len() as u64,
+            retention,
+            timeline,
+            totals: state.file_index().totals,
+            ..Head::clone(state.head())
+        }));
+        self.recovery.retention = retention;
+        self.recovery.is_retention_known = remains.last_commit.is_current;
+        state
+    }
+}
+
+fn refusal(doubts: &[Doubt]) -> CatalogError {
+    let mut lines = Vec::from_iter(doubts.iter().take(DOUBTS_SHOWN_MAX).map(Doubt::to_string));
+    if doubts.len() > lines.len() {
+        lines.push(format!("and {} more", doubts.len() - lines.len()));
+    }
+    CatalogError::Unusable(format!(
+        "more than its catalog is lost, so a recovery could lack records or hold some twice:\n  {}\n\
+         Nothing has been changed. If the bucket keeps versions, or there is a backup, put back \
+         those files and the newest objects of checkpoints/ and commits/, and run this again. \
+         Otherwise run it with --keep-all, which keeps every record that any sound file holds, even if twice",
+        lines.join("\n  ")
+    ))
+}
