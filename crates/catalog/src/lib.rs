@@ -67,7 +67,7 @@ pub use catalog::{
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
 pub use protocol::{Node, Sought};
-pub use rebuild::{Doubt, Lineages, Upload};
+pub use rebuild::{Lineages, RecoveryWarning, Upload};
 pub use recover::{DataFiles, Equality, InDoubt, Opened, Progress, Recovery, recover};
 pub use settings::Settings;
 pub use state::{Fingerprint, Revision, Snapshot, Totals};

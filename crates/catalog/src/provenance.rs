@@ -7,7 +7,7 @@
 //!
 //! A data file that the catalog does not list is *accounted for* only if its tag is of this history,
 //! or the recovery that began this catalog has seen it. It was then replaced or never committed. Any
-//! other is a *stranger*, and may hold the last copy of its records.
+//! other is a *foreign file*, and may hold the last copy of its records.
 
 use std::{collections::HashSet, sync::Arc};
 
@@ -117,12 +117,12 @@ message!(Loss { 1 noticed, 2 times });
 
 /// The segments of ids whose rows a store is known to have.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Vouched {
+pub struct ValidIds {
     /// Those that wrote them.
     pub epochs: Vec<Epoch>,
     pub losses: Vec<Loss>,
 }
-message!(Vouched { 1 epochs, 2 losses });
+message!(ValidIds { 1 epochs, 2 losses });
 
 /// What the recovery that began a catalog had seen. It is empty if none did, or one of format 3.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -134,11 +134,11 @@ pub struct Baseline {
     pub file_epochs: Vec<Epoch>,
     /// The other files that it listed, or left out on proof, by their `unique`.
     pub files: Vec<u64>,
-    /// The strangers that it left out for equal rows, which are no proof. They are not deleted.
+    /// The foreign files that it left out for equal rows, which are no proof. They are not deleted.
     pub compared: Vec<u64>,
-    pub ids: Vouched,
+    pub ids: ValidIds,
     /// Those that would be among `file_epochs`, but for a recovery that may have lacked records. Their
-    /// files are strangers. But outside the times of a [`Loss`] they were replaced, or never committed.
+    /// files are foreign files. But outside the times of a [`Loss`] they were replaced, or never committed.
     pub doubted_epochs: Vec<Epoch>,
     /// Of the files whose rows it or an earlier one gave ids of their own.
     pub times_of_row_ids: Option<TimeRange>,
@@ -187,16 +187,16 @@ impl Provenance {
     }
 
     /// If all rows of this version are there, up to `version`.
-    pub fn vouched(&self, version: Version) -> Vouched {
-        let mut vouched = self.baseline.ids.clone();
+    pub fn valid_ids(&self, version: Version) -> ValidIds {
+        let mut valid_ids = self.baseline.ids.clone();
         // The oldest epochs are not kept, and nor was any baseline in format 3.
         let known = self.epochs.first().map_or(version.0 + 1, |it| it.first.0);
         if known > self.baseline.version.0 + 1 {
             let forgotten = Epoch::untagged(self.baseline.version, Version(known - 1));
-            vouched.epochs.push(forgotten);
+            valid_ids.epochs.push(forgotten);
         }
-        vouched.epochs.extend(&self.epochs);
-        vouched
+        valid_ids.epochs.extend(&self.epochs);
+        valid_ids
     }
 }
 

@@ -261,16 +261,16 @@ impl Collector {
         let (mut unknown, mut due) = (Unknown::new(), Vec::new());
         for object in objects {
             let path = object.to_string();
-            let is_stranger = object.kind == Kind::Data && !accounts(&object);
+            let is_foreign = object.kind == Kind::Data && !accounts(&object);
             let found = before.get(&path).copied().unwrap_or_else(|| {
-                match is_stranger {
+                match is_foreign {
                     true => tracing::warn!(%object, "keeping until it expires a data file of another history, whose records may be missing: see `stratum recover`"),
                     false => tracing::warn!(%object, ?grace, "keeping for the grace an object that the catalog does not know"),
                 }
                 self.clocks.uptime()
             });
             unknown.insert(path, found);
-            if found.saturating_add(grace) <= uptime && (!is_stranger || has_expired(found, head)) {
+            if found.saturating_add(grace) <= uptime && (!is_foreign || has_expired(found, head)) {
                 due.push(object);
             }
         }

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// A deposed leader's write may be late by this many takeovers, and still be noticed. An
-/// unlisted file of an older epoch is a stranger.
+/// unlisted file of an older epoch is foreign.
 const EPOCHS_MAX: usize = 1024;
 /// A node calls twice a second, but may name a file by any version that it hears of meanwhile.
 const VERSIONS_BETWEEN_CALLS_MAX: u64 = 1000;

@@ -19,7 +19,7 @@ use super::{
     ids::StoredIds,
     intake::{Intake, Prepared},
     leadership::Leadership,
-    recovery::{Known, check_not_lost, recover},
+    load::{Known, check_not_lost, load},
     room::until_writable,
     sequencer::Sequencer,
     service::Leader,
@@ -84,7 +84,7 @@ pub async fn lead(
 
     let mut last_watermark = None;
     let serve = async {
-        let recovery = recover(&around, &*ledger, known, reading.time);
+        let recovery = load(&around, &*ledger, known, reading.time);
         let recovery = try_join(recovery, ids.recover(&*ledger));
         let ((state, epochs, copies, checkpoint), ()) =
             within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;

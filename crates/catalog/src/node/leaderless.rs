@@ -22,7 +22,7 @@ use tokio::{
 use super::link::{Heard, Link};
 use crate::{
     error::{CatalogError, Result},
-    leader::{CopyName, Known, RECOVERY_TIMEOUT, recover, room},
+    leader::{CopyName, Known, RECOVERY_TIMEOUT, load, room},
     protocol::Heartbeat,
     state::State,
     world::within,
@@ -134,7 +134,7 @@ async fn read(link: &Link, afresh: bool) -> Result<Reading> {
     // Reading the bucket's clock takes a write. A folder's replies have no date, and its clock is
     // the machine's.
     let time = || (around.bucket.last_date()).unwrap_or_else(|| host.wall_clock());
-    let (state, _, mut copies, _) = recover(around, &*ledger, known, time()).await?;
+    let (state, _, mut copies, _) = load(around, &*ledger, known, time()).await?;
     if state.version() == Version(0) {
         return Err(CatalogError::unavailable("no node has led this store yet"));
     }

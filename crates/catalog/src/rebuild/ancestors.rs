@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use itertools::Itertools;
 use stratum_model::{Entry, Kind, Lineage, ObjectName};
 
-use super::{Recovered, Survey, may_share_rows};
+use super::{FileInventory, Recovered, may_share_rows};
 
 /// The files whose rows a plan keeps, in one file or another.
 pub(super) struct Kin<'a> {
@@ -17,13 +17,13 @@ impl<'a> Kin<'a> {
     /// The `listed` files of a checkpoint need not have been opened.
     pub fn among(
         listed: &'a [Recovered],
-        survey: &'a Survey,
+        inventory: &'a FileInventory,
         is_kept: impl Fn(&ObjectName) -> bool,
     ) -> Self {
-        let opened = survey.uploads.iter().map(|it| &it.entry);
+        let opened = inventory.uploads.iter().map(|it| &it.entry);
         let files = opened.chain(listed.iter().map(|it| &it.entry));
         let files = files.filter(|it| it.object.kind == Kind::Data && is_kept(&it.object));
-        let lineages = survey.uploads.iter();
+        let lineages = inventory.uploads.iter();
         Self {
             by_unique: files.map(|it| (it.object.unique, it)).collect(),
             lineages: lineages.map(|it| (&it.entry.object, &it.lineage)).collect(),

@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use stratum_model::{Entry, ObjectName, Version};
 
 use super::{
-    Checkpoint, LiveList, Survey,
+    Checkpoint, FileInventory, LiveList,
     random_tests::{History, Record},
     tests::plan_of,
 };
@@ -106,7 +106,7 @@ impl Chain {
         found.copied().filter(|_| self.random.random_bool(chance))
     }
 
-    fn survey(&mut self) -> Survey {
+    fn inventory(&mut self) -> FileInventory {
         let mut lost = Vec::from_iter(self.present().cloned());
         lost.retain(|_| self.random.random_bool(0.1));
         self.gone.extend(lost);
@@ -126,32 +126,32 @@ impl Chain {
         });
         let mut uploads = self.history.uploads.clone();
         uploads.retain(|it| !self.gone.contains(&it.entry.object));
-        Survey {
+        FileInventory {
             present: self.present().cloned().collect(),
             uploads,
             markers,
             last_live,
-            ..Survey::default()
+            ..FileInventory::default()
         }
     }
 
     /// Whether it kept each row as often as there are stored records with it in the files that it had to
     /// consider.
     fn recover(&mut self) -> bool {
-        let survey = self.survey();
+        let inventory = self.inventory();
         let checkpoint = self.remaining(0.3).filter(|at| *at >= self.last_recovered);
         let checkpoint = checkpoint.map(|at| &self.saved[at].0);
-        let plan = plan_of(checkpoint, &survey);
+        let plan = plan_of(checkpoint, &inventory);
         let checkpoint = checkpoint.filter(|_| !plan.ignores_checkpoint);
         let is_due = |file: &&ObjectName| {
             checkpoint.is_none_or(|it| {
                 file.began >= it.commit_floor || it.live.iter().any(|it| it.object == **file)
             })
         };
-        let due = survey.present.iter().filter(is_due);
+        let due = inventory.present.iter().filter(is_due);
         let due = due.flat_map(|it| self.history.records[it].clone());
         let due: HashSet<_> = due.filter(|it| self.stored.contains_key(it)).collect();
-        let partial_list = survey.last_live.as_ref().filter(|it| !it.is_current);
+        let partial_list = inventory.last_live.as_ref().filter(|it| !it.is_current);
         let stored_by = partial_list.and_then(|it| it.version);
         self.live.clear();
         for file in &plan.files {

@@ -21,7 +21,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use stratum_dedup::{FileIds, HeldRows, LatestStamps};
 use stratum_model::{Nanos, ObjectName, Version};
 
-use super::{Doubt, Lineages, Plan, Recovered, Survey, Upload, survey::Standing, unlisted};
+use super::{
+    FileInventory, Lineages, Plan, Recovered, RecoveryWarning, Upload, inventory::Standing,
+    unlisted,
+};
 use crate::error::Result;
 
 /// Of a batch, whose ids then take up to 200 MB. Tests must meet several batches too.
@@ -43,11 +46,11 @@ pub struct Flushed<'a> {
 
 impl Flushed<'_> {
     /// For a plan with doubts.
-    pub fn keep_only_proven(&mut self, survey: &Survey) {
+    pub fn keep_only_proven(&mut self, inventory: &FileInventory) {
         self.committed
-            .retain(|it| survey.is_sound(&it.entry.object));
+            .retain(|it| inventory.is_sound(&it.entry.object));
         self.in_question
-            .retain(|it| survey.is_sound(&it.entry.object));
+            .retain(|it| inventory.is_sound(&it.entry.object));
         self.may_lack_rows = true;
     }
 }
@@ -59,7 +62,7 @@ pub fn ids_of<'a>(
 ) -> stream::BoxStream<'a, Result<FileIds>> {
     let read = move |at: usize| async move {
         let entry = &files[at].entry;
-        super::survey::decode_ids(entry, &lineages.ids(files[at]).await?)
+        super::inventory::decode_ids(entry, &lineages.ids(files[at]).await?)
     };
     let reads = stream::iter(0..files.len()).map(read);
     reads.buffered(READS_AT_ONCE_MAX).boxed()
@@ -68,13 +71,13 @@ pub fn ids_of<'a>(
 pub(super) async fn add<'a>(
     plan: &mut Plan<'a>,
     standing: &Standing<'_>,
-    survey: &'a Survey,
+    inventory: &'a FileInventory,
     lineages: &dyn Lineages,
     dropped_before: Nanos,
 ) -> Result<()> {
-    let (in_question, peers) = sort(plan, standing, survey);
+    let (in_question, peers) = sort(plan, standing, inventory);
     let (floor, files) = (standing.floor, (&in_question[..], &peers[..]));
-    compare(plan, files, floor, survey, lineages, dropped_before).await
+    compare(plan, files, floor, inventory, lineages, dropped_before).await
 }
 
 /// Keeps each of the `files` in turn, less the rows that the plan has by then. `floor` is the
@@ -83,7 +86,7 @@ pub(super) async fn compare<'a>(
     plan: &mut Plan<'a>,
     (files, peers): (&[&'a Upload], &[&'a Upload]),
     floor: Option<Version>,
-    survey: &Survey,
+    inventory: &FileInventory,
     lineages: &dyn Lineages,
     dropped_before: Nanos,
 ) -> Result<()> {
@@ -124,7 +127,7 @@ pub(super) async fn compare<'a>(
             let may_repeat_old = floor.is_some_and(|it| ids.asked_after < Some(it));
             let is_doubtful = may_repeat_old && !ids.is_empty();
             let (file, mut repeats) = (&upload.entry.object, hold(upload, ids));
-            if survey.markers.abandoned.contains(file) && survey.is_sound(file) {
+            if inventory.markers.abandoned.contains(file) && inventory.is_sound(file) {
                 for (is_repeat, has_no_id) in repeats.iter_mut().zip(ids.rows_without_ids()) {
                     plan.refused += u64::from(has_no_id);
                     *is_repeat |= has_no_id;
@@ -134,7 +137,7 @@ pub(super) async fn compare<'a>(
             if ids.rows_without_ids().zip(&repeats).any(is_unknown) {
                 plan.unconfirmed.push(file.clone());
             }
-            keep(plan, survey, upload, repeats, is_doubtful);
+            keep(plan, inventory, upload, repeats, is_doubtful);
         }
         plan.ranked.extend(batch);
     }
@@ -146,24 +149,24 @@ pub(super) async fn compare<'a>(
 fn sort<'a>(
     plan: &mut Plan<'a>,
     standing: &Standing,
-    survey: &'a Survey,
+    inventory: &'a FileInventory,
 ) -> (Vec<&'a Upload>, Vec<&'a Upload>) {
-    let inputs = survey.uploads.iter().map(|it| &it.lineage.inputs);
+    let inputs = inventory.uploads.iter().map(|it| &it.lineage.inputs);
     let merged: HashSet<_> = inputs.clone().flatten().collect();
     // Only what was committed is ever merged. But a file that a recovery has cut looks like a merge
     // of one input.
     let mut committed: HashSet<_> = inputs.filter(|it| it.len() > 1).flatten().collect();
-    committed.extend(&survey.committed);
+    committed.extend(&inventory.committed);
     // No sound file gives way to one whose rows can be read nowhere.
-    let is_readable = |file: &ObjectName| survey.is_sound(file) || merged.contains(file);
-    let readable = survey.uploads.iter();
+    let is_readable = |file: &ObjectName| inventory.is_sound(file) || merged.contains(file);
+    let readable = inventory.uploads.iter();
     let readable = readable.filter(|it| is_readable(&it.entry.object));
     let refused: HashSet<_> = readable.flat_map(|it| &it.lineage.replaces).collect();
 
-    let is_upgraded = !survey.uploads.iter().all(Upload::is_legacy);
+    let is_upgraded = !inventory.uploads.iter().all(Upload::is_legacy);
 
     let mut in_question = Vec::new();
-    for upload in survey.uploads.iter().filter(|it| it.is_flushed()) {
+    for upload in inventory.uploads.iter().filter(|it| it.is_flushed()) {
         let file = &upload.entry.object;
         if standing.recent.contains(file) {
             plan.ranked.extend(is_readable(file).then_some(upload));
@@ -174,17 +177,17 @@ fn sort<'a>(
             plan.ranked.push(upload);
         } else if refused.contains(file) {
             continue;
-        } else if survey.knows_all_commits && !committed.contains(file) && !is_readable(file) {
+        } else if inventory.knows_all_commits && !committed.contains(file) && !is_readable(file) {
             // It was never committed, and would only make queries fail.
-            plan.doubts.push(Doubt::Damaged(file.clone()));
+            plan.warnings.push(RecoveryWarning::Damaged(file.clone()));
             continue;
-        } else if upload.is_legacy() && !merged.contains(file) && survey.knows_all_commits {
+        } else if upload.is_legacy() && !merged.contains(file) && inventory.knows_all_commits {
             plan.uncommitted.push(upload);
             continue;
         } else {
             let is_unmatched = upload.is_legacy() && !merged.contains(file) && is_upgraded;
-            plan.doubts
-                .extend(is_unmatched.then(|| Doubt::Legacy(file.clone())));
+            plan.warnings
+                .extend(is_unmatched.then(|| RecoveryWarning::Legacy(file.clone())));
             in_question.push(upload);
             continue;
         }
@@ -197,14 +200,18 @@ fn sort<'a>(
     let tenants = in_question.iter().map(|it| &it.entry.object);
     let tenants = tenants.filter(|it| !merged.contains(it));
     let tenants: HashSet<_> = tenants.map(|it| &it.tenant).collect();
-    let described: HashSet<_> = survey.uploads.iter().map(|it| &it.entry.object).collect();
+    let described: HashSet<_> = inventory
+        .uploads
+        .iter()
+        .map(|it| &it.entry.object)
+        .collect();
     let gone = standing.recent.iter().filter(|it| !described.contains(*it));
     let gone = gone.filter(|it| tenants.contains(&it.tenant) && !standing.live.contains(*it));
-    plan.doubts
-        .extend(gone.map(|it| Doubt::Incomparable((*it).clone())));
+    plan.warnings
+        .extend(gone.map(|it| RecoveryWarning::Incomparable((*it).clone())));
 
     // The first to have a row keeps it. The newest come first, so that few need be cut for a later stamp.
-    let aside = unlisted::set_aside(standing, survey);
+    let aside = unlisted::set_aside(standing, inventory);
     in_question.sort_by_key(|it| {
         let (file, newest_row) = (&it.entry.object, it.entry.times.hull().max);
         let age = Reverse((newest_row, file.began, file.unique));
@@ -219,14 +226,17 @@ fn sort<'a>(
     let mut peers = in_question.clone();
     peers.retain(|it| {
         let file = &it.entry.object;
-        survey.is_sound(file) && !aside.contains(file) && !it.is_legacy() && !merged.contains(file)
+        inventory.is_sound(file)
+            && !aside.contains(file)
+            && !it.is_legacy()
+            && !merged.contains(file)
     });
     (in_question, peers)
 }
 
 fn keep(
     plan: &mut Plan,
-    survey: &Survey,
+    inventory: &FileInventory,
     Upload { entry, .. }: &Upload,
     mut repeats: Vec<bool>,
     is_doubtful: bool,
@@ -235,12 +245,12 @@ fn keep(
         plan.repeats += entry.rows;
         return;
     }
-    if !repeats.contains(&true) || !survey.is_sound(&entry.object) {
+    if !repeats.contains(&true) || !inventory.is_sound(&entry.object) {
         repeats = Vec::new();
     }
     plan.repeats += repeats.iter().filter(|it| **it).count() as u64;
-    plan.doubts
-        .extend(is_doubtful.then(|| Doubt::Unasked(entry.object.clone())));
+    plan.warnings
+        .extend(is_doubtful.then(|| RecoveryWarning::Unasked(entry.object.clone())));
     plan.files.push(Recovered {
         repeats,
         ..Recovered::whole(entry, is_doubtful)

@@ -39,8 +39,8 @@ use itertools::Itertools;
 use stratum_model::{Entry, Kind, ObjectName};
 
 use super::{
-    Doubt, Plan, Recovered, Survey, Upload, ancestors::Kin, may_share_rows, survey::Standing,
-    unlisted,
+    FileInventory, Plan, Recovered, RecoveryWarning, Upload, ancestors::Kin, inventory::Standing,
+    may_share_rows, unlisted,
 };
 
 /// All tries to merge one set of inputs.
@@ -61,25 +61,25 @@ struct Merge<'a> {
 }
 
 impl<'a> Merge<'a> {
-    fn sound_outputs(&self, survey: &Survey) -> impl Iterator<Item = &'a Arc<Entry>> {
+    fn sound_outputs(&self, inventory: &FileInventory) -> impl Iterator<Item = &'a Arc<Entry>> {
         let outputs = self.outputs.iter().copied();
-        outputs.filter(|it| survey.is_sound(&it.object))
+        outputs.filter(|it| inventory.is_sound(&it.object))
     }
 }
 
-pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: &Survey) {
-    let merged = survey.uploads.iter().filter(|it| !it.is_flushed());
+pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, inventory: &FileInventory) {
+    let merged = inventory.uploads.iter().filter(|it| !it.is_flushed());
     let merged: Vec<_> = merged
         .filter(|it| standing.is_undecided(&it.entry.object))
         .collect();
     // The rows of an input that the checkpoint knows as replaced are in its live files. Those of
     // one that was merged since are in that merge's inputs, which were named before it.
     let is_needed = |it: &ObjectName| standing.live.contains(it) || standing.is_undecided(it);
-    let is_unreadable = |input: &ObjectName| is_needed(input) && !survey.is_sound(input);
+    let is_unreadable = |input: &ObjectName| is_needed(input) && !inventory.is_sound(input);
     let mut redone = HashSet::new();
     let damaged = merged
         .iter()
-        .filter(|it| !survey.is_sound(&it.entry.object));
+        .filter(|it| !inventory.is_sound(&it.entry.object));
     for upload in damaged.sorted_by_key(|it| it.entry.object.began) {
         let mut inputs = upload.lineage.inputs.iter();
         if inputs.all(|it| !is_unreadable(it) || redone.contains(it)) {
@@ -87,31 +87,32 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
         }
     }
     let is_lost = |input: &ObjectName| is_unreadable(input) && !redone.contains(input);
-    let doubts = plan.doubts.len();
+    let warnings = plan.warnings.len();
     for upload in &merged {
         if let Some(input) = upload.lineage.inputs.iter().find(|it| is_lost(it)) {
             let (output, input) = (upload.entry.object.clone(), input.clone());
-            plan.doubts.push(Doubt::InputLost { output, input });
+            plan.warnings
+                .push(RecoveryWarning::InputLost { output, input });
         }
     }
-    if plan.doubts.len() == doubts {
+    if plan.warnings.len() == warnings {
         return;
     }
 
-    let aside = unlisted::set_aside(standing, survey);
+    let aside = unlisted::set_aside(standing, inventory);
     let (mut spare, merged): (Vec<_>, Vec<_>) =
         (merged.iter().copied()).partition(|it| aside.contains(&it.entry.object));
     spare.retain(|it| it.lineage.inputs.iter().any(is_lost));
 
-    let opened = survey.uploads.iter().map(|it| &it.entry);
-    let sound = opened.filter(|it| is_needed(&it.object) && survey.is_sound(&it.object));
+    let opened = inventory.uploads.iter().map(|it| &it.entry);
+    let sound = opened.filter(|it| is_needed(&it.object) && inventory.is_sound(&it.object));
     let sound: HashMap<_, _> = sound.map(|it| (&it.object, it)).collect();
-    let mut merges = needed(merges(&merged, survey), is_lost);
-    find_rivals(&mut merges, is_lost, survey);
-    let is_kept = |it: &ObjectName| is_needed(it) && survey.is_sound(it) && !aside.contains(it);
-    let kin = Kin::among(&plan.files, survey, is_kept);
+    let mut merges = needed(merges(&merged, inventory), is_lost);
+    find_rivals(&mut merges, is_lost, inventory);
+    let is_kept = |it: &ObjectName| is_needed(it) && inventory.is_sound(it) && !aside.contains(it);
+    let kin = Kin::among(&plan.files, inventory, is_kept);
     for merge in &mut merges {
-        for output in merge.sound_outputs(survey).collect_vec() {
+        for output in merge.sound_outputs(inventory).collect_vec() {
             let mut ancestors = kin.ancestors(output, is_lost);
             // A rival has their rows too, which must not count twice.
             let rivals = merge.rivals.iter().filter(|it| may_share_rows(it, output));
@@ -130,7 +131,7 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
     // The files of which a later merge keeps every row. A damaged one is then as good as sound.
     let mut absorbed = HashSet::<&ObjectName>::new();
     for merge in merges.iter().rev() {
-        let is_kept = |it: &ObjectName| survey.is_sound(it) || absorbed.contains(it);
+        let is_kept = |it: &ObjectName| inventory.is_sound(it) || absorbed.contains(it);
         let is_absorbing = merge.adds_up
             && !merge.is_tangled
             && merge.outputs.iter().all(|it| is_kept(&it.object));
@@ -143,10 +144,10 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
         added.extend(merge.outputs.iter().map(|it| Recovered::whole(it, true)));
         let (staying, inputs): (Vec<&ObjectName>, Vec<_>) = (merge.inputs.iter().copied())
             .partition(|it| merge.is_tangled && sound.contains_key(it));
-        let has_rows = |it: &ObjectName| survey.is_sound(it) || replaced.contains(it);
+        let has_rows = |it: &ObjectName| inventory.is_sound(it) || replaced.contains(it);
         let has_rows = merge.outputs.iter().any(|it| has_rows(&it.object));
         // One that the checkpoint lists may yet be found elsewhere.
-        let is_useless = |it| has_rows && !survey.is_sound(it) && !standing.live.contains(it);
+        let is_useless = |it| has_rows && !inventory.is_sound(it) && !standing.live.contains(it);
         let gone = inputs.iter().copied();
         replaced.extend(gone.filter(|it| is_complete || is_useless(it)));
         absorbed.extend(inputs.iter().filter(|_| is_absorbing));
@@ -159,7 +160,7 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
             overlaps.entry(output).or_default().push(ancestor);
         }
         if !is_complete {
-            let sound = merge.sound_outputs(survey).collect_vec();
+            let sound = merge.sound_outputs(inventory).collect_vec();
             let outputs = sound.iter().enumerate().map(|(at, it)| (&it.object, at));
             let inputs = inputs.iter().map(|it| (*it, sound.len()));
             for (file, count) in inputs.chain(outputs).filter(|it| it.1 > 0) {
@@ -177,7 +178,7 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
     let mut changed = removed.into_iter().map(|it| it.entry).collect_vec();
     for file in plan.files.iter_mut().filter(|it| it.repeats.is_empty()) {
         let entry = &file.entry;
-        if survey.is_sound(&entry.object) {
+        if inventory.is_sound(&entry.object) {
             let others = overlaps.remove(&entry.object).into_iter().flatten();
             let meets =
                 |it: &&Arc<Entry>| !it.times.hull().intersection(entry.times.hull()).is_empty();
@@ -189,7 +190,7 @@ pub(super) fn replace_lost_inputs(plan: &mut Plan, standing: &Standing, survey: 
         uncover(&mut plan.files, entry);
     }
     let spare = spare.iter().map(|it| &it.entry).collect_vec();
-    unlisted::compare(plan, &aside, &spare, survey);
+    unlisted::compare(plan, &aside, &spare, inventory);
 }
 
 /// Leaves out each merge whose lost inputs are all inputs of complete ones that stay. Its other inputs
@@ -227,7 +228,11 @@ fn needed<'a>(merges: Vec<Merge<'a>>, is_lost: impl Fn(&ObjectName) -> bool) -> 
 }
 
 /// A merge gives way to those that rank before it, so no two give way to each other.
-fn find_rivals(merges: &mut [Merge], is_lost: impl Fn(&ObjectName) -> bool, survey: &Survey) {
+fn find_rivals(
+    merges: &mut [Merge],
+    is_lost: impl Fn(&ObjectName) -> bool,
+    inventory: &FileInventory,
+) {
     let lost_of = |it: &Merge| it.inputs.iter().filter(|it| is_lost(it)).count();
     let rank = |at: &usize| Reverse((lost_of(&merges[*at]), merges[*at].inputs.len()));
     let mut takers = HashMap::<&ObjectName, Vec<usize>>::new();
@@ -237,7 +242,7 @@ fn find_rivals(merges: &mut [Merge], is_lost: impl Fn(&ObjectName) -> bool, surv
         let others = lost.first().and_then(|it| takers.get(it));
         let others = others.into_iter().flatten().map(|it| &merges[*it]);
         let others = others.filter(|it| lost.iter().all(|file| it.inputs.contains(file)));
-        merges[at].rivals = others.flat_map(|it| it.sound_outputs(survey)).collect();
+        merges[at].rivals = others.flat_map(|it| it.sound_outputs(inventory)).collect();
         // A file that a recovery has cut has one input, and may have only some of its equal rows.
         if merges[at].inputs.len() > 1 {
             (lost.into_iter()).for_each(|it| takers.entry(it).or_default().push(at));
@@ -276,7 +281,7 @@ fn find_tangles(
 
 /// Each after those that made its inputs. One whose inputs are all among those of a complete one is
 /// left out.
-fn merges<'a>(merged: &[&'a Upload], survey: &Survey) -> Vec<Merge<'a>> {
+fn merges<'a>(merged: &[&'a Upload], inventory: &FileInventory) -> Vec<Merge<'a>> {
     let consumed: HashSet<_> = merged.iter().flat_map(|it| &it.lineage.inputs).collect();
     let mut by_inputs = BTreeMap::<Vec<_>, Vec<&Upload>>::new();
     for upload in merged {
@@ -289,7 +294,7 @@ fn merges<'a>(merged: &[&'a Upload], survey: &Survey) -> Vec<Merge<'a>> {
             |outputs: &[&Arc<Entry>]| outputs.iter().map(|it| it.rows).sum::<u64>() == input_rows;
         let mut outputs = uploads.iter().map(|it| &it.entry).collect_vec();
         // A job that is done again writes the same bytes, which the footer's checksum stands for.
-        let rank = |it: &ObjectName| (!survey.is_sound(it), !consumed.contains(it), it.clone());
+        let rank = |it: &ObjectName| (!inventory.is_sound(it), !consumed.contains(it), it.clone());
         outputs.sort_by_key(|it| rank(&it.object));
         let bytes = |it: &&Arc<Entry>| (it.footer, it.bytes, it.rows, it.times.hull());
         if !has_all(&outputs) {
@@ -305,7 +310,7 @@ fn merges<'a>(merged: &[&'a Upload], survey: &Survey) -> Vec<Merge<'a>> {
             && !pairs.any(|(this, other)| may_be_of_two_tries(this, other));
         Merge {
             adds_up,
-            is_complete: adds_up && outputs.iter().all(|it| survey.is_sound(&it.object)),
+            is_complete: adds_up && outputs.iter().all(|it| inventory.is_sound(&it.object)),
             inputs,
             outputs,
             rivals: Vec::new(),

@@ -6,7 +6,7 @@
 //!
 //! 1. Take the files of a [`Checkpoint`]. Having none is like having one of the empty store.
 //! 2. Pass over every other object that began below its commit floor, if it is of the checkpoint's
-//!    history. It was replaced long ago, or never committed. The rest are `strangers`.
+//!    history. It was replaced long ago, or never committed. The rest are `foreign_files`.
 //! 3. Pass over every other merged file, provided that its inputs are there and sound. They will be
 //!    merged again.
 //! 4. That leaves flushed files that may have been committed. Keep those that are known to have been.
@@ -19,11 +19,11 @@
 //!
 //! That rests on one premise: all that the checkpoint lists, and all that was committed after it,
 //! can still be read. The collector sees to that for the newest checkpoint. But this one may be
-//! older, and files get lost. So the premise is checked, and each breach of it is a [`Doubt`]. The
+//! older, and files get lost. So the premise is checked, and each breach of it is a [`RecoveryWarning`]. The
 //! plan then still holds every record that any sound file has, but may hold some twice (`merges`,
 //! `unlisted`).
 //!
-//! The ids are those of the segments under `ids/` that can be vouched for, of the checkpoint, and of the flushed files that
+//! The ids are those of the segments under `ids/` that are known to be valid, of the checkpoint, and of the flushed files that
 //! were not refused. A commit that added no row left no file, so its ids may be forgotten. Its
 //! records are still known by the ids under which they were stored.
 
@@ -31,33 +31,33 @@ mod ancestors;
 #[cfg(test)]
 mod chain_tests;
 mod checkpoint;
-mod doubt;
 mod flushes;
+mod foreign_files;
+mod inventory;
 mod live_list;
 mod merges;
 #[cfg(test)]
 mod random_tests;
-mod strangers;
-mod survey;
 #[cfg(test)]
 pub(crate) mod tests;
 mod unlisted;
+mod warning;
 
 use std::{collections::HashSet, sync::Arc};
 
 use stratum_model::{Entry, Kind, Nanos, ObjectName};
 
-use self::survey::Standing;
+use self::inventory::Standing;
 #[cfg(test)]
-pub(crate) use self::{checkpoint::FOLDERS, survey::InSurvey};
+pub(crate) use self::{checkpoint::FOLDERS, inventory::InInventory};
 pub use self::{
     checkpoint::{Checkpoint, Saved},
-    doubt::Doubt,
     flushes::{Flushed, ids_of},
+    foreign_files::{Accounts, drop_older_generations},
+    inventory::{FileInventory, Lineages, Upload},
     live_list::{LIVE_PATH, LiveList},
-    strangers::{Accounts, drop_older_generations},
-    survey::{Lineages, Survey, Upload},
     unlisted::{Markers, drop_replaced_inputs},
+    warning::RecoveryWarning,
 };
 use crate::error::Result;
 
@@ -91,7 +91,7 @@ impl Recovered {
 pub struct Plan<'a> {
     pub files: Vec<Recovered>,
     /// If there are none, `files` hold every acknowledged record once.
-    pub doubts: Vec<Doubt>,
+    pub warnings: Vec<RecoveryWarning>,
     /// Rows of flushed files that are left out, because other files have them.
     pub repeats: u64,
     /// How many of those are left out because their ingester refused them, whether or not others have them.
@@ -112,12 +112,12 @@ pub struct Plan<'a> {
 impl Plan<'_> {
     fn starting_from(
         checkpoint: Option<&Checkpoint>,
-        survey: &Survey,
+        inventory: &FileInventory,
         dropped_before: Nanos,
     ) -> Self {
         let listed = checkpoint.into_iter().flat_map(|it| &it.live);
-        let listed =
-            listed.filter(|it| !is_unreadable(it, survey) || it.times.hull().max >= dropped_before);
+        let listed = listed
+            .filter(|it| !is_unreadable(it, inventory) || it.times.hull().max >= dropped_before);
         Self {
             files: listed.map(|it| Recovered::whole(it, false)).collect(),
             ..Self::default()
@@ -125,40 +125,51 @@ impl Plan<'_> {
     }
 
     /// Notes each file that cannot be read, and falls back on merged files where there are any.
-    fn check_premise(&mut self, standing: &Standing, survey: &Survey) {
+    fn check_premise(&mut self, standing: &Standing, inventory: &FileInventory) {
         // Whatever one of these was, its rows may be nowhere else.
-        let unread = survey.undescribed().filter(|it| standing.is_undecided(it));
+        let unread = inventory
+            .undescribed()
+            .filter(|it| standing.is_undecided(it));
         let kept = self
             .files
             .iter()
-            .filter(|it| is_unreadable(&it.entry, survey));
+            .filter(|it| is_unreadable(&it.entry, inventory));
         for file in unread.chain(kept.map(|it| &it.entry.object)) {
-            self.doubts.push(match survey.damaged.contains(file) {
-                true => Doubt::Damaged(file.clone()),
-                false => Doubt::Missing(file.clone()),
+            self.warnings.push(match inventory.damaged.contains(file) {
+                true => RecoveryWarning::Damaged(file.clone()),
+                false => RecoveryWarning::Missing(file.clone()),
             });
         }
-        merges::replace_lost_inputs(self, standing, survey);
+        merges::replace_lost_inputs(self, standing, inventory);
         let kept = self.files.iter().map(|it| &it.entry);
         let lost =
-            kept.filter(|it| is_unreadable(it, survey) && standing.live.contains(&it.object));
+            kept.filter(|it| is_unreadable(it, inventory) && standing.live.contains(&it.object));
         self.lost = lost.cloned().collect();
-        self.doubts.sort();
+        self.warnings.sort();
     }
 
     /// Once all doubts are in. Such a file may after all be the input of a merge that is lost.
     pub async fn keep_uncommitted_if_in_doubt(
         &mut self,
-        survey: &Survey,
+        inventory: &FileInventory,
         lineages: &dyn Lineages,
         dropped_before: Nanos,
     ) -> Result<()> {
-        if self.doubts.is_empty() {
+        if self.warnings.is_empty() {
             return Ok(());
         }
         let (files, kept) = (std::mem::take(&mut self.uncommitted), self.files.len());
-        self.ranked.retain(|it| survey.is_sound(&it.entry.object));
-        flushes::compare(self, (&files, &[]), None, survey, lineages, dropped_before).await?;
+        self.ranked
+            .retain(|it| inventory.is_sound(&it.entry.object));
+        flushes::compare(
+            self,
+            (&files, &[]),
+            None,
+            inventory,
+            lineages,
+            dropped_before,
+        )
+        .await?;
         for file in &mut self.files[kept..] {
             file.is_doubtful = true;
         }
@@ -168,8 +179,8 @@ impl Plan<'_> {
 
     /// Takes out the data files that cannot be read, and whatever counts their rows. Their ids are
     /// forgotten, so those records may be stored again.
-    pub fn give_up_unreadable(&mut self, survey: &Survey) -> Vec<ObjectName> {
-        let given_up = (self.files).extract_if(.., |it| is_unreadable(&it.entry, survey));
+    pub fn give_up_unreadable(&mut self, inventory: &FileInventory) -> Vec<ObjectName> {
+        let given_up = (self.files).extract_if(.., |it| is_unreadable(&it.entry, inventory));
         let given_up = Vec::from_iter(given_up.map(|it| it.entry));
         for entry in given_up.iter().filter(|it| it.covered) {
             merges::uncover(&mut self.files, entry);
@@ -188,12 +199,15 @@ impl Plan<'_> {
 
 /// The data files that must be opened before [`rebuild`] can tell whether there is a doubt: the
 /// last quarter of an hour's, by default, and the inputs of its merges. Ask until there are none.
-pub fn files_to_open(checkpoint: Option<&Checkpoint>, survey: &Survey) -> Vec<ObjectName> {
+pub fn files_to_open(
+    checkpoint: Option<&Checkpoint>,
+    inventory: &FileInventory,
+) -> Vec<ObjectName> {
     let standing = Standing::by(checkpoint);
-    let merged = survey.uploads.iter();
+    let merged = inventory.uploads.iter();
     let merged = merged.filter(|it| standing.is_undecided(&it.entry.object));
     let inputs: HashSet<_> = merged.flat_map(|it| &it.lineage.inputs).collect();
-    survey.unopened(|file| {
+    inventory.unopened(|file| {
         standing.is_undecided(file)
             || standing.recent.contains(file)
             || standing.live.contains(file) && inputs.contains(file)
@@ -203,14 +217,14 @@ pub fn files_to_open(checkpoint: Option<&Checkpoint>, survey: &Survey) -> Vec<Ob
 /// The further files that must be opened for a plan that has doubts. Ask until there are none.
 pub fn files_to_search(
     checkpoint: Option<&Checkpoint>,
-    survey: &Survey,
+    inventory: &FileInventory,
     dropped_before: Nanos,
 ) -> Vec<ObjectName> {
     let standing = Standing::by(checkpoint);
-    let mut plan = Plan::starting_from(checkpoint, survey, dropped_before);
-    plan.check_premise(&standing, survey);
-    let wants_all = may_be_elsewhere(&plan.lost, &standing, survey);
-    survey.unopened(|file| wants_all || !plan.lost.is_empty() && !standing.live.contains(file))
+    let mut plan = Plan::starting_from(checkpoint, inventory, dropped_before);
+    plan.check_premise(&standing, inventory);
+    let wants_all = may_be_elsewhere(&plan.lost, &standing, inventory);
+    inventory.unopened(|file| wants_all || !plan.lost.is_empty() && !standing.live.contains(file))
 }
 
 /// Those of the `committed` files that a rebuild needs and lacks, and of which the checkpoint does not
@@ -218,37 +232,39 @@ pub fn files_to_search(
 pub fn missing_among<'a>(
     committed: impl Iterator<Item = &'a ObjectName>,
     checkpoint: Option<&Checkpoint>,
-    survey: &Survey,
-) -> Vec<Doubt> {
+    inventory: &FileInventory,
+) -> Vec<RecoveryWarning> {
     let standing = Standing::by(checkpoint);
-    let missing = committed.filter(|it| standing.is_undecided(it) && !survey.present.contains(it));
-    missing.cloned().map(Doubt::Missing).collect()
+    let missing =
+        committed.filter(|it| standing.is_undecided(it) && !inventory.present.contains(it));
+    missing.cloned().map(RecoveryWarning::Missing).collect()
 }
 
 /// A store has no `checkpoint` until it first deletes something. A request whose rows are all before
 /// `dropped_before` counts as not stored.
 pub async fn rebuild<'a>(
     checkpoint: Option<&Checkpoint>,
-    survey: &'a Survey,
+    inventory: &'a FileInventory,
     lineages: &dyn Lineages,
     dropped_before: Nanos,
 ) -> Result<Plan<'a>> {
-    let first = plan(checkpoint, survey, lineages, dropped_before).await?;
-    if first.lost.is_empty() || !may_be_elsewhere(&first.lost, &Standing::by(checkpoint), survey) {
+    let first = plan(checkpoint, inventory, lineages, dropped_before).await?;
+    if first.lost.is_empty() || !may_be_elsewhere(&first.lost, &Standing::by(checkpoint), inventory)
+    {
         return Ok(first);
     }
     Ok(Plan {
-        doubts: first.doubts,
+        warnings: first.warnings,
         ignores_checkpoint: true,
         lost: first.lost,
-        ..plan(None, survey, lineages, dropped_before).await?
+        ..plan(None, inventory, lineages, dropped_before).await?
     })
 }
 
 /// Whether a file that the checkpoint does not list may have rows of one that it lists and that is
 /// `lost`: as an input of the merge that made that file, or an output of one that consumed it.
-fn may_be_elsewhere(lost: &[Arc<Entry>], standing: &Standing, survey: &Survey) -> bool {
-    let others = survey.uploads.iter().map(|it| &it.entry);
+fn may_be_elsewhere(lost: &[Arc<Entry>], standing: &Standing, inventory: &FileInventory) -> bool {
+    let others = inventory.uploads.iter().map(|it| &it.entry);
     let mut others = others.filter(|it| !standing.live.contains(&it.object));
     others.any(|other| lost.iter().any(|lost| may_share_rows(lost, other)))
 }
@@ -259,36 +275,36 @@ pub fn may_share_rows(this: &Entry, other: &Entry) -> bool {
         && this.times.hull().overlaps(other.times.hull())
 }
 
-/// A plan for the `strangers` alone. Their flushes give way to those of the `main` plan by their ids.
+/// A plan for the `foreign` files alone. Their flushes give way to those of the `main` plan by their ids.
 /// What they share with its merged files is left to the caller.
-pub async fn rebuild_strangers<'a>(
+pub async fn rebuild_foreign_files<'a>(
     main: &Plan<'a>,
-    (survey, strangers): (&Survey, &'a Survey),
+    (inventory, foreign): (&FileInventory, &'a FileInventory),
     lineages: &dyn Lineages,
     dropped_before: Nanos,
 ) -> Result<Plan<'a>> {
     let (standing, mut plan) = (Standing::by(None), Plan::default());
     let is_kept =
-        |it: &&&Upload| survey.is_sound(&it.entry.object) && !strangers.uploads.is_empty();
+        |it: &&&Upload| inventory.is_sound(&it.entry.object) && !foreign.uploads.is_empty();
     plan.ranked.extend(main.ranked.iter().filter(is_kept));
-    flushes::add(&mut plan, &standing, strangers, lineages, dropped_before).await?;
-    plan.check_premise(&standing, strangers);
+    flushes::add(&mut plan, &standing, foreign, lineages, dropped_before).await?;
+    plan.check_premise(&standing, foreign);
     Ok(plan)
 }
 
 async fn plan<'a>(
     checkpoint: Option<&Checkpoint>,
-    survey: &'a Survey,
+    inventory: &'a FileInventory,
     lineages: &dyn Lineages,
     dropped_before: Nanos,
 ) -> Result<Plan<'a>> {
     let standing = Standing::by(checkpoint);
-    let mut plan = Plan::starting_from(checkpoint, survey, dropped_before);
-    flushes::add(&mut plan, &standing, survey, lineages, dropped_before).await?;
-    plan.check_premise(&standing, survey);
+    let mut plan = Plan::starting_from(checkpoint, inventory, dropped_before);
+    flushes::add(&mut plan, &standing, inventory, lineages, dropped_before).await?;
+    plan.check_premise(&standing, inventory);
     Ok(plan)
 }
 
-fn is_unreadable(entry: &Entry, survey: &Survey) -> bool {
-    entry.object.kind == Kind::Data && !survey.is_sound(&entry.object)
+fn is_unreadable(entry: &Entry, inventory: &FileInventory) -> bool {
+    entry.object.kind == Kind::Data && !inventory.is_sound(&entry.object)
 }

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use stratum_model::{Entry, Lineage, ObjectName, ServiceRange, TimeRange};
 
 use super::{
-    Survey, Upload,
+    FileInventory, Upload,
     tests::{entry, plan_of},
 };
 
@@ -114,10 +114,10 @@ impl History {
     }
 
     /// How often a recovery keeps each row.
-    fn kept(&self, survey: &Survey) -> HashMap<u8, usize> {
+    fn kept(&self, inventory: &FileInventory) -> HashMap<u8, usize> {
         let mut kept = Vec::new();
-        for file in plan_of(None, survey).files {
-            if survey.is_sound(&file.entry.object) {
+        for file in plan_of(None, inventory).files {
+            if inventory.is_sound(&file.entry.object) {
                 let mut others = file.overlaps.iter().flat_map(|it| self.rows(it)).counts();
                 for row in self.rows(&file.entry) {
                     match others.get_mut(&row).filter(|left| **left > 0) {
@@ -135,18 +135,21 @@ impl History {
 fn each_row_is_kept_at_least_as_often_as_the_sound_files_have_records_with_it() {
     for (seed, divides) in (0..20_000).cartesian_product([false, true]) {
         let mut random = SmallRng::seed_from_u64(seed);
-        let (history, mut survey) = (History::random(&mut random, divides), Survey::default());
+        let (history, mut inventory) = (
+            History::random(&mut random, divides),
+            FileInventory::default(),
+        );
         for upload in &history.uploads {
             let file = &upload.entry.object;
             if random.random_bool(0.7) {
-                survey.present.insert(file.clone());
-                survey.uploads.push(upload.clone());
-                (survey.damaged).extend(random.random_bool(0.1).then(|| file.clone()));
+                inventory.present.insert(file.clone());
+                inventory.uploads.push(upload.clone());
+                (inventory.damaged).extend(random.random_bool(0.1).then(|| file.clone()));
             }
         }
-        let sound = survey.present.difference(&survey.damaged);
+        let sound = inventory.present.difference(&inventory.damaged);
         let records: HashSet<_> = sound.flat_map(|it| &history.records[it]).collect();
-        let kept = history.kept(&survey);
+        let kept = history.kept(&inventory);
         for (row, count) in records.iter().counts_by(|it| it.0) {
             assert!(kept.get(&row) >= Some(&count), "seed {seed} loses a record");
         }
@@ -154,9 +157,16 @@ fn each_row_is_kept_at_least_as_often_as_the_sound_files_have_records_with_it() 
 }
 
 /// Those may double some of its rows (`merges`).
-fn has_merges_that_share_a_lost_input(survey: &Survey) -> bool {
-    let merges = survey.uploads.iter().map(|it| &it.lineage.inputs).unique();
-    !(merges.flatten().filter(|it| !survey.present.contains(it))).all_unique()
+fn has_merges_that_share_a_lost_input(inventory: &FileInventory) -> bool {
+    let merges = inventory
+        .uploads
+        .iter()
+        .map(|it| &it.lineage.inputs)
+        .unique();
+    !(merges
+        .flatten()
+        .filter(|it| !inventory.present.contains(it)))
+    .all_unique()
 }
 
 /// A listing of a running store can miss any file that is written meanwhile.
@@ -164,17 +174,20 @@ fn has_merges_that_share_a_lost_input(survey: &Survey) -> bool {
 fn a_copy_that_has_every_flush_and_only_some_merges_has_each_record_once() {
     for (seed, divides) in (0..20_000).cartesian_product([false, true]) {
         let mut random = SmallRng::seed_from_u64(seed);
-        let (history, mut survey) = (History::random(&mut random, divides), Survey::default());
+        let (history, mut inventory) = (
+            History::random(&mut random, divides),
+            FileInventory::default(),
+        );
         for upload in &history.uploads {
             if upload.is_flushed() || random.random_bool(0.5) {
-                survey.present.insert(upload.entry.object.clone());
-                survey.uploads.push(upload.clone());
+                inventory.present.insert(upload.entry.object.clone());
+                inventory.uploads.push(upload.clone());
             }
         }
         let flushes = history.uploads.iter().filter(|it| it.is_flushed());
         let rows = flushes.flat_map(|it| history.rows(&it.entry)).counts();
-        let mut kept = history.kept(&survey);
-        if divides && has_merges_that_share_a_lost_input(&survey) {
+        let mut kept = history.kept(&inventory);
+        if divides && has_merges_that_share_a_lost_input(&inventory) {
             (kept.iter_mut()).for_each(|(row, count)| *count = rows[row].min(*count));
         }
         assert_eq!(kept, rows, "seed {seed}");

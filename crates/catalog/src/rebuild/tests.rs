@@ -57,57 +57,64 @@ fn checkpoint(live: &[&str]) -> Checkpoint {
     }
 }
 
-pub(super) fn plan_of<'a>(checkpoint: Option<&Checkpoint>, survey: &'a Survey) -> Plan<'a> {
-    futures::executor::block_on(rebuild(checkpoint, survey, &InSurvey, Nanos::MIN)).unwrap()
+pub(super) fn plan_of<'a>(
+    checkpoint: Option<&Checkpoint>,
+    inventory: &'a FileInventory,
+) -> Plan<'a> {
+    futures::executor::block_on(rebuild(checkpoint, inventory, &InInventory, Nanos::MIN)).unwrap()
 }
 
 /// A merged file is followed by its inputs, a damaged one begins with `!`, and a marked one with `?`.
 /// One that was live at the last sweep begins with `-` if it is lost. `commits/` is there if any is marked.
 fn plan_for<T>(checkpoint: Option<&Checkpoint>, bucket: &[&str], read: impl Fn(Plan) -> T) -> T {
-    let (mut survey, mut uploads) = (Survey::default(), Vec::new());
+    let (mut inventory, mut uploads) = (FileInventory::default(), Vec::new());
     let marked = bucket
         .iter()
         .filter_map(|it| it.strip_prefix('?')?.split(' ').next());
-    survey.markers = marked.map(|it| entry(it).object.clone()).collect();
-    survey.knows_all_commits = bucket.iter().any(|it| it.starts_with('?'));
+    inventory.markers = marked.map(|it| entry(it).object.clone()).collect();
+    inventory.knows_all_commits = bucket.iter().any(|it| it.starts_with('?'));
     let lost = bucket.iter().filter_map(|it| it.strip_prefix('-'));
-    survey.last_live = Some(LiveList {
+    inventory.last_live = Some(LiveList {
         version: None,
         files: lost.map(|it| entry(it).object.clone()).collect(),
-        is_current: survey.knows_all_commits,
+        is_current: inventory.knows_all_commits,
     });
     for line in bucket.iter().filter(|it| !it.starts_with('-')) {
         let mut files = line.trim_start_matches(['!', '?']).split(' ').map(entry);
         let (entry, inputs) = (files.next().unwrap(), files.collect_vec());
-        survey.present.insert(entry.object.clone());
+        inventory.present.insert(entry.object.clone());
         let lineage = Lineage::of_merge(&inputs);
         uploads.push((Upload { entry, lineage }, line.starts_with('!')));
     }
     loop {
-        let mut files = files_to_open(checkpoint, &survey);
+        let mut files = files_to_open(checkpoint, &inventory);
         if files.is_empty() {
-            files = files_to_search(checkpoint, &survey, Nanos::MIN);
+            files = files_to_search(checkpoint, &inventory, Nanos::MIN);
         }
         if files.is_empty() {
-            return read(plan_of(checkpoint, &survey));
+            return read(plan_of(checkpoint, &inventory));
         }
         for (upload, is_damaged) in uploads.extract_if(.., |it| files.contains(&it.0.entry.object))
         {
             let file = upload.entry.object.clone();
-            survey.damaged.extend(is_damaged.then_some(file));
-            survey.uploads.push(upload);
+            inventory.damaged.extend(is_damaged.then_some(file));
+            inventory.uploads.push(upload);
         }
     }
 }
 
 #[track_caller]
 fn check(live: Option<&[&str]>, bucket: &[&str], kept: &[&str], is_sure: bool) {
-    let (files, doubts) = plan_for(live.map(checkpoint).as_ref(), bucket, |plan| {
+    let (files, warnings) = plan_for(live.map(checkpoint).as_ref(), bucket, |plan| {
         let files = plan.files.iter().map(|it| it.entry.object.clone());
-        (BTreeSet::from_iter(files), plan.doubts)
+        (BTreeSet::from_iter(files), plan.warnings)
     });
     let kept = kept.iter().map(|it| entry(it).object.clone()).collect();
-    assert_eq!((files, doubts.is_empty()), (kept, is_sure), "{doubts:?}");
+    assert_eq!(
+        (files, warnings.is_empty()),
+        (kept, is_sure),
+        "{warnings:?}"
+    );
 }
 
 #[test]
@@ -211,35 +218,35 @@ fn flush_of(file: &str, requests: &[Identity], now: Nanos) -> Upload {
     Upload { entry, lineage }
 }
 
-fn survey_of(uploads: impl IntoIterator<Item = Upload>) -> Survey {
+fn inventory_of(uploads: impl IntoIterator<Item = Upload>) -> FileInventory {
     let uploads = Vec::from_iter(uploads);
-    Survey {
+    FileInventory {
         present: uploads.iter().map(|it| it.entry.object.clone()).collect(),
         uploads,
-        ..Survey::default()
+        ..FileInventory::default()
     }
 }
 
 #[test]
 fn of_two_tries_of_a_request_the_later_is_kept_unless_it_is_damaged() {
-    let mut survey = survey_of([try_of_a_request("1:a", 10), try_of_a_request("2:a", 20)]);
-    let times = |survey: &Survey| {
-        let files = plan_of(None, survey).files;
+    let mut inventory = inventory_of([try_of_a_request("1:a", 10), try_of_a_request("2:a", 20)]);
+    let times = |inventory: &FileInventory| {
+        let files = plan_of(None, inventory).files;
         files
             .iter()
             .map(|it| it.entry.times.hull().max)
             .collect_vec()
     };
-    assert_eq!(times(&survey), [20]);
-    survey.uploads[1].lineage.replaces = vec![entry("1:a").object.clone()];
-    survey.damaged.insert(entry("2:a").object.clone());
-    assert_eq!(times(&survey), [10]);
+    assert_eq!(times(&inventory), [20]);
+    inventory.uploads[1].lineage.replaces = vec![entry("1:a").object.clone()];
+    inventory.damaged.insert(entry("2:a").object.clone());
+    assert_eq!(times(&inventory), [10]);
 }
 
 #[test]
 fn of_two_tries_that_overlapped_the_later_stamp_is_kept() {
-    let survey = survey_of([try_of_a_request("2:a", 10), try_of_a_request("1:a", 20)]);
-    let kept = &plan_of(None, &survey).files[0].entry;
+    let inventory = inventory_of([try_of_a_request("2:a", 10), try_of_a_request("1:a", 20)]);
+    let kept = &plan_of(None, &inventory).files[0].entry;
     assert!(kept.times.hull().max == 20, "the earlier stamp is kept");
 }
 
@@ -248,8 +255,8 @@ fn of_two_tries_that_overlapped_the_later_stamp_is_kept() {
 fn the_later_stamp_of_a_log_is_kept_though_its_file_ranks_last() {
     let mut earlier = try_of_a_request("1:a", 10);
     Arc::make_mut(&mut earlier.entry).times = TimeRange { min: 10, max: 30 }.into();
-    let survey = survey_of([earlier, try_of_a_request("2:a", 20)]);
-    let kept = plan_of(None, &survey).files;
+    let inventory = inventory_of([earlier, try_of_a_request("2:a", 20)]);
+    let kept = plan_of(None, &inventory).files;
     assert!(kept.iter().map(|it| it.entry.times.hull().min).eq([20]));
 }
 
@@ -261,8 +268,8 @@ fn of_two_files_each_keeps_the_logs_that_it_stamped_later() {
             let try_of = |key: u8| try_of_a_log(Some(&[key]), 10 + Nanos::from(key % 2 == later));
             flush_of(file, &(0..count).map(try_of).collect_vec(), 10)
         };
-        let survey = survey_of([flush("1:a", 0), flush("2:a", 1)]);
-        let files = plan_of(None, &survey).files;
+        let inventory = inventory_of([flush("1:a", 0), flush("2:a", 1)]);
+        let files = plan_of(None, &inventory).files;
         assert_eq!(files.len(), 2);
         for file in files {
             let later = u8::from(file.entry.object.began == Version(2));
@@ -276,10 +283,11 @@ fn of_two_files_each_keeps_the_logs_that_it_stamped_later() {
 #[test]
 fn of_two_tries_the_one_that_was_committed_is_kept() {
     for committed in [10, 20] {
-        let mut survey = survey_of([10, 20].map(|it| try_of_a_request(&format!("{it}:a"), it)));
+        let mut inventory =
+            inventory_of([10, 20].map(|it| try_of_a_request(&format!("{it}:a"), it)));
         let file = entry(&format!("{committed}:a")).object.clone();
-        survey.committed.insert(file.clone());
-        let kept = plan_of(None, &survey).files;
+        inventory.committed.insert(file.clone());
+        let kept = plan_of(None, &inventory).files;
         assert!(kept.iter().map(|it| &it.entry.object).eq([&file]));
     }
 }
@@ -291,39 +299,39 @@ fn a_legacy_try_that_was_never_committed_is_left_out_or_doubted() {
     Arc::make_mut(&mut legacy.entry).token_version = 0;
     let retry = try_of_a_request("2:a", 20);
     let [old, new] = [&legacy, &retry].map(|it| it.entry.object.clone());
-    let mut survey = survey_of([legacy, retry]);
-    let outcome = |survey: &Survey, doubt: Option<Doubt>| {
-        let mut plan = plan_of(None, survey);
-        plan.doubts.extend(doubt);
-        let kept = plan.keep_uncommitted_if_in_doubt(survey, &InSurvey, Nanos::MIN);
+    let mut inventory = inventory_of([legacy, retry]);
+    let outcome = |inventory: &FileInventory, doubt: Option<RecoveryWarning>| {
+        let mut plan = plan_of(None, inventory);
+        plan.warnings.extend(doubt);
+        let kept = plan.keep_uncommitted_if_in_doubt(inventory, &InInventory, Nanos::MIN);
         futures::executor::block_on(kept).unwrap();
         let with_ids = plan.flushed.committed.len() + plan.flushed.in_question.len();
-        (plan.files.len(), with_ids, plan.doubts)
+        (plan.files.len(), with_ids, plan.warnings)
     };
-    survey.committed.insert(new);
+    inventory.committed.insert(new);
     assert_eq!(
-        outcome(&survey, None),
-        (2, 2, vec![Doubt::Legacy(old.clone())])
+        outcome(&inventory, None),
+        (2, 2, vec![RecoveryWarning::Legacy(old.clone())])
     );
-    survey.knows_all_commits = true;
-    assert_eq!(outcome(&survey, None), (1, 1, vec![]));
+    inventory.knows_all_commits = true;
+    assert_eq!(outcome(&inventory, None), (1, 1, vec![]));
     assert_eq!(
-        outcome(&survey, Some(Doubt::Inherited)),
-        (2, 2, vec![Doubt::Inherited])
+        outcome(&inventory, Some(RecoveryWarning::Inherited)),
+        (2, 2, vec![RecoveryWarning::Inherited])
     );
-    survey.committed.insert(old);
-    assert_eq!(outcome(&survey, None), (2, 2, vec![]));
+    inventory.committed.insert(old);
+    assert_eq!(outcome(&inventory, None), (2, 2, vec![]));
 }
 
 /// How many files are kept of a first try that the last commit does not know, and its retry.
 fn tries_kept(key: Option<&[u8]>, is_abandoned: bool) -> usize {
     let first = flush_of_a_log("1:a", key, 10);
     let abandoned = is_abandoned.then(|| first.entry.object.clone());
-    let mut survey = survey_of([first, flush_of_a_log("2:a", None, 20)]);
-    survey.markers.abandoned.extend(abandoned);
-    survey.committed.insert(entry("2:a").object.clone());
-    survey.knows_all_commits = true;
-    plan_of(None, &survey).files.len()
+    let mut inventory = inventory_of([first, flush_of_a_log("2:a", None, 20)]);
+    inventory.markers.abandoned.extend(abandoned);
+    inventory.committed.insert(entry("2:a").object.clone());
+    inventory.knows_all_commits = true;
+    plan_of(None, &inventory).files.len()
 }
 
 /// One with an id may have been committed after all, and its retry acknowledged as stored.
@@ -529,7 +537,7 @@ fn known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_ma
 /// They are compared a batch at a time.
 #[test]
 fn of_any_number_of_tries_one_is_kept() {
-    let survey = survey_of((1..=200).map(|it| try_of_a_request(&format!("{it}:a"), it)));
-    let plan = plan_of(None, &survey);
+    let inventory = inventory_of((1..=200).map(|it| try_of_a_request(&format!("{it}:a"), it)));
+    let plan = plan_of(None, &inventory);
     assert_eq!((plan.files.len(), plan.repeats), (1, 199));
 }

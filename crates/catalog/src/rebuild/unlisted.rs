@@ -30,7 +30,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use stratum_model::{Entry, Kind, ObjectName, Version};
 
-use super::{LIVE_PATH, LiveList, Plan, Recovered, Survey, survey::Standing};
+use super::{FileInventory, LIVE_PATH, LiveList, Plan, Recovered, inventory::Standing};
 use crate::{
     error::Result,
     state::State,
@@ -172,46 +172,50 @@ impl FromIterator<ObjectName> for Markers {
     }
 }
 
-/// Takes out of a `survey` the marked files that live ones were merged from, if every live file is sound.
+/// Takes out of an `inventory` the marked files that live ones were merged from, if every live file is sound.
 /// A plan would otherwise keep them in place of those, beside later merges that have their other rows.
-pub fn drop_replaced_inputs(survey: &mut Survey) {
-    let is_whole = |it: &&LiveList| it.is_current && it.files.iter().all(|it| survey.is_sound(it));
-    let Some(live) = survey.last_live.as_ref().filter(is_whole) else {
+pub fn drop_replaced_inputs(inventory: &mut FileInventory) {
+    let is_whole =
+        |it: &&LiveList| it.is_current && it.files.iter().all(|it| inventory.is_sound(it));
+    let Some(live) = inventory.last_live.as_ref().filter(is_whole) else {
         return;
     };
-    let uploads = survey.uploads.iter();
+    let uploads = inventory.uploads.iter();
     let inputs: HashMap<_, _> = uploads
         .map(|it| (&it.entry.object, &it.lineage.inputs))
         .collect();
     let (mut committed, mut replaced) = (Vec::from_iter(&live.files), HashSet::new());
     while let Some(file) = committed.pop() {
         for input in inputs.get(file).copied().into_iter().flatten() {
-            let is_marked = survey.markers.files.contains(input) && !live.files.contains(input);
+            let is_marked = inventory.markers.files.contains(input) && !live.files.contains(input);
             if is_marked && replaced.insert(input.clone()) {
                 committed.push(input);
             }
         }
     }
-    (survey.uploads).retain(|it| !replaced.contains(&it.entry.object));
-    survey.present.retain(|it| !replaced.contains(it));
+    (inventory.uploads).retain(|it| !replaced.contains(&it.entry.object));
+    inventory.present.retain(|it| !replaced.contains(it));
 }
 
 /// The marked files that a plan can do without.
-pub(super) fn set_aside<'a>(standing: &Standing, survey: &'a Survey) -> HashSet<&'a ObjectName> {
-    let is_sound = |list: &&LiveList| list.files.iter().all(|it| survey.is_sound(it));
-    let Some(live) = survey.last_live.as_ref().filter(is_sound) else {
+pub(super) fn set_aside<'a>(
+    standing: &Standing,
+    inventory: &'a FileInventory,
+) -> HashSet<&'a ObjectName> {
+    let is_sound = |list: &&LiveList| list.files.iter().all(|it| inventory.is_sound(it));
+    let Some(live) = inventory.last_live.as_ref().filter(is_sound) else {
         return HashSet::new();
     };
     let (mut aside, mut needed) = (HashMap::new(), Vec::new());
-    for upload in &survey.uploads {
+    for upload in &inventory.uploads {
         let (file, inputs) = (&upload.entry.object, &upload.lineage.inputs);
         // A recovery may have listed it since. And a damaged input has to give way to its merge.
-        let is_spare = survey.markers.files.contains(file)
+        let is_spare = inventory.markers.files.contains(file)
             && (live.is_current || Some(file.began) <= live.version)
             && !live.files.contains(file)
             && !standing.live.contains(file)
-            && survey.is_sound(file)
-            && !inputs.iter().any(|it| survey.damaged.contains(it));
+            && inventory.is_sound(file)
+            && !inputs.iter().any(|it| inventory.damaged.contains(it));
         match is_spare {
             true => drop(aside.insert(file, inputs)),
             false => needed.extend(inputs),
@@ -232,18 +236,18 @@ pub(super) fn compare(
     plan: &mut Plan,
     aside: &HashSet<&ObjectName>,
     merged: &[&Arc<Entry>],
-    survey: &Survey,
+    inventory: &FileInventory,
 ) {
     let overlaps = |file: &Entry, others: &mut dyn Iterator<Item = &Arc<Entry>>| {
         let may_share_rows = |other: &&Arc<Entry>| {
             (&other.object.tenant, other.signal) == (&file.object.tenant, file.signal)
                 && other.times.overlaps(file.times.hull())
                 && file.times.overlaps(other.times.hull())
-                && survey.is_sound(&other.object)
+                && inventory.is_sound(&other.object)
         };
         others.filter(may_share_rows).cloned().collect()
     };
-    let outputs = survey.uploads.iter().filter(|it| !it.is_flushed());
+    let outputs = inventory.uploads.iter().filter(|it| !it.is_flushed());
     let outputs: HashSet<_> = outputs.map(|it| &it.entry.object).collect();
     let without_ids = plan.files.iter().filter(|it| it.is_doubtful);
     let without_ids = without_ids.filter(|it| outputs.contains(&it.entry.object));
@@ -253,7 +257,7 @@ pub(super) fn compare(
             file.overlaps = overlaps(&file.entry, &mut without_ids.iter());
         }
     }
-    let flushed = survey.uploads.iter().filter(|it| it.is_flushed());
+    let flushed = inventory.uploads.iter().filter(|it| it.is_flushed());
     let flushed: HashSet<_> = flushed.map(|it| &it.entry.object).collect();
     let yielding = aside.intersection(&flushed).map(|it| ((*it).clone(), None));
     plan.flushed.set_aside = yielding.collect();
@@ -286,7 +290,7 @@ mod tests {
             ),
         };
         let name = |file| entry(file).object.clone();
-        let mut survey = Survey {
+        let mut inventory = FileInventory {
             present: ["1:ab", "2:a", "4:bc"].map(name).into(),
             uploads: vec![
                 upload("1:ab", &[]),
@@ -299,10 +303,10 @@ mod tests {
                 is_current: true,
                 version: None,
             }),
-            ..Survey::default()
+            ..FileInventory::default()
         };
-        drop_replaced_inputs(&mut survey);
-        let kept = crate::rebuild::tests::plan_of(None, &survey).files;
+        drop_replaced_inputs(&mut inventory);
+        let kept = crate::rebuild::tests::plan_of(None, &inventory).files;
         assert_eq!(kept.iter().map(|it| it.entry.rows).sum::<u64>(), 3);
     }
 

@@ -8,15 +8,15 @@ use stratum_model::{Entry, Kind, ObjectName};
 
 use super::{
     data_files::{DataFiles, Equality},
-    remains::Remains,
     report::Recovery,
     retried_records::retried_records,
     stored_before::StoredBefore,
+    surviving::SurvivingObjects,
 };
 use crate::{
     error::Result,
     leader::Surroundings,
-    provenance::{Vouched, has_file},
+    provenance::{ValidIds, has_file},
     rebuild::{Plan, Upload, ids_of, may_share_rows},
 };
 
@@ -40,7 +40,7 @@ impl Recovery {
     pub(super) async fn add_unlisted(
         &mut self,
         unlisted: Vec<(Arc<Entry>, Vec<bool>)>,
-        remains: &Remains,
+        surviving: &SurvivingObjects,
         around: &Surroundings,
         files: &dyn DataFiles,
     ) -> Result<()> {
@@ -51,7 +51,7 @@ impl Recovery {
                 let found = files.repeats(&entry, &others, Equality::OnlyName);
                 self.add_repeats(&mut repeats, found.await?);
             }
-            self.keep(cut(entry, &repeats, remains, around, files).await?, true);
+            self.keep(cut(entry, &repeats, surviving, around, files).await?, true);
         }
         Ok(())
     }
@@ -61,47 +61,51 @@ impl Recovery {
     pub(super) async fn add_uploads(
         &mut self,
         uploads: Vec<(&Upload, Vec<bool>, bool)>,
-        remains: &Remains,
+        surviving: &SurvivingObjects,
         around: &Surroundings,
         files: &dyn DataFiles,
     ) -> Result<()> {
         let mut merged = self.live.clone();
-        let flushes = remains.survey.uploads.iter().filter(|it| it.is_flushed());
+        let flushes = surviving
+            .inventory
+            .uploads
+            .iter()
+            .filter(|it| it.is_flushed());
         let flushes: HashSet<_> = flushes.map(|it| &it.entry.object).collect();
         merged.retain(|it| it.object.kind == Kind::Data && !flushes.contains(&it.object));
         let found =
             retried_records(&uploads.iter().map(|it| it.0).collect_vec(), &merged, files).await?;
         for ((upload, mut repeats, is_doubtful), found) in uploads.into_iter().zip(found) {
             self.add_repeats(&mut repeats, found);
-            let kept = cut(upload.entry.clone(), &repeats, remains, around, files).await?;
+            let kept = cut(upload.entry.clone(), &repeats, surviving, around, files).await?;
             self.keep(kept, is_doubtful);
         }
         Ok(())
     }
 
     /// Keeps their rows that equal none of the files so far.
-    pub(super) async fn add_strangers(
+    pub(super) async fn add_foreign_files(
         &mut self,
-        strangers: Plan<'_>,
-        vouched: &Vouched,
-        remains: &Remains,
+        foreign: Plan<'_>,
+        valid_ids: &ValidIds,
+        surviving: &SurvivingObjects,
         around: &Surroundings,
         files: &dyn DataFiles,
     ) -> Result<()> {
         let mut own = self.live.clone();
         own.retain(|it| it.object.kind == Kind::Data);
-        let stored = StoredBefore::ever(around, remains);
-        let history = remains
+        let stored = StoredBefore::ever(around, surviving);
+        let history = surviving
             .checkpoint_of_files()
             .and_then(|it| it.history.as_ref());
         let was_replaced = |file: &Entry| {
             history.is_some_and(|it| has_file(&it.baseline.doubted_epochs, &file.object))
-                && !vouched
+                && !valid_ids
                     .losses
                     .iter()
                     .any(|it| file.times.overlaps(it.times))
         };
-        for file in strangers.files {
+        for file in foreign.files {
             let (entry, mut repeats) = (file.entry, file.repeats);
             if !file.overlaps.is_empty() {
                 let found = files.repeats(&entry, &file.overlaps, Equality::Record);
@@ -113,7 +117,7 @@ impl Recovery {
                 .cloned()
                 .collect_vec();
             if !others.is_empty() {
-                let mut uploads = remains.strangers.uploads.iter();
+                let mut uploads = surviving.foreign.uploads.iter();
                 let flush = uploads.find(|it| it.is_flushed() && it.entry.object == entry.object);
                 let found = match flush {
                     None => files.repeats(&entry, &others, Equality::Name).await?,
@@ -124,13 +128,13 @@ impl Recovery {
                 };
                 self.add_repeats(&mut repeats, found);
             }
-            self.keep(cut(entry, &repeats, remains, around, files).await?, true);
+            self.keep(cut(entry, &repeats, surviving, around, files).await?, true);
         }
         Ok(())
     }
 }
 
-/// For each row of a stranger, whether one of the `others` has its record. An equal row shows that only
+/// For each row of a foreign file, whether one of the `others` has its record. An equal row shows that only
 /// together with its id, or with the deliveries and the other rows of its block.
 async fn repeats_of_flush(
     flush: &Upload,
@@ -158,7 +162,7 @@ async fn repeats_of_flush(
 pub(super) async fn cut(
     file: Arc<Entry>,
     repeats: &[bool],
-    remains: &Remains,
+    surviving: &SurvivingObjects,
     around: &Surroundings,
     files: &dyn DataFiles,
 ) -> Result<Option<Arc<Entry>>> {
@@ -168,7 +172,7 @@ pub(super) async fn cut(
         (true, true) => {
             // Below the new floor, so that no later recovery opens it.
             let output = ObjectName {
-                began: remains.newest,
+                began: surviving.newest,
                 unique: around.host.random(),
                 ..file.object.clone()
             };

@@ -11,7 +11,7 @@ use stratum_model::{ObjectName, Version};
 use crate::{
     error::Result,
     leader::{CommitCopy, CopyName},
-    rebuild::{Checkpoint, Doubt, LiveList, Survey, missing_among},
+    rebuild::{Checkpoint, FileInventory, LiveList, RecoveryWarning, missing_among},
     world::Bucket,
 };
 
@@ -134,26 +134,26 @@ impl LastCommit {
     pub fn losses(
         &self,
         checkpoint: Option<&Checkpoint>,
-        survey: &Survey,
+        inventory: &FileInventory,
         found: u64,
-    ) -> Vec<Doubt> {
+    ) -> Vec<RecoveryWarning> {
         let named = self.files.iter().flatten().flatten().unique();
-        let mut doubts = missing_among(named, checkpoint, survey);
-        doubts.sort();
+        let mut warnings = missing_among(named, checkpoint, inventory);
+        warnings.sort();
         let expected = self.copies.iter().map(|it| it.rows).min();
         let expected = expected.filter(|it| found < *it);
-        doubts.extend(expected.map(|expected| Doubt::Shortfall { expected, found }));
+        warnings.extend(expected.map(|expected| RecoveryWarning::Shortfall { expected, found }));
 
         let relied_on = self.copies.iter().map(|it| it.checkpoint).max().flatten();
         let lost = relied_on.filter(|it| Some(*it) > checkpoint.map(|it| it.version));
-        doubts.extend(lost.map(Doubt::CheckpointLost));
+        warnings.extend(lost.map(RecoveryWarning::CheckpointLost));
         if self.files.iter().all(Option::is_none) {
-            doubts.push(Doubt::CommitsLost);
+            warnings.push(RecoveryWarning::CommitsLost);
         }
         if self.copies.iter().any(|it| it.has_doubts) {
-            doubts.push(Doubt::Inherited);
+            warnings.push(RecoveryWarning::Inherited);
         }
-        doubts
+        warnings
     }
 
     /// Has the `new` copy name what these did, for a second attempt to check again.

@@ -7,27 +7,27 @@
 //! 3. Files that repeat some rows of another are written again without them.
 //! 4. Write a commit's copy. Its version is the bucket's time in microseconds, so that no other
 //!    recovery, of any copy, has used it. From here on nodes refuse the old catalog as out of date.
-//! 5. Gather the ids (`vouching`, `recovered_ids`), and save the outcome as a checkpoint. A second attempt starts
+//! 5. Gather the ids (`valid_ids`, `recovered_ids`), and save the outcome as a checkpoint. A second attempt starts
 //!    from that. Mark the files that are left out, as a sweep would.
 //! 6. Move the old catalog aside, and write the new one under a path of its own, its head last.
 //!    Nodes refuse a catalog without a head too.
 //! 7. Give each segment of ids its second copy, if that is lost. A leader would, but may not last.
 //!
 //! So it can be killed at any step and run again. It deletes no data file: those that it leaves out
-//! are unknown to the new catalog, and wait out the grace, or if they are strangers the retention.
+//! are unknown to the new catalog, and wait out the grace, or if they are foreign files the retention.
 
 mod data_files;
 mod keeping;
 mod last_commit;
 mod rebuilt;
 mod recovered_ids;
-mod remains;
 mod report;
 mod retried_records;
 mod stored_before;
+mod surviving;
 #[cfg(test)]
 mod tests;
-mod vouching;
+mod valid_ids;
 
 use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
@@ -46,7 +46,7 @@ pub use self::{
 use self::{
     rebuilt::Rebuilt,
     recovered_ids::{RecoveredIds, Sources},
-    remains::Remains,
+    surviving::SurvivingObjects,
 };
 use crate::{
     config::Config,
@@ -106,18 +106,18 @@ pub(crate) async fn recover_in(
         let bucket = &*around.bucket;
         leadership.until_valid().await?;
         progress(Progress::Listing);
-        let mut remains = Remains::find(bucket, leadership.version_min).await?;
-        remains.open_files(files, in_doubt, progress).await?;
-        let mut rebuilt = Rebuilt::from(&remains, &around, files, in_doubt).await?;
-        let settings = known_settings.or(remains.settings());
+        let mut surviving = SurvivingObjects::find(bucket, leadership.version_min).await?;
+        surviving.open_files(files, in_doubt, progress).await?;
+        let mut rebuilt = Rebuilt::from(&surviving, &around, files, in_doubt).await?;
+        let settings = known_settings.or(surviving.settings());
         rebuilt.recovery.has_new_settings = settings.is_none();
         let settings = settings.unwrap_or_default();
 
         progress(Progress::Writing);
-        let (first, now) = first_version(bucket, remains.highest_number()).await?;
+        let (first, now) = first_version(bucket, surviving.highest_number()).await?;
         let epoch = around.host.random();
         rebuilt.recovery.version = set_apart(first, now, epoch);
-        let state = rebuilt.state(&remains, &around, settings, now);
+        let state = rebuilt.state(&surviving, &around, settings, now);
         let version = state.version();
         leadership.until_valid().await?;
         // It fails if the two copies are of different stores, so the old catalog must still work.
@@ -129,41 +129,41 @@ pub(crate) async fn recover_in(
         manifest.raise_format(bucket).await?;
         let mut copy = CommitCopy::of(state.head(), settings, now);
         copy.is_of_recovery = true;
-        copy.has_doubts = !rebuilt.recovery.doubts.is_empty();
+        copy.has_doubts = !rebuilt.recovery.warnings.is_empty();
         copy.unreadable.clone_from(&rebuilt.recovery.unreadable);
-        remains.last_commit.hand_on(&mut copy);
-        copy.epochs.clone_from(&rebuilt.vouched.epochs);
-        copy.losses.clone_from(&rebuilt.vouched.losses);
-        if remains.is_checkpoint_overruled {
+        surviving.last_commit.hand_on(&mut copy);
+        copy.epochs.clone_from(&rebuilt.valid_ids.epochs);
+        copy.losses.clone_from(&rebuilt.valid_ids.losses);
+        if surviving.is_checkpoint_overruled {
             // So a second attempt does not trust it either.
-            copy.checkpoint = Some(remains.newest);
+            copy.checkpoint = Some(surviving.newest);
         }
         CopyName { version, epoch }.write(bucket, &copy).await?;
 
-        let sources = Sources::of(&remains, &rebuilt.vouched, &rebuilt.recovery, bucket).await;
+        let sources = Sources::of(&surviving, &rebuilt.valid_ids, &rebuilt.recovery, bucket).await;
         // In doubt, a flush loses its ids if it is not sound, or they also stand for other rows.
         rebuilt.recovery.has_forgotten_ids = sources.forgets_any || rebuilt.flushed.may_lack_rows;
         if let files @ 1.. = sources.to_hash.len() {
             progress(Progress::Hashing { files });
         }
-        let (kept, dropped_before) = (sources.kept.clone(), remains.dropped_before());
-        let ids = RecoveredIds::new(&around, kept, (remains.newest, epoch), dropped_before);
+        let (kept, dropped_before) = (sources.kept.clone(), surviving.dropped_before());
+        let ids = RecoveredIds::new(&around, kept, (surviving.newest, epoch), dropped_before);
         let (segments, ids) = ids.add_all(&sources, &rebuilt.flushed, files).await?;
         let mut segments = Arc::unwrap_or_clone(segments);
         let folded = segments.fold(bucket.id_segments(), version, around.host.random());
         folded.await.map_err(CatalogError::unavailable)?;
         leadership.until_valid().await?;
         // Retries are acknowledged on the strength of these files from now on.
-        let (markers, live) = (&remains.survey.markers, &rebuilt.recovery.live);
+        let (markers, live) = (&surviving.inventory.markers, &rebuilt.recovery.live);
         markers.remove_of(bucket, live).await?;
-        let baseline = Arc::new(rebuilt.baseline(&remains, epoch, &sources.to_hash));
+        let baseline = Arc::new(rebuilt.baseline(&surviving, epoch, &sources.to_hash));
         let history = Provenance {
             epochs: Vec::new(),
             baseline: baseline.clone(),
         };
         Checkpoint::save(bucket, &state, (&segments, ids.clone()), settings, history).await?;
         let listed: HashSet<_> = live.iter().map(|it| &it.object).collect();
-        let left_out = remains
+        let left_out = surviving
             .present
             .iter()
             .filter(|it| !listed.contains(it) && !rebuilt.recovery.unreadable.contains(it));

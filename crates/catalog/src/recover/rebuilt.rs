@@ -12,16 +12,16 @@ use stratum_model::{DAY, Entry, Kind, Nanos, TimeRange, Version, nanos};
 use super::{
     data_files::{DataFiles, Equality},
     keeping::cut,
-    remains::Remains,
     report::{InDoubt, Recovery},
     stored_before::StoredBefore,
-    vouching::vouch,
+    surviving::SurvivingObjects,
+    valid_ids::find_valid_ids,
 };
 use crate::{
     error::{CatalogError, Result},
     leader::{self, Surroundings},
-    provenance::{self, Baseline, Epoch, Vouched},
-    rebuild::{Doubt, Flushed, rebuild, rebuild_strangers},
+    provenance::{self, Baseline, Epoch, ValidIds},
+    rebuild::{Flushed, RecoveryWarning, rebuild, rebuild_foreign_files},
     settings::Settings,
     state::{ClusterClock, DISAGREEMENT_MIN, Head, READING_LAG_MAX, Record, State, Timeline},
     world::Condition,
@@ -31,63 +31,67 @@ use crate::{
 const RETENTION_IF_UNKNOWN: Duration = Duration::from_hours(87_660);
 /// Where damaged data files are copied, since what the catalog does not list is deleted in the end.
 const DAMAGED_FOLDER: &str = "damaged";
-const DOUBTS_SHOWN_MAX: usize = 20;
+const WARNINGS_SHOWN_MAX: usize = 20;
 
 /// All that goes into the new catalog.
 pub(super) struct Rebuilt<'a> {
     pub recovery: Recovery,
     pub flushed: Flushed<'a>,
-    pub vouched: Vouched,
+    pub valid_ids: ValidIds,
 }
 
 impl<'a> Rebuilt<'a> {
     pub async fn from(
-        remains: &'a Remains,
+        surviving: &'a SurvivingObjects,
         around: &Surroundings,
         files: &dyn DataFiles,
         in_doubt: InDoubt,
     ) -> Result<Self> {
-        let (checkpoint, survey) = (remains.checkpoint_of_files(), &remains.survey);
-        let mut plan = rebuild(checkpoint, survey, files, remains.dropped_before()).await?;
-        if !remains.last_commit.is_current {
-            plan.doubts.push(Doubt::CommitsLost);
-        } else if plan.doubts.is_empty() {
-            plan.doubts = (remains.last_commit).losses(checkpoint, survey, plan.rows_found());
+        let (checkpoint, inventory) = (surviving.checkpoint_of_files(), &surviving.inventory);
+        let mut plan = rebuild(checkpoint, inventory, files, surviving.dropped_before()).await?;
+        if !surviving.last_commit.is_current {
+            plan.warnings.push(RecoveryWarning::CommitsLost);
+        } else if plan.warnings.is_empty() {
+            plan.warnings =
+                (surviving.last_commit).losses(checkpoint, inventory, plan.rows_found());
         }
-        let strangers = remains.strangers.present.iter().sorted();
-        plan.doubts.extend(strangers.cloned().map(Doubt::Stranger));
-        if in_doubt != InDoubt::KeepAll && !plan.doubts.is_empty() {
-            return Err(refusal(&plan.doubts));
+        let foreign = surviving.foreign.present.iter().sorted();
+        plan.warnings
+            .extend(foreign.cloned().map(RecoveryWarning::Foreign));
+        if in_doubt != InDoubt::KeepAll && !plan.warnings.is_empty() {
+            return Err(refusal(&plan.warnings));
         }
-        plan.keep_uncommitted_if_in_doubt(survey, files, remains.dropped_before())
+        plan.keep_uncommitted_if_in_doubt(inventory, files, surviving.dropped_before())
             .await?;
 
-        let vouched = vouch(remains, &plan, &*around.bucket).await;
-        let surveys = (survey, &remains.strangers);
-        let strangers = rebuild_strangers(&plan, surveys, files, remains.dropped_before()).await?;
+        let valid_ids = find_valid_ids(surviving, &plan, &*around.bucket).await;
+        let inventories = (inventory, &surviving.foreign);
+        let foreign =
+            rebuild_foreign_files(&plan, inventories, files, surviving.dropped_before()).await?;
         let checkpoint = checkpoint.filter(|_| !plan.ignores_checkpoint);
         let mut recovery = Recovery {
-            unreadable: plan.give_up_unreadable(survey),
+            unreadable: plan.give_up_unreadable(inventory),
             checkpoint: checkpoint.map(|it| it.version),
-            repeats: plan.repeats + strangers.repeats - plan.refused,
+            repeats: plan.repeats + foreign.repeats - plan.refused,
             unconfirmed: plan.unconfirmed,
             refused: plan.refused,
-            doubts: plan.doubts,
-            damaged: remains.damaged.clone(),
-            ids_lost_before: remains.ids_lost_before(),
+            warnings: plan.warnings,
+            damaged: surviving.damaged.clone(),
+            ids_lost_before: surviving.ids_lost_before(),
             ..Recovery::default()
         };
-        let copies = remains.last_commit.copies.iter();
+        let copies = surviving.last_commit.copies.iter();
         let named_before = copies.flat_map(|it| &it.unreadable).unique();
         let named_before =
-            named_before.filter(|it| !survey.is_sound(it) && !recovery.unreadable.contains(it));
+            named_before.filter(|it| !inventory.is_sound(it) && !recovery.unreadable.contains(it));
         let named_before = named_before.cloned().collect_vec();
         recovery.unreadable.extend(named_before);
-        let partial_list = survey.last_live.as_ref().filter(|it| !it.is_current);
+        let partial_list = inventory.last_live.as_ref().filter(|it| !it.is_current);
         let stored_before = (partial_list.and_then(|it| it.version))
-            .map(|version| StoredBefore::new(around, &remains.segments, version));
+            .map(|version| StoredBefore::new(around, &surviving.segments, version));
         let mut in_question = plan.flushed.in_question.clone();
-        in_question.retain(|it| !recovery.doubts.is_empty() && survey.is_sound(&it.entry.object));
+        in_question
+            .retain(|it| !recovery.warnings.is_empty() && inventory.is_sound(&it.entry.object));
         let in_question: HashMap<_, _> =
             (in_question.into_iter().map(|it| (&it.entry.object, it))).collect();
         let (mut uploads, mut unlisted) = (Vec::new(), Vec::new());
@@ -105,7 +109,7 @@ impl<'a> Rebuilt<'a> {
                 if let Some(stored) = &stored_before
                     && is_set_aside
                 {
-                    let mut uploads = survey.uploads.iter();
+                    let mut uploads = inventory.uploads.iter();
                     let upload = uploads.find(|it| it.entry.object == entry.object);
                     let upload = upload.expect("it was set aside by its lineage");
                     let mut stored = stored.rows_of(upload, files).await?.into_iter();
@@ -120,30 +124,30 @@ impl<'a> Rebuilt<'a> {
                 uploads.push((upload, repeats, file.is_doubtful));
                 continue;
             }
-            if file.is_doubtful && survey.markers.has(&entry.object) {
+            if file.is_doubtful && inventory.markers.has(&entry.object) {
                 unlisted.push((entry, repeats));
                 continue;
             }
-            let kept = cut(entry, &repeats, remains, around, files).await?;
+            let kept = cut(entry, &repeats, surviving, around, files).await?;
             recovery.keep(kept, file.is_doubtful);
         }
         recovery
-            .add_unlisted(unlisted, remains, around, files)
+            .add_unlisted(unlisted, surviving, around, files)
             .await?;
         recovery
-            .add_uploads(uploads, remains, around, files)
+            .add_uploads(uploads, surviving, around, files)
             .await?;
         let mut flushed = plan.flushed;
-        flushed.in_question.extend(&strangers.flushed.committed);
-        flushed.in_question.extend(&strangers.flushed.in_question);
+        flushed.in_question.extend(&foreign.flushed.committed);
+        flushed.in_question.extend(&foreign.flushed.in_question);
         recovery
-            .add_strangers(strangers, &vouched, remains, around, files)
+            .add_foreign_files(foreign, &valid_ids, surviving, around, files)
             .await?;
-        if !recovery.doubts.is_empty() {
-            flushed.keep_only_proven(survey);
+        if !recovery.warnings.is_empty() {
+            flushed.keep_only_proven(inventory);
         }
-        for doubt in &recovery.doubts {
-            if let Doubt::Damaged(file) = doubt
+        for doubt in &recovery.warnings {
+            if let RecoveryWarning::Damaged(file) = doubt
                 && !recovery.unreadable.contains(file)
                 && let Some((bytes, _)) = around.bucket.read(&file.to_string()).await?
             {
@@ -155,14 +159,19 @@ impl<'a> Rebuilt<'a> {
         Ok(Self {
             recovery,
             flushed,
-            vouched,
+            valid_ids,
         })
     }
 
     /// `epoch` is that of the segments that it writes. The rows of the `hashed` files have been given ids.
-    pub fn baseline(&self, remains: &Remains, epoch: u64, hashed: &[Arc<Entry>]) -> Baseline {
+    pub fn baseline(
+        &self,
+        surviving: &SurvivingObjects,
+        epoch: u64,
+        hashed: &[Arc<Entry>],
+    ) -> Baseline {
         let Recovery { version, live, .. } = &self.recovery;
-        let earlier = remains
+        let earlier = surviving
             .checkpoints
             .iter()
             .filter_map(|it| it.history.as_ref());
@@ -171,31 +180,31 @@ impl<'a> Rebuilt<'a> {
         let mut baseline = Baseline {
             times_of_row_ids: hashed.chain(earlier).reduce(TimeRange::hull),
             version: *version,
-            seen: remains.seen.clone(),
-            ids: self.vouched.clone(),
+            seen: surviving.seen.clone(),
+            ids: self.valid_ids.clone(),
             ..Baseline::default()
         };
         baseline.ids.epochs.push(Epoch {
             id: epoch,
-            first: Version(remains.newest.0 + 1),
+            first: Version(surviving.newest.0 + 1),
             last: *version,
             has_tags: true,
             ..Epoch::default()
         });
-        let mut compared: HashSet<_> = remains
-            .strangers
+        let mut compared: HashSet<_> = surviving
+            .foreign
             .present
             .iter()
             .map(|it| it.unique)
             .collect();
-        if let Some(checkpoint) = remains.checkpoint_of_files() {
+        if let Some(checkpoint) = surviving.checkpoint_of_files() {
             let earlier = checkpoint.provenance();
             compared.extend(&earlier.baseline.compared);
             let epochs = provenance::before(&earlier.epochs, checkpoint.commit_floor);
             let epochs = earlier.baseline.file_epochs.iter().copied().chain(epochs);
             (baseline.doubted_epochs).clone_from(&earlier.baseline.doubted_epochs);
             // If any record may be missing, any file that turns up may have it.
-            if self.recovery.doubts.is_empty() {
+            if self.recovery.warnings.is_empty() {
                 baseline.file_epochs.extend(epochs);
                 baseline.files.clone_from(&earlier.baseline.files);
             } else {
@@ -209,13 +218,13 @@ impl<'a> Rebuilt<'a> {
         listed
             .clone()
             .for_each(|it| _ = compared.remove(&it.unique));
-        // A sound copy may be put in the place of a damaged file, and must then be a stranger.
-        let damaged = self.recovery.doubts.iter().filter_map(|it| match it {
-            Doubt::Damaged(file) => Some(file),
+        // A sound copy may be put in the place of a damaged file, and must then be a foreign file.
+        let damaged = self.recovery.warnings.iter().filter_map(|it| match it {
+            RecoveryWarning::Damaged(file) => Some(file),
             _ => None,
         });
         let given_up: HashSet<_> = damaged.chain(&self.recovery.unreadable).collect();
-        let files = listed.chain(remains.present.iter().filter(|it| !given_up.contains(it)));
+        let files = listed.chain(surviving.present.iter().filter(|it| !given_up.contains(it)));
         let files = files.filter(|it| !provenance::has_file(&baseline.file_epochs, it));
         let files = files
             .map(|it| it.unique)
@@ -232,7 +241,7 @@ impl<'a> Rebuilt<'a> {
     /// `now` is the bucket's time.
     pub fn state(
         &mut self,
-        remains: &Remains,
+        surviving: &SurvivingObjects,
         around: &Surroundings,
         settings: Settings,
         now: Nanos,
@@ -240,12 +249,12 @@ impl<'a> Rebuilt<'a> {
         let Recovery {
             version, ref live, ..
         } = self.recovery;
-        let copied = remains.last_commit.copies.iter().map(|it| it.retention);
+        let copied = surviving.last_commit.copies.iter().map(|it| it.retention);
         let mut retention = copied.max().unwrap_or_default();
-        if !remains.last_commit.is_current {
+        if !surviving.last_commit.is_current {
             let oldest = live.iter().map(|it| it.times.hull().min);
             let days = now.saturating_sub(oldest.fold(now, Ord::min)) / DAY + 366;
-            let saved = remains.checkpoints.iter().take(1).map(|it| it.retention);
+            let saved = surviving.checkpoints.iter().take(1).map(|it| it.retention);
             let enough = Duration::from_hours(24 * days as u64);
             retention = saved
                 .chain([settings.retention, enough, RETENTION_IF_UNKNOWN])
@@ -261,9 +270,9 @@ impl<'a> Rebuilt<'a> {
             });
         }
         // The version can be read as a snapshot, and must then hide what has expired.
-        let mut timeline = Timeline::starting_at(version, remains.dropped_before());
+        let mut timeline = Timeline::starting_at(version, surviving.dropped_before());
         // As after a stop, a time that is far from the last must hold for the grace before it is believed.
-        let last = remains.last_commit.copies.iter().filter_map(|it| it.time);
+        let last = surviving.last_commit.copies.iter().filter_map(|it| it.time);
         let last = last
             .min()
             .filter(|it| it.abs_diff(now) > DISAGREEMENT_MIN as u64);
@@ -277,7 +286,11 @@ impl<'a> Rebuilt<'a> {
             Nanos::MIN,
             &settings,
         );
-        let stamps = remains.last_commit.copies.iter().map(|it| it.stamped_until);
+        let stamps = surviving
+            .last_commit
+            .copies
+            .iter()
+            .map(|it| it.stamped_until);
         // Otherwise no clock has gone back.
         let stamps = stamps.filter(|it| it.saturating_sub(now) > READING_LAG_MAX);
         clock.stamped_until = stamps.max().unwrap_or_default();
@@ -291,15 +304,20 @@ impl<'a> Rebuilt<'a> {
             ..Head::clone(state.head())
         }));
         self.recovery.retention = retention;
-        self.recovery.is_retention_known = remains.last_commit.is_current;
+        self.recovery.is_retention_known = surviving.last_commit.is_current;
         state
     }
 }
 
-fn refusal(doubts: &[Doubt]) -> CatalogError {
-    let mut lines = Vec::from_iter(doubts.iter().take(DOUBTS_SHOWN_MAX).map(Doubt::to_string));
-    if doubts.len() > lines.len() {
-        lines.push(format!("and {} more", doubts.len() - lines.len()));
+fn refusal(warnings: &[RecoveryWarning]) -> CatalogError {
+    let mut lines = Vec::from_iter(
+        warnings
+            .iter()
+            .take(WARNINGS_SHOWN_MAX)
+            .map(RecoveryWarning::to_string),
+    );
+    if warnings.len() > lines.len() {
+        lines.push(format!("and {} more", warnings.len() - lines.len()));
     }
     CatalogError::Unusable(format!(
         "more than its catalog is lost, so a recovery could lack records or hold some twice:\n  {}\n\

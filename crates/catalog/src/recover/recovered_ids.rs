@@ -10,11 +10,11 @@ use stratum_dedup::{Archiver, IdIndex, IdKind, IdSet, Ids, Manifest, NextPack, N
 use stratum_model::{Entry, Kind, MINUTE, Nanos, TimeRange, Version};
 use tokio::time::sleep;
 
-use super::{data_files::DataFiles, remains::Remains, report::Recovery};
+use super::{data_files::DataFiles, report::Recovery, surviving::SurvivingObjects};
 use crate::{
     error::{CatalogError, Result},
     leader::Surroundings,
-    provenance::{Vouched, first_segment_unique, has_segment, is_segment_of},
+    provenance::{ValidIds, first_segment_unique, has_segment, is_segment_of},
     rebuild::{Flushed, Lineages, ids_of},
     world::Bucket,
 };
@@ -41,14 +41,14 @@ pub struct Sources {
 
 impl Sources {
     pub(super) async fn of(
-        remains: &Remains,
-        vouched: &Vouched,
+        surviving: &SurvivingObjects,
+        valid_ids: &ValidIds,
         recovery: &Recovery,
         bucket: &dyn Bucket,
     ) -> Self {
-        let mut kept = remains.segments.clone();
-        let forgotten = kept.take_out(|name, _| !has_segment(&vouched.epochs, name));
-        let losses = vouched.losses.iter();
+        let mut kept = surviving.segments.clone();
+        let forgotten = kept.take_out(|name, _| !has_segment(&valid_ids.epochs, name));
+        let losses = valid_ids.losses.iter();
         let cut = kept.take_out(|name, newest_row| {
             (losses.clone()).any(|it| name.began <= it.noticed && newest_row >= it.times.min)
         });
@@ -58,15 +58,16 @@ impl Sources {
             .clone()
             .filter(|it| oldest_cut.is_some_and(|began| began <= it.noticed));
         let lost = hull(&mut applicable.map(|it| it.times));
-        let new_loss = losses.filter(|it| it.noticed == remains.newest);
+        let new_loss = losses.filter(|it| it.noticed == surviving.newest);
         let new_loss = hull(&mut new_loss.map(|it| it.times));
-        let saved = remains.saved_ids().iter();
+        let saved = surviving.saved_ids().iter();
         let saved = saved.map(|ids| new_loss.map_or_else(|| ids.clone(), |it| ids.outside(it)));
 
-        let is_unwitnessed = remains.checkpoint_of_files().is_none() && !recovery.doubts.is_empty();
-        let lacks_a_lineage = remains.lacks_a_replaced_file();
+        let is_unwitnessed =
+            surviving.checkpoint_of_files().is_none() && !recovery.warnings.is_empty();
+        let lacks_a_lineage = surviving.lacks_a_replaced_file();
         let may_lack_any = recovery.ids_lost_before.is_some() || is_unwitnessed || lacks_a_lineage;
-        let saved_requests = remains.saved_ids().iter();
+        let saved_requests = surviving.saved_ids().iter();
         let mut in_cut = None;
         if let Some(lost) = lost {
             in_cut = cut.oldest_row_beside(bucket.id_segments(), lost).await;
@@ -81,12 +82,12 @@ impl Sources {
             lost.map(|it| it.min),
             new_loss.map(|it| it.min),
             // In doubt, a flush loses the ids that also stand for rows of other files.
-            (remains.survey.uploads.iter())
-                .filter(|it| it.is_flushed() && !recovery.doubts.is_empty())
+            (surviving.inventory.uploads.iter())
+                .filter(|it| it.is_flushed() && !recovery.warnings.is_empty())
                 .map(|it| it.entry.times.hull().min)
                 .min(),
             // Their own history's segments may be missing.
-            (remains.strangers.uploads.iter())
+            (surviving.foreign.uploads.iter())
                 .map(|it| it.entry.times.hull().min)
                 .min(),
             // So may those of the flushes that a merged file stands in for.
@@ -106,7 +107,7 @@ impl Sources {
                 && oldest.is_some_and(|oldest| it.times.hull().max >= oldest)
         });
         // An attempt that was killed made its segments from the same sources as this one does.
-        let attempts = &remains.last_commit.attempts;
+        let attempts = &surviving.last_commit.attempts;
         let is_redone = |name| attempts.iter().any(|it| is_segment_of(*it, name));
         Self {
             forgets_any: lacks_a_lineage
@@ -146,7 +147,7 @@ impl RecoveredIds {
         index.restore(segments);
         let unique = first_segment_unique(epoch, around.host.random());
         let mut archiver = Archiver::new(index.clone(), unique);
-        // A second attempt cannot vouch for what this one writes, so it needs what that was merged from.
+        // A second attempt cannot validate what this one writes, so it needs what that was merged from.
         archiver.deletes_nothing = true;
         Self {
             store: around.bucket.id_segments(),
@@ -267,7 +268,7 @@ mod tests {
     use super::*;
     use crate::{
         Config,
-        rebuild::{InSurvey, tests::flush_with_key},
+        rebuild::{InInventory, tests::flush_with_key},
         system::{Process, StoreBucket},
     };
 
@@ -298,7 +299,7 @@ mod tests {
             };
             let (before, newest) = (store.list().await.unwrap(), Version(round << 32));
             let mut ids = RecoveredIds::new(&around, segments, (newest, round), Nanos::MIN);
-            ids.add_flushed(&flushed, &InSurvey).await.unwrap();
+            ids.add_flushed(&flushed, &InInventory).await.unwrap();
             segments = Manifest::clone(&ids.index.manifest());
             let after = store.list().await.unwrap();
             assert!(before.iter().all(|it| after.contains(it)));
@@ -317,7 +318,7 @@ mod tests {
         };
         let flushes = flushes.iter().collect_vec();
         let mut ids = RecoveredIds::new(&around, Manifest::default(), (Version(0), 0), Nanos::MIN);
-        ids.add_flushed(&flushed, &InSurvey).await.unwrap();
+        ids.add_flushed(&flushed, &InInventory).await.unwrap();
         let (segments, rest) = (ids.index.manifest(), ids.index.unarchived());
         let in_memory = rest.iter().flat_map(Ids::iter).count();
         assert!(
@@ -331,7 +332,7 @@ mod tests {
             let version = Version(5000);
             index.replay(stratum_dedup::Pack { version, ids });
         }
-        let mut files = ids_of(&InSurvey, &flushes);
+        let mut files = ids_of(&InInventory, &flushes);
         while let Some(file) = files.try_next().await.unwrap() {
             let wanted = file.to_ids();
             assert_eq!(index.find(&wanted, Nanos::MIN).await.unwrap(), wanted);

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use stratum_model::{Entry, ObjectName, Version};
 
-use crate::rebuild::Doubt;
+use crate::rebuild::RecoveryWarning;
 
 /// What a recovery does if it cannot be sure of having every acknowledged record once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +51,7 @@ pub struct Recovery {
     /// Rows without an identity that are left out, because their clients were refused.
     pub refused: u64,
     /// If there are none, the store has every acknowledged record once.
-    pub doubts: Vec<Doubt>,
+    pub warnings: Vec<RecoveryWarning>,
     /// Live files that may repeat rows of others.
     pub doubtful: Vec<ObjectName>,
     /// Data files that were live, and are left out because they are damaged or not in the bucket.

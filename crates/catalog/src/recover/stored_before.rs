@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use stratum_dedup::{IdIndex, Manifest, Pack};
 use stratum_model::{Nanos, Version};
 
-use super::remains::Remains;
+use super::surviving::SurvivingObjects;
 use crate::{
     error::Result,
     leader::Surroundings,
@@ -27,9 +27,9 @@ impl StoredBefore {
     }
 
     /// By any history, with or without their rows.
-    pub fn ever(around: &Surroundings, remains: &Remains) -> Self {
-        let stored = Self::new(around, &remains.segments, Version(u64::MAX));
-        for (ids, version) in remains.saved_ids().iter().zip(1..) {
+    pub fn ever(around: &Surroundings, surviving: &SurvivingObjects) -> Self {
+        let stored = Self::new(around, &surviving.segments, Version(u64::MAX));
+        for (ids, version) in surviving.saved_ids().iter().zip(1..) {
             let (version, ids) = (Version(version), ids.clone());
             stored.0.replay(Pack { version, ids });
         }

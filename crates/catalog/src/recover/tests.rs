@@ -7,7 +7,7 @@ use stratum_model::{DAY, Entry, ObjectName};
 use super::*;
 use crate::{
     leader::Mark,
-    rebuild::{Doubt, Lineages, Upload, ids_of, tests::flush_with_key},
+    rebuild::{Lineages, Upload, ids_of, tests::flush_with_key},
     state::Head,
     world::Condition,
 };
@@ -132,21 +132,21 @@ async fn a_recovery_numbers_its_snapshot_above_one_that_a_wrong_clock_gave() {
 #[tokio::test]
 async fn a_replaced_flush_that_is_gone_may_have_taken_ids_with_it() {
     let bucket = StoreBucket::new(Store::in_memory());
-    let mut remains = Remains::find(&bucket, Version(0)).await.unwrap();
+    let mut surviving = SurvivingObjects::find(&bucket, Version(0)).await.unwrap();
     let flush = flush_with_key("1:a", b"key", 1);
-    remains.checkpoints = vec![Checkpoint {
+    surviving.checkpoints = vec![Checkpoint {
         recent: vec![flush.entry.object.clone()],
         ..Checkpoint::default()
     }];
-    let (vouched, recovery) = Default::default();
-    let forgets = async |it: &Remains| {
-        Sources::of(it, &vouched, &recovery, &bucket)
+    let (valid_ids, recovery) = Default::default();
+    let forgets = async |it: &SurvivingObjects| {
+        Sources::of(it, &valid_ids, &recovery, &bucket)
             .await
             .forgets_any
     };
-    assert!(forgets(&remains).await, "it says nothing");
-    remains.survey.uploads.push(flush);
-    assert!(!forgets(&remains).await);
+    assert!(forgets(&surviving).await, "it says nothing");
+    surviving.inventory.uploads.push(flush);
+    assert!(!forgets(&surviving).await);
 }
 
 /// Each id goes to a segment at once.
@@ -212,10 +212,10 @@ async fn lose_in_turn(losses: &[&[&str]]) -> (bool, Recovery) {
         recovery = recover().await;
     }
 
-    let remains = Remains::find(&*bucket, Version(0)).await.unwrap();
+    let surviving = SurvivingObjects::find(&*bucket, Version(0)).await.unwrap();
     let index = IdIndex::new(bucket.id_segments(), 1 << 20);
-    index.restore(remains.segments);
-    for ids in remains.checkpoints[0].ids.clone() {
+    index.restore(surviving.segments);
+    for ids in surviving.checkpoints[0].ids.clone() {
         let version = recovery.version;
         index.replay(Pack { version, ids });
     }

@@ -299,7 +299,7 @@ impl Oracle {
     /// which it had to, and the latest stamp of each event in those files.
     pub fn check_recovery(&self, head: &Head, recovery: &Recovery) -> (Nanos, HashMap<u64, Nanos>) {
         let (is_sure, dropped_before) =
-            (recovery.doubts.is_empty(), head.timeline.dropped_before());
+            (recovery.warnings.is_empty(), head.timeline.dropped_before());
         let last = self.versions.values().next_back().expect("nodes have run");
         assert!(
             dropped_before <= last.expired_before,
@@ -335,7 +335,7 @@ impl Oracle {
     /// Checks a recovery that has given up no file, and goes on from its version.
     pub fn recovered(&mut self, head: &Head, recovery: &Recovery, has_lost_ids: bool) {
         assert_eq!(recovery.unreadable, []);
-        let (version, is_sure) = (head.version, recovery.doubts.is_empty());
+        let (version, is_sure) = (head.version, recovery.warnings.is_empty());
         let dropped_before = head.timeline.dropped_before();
         let (kept_since, newest) = self.check_recovery(head, recovery);
         self.ever_dropped_before = kept_since;

@@ -16,8 +16,8 @@ use super::{
     universe::Universe,
 };
 use crate::rebuild::{
-    Checkpoint, Doubt, FOLDERS, InSurvey, Plan, Recovered, Survey, Upload, files_to_open,
-    files_to_search, ids_of, rebuild,
+    Checkpoint, FOLDERS, FileInventory, InInventory, Plan, Recovered, RecoveryWarning, Upload,
+    files_to_open, files_to_search, ids_of, rebuild,
 };
 
 /// One step in so many is also checked with more lost than the catalog.
@@ -71,13 +71,13 @@ impl Evidence {
     /// Returns the hard cases that it met.
     pub fn check(&self, expected: &Expected) -> Vec<&'static str> {
         let checkpoint = self.newest();
-        let survey = self.survey(checkpoint, expected, Harm::None);
-        let plan = expected.plan(checkpoint, &survey);
-        let is_excused = |it: &Doubt| matches!(it, Doubt::Unasked(_));
-        assert!(plan.doubts.iter().all(is_excused), "{:?}", plan.doubts);
+        let inventory = self.inventory(checkpoint, expected, Harm::None);
+        let plan = expected.plan(checkpoint, &inventory);
+        let is_excused = |it: &RecoveryWarning| matches!(it, RecoveryWarning::Unasked(_));
+        assert!(plan.warnings.iter().all(is_excused), "{:?}", plan.warnings);
         let (files, mut ids) = (&plan.files, checkpoint.map_or(vec![], |it| it.ids.clone()));
         let flushed = [&plan.flushed.committed[..], &plan.flushed.in_question].concat();
-        let flushed: Vec<_> = at_once(ids_of(&InSurvey, &flushed).try_collect()).unwrap();
+        let flushed: Vec<_> = at_once(ids_of(&InInventory, &flushed).try_collect()).unwrap();
         ids.extend(flushed.iter().map(FileIds::to_ids));
         let copies = expected.copies(files);
         // A retry is stamped anew, though the row that it repeats may have expired.
@@ -89,10 +89,10 @@ impl Evidence {
         self.ids
             .check(&ids, expected.dropped_before, is_accounted_for);
         let floor = checkpoint.map_or(Version(0), |it| it.commit_floor);
-        for (event, doubts) in copies {
+        for (event, warnings) in copies {
             // A doubt excuses only a retry of what was stored before the floor.
             let is_old = expected.stored.get(&event).is_some_and(|it| it.1 <= floor);
-            let unexcused = doubts
+            let unexcused = warnings
                 .iter()
                 .filter(|&&is_doubtful| !(is_doubtful && is_old))
                 .count();
@@ -118,10 +118,11 @@ impl Evidence {
 
     /// With the checkpoints gone too, nothing is lost, and nothing is doubled without a doubt.
     fn check_without_checkpoints(&self, expected: &Expected) {
-        let survey = self.survey(None, expected, Harm::None);
-        let plan = expected.plan(None, &survey);
-        for (event, doubts) in expected.copies(&plan.files) {
-            let is_sound = doubts.len() == 1 || doubts.contains(&true) && !plan.doubts.is_empty();
+        let inventory = self.inventory(None, expected, Harm::None);
+        let plan = expected.plan(None, &inventory);
+        for (event, warnings) in expected.copies(&plan.files) {
+            let is_sound =
+                warnings.len() == 1 || warnings.contains(&true) && !plan.warnings.is_empty();
             assert!(
                 is_sound,
                 "a rebuild with no checkpoint would hold event {event} twice"
@@ -153,42 +154,47 @@ impl Evidence {
             Some(file) if pick(2, 2) == 0 => Harm::Lost(file),
             Some(file) => Harm::Damaged(file),
         };
-        let survey = self.survey(checkpoint, expected, harm);
-        let mut plan = expected.plan(checkpoint, &survey);
+        let inventory = self.inventory(checkpoint, expected, harm);
+        let mut plan = expected.plan(checkpoint, &inventory);
         let listed = plan.files.len();
-        plan.files.retain(|it| survey.is_sound(&it.entry.object));
+        plan.files.retain(|it| inventory.is_sound(&it.entry.object));
         assert!(
-            plan.files.len() == listed || !plan.doubts.is_empty(),
+            plan.files.len() == listed || !plan.warnings.is_empty(),
             "a rebuild would list a lost file without a doubt"
         );
         for (event, copies) in expected.copies(&plan.files) {
             assert!(
-                copies.len() == 1 || !plan.doubts.is_empty(),
+                copies.len() == 1 || !plan.warnings.is_empty(),
                 "a rebuild would hold event {event} twice without a doubt"
             );
         }
     }
 
     /// Opens the files that a recovery would.
-    fn survey(&self, checkpoint: Option<&Checkpoint>, expected: &Expected, harm: Harm) -> Survey {
+    fn inventory(
+        &self,
+        checkpoint: Option<&Checkpoint>,
+        expected: &Expected,
+        harm: Harm,
+    ) -> FileInventory {
         let is_there = |it: &&ObjectName| self.uploads.contains_key(it) && harm != Harm::Lost(it);
-        let mut survey = Survey {
+        let mut inventory = FileInventory {
             present: expected.objects.keys().filter(is_there).cloned().collect(),
-            ..Survey::default()
+            ..FileInventory::default()
         };
         let is_intact = harm == Harm::None
             && checkpoint.is_none_or(|it| Some(it.version) == self.newest_version());
         loop {
-            let mut files = files_to_open(checkpoint, &survey);
+            let mut files = files_to_open(checkpoint, &inventory);
             if files.is_empty() && !is_intact {
-                files = files_to_search(checkpoint, &survey, expected.dropped_before);
+                files = files_to_search(checkpoint, &inventory, expected.dropped_before);
             }
             if files.is_empty() {
-                return survey;
+                return inventory;
             }
             for file in files {
-                survey.uploads.push(self.uploads[&file].clone());
-                survey
+                inventory.uploads.push(self.uploads[&file].clone());
+                inventory
                     .damaged
                     .extend((harm == Harm::Damaged(&file)).then_some(file));
             }
@@ -205,8 +211,14 @@ enum Harm<'a> {
 }
 
 impl Expected<'_> {
-    fn plan<'a>(&self, checkpoint: Option<&Checkpoint>, survey: &'a Survey) -> Plan<'a> {
-        at_once(rebuild(checkpoint, survey, &InSurvey, self.dropped_before)).unwrap()
+    fn plan<'a>(&self, checkpoint: Option<&Checkpoint>, inventory: &'a FileInventory) -> Plan<'a> {
+        at_once(rebuild(
+            checkpoint,
+            inventory,
+            &InInventory,
+            self.dropped_before,
+        ))
+        .unwrap()
     }
 
     /// For each event, whether each copy of it is doubtful. Panics if one that is stored has

@@ -33,7 +33,7 @@ use crate::{
     CatalogError, DataFiles, Equality, InDoubt, Lineages, Opened, Recovery, Result, Upload,
     leader::{CopyName, rows},
     provenance::Baseline,
-    rebuild::Doubt,
+    rebuild::RecoveryWarning,
     recover::recover_in,
     state::Head,
 };
@@ -277,7 +277,7 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     }
     assert!(
         retentions.contains(&retention)
-            || !recovery.doubts.is_empty() && retention > Duration::from_hours(10_000),
+            || !recovery.warnings.is_empty() && retention > Duration::from_hours(10_000),
         "the retention is {retention:?}, and was one of {retentions:?}"
     );
     if put_back_unreadable(universe, &recovery, &intact, backups) {
@@ -300,8 +300,10 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
 
 /// Those that an attempt gave up before it was killed are among the `damaged`.
 fn note_given_up(universe: &Universe, recovery: &Recovery) {
-    let named = recovery.doubts.iter().filter_map(|it| match it {
-        Doubt::Damaged(file) if !recovery.unreadable.contains(file) => Some(file.to_string()),
+    let named = recovery.warnings.iter().filter_map(|it| match it {
+        RecoveryWarning::Damaged(file) if !recovery.unreadable.contains(file) => {
+            Some(file.to_string())
+        }
         _ => None,
     });
     let named = named.chain(recovery.damaged.clone()).collect_vec();
@@ -328,7 +330,7 @@ fn put_back_unreadable(
         if !is_named && !oracle.damaged.contains_key(file) {
             continue;
         }
-        assert!(!is_named || !recovery.doubts.is_empty());
+        assert!(!is_named || !recovery.warnings.is_empty());
         let mut sources = once(intact).chain(backups);
         let rows = sources.find_map(|it| it.files.get(file));
         let rows = rows.unwrap_or_else(|| panic!("{file} is named, and was never there"));

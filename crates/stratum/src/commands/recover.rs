@@ -83,7 +83,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         println!("Older data files were not read. Run `stratum verify` to check them.");
     }
     report(&recovery);
-    Ok(match recovery.doubts.is_empty() {
+    Ok(match recovery.warnings.is_empty() {
         true => ExitCode::SUCCESS,
         false => ExitCode::from(EXIT_IN_DOUBT),
     })
@@ -148,7 +148,7 @@ fn report(recovery: &Recovery) {
     }
     list(
         "The store may lack records, or hold some twice, because:",
-        &recovery.doubts,
+        &recovery.warnings,
     );
     list(
         "These files are kept, but may hold records that others hold too:",

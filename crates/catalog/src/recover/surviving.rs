@@ -19,7 +19,7 @@ use crate::{
     error::{CatalogError, Result},
     leader::{CopyName, Mark},
     rebuild::{
-        Accounts, Checkpoint, LiveList, Markers, Survey, Upload, drop_older_generations,
+        Accounts, Checkpoint, FileInventory, LiveList, Markers, Upload, drop_older_generations,
         drop_replaced_inputs, files_to_open, files_to_search,
     },
     settings::Settings,
@@ -29,7 +29,7 @@ use crate::{
 
 const FILES_AT_ONCE_MAX: usize = 16;
 
-pub(super) struct Remains {
+pub(super) struct SurvivingObjects {
     /// Newest first.
     pub checkpoints: Vec<Checkpoint>,
     /// Whether the newest is from before an earlier recovery, whose own is lost. That one may have listed
@@ -37,9 +37,9 @@ pub(super) struct Remains {
     pub is_checkpoint_overruled: bool,
     /// Every data file.
     pub present: HashSet<ObjectName>,
-    pub survey: Survey,
-    /// The sound files that the newest checkpoint does not account for. `survey` lacks their uploads.
-    pub strangers: Survey,
+    pub inventory: FileInventory,
+    /// The sound files that the newest checkpoint does not account for. `inventory` lacks their uploads.
+    pub foreign: FileInventory,
     /// The files that a commit of another history names.
     claimed: HashSet<ObjectName>,
     pub segments: Manifest,
@@ -52,7 +52,7 @@ pub(super) struct Remains {
     pub last_commit: LastCommit,
 }
 
-impl Remains {
+impl SurvivingObjects {
     /// The lease knows of `version_min`.
     pub async fn find(bucket: &dyn Bucket, version_min: Version) -> Result<Self> {
         let id_segments = bucket.id_segments();
@@ -116,17 +116,17 @@ impl Remains {
             checkpoints,
             is_checkpoint_overruled,
             present: present.clone(),
-            strangers: Survey::default(),
+            foreign: FileInventory::default(),
             claimed,
             seen,
-            survey: Survey {
+            inventory: FileInventory {
                 present,
                 damaged: short,
                 committed: last_commit.committed(),
                 knows_all_commits: last_commit.names_all_files(),
                 markers: Markers::list(bucket).await?,
                 last_live,
-                ..Survey::default()
+                ..FileInventory::default()
             },
             segments,
             damaged,
@@ -147,19 +147,19 @@ impl Remains {
         let footers: HashMap<_, _> = listed.map(|it| (&it.object, it.footer)).collect();
         loop {
             let checkpoint = self.checkpoint_of_files();
-            let mut to_open = files_to_open(checkpoint, &self.survey);
+            let mut to_open = files_to_open(checkpoint, &self.inventory);
             if let Some(accounts) = self.accounts().filter(|_| to_open.is_empty()) {
-                to_open = accounts.strangers_to_open(&self.survey);
+                to_open = accounts.foreign_files_to_open(&self.inventory);
             }
             if to_open.is_empty() && in_doubt == InDoubt::KeepAll {
-                to_open = files_to_search(checkpoint, &self.survey, self.dropped_before());
+                to_open = files_to_search(checkpoint, &self.inventory, self.dropped_before());
             }
             // Nothing is wanted of the other listed files but whether they are sound.
             let only_checks = to_open.is_empty() && !has_checked_all;
             if only_checks {
                 let listed = checkpoint.into_iter().flat_map(|it| &it.live);
                 let listed: HashSet<_> = listed.map(|it| &it.object).collect();
-                to_open = self.survey.unopened(|it| listed.contains(it));
+                to_open = self.inventory.unopened(|it| listed.contains(it));
                 has_checked_all = true;
             }
             if to_open.is_empty() {
@@ -181,11 +181,11 @@ impl Remains {
                     None => {
                         let first_name = ids.and_then(|it| it.uploaded_as);
                         first_name.is_some_and(|it| it != file.unique)
-                            && self.survey.committed.contains(&file)
+                            && self.inventory.committed.contains(&file)
                     }
                 });
                 if is_damaged || upload.is_none() {
-                    self.survey.damaged.insert(file);
+                    self.inventory.damaged.insert(file);
                 }
                 let mut upload = upload.filter(|_| is_wanted);
                 // Most are long gone, and all of them would not fit in memory.
@@ -193,7 +193,7 @@ impl Remains {
                     ancestors.files.retain(|it| present.contains(it));
                     ancestors.files.shrink_to_fit();
                 }
-                self.survey.uploads.extend(upload);
+                self.inventory.uploads.extend(upload);
                 done += 1;
                 progress(Progress::Reading { files: done, of });
             }
@@ -202,26 +202,29 @@ impl Remains {
 
     /// Once they have been opened.
     fn sort_files(&mut self) {
-        let (mut survey, mut strangers) = (std::mem::take(&mut self.survey), Survey::default());
+        let (mut inventory, mut foreign) = (
+            std::mem::take(&mut self.inventory),
+            FileInventory::default(),
+        );
         let mut damaged = Vec::new();
         if let Some(accounts) = self.accounts() {
-            drop_older_generations(&mut survey, &self.checkpoints, &self.claimed);
-            strangers = accounts.take_strangers(&mut survey, self.dropped_before());
+            drop_older_generations(&mut inventory, &self.checkpoints, &self.claimed);
+            foreign = accounts.take_foreign_files(&mut inventory, self.dropped_before());
             damaged.extend(
-                survey
+                inventory
                     .damaged
                     .iter()
-                    .filter(|it| accounts.is_stranger(it))
+                    .filter(|it| accounts.is_foreign(it))
                     .cloned(),
             );
         } else {
-            drop_replaced_inputs(&mut survey);
+            drop_replaced_inputs(&mut inventory);
         }
         damaged.sort();
         self.damaged.extend(damaged.iter().map(ToString::to_string));
         // No catalog accounts for them.
         damaged.iter().for_each(|it| _ = self.present.remove(it));
-        (self.survey, self.strangers) = (survey, strangers);
+        (self.inventory, self.foreign) = (inventory, foreign);
     }
 
     fn accounts(&self) -> Option<Accounts<'_>> {
@@ -284,7 +287,7 @@ impl Remains {
             return false;
         };
         let mut known: HashSet<_> = checkpoint.live.iter().map(|it| &it.object).collect();
-        known.extend(self.survey.uploads.iter().map(|it| &it.entry.object));
+        known.extend(self.inventory.uploads.iter().map(|it| &it.entry.object));
         let segments = checkpoint.segments.as_ref();
         segments.is_none_or(|it| it.archived_through < checkpoint.version)
             && checkpoint.recent.iter().any(|it| !known.contains(it))

@@ -1,10 +1,10 @@
-//! Why a rebuild cannot vouch for having every acknowledged record once.
+//! Why a rebuild cannot be sure of having every acknowledged record once.
 
 use stratum_model::{ObjectName, Version};
 
 /// A reason why a recovered store may lack records, or hold some twice.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
-pub enum Doubt {
+pub enum RecoveryWarning {
     #[error("{0} is damaged")]
     Damaged(ObjectName),
     #[error("{0} was committed, but is not in the bucket")]
@@ -17,7 +17,7 @@ pub enum Doubt {
     #[error(
         "{0} is of another copy of the store, or was put back after a recovery: only equal rows can tell which of its records the store has"
     )]
-    Stranger(ObjectName),
+    Foreign(ObjectName),
     #[error("{0} is gone or damaged, so a second upload of its requests cannot be recognised")]
     Incomparable(ObjectName),
     #[error(

@@ -59,7 +59,7 @@ pub struct Known {
 
 /// `now` is the bucket's time. Also returns the copies of the ledger's last version and of the next,
 /// and the newest checkpoint.
-pub async fn recover(
+pub async fn load(
     around: &Surroundings,
     ledger: &dyn Ledger,
     known: Known,

@@ -41,20 +41,20 @@ pub(super) fn decode_ids(entry: &Entry, bytes: &[u8]) -> Result<FileIds> {
     fitting.ok_or_else(|| CatalogError::damaged(&what(), "it has other rows than the file"))
 }
 
-/// Where the ids of flushed files come from, which are too many to be kept in a [`Survey`].
+/// Where the ids of flushed files come from, which are too many to be kept in a [`FileInventory`].
 #[async_trait]
 pub trait Lineages: Send + Sync {
     /// The [`Lineage::ids`] of a file that has been opened.
     async fn ids(&self, file: &Upload) -> Result<Bytes>;
 }
 
-/// For a survey whose uploads still have their ids.
+/// For an inventory whose uploads still have their ids.
 #[cfg(test)]
-pub struct InSurvey;
+pub struct InInventory;
 
 #[cfg(test)]
 #[async_trait]
-impl Lineages for InSurvey {
+impl Lineages for InInventory {
     async fn ids(&self, file: &Upload) -> Result<Bytes> {
         Ok(file.lineage.ids.clone())
     }
@@ -62,7 +62,7 @@ impl Lineages for InSurvey {
 
 /// The data files in the bucket.
 #[derive(Default)]
-pub struct Survey {
+pub struct FileInventory {
     pub present: HashSet<ObjectName>,
     /// Those that were opened, and could describe themselves.
     pub uploads: Vec<Upload>,
@@ -77,7 +77,7 @@ pub struct Survey {
     pub last_live: Option<LiveList>,
 }
 
-impl Survey {
+impl FileInventory {
     /// As far as is known.
     pub fn is_sound(&self, file: &ObjectName) -> bool {
         self.present.contains(file) && !self.damaged.contains(file)

@@ -9,7 +9,7 @@ use std::collections::HashSet;
 use itertools::Itertools;
 use stratum_model::{Kind, Nanos, ObjectName};
 
-use super::{Checkpoint, Survey, may_share_rows, survey::Standing};
+use super::{Checkpoint, FileInventory, inventory::Standing, may_share_rows};
 
 type Test<'a> = Box<dyn Fn(&ObjectName) -> bool + Send + Sync + 'a>;
 
@@ -54,50 +54,53 @@ impl<'a> Accounts<'a> {
         !self.standing.is_undecided(file) && !live.contains(file) && !recent.contains(file)
     }
 
-    pub fn is_stranger(&self, file: &ObjectName) -> bool {
+    pub fn is_foreign(&self, file: &ObjectName) -> bool {
         self.is_old(file) && !(self.is_own)(file)
     }
 
-    /// Those of the `survey` that have yet to be opened.
-    pub fn strangers_to_open(&self, survey: &Survey) -> Vec<ObjectName> {
-        survey.unopened(|file| self.is_stranger(file))
+    /// Those of the `inventory` that have yet to be opened.
+    pub fn foreign_files_to_open(&self, inventory: &FileInventory) -> Vec<ObjectName> {
+        inventory.unopened(|file| self.is_foreign(file))
     }
 
-    /// Moves the strangers out of the uploads of a `survey`, with what was merged from any. Returns
+    /// Moves the foreign files out of the uploads of an `inventory`, with what was merged from any. Returns
     /// those that are sound and have not expired.
-    pub fn take_strangers(&self, survey: &mut Survey, dropped_before: Nanos) -> Survey {
-        let mut strangers = Survey::default();
-        let by_age = survey
+    pub fn take_foreign_files(
+        &self,
+        inventory: &mut FileInventory,
+        dropped_before: Nanos,
+    ) -> FileInventory {
+        let mut foreign = FileInventory::default();
+        let by_age = inventory
             .uploads
             .iter()
             .sorted_by_key(|it| it.entry.object.began);
         // A file is named after its inputs were.
         for upload in by_age {
             let (file, mut inputs) = (&upload.entry.object, upload.lineage.inputs.iter());
-            let is_strange = |it| self.is_stranger(it) || strangers.present.contains(it);
-            if self.is_stranger(file) || self.standing.is_undecided(file) && inputs.any(is_strange)
-            {
-                strangers.present.insert(file.clone());
+            let is_foreign = |it| self.is_foreign(it) || foreign.present.contains(it);
+            if self.is_foreign(file) || self.standing.is_undecided(file) && inputs.any(is_foreign) {
+                foreign.present.insert(file.clone());
             }
         }
         let taken =
-            (survey.uploads).extract_if(.., |it| strangers.present.contains(&it.entry.object));
-        strangers.uploads = taken.collect();
-        strangers.uploads.retain(|it| {
-            survey.is_sound(&it.entry.object) && it.entry.times.hull().max >= dropped_before
+            (inventory.uploads).extract_if(.., |it| foreign.present.contains(&it.entry.object));
+        foreign.uploads = taken.collect();
+        foreign.uploads.retain(|it| {
+            inventory.is_sound(&it.entry.object) && it.entry.times.hull().max >= dropped_before
         });
-        strangers.present = (strangers.uploads.iter().map(|it| it.entry.object.clone())).collect();
-        strangers
+        foreign.present = (foreign.uploads.iter().map(|it| it.entry.object.clone())).collect();
+        foreign
     }
 }
 
-/// Takes out of a `survey` the files that some checkpoint shows to be held by sound ones. A backup that
+/// Takes out of an `inventory` the files that some checkpoint shows to be held by sound ones. A backup that
 /// is synced again and again has each record in a file of every run, and no lineage ties those together.
 ///
 /// `checkpoints` are newest first. The files that one of them relies on are spared by the rest, so no
 /// two files give way to each other.
 pub fn drop_older_generations(
-    survey: &mut Survey,
+    inventory: &mut FileInventory,
     checkpoints: &[Checkpoint],
     claimed: &HashSet<ObjectName>,
 ) {
@@ -105,7 +108,11 @@ pub fn drop_older_generations(
         return;
     };
     let main = Accounts::of(newest, checkpoints, claimed);
-    let opened: HashSet<_> = survey.uploads.iter().map(|it| &it.entry.object).collect();
+    let opened: HashSet<_> = inventory
+        .uploads
+        .iter()
+        .map(|it| &it.entry.object)
+        .collect();
     let (mut dropped, mut relied_on) = (HashSet::new(), HashSet::new());
     for checkpoint in checkpoints {
         let accounts = Accounts::of(checkpoint, checkpoints, claimed);
@@ -114,7 +121,7 @@ pub fn drop_older_generations(
             .iter()
             .filter(|it| it.object.kind == Kind::Data);
         let live = live.collect_vec();
-        for upload in survey
+        for upload in inventory
             .uploads
             .iter()
             .sorted_by_key(|it| it.entry.object.began)
@@ -128,13 +135,13 @@ pub fn drop_older_generations(
             }
             let holders = live.iter().filter(|it| may_share_rows(it, &upload.entry));
             let holders = holders.map(|it| &it.object).collect_vec();
-            let is_held = |it: &&ObjectName| opened.contains(it) && survey.is_sound(it);
+            let is_held = |it: &&ObjectName| opened.contains(it) && inventory.is_sound(it);
             if !holders.is_empty() && holders.iter().all(is_held) {
                 relied_on.extend(holders);
                 dropped.insert(file.clone());
             }
         }
     }
-    (survey.uploads).retain(|it| !dropped.contains(&it.entry.object));
-    survey.present.retain(|it| !dropped.contains(it));
+    (inventory.uploads).retain(|it| !dropped.contains(&it.entry.object));
+    inventory.present.retain(|it| !dropped.contains(it));
 }

@@ -10,26 +10,30 @@
 
 use stratum_model::{TimeRange, Version};
 
-use super::remains::Remains;
+use super::surviving::SurvivingObjects;
 use crate::{
     leader::CommitCopy,
-    provenance::{Epoch, Loss, Vouched, has_revision},
+    provenance::{Epoch, Loss, ValidIds, has_revision},
     rebuild::Plan,
     world::Bucket,
 };
 
-pub(super) async fn vouch(remains: &Remains, plan: &Plan<'_>, bucket: &dyn Bucket) -> Vouched {
-    let (checkpoint, survey) = (remains.checkpoint_of_files(), &remains.survey);
-    let saved = checkpoint.map(|it| it.provenance().vouched(it.version));
-    let mut vouched = saved.unwrap_or_default();
-    let (noticed, lost) = (remains.newest, lost_times(remains, plan, bucket).await);
-    (vouched.losses).extend(lost.map(|times| Loss { noticed, times }));
+pub(super) async fn find_valid_ids(
+    surviving: &SurvivingObjects,
+    plan: &Plan<'_>,
+    bucket: &dyn Bucket,
+) -> ValidIds {
+    let (checkpoint, inventory) = (surviving.checkpoint_of_files(), &surviving.inventory);
+    let saved = checkpoint.map(|it| it.provenance().valid_ids(it.version));
+    let mut valid_ids = saved.unwrap_or_default();
+    let (noticed, lost) = (surviving.newest, lost_times(surviving, plan, bucket).await);
+    (valid_ids.losses).extend(lost.map(|times| Loss { noticed, times }));
 
-    let is_sure = plan.doubts.is_empty();
-    let is_whole = |it: &&_| survey.is_sound(it);
-    let has_live_list = (survey.last_live.as_ref())
+    let is_sure = plan.warnings.is_empty();
+    let is_whole = |it: &&_| inventory.is_sound(it);
+    let has_live_list = (inventory.last_live.as_ref())
         .is_some_and(|it| it.is_current && it.files.iter().all(|it| is_whole(&it)));
-    let last = &remains.last_commit;
+    let last = &surviving.last_commit;
     for (copy, files) in last.with_files() {
         let has_files =
             copy.names_all_files && files.is_some_and(|it| it.iter().all(|it| is_whole(&it)));
@@ -44,32 +48,36 @@ pub(super) async fn vouch(remains: &Remains, plan: &Plan<'_>, bucket: &dyn Bucke
         });
         let needs_no_checkpoint = copy.checkpoint.is_none() && (is_sure || !copy.is_of_recovery);
         if is_continued && (copy.is_of_recovery || !copy.epochs.is_empty()) {
-            vouched.epochs.extend(&copy.epochs);
+            valid_ids.epochs.extend(&copy.epochs);
         } else if is_continued {
             let after = checkpoint.map_or(Version(0), |it| it.version);
-            vouched.epochs.push(Epoch::untagged(after, last.version));
+            valid_ids.epochs.push(Epoch::untagged(after, last.version));
         } else if needs_no_checkpoint || has_live_list || plan.rows_found() == copy.rows {
-            vouched.epochs.extend(named_epochs(copy, last.version));
-            vouched.losses.extend(&copy.losses);
+            valid_ids.epochs.extend(named_epochs(copy, last.version));
+            valid_ids.losses.extend(&copy.losses);
         }
     }
-    let dropped_before = remains.dropped_before();
-    (vouched.losses).retain(|it| it.times.max >= dropped_before);
+    let dropped_before = surviving.dropped_before();
+    (valid_ids.losses).retain(|it| it.times.max >= dropped_before);
     // An epoch that went on is there twice.
-    vouched
+    valid_ids
         .epochs
         .sort_by_key(|it| (it.first, it.id, std::cmp::Reverse(it.last)));
-    vouched.epochs.dedup_by_key(|it| (it.first, it.id));
-    vouched
+    valid_ids.epochs.dedup_by_key(|it| (it.first, it.id));
+    valid_ids
 }
 
 /// Those that an id may have which stands for a lost row.
-async fn lost_times(remains: &Remains, plan: &Plan<'_>, bucket: &dyn Bucket) -> Option<TimeRange> {
+async fn lost_times(
+    surviving: &SurvivingObjects,
+    plan: &Plan<'_>,
+    bucket: &dyn Bucket,
+) -> Option<TimeRange> {
     let lost = plan.lost.iter().map(|it| it.times.hull());
     let lost = lost.reduce(TimeRange::hull)?;
-    let may_be_any = remains.ids_lost_before().is_some()
-        || (remains.saved_ids().iter()).any(|it| it.has_timeless_record(lost))
-        || (remains.segments)
+    let may_be_any = surviving.ids_lost_before().is_some()
+        || (surviving.saved_ids().iter()).any(|it| it.has_timeless_record(lost))
+        || (surviving.segments)
             .has_timeless_record(bucket.id_segments(), lost)
             .await;
     Some(if may_be_any { TimeRange::ALL } else { lost })
