@@ -1,21 +1,20 @@
 //! The members of a line of JSON as a flat list, from which some are then taken for the row.
 
-use std::{
-    borrow::Cow,
-    collections::{HashMap, HashSet},
-    sync::LazyLock,
-};
+use std::collections::{HashMap, HashSet};
 
-use regex::{Captures, Regex};
 use serde_json::Value;
 
-use crate::{LINE_BYTES_MAX, members::Members};
+use crate::{LINE_BYTES_MAX, members::Members, repair, text};
 
 /// Deeper objects stay JSON.
 const DEPTH_MAX: usize = 4;
 /// Flattening repeats an object's key for each of its members. An object stays JSON if that would
 /// bring a line's repetitions beyond this.
 const REPEATED_BYTES_MAX: usize = LINE_BYTES_MAX;
+
+/// Every entry of journald's has these. It writes a field with a control character, such as a
+/// colour's, as the list of its bytes.
+const JOURNALD_KEYS: [&str; 2] = ["__CURSOR", "__REALTIME_TIMESTAMP"];
 
 /// A list, an object, and a number that would not be shown as it was written, are their JSON text.
 fn scalar(json: &str) -> Value {
@@ -26,30 +25,26 @@ fn scalar(json: &str) -> Value {
         Some(Value::Number(_)) if json.ends_with(".0") || json.contains('e') => json.into(),
         Some(value) => value,
         None if json.starts_with('"') => {
-            serde_json::from_str(&without_half_characters(json)).unwrap_or_else(|_| json.into())
+            serde_json::from_str(&repair::string(json)).unwrap_or_else(|_| json.into())
         }
         None => json.into(),
     }
-}
-
-/// JavaScript and Java leave half a surrogate pair when they cut a string. It becomes U+FFFD.
-fn without_half_characters(json: &str) -> Cow<'_, str> {
-    static ESCAPE: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"(?i)\\ud[89ab]..\\ud[c-f]..|(?<half>\\ud[89a-f]..)|\\.")
-            .expect("the pattern is valid")
-    });
-    ESCAPE.replace_all(json, |escape: &Captures| match escape.name("half") {
-        Some(_) => char::REPLACEMENT_CHARACTER.to_string(),
-        None => escape[0].to_owned(),
-    })
 }
 
 /// In the order of the line, with nested keys joined by dots.
 pub struct Flat(pub Vec<(String, Value)>);
 
 impl Flat {
-    /// `None` unless the line is an object.
+    /// `None` unless the line is an object, or would be but for what `repair` mends.
     pub fn of(line: &str) -> Option<Self> {
+        let line = line.trim_ascii();
+        if !(line.starts_with('{') && line.ends_with('}')) {
+            return None;
+        }
+        Self::of_json(line).or_else(|| Self::of_json(&repair::json(line)))
+    }
+
+    fn of_json(line: &str) -> Option<Self> {
         let (mut flat, mut repeatable_bytes) = (Self(Vec::new()), REPEATED_BYTES_MAX);
         flat.flatten(
             "",
@@ -92,6 +87,7 @@ impl Flat {
         depth: usize,
         repeatable_bytes: &mut usize,
     ) {
+        let is_journalds = (object.0.iter()).any(|(key, _)| JOURNALD_KEYS.contains(&&**key));
         for (key, value) in object.0 {
             let (key, json) = (format!("{prefix}{key}"), value.get());
             if depth < DEPTH_MAX
@@ -102,6 +98,11 @@ impl Flat {
             {
                 *repeatable_bytes = left;
                 self.flatten(&format!("{key}."), inner, depth + 1, repeatable_bytes);
+            } else if is_journalds
+                && json.starts_with('[')
+                && let Ok(bytes) = serde_json::from_str::<Vec<u8>>(json)
+            {
+                self.0.push((key, text::of_bytes(&bytes).into()));
             } else if json != "null" {
                 self.0.push((key, scalar(json)));
             }

@@ -92,7 +92,6 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
     Offer {
         seems_timed: time.is_none() && !is_indented && looks_timed(line),
         time,
-        ambiguous_zone: header.stamp.and_then(|it| it.ambiguous_zone),
         levels: header.levels,
         loose_level: (!is_indented && !header.is_level_sure())
             .then(|| level::loose(text))
@@ -348,6 +347,7 @@ impl Header {
         let is_loose = before & (before::CELL | before::INDENT) != 0 || stamp.may_be_a_number();
         Some(TimeOffer {
             time: stamp.time?,
+            local: stamp.local,
             zone: match stamp.zone {
                 Zone::Likely(_) | Zone::Unlikely(_) if has_level => Zone::Certain,
                 zone => zone,

@@ -97,12 +97,12 @@ pub struct Content {
     pub host: Option<String>,
     pub trace_id: Option<TraceId>,
     pub span_id: Option<SpanId>,
-    /// The level as the line spells it, if a node knows that spelling.
+    /// As the line spells it, if a node knows that spelling.
     pub level_text: Option<String>,
     /// All the rest. No two have one key.
     pub attributes: Vec<(String, Value)>,
     /// The place among those of the time's member, if it says no more than this.
-    pub exact_time: Option<(usize, Nanos)>,
+    pub(crate) exact_time: Option<(usize, Nanos)>,
 }
 
 /// Reads the lines of one file.
@@ -179,7 +179,6 @@ impl Objects {
             time: time
                 .and_then(|(_, (name, stamp))| time_offer(name, stamp, level.is_some(), &flat)),
             seems_timed: time.is_some() || seems_timed(&flat, calendar),
-            ambiguous_zone: time.and_then(|(_, (_, stamp))| stamp.ambiguous_zone),
             ..Offer::default()
         };
         offer.levels[0] = offered.map(|(_, (level, needs))| LevelOffer {
@@ -342,6 +341,7 @@ fn time_offer(name: &'static str, stamp: Stamp, has_level: bool, flat: &Flat) ->
     let is_guess = (["Time", "t"].contains(&name) && !is_grafanas) || (is_weak && !has_level);
     Some(TimeOffer {
         time: stamp.time?,
+        local: stamp.local,
         zone: Zone::None,
         layout: Layout {
             form: name,

@@ -26,7 +26,7 @@ use chrono::{DateTime, Utc};
 use itertools::Itertools;
 use stratum_model::{DAY, Level, Nanos, SECOND};
 
-use super::stamp::Zone;
+use super::stamp::{LocalTime, Zone};
 
 /// Counts are halved after so many lines, so that they follow a file that changes.
 const MEMORY_LINES: u32 = 2048;
@@ -62,8 +62,6 @@ pub struct Offer {
     pub time: Option<TimeOffer>,
     /// It offers no time, but has something like one.
     pub seems_timed: bool,
-    /// The name that its time gives its zone, if several have that. The user should be told.
-    pub ambiguous_zone: Option<&'static str>,
     pub levels: [Option<LevelOffer>; 2],
     pub loose_level: Option<LooseLevel>,
     /// If the file does not say which of two it is.
@@ -71,9 +69,20 @@ pub struct Offer {
     pub is_indented: bool,
 }
 
+impl Offer {
+    /// Of a further piece of a long line.
+    pub fn of_continuation() -> Self {
+        Self {
+            is_indented: true,
+            ..Self::default()
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct TimeOffer {
     pub time: Nanos,
+    pub local: Option<LocalTime>,
     pub zone: Zone,
     pub layout: Layout,
     pub is_guess: bool,
@@ -82,6 +91,17 @@ pub struct TimeOffer {
     pub has_level: bool,
     /// A number or a comma follows it, as in a listing of files or the rows of a table.
     pub is_tabular: bool,
+}
+
+impl TimeOffer {
+    /// In the hour that the end of summer time repeats, the second pass has begun once the clock has gone back.
+    fn in_order_after(self, last: Option<Nanos>) -> Self {
+        let has_gone_back = last.is_some_and(|last| self.time < last - DISORDER_MAX);
+        match self.local.and_then(|it| it.again) {
+            Some(time) if has_gone_back => Self { time, ..self },
+            _ => self,
+        }
+    }
 }
 
 /// How a time is spelt, and which kinds of fields come before it.
@@ -173,6 +193,8 @@ pub struct Layouts {
     pub waiting_lines: usize,
     /// Lines that seem to state a time which was not used.
     pub unread_times: u64,
+    /// The last that was used though it states no zone.
+    pub last_local_time: Option<Nanos>,
 }
 
 impl Layouts {
@@ -189,6 +211,7 @@ impl Layouts {
             has_paused: false,
             waiting_lines: 0,
             unread_times: 0,
+            last_local_time: None,
         }
     }
 
@@ -228,13 +251,16 @@ impl Layouts {
             let is_alone = self.last_time.or(next_time).is_none();
             let is_of_its_day =
                 |it: &TimeOffer| it.time.abs_diff(self.written.unwrap_or(now)) < DAY as u64;
-            let time = (offer.time)
+            let time = (offer.time.map(|it| it.in_order_after(self.last_time)))
                 .filter(|it| !is_alone || !self.is_stray(it) || is_of_its_day(it))
                 .and_then(|it| self.time(it, next_time, &accepted, sequel));
             let seems_timed = offer.seems_timed || (offer.time.is_some() && !offer.is_indented);
             self.unread_times += u64::from(time.is_none() && seems_timed);
             if let Some(time) = time {
                 self.last_time = Some(time);
+                if offer.time.is_some_and(|it| it.local.is_some()) {
+                    self.last_local_time = Some(time);
+                }
                 self.lender = offer.time.filter(|_| accepted.contains(&time));
             }
             Reading {

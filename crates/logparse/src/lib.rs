@@ -1,35 +1,54 @@
-//! How a line is read: its time, its level and, if it is JSON, its fields.
+//! Reads lines of logs: their times, their levels and their fields.
 //!
-//! 1. `header` and `json` say what one line offers. Text is first cut into whole `fields`.
-//! 2. `layout` chooses among the offers of some hundred lines, by what the file has shown.
-//! 3. `order` makes the times of the lines distinct.
+//! A [`Parser`] takes the lines of one source, and gives [`Record`]s:
+//!
+//! 1. `containers` joins the lines that Docker or CRI cut.
+//! 2. `header` and `json` say what one line offers. Text is first cut into whole `fields`.
+//! 3. `layout` chooses among the offers of some hundred lines, by what the source has shown.
+//! 4. `order` makes the times of the lines distinct.
+//!
+//! Nothing here does I/O, or knows how a record is identified or sent.
 
+mod containers;
 mod fields;
 mod flat;
-pub mod header;
-pub mod json;
-pub mod layout;
+mod header;
+mod json;
+mod layout;
 mod level;
 pub mod members;
-pub mod order;
+mod order;
+mod parser;
+mod repair;
 mod stamp;
+#[cfg(test)]
+mod tests;
+mod text;
+mod time_zone;
 mod zone;
 
-use chrono::FixedOffset;
 use stratum_model::Nanos;
 
 use self::json::Objects;
-pub use self::stamp::Calendar;
+pub use self::{
+    json::Content,
+    layout::Sequel,
+    parser::{Parser, Record},
+    stamp::Calendar,
+    text::is_control,
+    time_zone::TimeZone,
+};
 
 /// A longer line becomes several. Even if every byte must be mended to make UTF-8, a record stays
 /// under 1 MiB.
 pub const LINE_BYTES_MAX: usize = 256 << 10;
+/// A line whose fields would make a larger record is stored as text. A node's limit is 1 MiB.
+const RECORD_BYTES_MAX: usize = 1000 << 10;
 
 /// The time that a line states, if no other line is needed to be sure of that. Its zone may be wrong.
 pub fn certain_time(line: &str) -> Option<Nanos> {
     let calendar = Calendar {
-        // In UTC, the user would be asked for a zone.
-        zone: FixedOffset::east_opt(3600)?,
+        zone: TimeZone::Offset(chrono::FixedOffset::east_opt(3600)?),
         written: None,
     };
     let time = match Objects::default().read(line, calendar) {

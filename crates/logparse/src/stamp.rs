@@ -3,7 +3,7 @@
 use chrono::{DateTime, Datelike, FixedOffset, NaiveDate, NaiveTime, TimeDelta, Utc};
 use stratum_model::Nanos;
 
-use super::zone;
+use super::{TimeZone, time_zone::Instants, zone};
 
 /// A time without a year is in the latest year that puts it less than this after the text was
 /// written. A line from a clock that is days ahead is so refused as too new, and stored when its
@@ -42,7 +42,7 @@ const WEEKDAYS: [&str; 7] = ["Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun"];
 /// What a time that leaves out its zone or its year is taken to mean.
 #[derive(Clone, Copy)]
 pub struct Calendar {
-    pub zone: FixedOffset,
+    pub zone: TimeZone,
     /// When the text was last written to. `None` is now, as for a pipe.
     pub written: Option<DateTime<Utc>>,
 }
@@ -52,13 +52,20 @@ pub struct Stamp {
     /// `None` without a date, or if there is no such time.
     pub time: Option<Nanos>,
     pub zone: Zone,
-    /// The name that it gives its zone, if several have that.
-    pub ambiguous_zone: Option<&'static str>,
+    /// If `time` is in the calendar's zone, for want of another.
+    pub local: Option<LocalTime>,
     pub form: &'static str,
     pub has_fraction: bool,
     /// It is in UTC and has its year, so that `time` says all that it does.
     pub is_exact: bool,
     pub bytes: usize,
+}
+
+/// Of a time that states no zone.
+#[derive(Clone, Copy, Debug)]
+pub struct LocalTime {
+    /// Its second meaning, in the hour that the end of summer time repeats.
+    pub again: Option<Nanos>,
 }
 
 /// What a time states as its zone may begin the message. Then it has the time that is given here.
@@ -118,31 +125,33 @@ impl Calendar {
             if form.ends_with(['t', 'c']) {
                 parts.read_zone(self.zone, parts.year.is_some());
             }
-            let zone = parts.zone.unwrap_or(self.zone);
-            let without_zone = || self.time_of(&parts, self.zone);
+            let instants = self.instants(&parts, parts.zone.map_or(self.zone, TimeZone::Offset));
+            let without_zone = || nanos_of(self.instants(&parts, self.zone)?.first);
             let stated = match parts.zone {
-                None => Some(Zone::None),
-                Some(_) if parts.may_be_a_number => without_zone().map(Zone::Unlikely),
-                Some(_) if parts.may_be_a_word => without_zone().map(Zone::Likely),
-                Some(_) => None,
+                None if !parts.has_ambiguous_zone => Some(Zone::None),
+                _ if parts.may_be_a_number => without_zone().map(Zone::Unlikely),
+                _ if parts.may_be_a_word => without_zone().map(Zone::Likely),
+                _ => None,
             };
             Some(Stamp {
-                time: self.time_of(&parts, zone),
+                time: instants.and_then(|it| nanos_of(it.first)),
                 zone: stated.unwrap_or(Zone::Certain),
-                ambiguous_zone: parts.ambiguous_zone,
+                local: parts.zone.is_none().then(|| LocalTime {
+                    again: instants.and_then(|it| nanos_of(it.again?)),
+                }),
                 form,
                 has_fraction: !parts.fraction.is_empty(),
-                is_exact: zone.local_minus_utc() == 0
+                is_exact: instants.is_some_and(|it| it.first.offset().local_minus_utc() == 0)
                     && parts.year.is_some()
                     && parts.fraction.len() <= 9
                     && parts.clock[2] < 60
-                    && !parts.is_zone_unknown,
+                    && !(parts.has_ambiguous_zone || parts.has_unknown_zone),
                 bytes: text.len() - parts.rest.len(),
             })
         })
     }
 
-    fn time_of(self, parts: &Parts, zone: FixedOffset) -> Option<Nanos> {
+    fn instants(self, parts: &Parts, zone: TimeZone) -> Option<Instants> {
         let [hour, minute, second] = parts.clock;
         let nanos = padded(parts.fraction, 9)? as u32;
         // A leap second is the one before it.
@@ -150,16 +159,19 @@ impl Calendar {
         let clock = NaiveTime::from_hms_nano_opt(hour, minute, second, nanos)?;
         let in_year = |year| {
             let day = NaiveDate::from_ymd_opt(year, parts.month, parts.day)?;
-            day.and_time(clock).and_local_timezone(zone).single()
+            zone.instants(day.and_time(clock))
         };
         let latest = || {
             let written = self.written.unwrap_or_else(Utc::now);
             let years = [1, 0, -1].map(|ahead| written.year() + ahead);
-            (years.into_iter().filter_map(in_year)).find(|&time| time < written + AHEAD_MAX)
+            (years.into_iter().filter_map(in_year)).find(|it| it.first < written + AHEAD_MAX)
         };
-        let time = parts.year.map_or_else(latest, |it| in_year(it as i32))?;
-        time.timestamp_nanos_opt().filter(|&time| time > 0)
+        parts.year.map_or_else(latest, |it| in_year(it as i32))
     }
+}
+
+fn nanos_of(instant: DateTime<FixedOffset>) -> Option<Nanos> {
+    instant.timestamp_nanos_opt().filter(|&time| time > 0)
 }
 
 #[derive(Default)]
@@ -171,15 +183,16 @@ struct Parts<'t> {
     clock: [u32; 3],
     fraction: &'t str,
     zone: Option<FixedOffset>,
+    /// It is a name that several zones have, so `zone` is `None`.
+    has_ambiguous_zone: bool,
     may_be_a_number: bool,
     may_be_a_word: bool,
-    is_zone_unknown: bool,
-    ambiguous_zone: Option<&'static str>,
+    has_unknown_zone: bool,
 }
 
 impl Parts<'_> {
     /// One letter of a form.
-    fn read(&mut self, code: u8, default_zone: FixedOffset) -> Option<()> {
+    fn read(&mut self, code: u8, default_zone: TimeZone) -> Option<()> {
         match code {
             b'Y' => self.year = Some(self.number(4, 4).filter(|it| (1900..2262).contains(it))?),
             b'y' => self.year = Some(2000 + self.number(2, 2)?),
@@ -205,9 +218,9 @@ impl Parts<'_> {
                     (self.zone, self.rest) = (FixedOffset::east_opt(minutes * 60), rest);
                 }
                 (self.may_be_a_number, self.may_be_a_word) = (false, false);
-                if self.zone.is_none() {
+                if self.zone.is_none() && !self.has_ambiguous_zone {
                     self.rest = zone::after_any_name(self.rest).unwrap_or(self.rest);
-                    self.is_zone_unknown = true;
+                    self.has_unknown_zone = true;
                 }
             }
             b' ' => self.rest = self.rest.strip_prefix([' ', '\t'])?.trim_start_matches(' '),
@@ -234,7 +247,7 @@ impl Parts<'_> {
         }
     }
 
-    fn read_zone(&mut self, default: FixedOffset, may_be_words: bool) {
+    fn read_zone(&mut self, default: TimeZone, may_be_words: bool) {
         let word = self
             .rest
             .strip_prefix([' ', '\u{202f}'])
@@ -251,11 +264,10 @@ impl Parts<'_> {
             };
         }
         if let Some(stated) = zone::read(self.rest, default, may_be_words) {
-            (self.zone, self.rest) = (Some(stated.offset), stated.rest);
+            (self.zone, self.rest) = (stated.offset, stated.rest);
             self.may_be_a_number = stated.may_be_a_number;
             self.may_be_a_word = stated.may_be_a_word;
-            self.is_zone_unknown = stated.ambiguous_name.is_some();
-            self.ambiguous_zone = stated.ambiguous_name;
+            self.has_ambiguous_zone = stated.offset.is_none();
         }
     }
 }
@@ -300,7 +312,7 @@ fn unix(text: &str) -> Option<Stamp> {
     (is_time && is_whole_field).then(|| Stamp {
         time: padded(&[whole, fraction].concat(), 19),
         zone: Zone::None,
-        ambiguous_zone: None,
+        local: None,
         form: UNIX,
         has_fraction: !fraction.is_empty(),
         is_exact: whole.len() + fraction.len() <= 19,

@@ -2,9 +2,9 @@
 
 use chrono::FixedOffset;
 
-use super::stamp::digits;
+use super::{TimeZone, stamp::digits};
 
-/// Minutes east of UTC. Where a name has several, `--zone` chooses, or else the first counts.
+/// Minutes east of UTC. Where a name has several, a default that is an offset chooses, or else the first counts.
 const NAMES: [(&[&str], &[i32]); 23] = [
     (&["UTC", "GMT", "WET"], &[0]),
     (&["CET", "BST", "WEST", "WAT"], &[60]),
@@ -34,27 +34,25 @@ const NAMES: [(&[&str], &[i32]); 23] = [
 const AMBIGUOUS: [&str; 2] = ["CST", "IST"];
 
 pub struct Stated<'t> {
-    pub offset: FixedOffset,
+    /// `None` for a name that several zones have.
+    pub offset: Option<FixedOffset>,
     pub rest: &'t str,
     /// As in `11:00:00 +1000 points`.
     pub may_be_a_number: bool,
     /// As in `11:00:00 WEST gate opened`, or `11:00:00 -10`.
     pub may_be_a_word: bool,
-    /// A name that several zones have, so that `offset` is only the default.
-    pub ambiguous_name: Option<&'static str>,
 }
 
 /// From the text after a clock: `Z`, an offset, or a name, perhaps with an offset from it.
-pub fn read(text: &str, default: FixedOffset, may_be_named: bool) -> Option<Stated<'_>> {
+pub fn read(text: &str, default: TimeZone, may_be_named: bool) -> Option<Stated<'_>> {
     let word = text.strip_prefix(' ').unwrap_or(text);
     let is_apart = word.len() < text.len();
     let stated = |minutes: i32, rest| {
         Some(Stated {
-            offset: FixedOffset::east_opt(minutes * 60)?,
+            offset: Some(FixedOffset::east_opt(minutes * 60)?),
             rest,
             may_be_a_number: false,
             may_be_a_word: is_apart,
-            ambiguous_name: None,
         })
     };
     if let Some(rest) = text.strip_prefix(['Z', 'z']).filter(|it| is_end(it)) {
@@ -86,20 +84,18 @@ pub fn read(text: &str, default: FixedOffset, may_be_named: bool) -> Option<Stat
     {
         return stated(minutes, rest);
     }
-    let default = default.local_minus_utc() / 60;
-    if let Some(name) = AMBIGUOUS.into_iter().find(|it| *it == name) {
+    if AMBIGUOUS.contains(&name) {
         return Some(Stated {
-            ambiguous_name: Some(name),
-            ..stated(default, rest)?
+            offset: None,
+            ..stated(0, rest)?
         });
     }
     let (_, minutes) = NAMES.iter().find(|(names, _)| names.contains(&name))?;
+    let is_default = |minutes: &&i32| {
+        FixedOffset::east_opt(**minutes * 60).map(TimeZone::Offset) == Some(default)
+    };
     stated(
-        if minutes.contains(&default) {
-            default
-        } else {
-            minutes[0]
-        },
+        *minutes.iter().find(is_default).unwrap_or(&minutes[0]),
         rest,
     )
 }

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use stratum_logparse::layout::Sequel;
+use stratum_logparse::Sequel;
 
 use super::{noise::Sieve, request::Encoder, source::Lines, stop};
 use crate::output::counted;
@@ -42,17 +42,20 @@ pub fn cut(
             noise_bytes += noise as u64;
         };
         let pause = next.map(|piece| sieve.push(piece, &mut sink)).err();
-        if pause.is_some() {
+        let has_ended = pause == Some(RecvTimeoutError::Disconnected);
+        if has_ended {
             sieve.flush(&mut sink);
         }
         let is_full = encoder.records() >= RECORDS_MAX || encoder.bytes() >= BYTES_MAX;
-        if encoder.records() > 0 && (is_full || pause.is_some()) {
+        if has_ended || (encoder.records() > 0 && (is_full || pause.is_some())) {
             let (request, records) = encoder.take_request(match pause {
                 None => Sequel::Lines,
                 Some(RecvTimeoutError::Timeout) => Sequel::Pause,
                 Some(RecvTimeoutError::Disconnected) => Sequel::End,
             });
-            send(request, records)?;
+            if records > 0 {
+                send(request, records)?;
+            }
             due = None;
         }
         match pause {
@@ -67,11 +70,11 @@ pub fn cut(
     lines.finish()?;
     match noise_bytes {
         0 if sieve.has_kept_other_bytes => Err(io::Error::other(
-            "a long stretch of it is no text, and is stored with its bytes escaped",
+            "some of it is no text, and is stored with its bytes escaped",
         )),
         0 => Ok(()),
         bytes => Err(io::Error::other(format!(
-            "its text is stored, but not {} that are no text. If those are archives, name each file \
+            "its text is stored, but not {} of gzip or zstd within it. Name each file \
              rather than joining them",
             counted(bytes, "byte")
         ))),

@@ -14,8 +14,7 @@ mod batches;
 mod blocks;
 mod identity;
 mod noise;
-#[cfg(test)]
-mod reading;
+mod parsing;
 mod request;
 mod source;
 mod stop;
@@ -32,13 +31,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use chrono::{DateTime, FixedOffset, Utc};
 use indicatif::{ProgressBar, ProgressStyle};
 use itertools::Itertools;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceResponse;
 use prost::Message;
-use stratum_logparse::Calendar;
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use self::{
@@ -75,14 +72,8 @@ pub struct Args {
     /// For lines that name none
     #[arg(long)]
     host: Option<String>,
-    /// Of times that state none
-    #[arg(
-        long,
-        default_value = "+00:00",
-        value_name = "OFFSET",
-        allow_hyphen_values = true
-    )]
-    zone: FixedOffset,
+    #[command(flatten)]
+    parsing: parsing::Options,
     /// For notes of how files began [default: ~/.local/state/stratum]
     #[arg(long, value_name = "FOLDER")]
     state_dir: Option<PathBuf>,
@@ -121,7 +112,7 @@ pub async fn run(args: Args) -> Result<()> {
     let owner = Owner {
         service: args.service,
         host: args.host,
-        zone: args.zone,
+        parsing: args.parsing,
     };
     let (mut totals, mut unread) = (Totals::default(), 0);
     for paths in args.files.chunks(files_at_once()) {
@@ -219,10 +210,7 @@ async fn load_pipe(
         true => "stdin".into(),
         false => identity::seed_of(path),
     };
-    let calendar = Calendar {
-        zone: owner.zone,
-        written: None,
-    };
+    let calendar = owner.parsing.calendar(None);
     let encoder = Encoder::new(
         owner.service_of_lines(&name),
         owner.host.clone(),
@@ -264,10 +252,7 @@ async fn load_file(
 ) -> Loaded {
     // A year that a line leaves out is guessed from this, which stands still once the file is whole.
     let written = file.source.metadata.modified().ok();
-    let calendar = Calendar {
-        zone: owner.zone,
-        written: written.map(DateTime::<Utc>::from),
-    };
+    let calendar = owner.parsing.calendar(written);
     let encoder = Encoder::new(
         file.service,
         owner.host.clone(),

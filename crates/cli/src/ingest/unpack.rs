@@ -5,9 +5,8 @@ use std::io::{self, BufRead, BufReader, Cursor, ErrorKind, Read, Write};
 
 use flate2::bufread::GzDecoder;
 use itertools::Itertools;
+use stratum_logparse::is_control;
 use zstd::stream::raw::Operation;
-
-use super::noise::{begins_as_text, opens_as_text};
 
 pub const BUFFER_BYTES: usize = 64 << 10;
 /// A rotation that matches its own archives packs them again each time.
@@ -39,6 +38,15 @@ const CONVERTERS: [(usize, &[u8], &str); 14] = [
     (0, b"age-encryption.org/v1\n", "age -d -i KEY"),
     (257, b"ustar", "tar -xOf"),
 ];
+
+/// A line begins as text if so many characters in a row are printable, among its first [`START_BYTES`].
+/// About one in 100,000 lines of random bytes does.
+const PRINTABLE_CHARACTERS: usize = 16;
+const START_BYTES: usize = 48;
+/// As few have so many bytes, all of printable characters.
+const PRINTABLE_LINE_BYTES: usize = 10;
+/// Or begin with so many letters and a space.
+const WORD_LETTERS: usize = 3;
 
 const NOT_GZIP: &str = "what follows its packed text is not gzip";
 
@@ -152,8 +160,37 @@ fn sample_of(stream: &mut Stream, is_pipe: bool) -> (Vec<u8>, Option<io::Error>)
     (sample, None)
 }
 
-pub fn is_control(byte: &u8) -> bool {
-    matches!(byte, 0..=6 | 14..=26 | 28..=31)
+fn is_unprintable(character: char) -> bool {
+    character.is_control() && !matches!(character, '\t' | '\x1b')
+}
+
+fn has_characters(run: &str, count: usize) -> bool {
+    run.chars().nth(count - 1).is_some()
+}
+
+/// As `recv: ` does.
+fn begins_with_word(line: &[u8]) -> bool {
+    let letters = line.iter().take_while(|it| it.is_ascii_alphabetic());
+    let (word, rest) = line.split_at(letters.count());
+    word.len() >= WORD_LETTERS && matches!(rest, [b' ', ..] | [b':', b' ', ..])
+}
+
+pub fn begins_as_text(line: &[u8]) -> bool {
+    let start = &line[..line.len().min(START_BYTES)];
+    let mut runs = (start.utf8_chunks()).flat_map(|it| it.valid().split(is_unprintable));
+    let is_telling = |run: &str| {
+        has_characters(run, PRINTABLE_CHARACTERS)
+            || run.len() >= line.len().max(PRINTABLE_LINE_BYTES)
+    };
+    begins_with_word(line) || runs.any(is_telling)
+}
+
+/// Whether its very first bytes are text, in one line or in several.
+fn opens_as_text(bytes: &[u8]) -> bool {
+    let valid = bytes.utf8_chunks().next().map_or("", |it| it.valid());
+    let mut runs = valid.split(|it| is_unprintable(it) && !matches!(it, '\r' | '\n'));
+    begins_with_word(bytes)
+        || (runs.next()).is_some_and(|it| has_characters(it, PRINTABLE_CHARACTERS))
 }
 
 /// A run counts once, since a crash leaves one.
@@ -231,10 +268,16 @@ impl EndFinder {
             let decoder = flate2::write::GzDecoder::new(io::sink());
             return Some(Self::Gzip(Box::new(decoder)));
         }
-        let is_unchecked =
-            matches!(start, [0x28, _, _, _, flags, ..] if flags & ZSTD_CHECKSUM_FLAG == 0);
-        (is_zstd(start) && !is_unchecked)
+        matches!(start, [0x28, 0xb5, 0x2f, 0xfd, flags, ..] if flags & ZSTD_CHECKSUM_FLAG != 0)
             .then(|| zstd::stream::raw::Decoder::new().ok().map(Self::Zstd))?
+    }
+
+    /// Whether it ended with the last byte that it was given. Gzip says so only when asked.
+    pub fn has_ended(&mut self) -> bool {
+        match self {
+            Self::Gzip(decoder) => decoder.try_finish().is_ok(),
+            Self::Zstd(_) => false,
+        }
     }
 
     /// Takes the next bytes, and returns those that follow the end, if it is among them. Damage is an error.

@@ -28,7 +28,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use chrono::FixedOffset;
 use itertools::Itertools;
 
 pub use self::{
@@ -47,7 +46,7 @@ pub struct Owner {
     pub service: Option<String>,
     pub host: Option<String>,
     /// Only to find what earlier loaders stored.
-    pub zone: FixedOffset,
+    pub parsing: super::parsing::Options,
 }
 
 /// A named file whose lines can be sent.

@@ -134,7 +134,7 @@ impl Disk {
         Owner {
             service: self.service.clone(),
             host: None,
-            zone: FixedOffset::east_opt(0).unwrap(),
+            parsing: Default::default(),
         }
     }
 

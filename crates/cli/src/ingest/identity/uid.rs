@@ -122,7 +122,14 @@ impl Uids {
             formerly_noted_until: noted,
             former_uids: names.iter().map(|it| FormerUids::new(it, owner)).collect(),
             former_services: names.iter().map(|it| owner.service_of(it)).collect(),
-            former_reader: FormerReader::new(owner.zone, file.written as Nanos),
+            former_reader: FormerReader::new(
+                owner
+                    .parsing
+                    .calendar(None)
+                    .zone
+                    .offset_at(chrono::Utc::now()),
+                file.written as Nanos,
+            ),
             label,
         }
     }

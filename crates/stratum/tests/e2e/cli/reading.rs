@@ -8,9 +8,9 @@ use nix::unistd::Pid;
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
 
-use super::Shell;
+use super::{Shell, finish};
 use crate::bed::{BINARY, eventually};
-use crate::records::{DAY, SECOND, now, rfc3339};
+use crate::records::{DAY, HOUR, SECOND, now, rfc3339};
 
 #[tokio::test]
 async fn a_bare_number_is_a_time_only_if_the_node_accepts_it() {
@@ -50,6 +50,51 @@ async fn lines_of_several_hosts_without_times_keep_their_order_and_are_stored_on
     assert_eq!(
         shell.bed.rows(numbers).await,
         json!(Vec::from_iter((0..1000).map(|it| [it])))
+    );
+}
+
+#[tokio::test]
+async fn a_time_without_a_zone_is_in_the_machines_and_is_stored_once_in_any() {
+    let (shell, time) = (Shell::new().await, now() / SECOND * SECOND);
+    let on_the_wall = &rfc3339(time - 5 * HOUR)[..19];
+    shell.append("app.log", format!("{on_the_wall} INFO up\n"));
+    for (zone, offset) in [("EST5", "UTC-05:00"), ("UTC0", "UTC+00:00")] {
+        let mut command = shell.command(BINARY, &["ingest", "app.log"]);
+        command.env("TZ", zone);
+        let outcome = finish(command).await;
+        assert!(
+            outcome.code == 0 && outcome.err.contains(offset),
+            "{outcome:?}"
+        );
+        assert_eq!(
+            shell.bed.rows("SELECT time FROM logs").await,
+            json!([[rfc3339(time)]])
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_parts_of_a_containers_line_are_one_log_and_are_stored_once() {
+    let (shell, stamp) = (Shell::new().await, rfc3339(now()));
+    let lines =
+        |rests: &[&str]| String::from_iter(rests.iter().map(|it| format!("{stamp} {it}\n")));
+    shell.append(
+        "0.log",
+        lines(&["stdout P card ", "stderr F oops", "stdout F declined"]),
+    );
+    assert_eq!(shell.load(&["0.log"]).await, 2);
+    shell.append("0.log", lines(&["stderr P never ended"]));
+    assert_eq!(shell.load(&["0.log"]).await, 3);
+    assert_eq!(
+        shell
+            .bed
+            .rows("SELECT substr(body, strpos(body, 'std')) FROM logs ORDER BY time")
+            .await,
+        json!([
+            ["stderr F oops"],
+            ["stdout F card declined"],
+            ["stderr P never ended"]
+        ])
     );
 }
 

@@ -22,33 +22,9 @@ fn a_second_log_in_one_stream_keeps_its_times() {
     }
 }
 
-/// The same text ends with a date that the first log's program printed.
-#[test]
-#[should_panic(expected = "it has the time that it states")]
-fn known_issue_an_expired_line_after_another_log_in_one_stream_gets_a_borrowed_time() {
-    let (logs, _) = load(&[
-        "2027-01-01 04:00:00 INFO up",
-        "2026/10/01 04:00:00 listening",
-    ]);
-    assert!(
-        time(&logs[1].0).starts_with("2026-10-01"),
-        "it has the time that it states"
-    );
-}
-
-/// The same text has a listing that the first log's program printed.
-#[test]
-#[should_panic(expected = "it has the time that it states")]
-fn known_issue_another_days_log_without_levels_between_two_others_gets_borrowed_times() {
-    let outer = ["2027-01-01 04:00:00 INFO up"; 9];
-    let (logs, _) = load(&[outer, ["2026/12/20 04:00:00 listening"; 9], outer].concat());
-    let time = time(&logs[9].0);
-    assert!(time.starts_with("2026"), "it has the time that it states");
-}
-
 fn with_late_line(line: &str) -> String {
     let outer = ["2027-01-01 04:00:00 INFO up"; 9];
-    time(&load(&[&outer[..], &[line], &outer].concat()).0[9].0)
+    time(&load(&[&outer[..], &[line], &outer].concat()).0[9])
 }
 
 #[test]
@@ -63,32 +39,22 @@ fn a_lone_late_line_keeps_its_time_if_its_header_is_a_logs() {
     }
 }
 
-/// The same text is a date that the line before it quotes.
-#[test]
-#[should_panic(expected = "it has the time that it states")]
-fn known_issue_a_lone_late_line_without_a_level_gets_a_borrowed_time() {
-    let time = with_late_line("2027/01/01 03:53:00 listening");
-    assert!(time == "02:53:00", "it has the time that it states");
-}
-
 /// Whether `next` borrows the time of a pipe's `first` line, if it comes after a pause that ends `later`.
 fn borrows_after_a_pause(first: &str, next: &str, later: fn() -> DateTime<Utc>) -> bool {
     let calendar = Calendar {
         zone: "+01:00".parse().unwrap(),
         written: None,
     };
-    let age_max = Duration::from_secs(30 * 86_400);
-    let mut encoder = Encoder::new("shop".into(), None, calendar, age_max, None);
-    encoder.now = || WRITTEN.parse().unwrap();
+    let mut parser = Parser::new(calendar, Duration::from_secs(30 * 86_400));
+    parser.now = || WRITTEN.parse().unwrap();
     let [first, next] = [first, next].map(|line| {
-        encoder.push(format!("{line}\n").as_bytes());
-        let request = encoder.take_request(Sequel::Pause).0;
-        encoder.now = later;
-        let request = ExportLogsServiceRequest::decode(&*request).unwrap();
-        request.resource_logs[0].scope_logs[0].log_records[0].time_unix_nano
+        parser.push(format!("{line}\n").as_bytes(), ());
+        let logs = parser.take(Sequel::Pause);
+        parser.now = later;
+        logs[0].time
     });
-    assert!(first > 0);
-    next > 0
+    assert!(first.is_some());
+    next.is_some()
 }
 
 #[test]

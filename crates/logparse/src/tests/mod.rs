@@ -1,81 +1,69 @@
-//! What `logparse` makes of lines. `layouts.txt` has a line of each common logger and server.
+//! What the parser makes of lines. `layouts.txt` has a line of each common logger and server.
 
+mod doubts;
 mod mixtures;
+mod objects;
+mod zones;
 
 use std::time::Duration;
 
 use chrono::{DateTime, TimeDelta, Utc};
 use itertools::Itertools;
-use opentelemetry_proto::tonic::{
-    collector::logs::v1::ExportLogsServiceRequest,
-    common::v1::{AnyValue, any_value::Value},
-    logs::v1::LogRecord,
-};
 use proptest::prelude::*;
-use prost::Message;
-use stratum_logparse::{Calendar, json::Objects, layout::Sequel};
+use serde_json::Value;
 use stratum_model::Level;
 
-use crate::ingest::request::Encoder;
+use crate::{Calendar, Parser, Record, Sequel};
+
+type Log = Record<()>;
 
 const WRITTEN: &str = "2027-01-02T00:00:00Z";
 
-/// The logs in the order of the request, each with its host, and the count of unread times. The node
-/// accepts the 30 days before the file was written.
-fn load(lines: &[impl AsRef<str>]) -> (Vec<(LogRecord, String)>, u64) {
+/// The logs, and the count of unread times. The node accepts the 30 days before the file was written.
+fn load(lines: &[impl AsRef<str>]) -> (Vec<Log>, u64) {
     load_before(Sequel::End, lines)
 }
 
-fn load_before(sequel: Sequel, lines: &[impl AsRef<str>]) -> (Vec<(LogRecord, String)>, u64) {
-    let now: DateTime<Utc> = WRITTEN.parse().unwrap();
-    let calendar = Calendar {
-        zone: "+01:00".parse().unwrap(),
-        written: Some(now),
-    };
-    let age_max = Duration::from_secs(30 * 86_400);
-    let mut encoder = Encoder::new("shop".into(), None, calendar, age_max, None);
-    encoder.now = || WRITTEN.parse().unwrap();
+fn load_before(sequel: Sequel, lines: &[impl AsRef<str>]) -> (Vec<Log>, u64) {
+    let mut parser = parser_in("+01:00");
     for line in lines {
-        encoder.push(format!("{}\n", line.as_ref()).as_bytes());
+        parser.push(format!("{}\n", line.as_ref()).as_bytes(), ());
     }
-    let request = ExportLogsServiceRequest::decode(&*encoder.take_request(sequel).0).unwrap();
-    let logs = request.resource_logs.into_iter().flat_map(|mut group| {
-        let host = group
-            .resource
-            .unwrap()
-            .attributes
-            .get(1)
-            .map(|it| text(&it.value));
-        let logs = group.scope_logs.remove(0).log_records.into_iter();
-        logs.map(move |log| (log, host.clone().unwrap_or_default()))
-    });
-    (logs.collect(), encoder.unread_times())
+    (parser.take(sequel), parser.unread_times())
 }
 
-fn text(value: &Option<AnyValue>) -> String {
-    match value.clone().unwrap().value.unwrap() {
-        Value::StringValue(text) => text,
-        Value::IntValue(number) => number.to_string(),
-        other => format!("{other:?}"),
-    }
+fn parser_in(zone: &str) -> Parser<()> {
+    let calendar = Calendar {
+        zone: zone.parse().unwrap(),
+        written: Some(WRITTEN.parse().unwrap()),
+    };
+    let mut parser = Parser::new(calendar, Duration::from_secs(30 * 86_400));
+    parser.now = || WRITTEN.parse().unwrap();
+    parser
 }
 
-fn time(log: &LogRecord) -> String {
-    let time = DateTime::from_timestamp_nanos(log.time_unix_nano as i64)
-        .naive_utc()
-        .to_string();
-    time.replace("2027-01-01 ", "")
-        .replace("1970-01-01 00:00:00", "")
+/// As `key=value`.
+fn attributes(log: &Log) -> String {
+    let text = |it: &Value| it.as_str().map_or_else(|| it.to_string(), str::to_owned);
+    let mut pairs = (log.content.attributes.iter()).map(|it| format!("{}={}", it.0, text(&it.1)));
+    pairs.join(" ")
 }
 
-fn level(log: &LogRecord) -> &'static str {
-    Level::from_text(&log.severity_text).map_or("", Level::name)
+fn time(log: &Log) -> String {
+    let time = log
+        .time
+        .map(|it| DateTime::from_timestamp_nanos(it).naive_utc().to_string());
+    time.unwrap_or_default().replace("2027-01-01 ", "")
+}
+
+fn level(log: &Log) -> &'static str {
+    (log.content.level_text.as_deref().and_then(Level::from_text)).map_or("", Level::name)
 }
 
 /// Each line with its time, to the second, and its level.
 fn check(lines: &[(&str, &str)], unread_times: u64) {
     let (logs, unread) = load(&lines.iter().map(|it| it.1).collect_vec());
-    let read = logs.iter().map(|(log, _)| {
+    let read = logs.iter().map(|log| {
         let time = time(log);
         format!("{} {}", time.split('.').next().unwrap(), level(log))
             .trim()
@@ -105,11 +93,11 @@ fn the_common_layouts_are_read_rightly() {
             let message = cells.get(4).map_or(&**line, |it| it.trim());
             for count in [1, 3] {
                 let (logs, unread) = load(&vec![line; count]);
-                let log = &logs[0].0;
+                let log = &logs[0];
                 let read = (
                     time(log) + if unread > 0 { "?" } else { "" },
                     level(log),
-                    text(&log.body),
+                    log.body.clone(),
                 );
                 if read != (cells[1].trim().into(), cells[2].trim(), message.into()) {
                     mistakes.push(format!("{row}\n    is {:?} {:?}", read.0, read.1));
@@ -251,7 +239,7 @@ fn a_listing_stays_in_place_wherever_it_lies() {
         ([log(9), listing(9)].concat(), Sequel::Pause),
     ] {
         let (logs, _) = load_before(sequel, &lines);
-        let in_place = logs.iter().filter(|it| time(&it.0).starts_with("03:00"));
+        let in_place = logs.iter().filter(|it| time(it).starts_with("03:00"));
         assert_eq!(in_place.count(), lines.len());
     }
     for count in [9, 600, 3000] {
@@ -277,7 +265,7 @@ fn one_quoted_date_gives_its_time_to_no_other_line() {
             let (logs, unread) = load(&[&[usual; 9][..], &[odd], &[usual; 600]].concat());
             let times = logs
                 .iter()
-                .map(|it| time(&it.0).split('.').next().unwrap().to_owned());
+                .map(|it| time(it).split('.').next().unwrap().to_owned());
             assert_eq!(
                 (times.dedup().join(" "), unread),
                 (expected.into(), 1),
@@ -303,13 +291,6 @@ fn a_message_may_begin_as_a_zone_does() {
 }
 
 #[test]
-fn a_whole_float_keeps_its_digits() {
-    let (logs, _) = load(&[r#"{"a":2.0,"b":1e+16,"c":1e-7}"#]);
-    let values = logs[0].0.attributes.iter().map(|it| text(&it.value));
-    assert_eq!(values.collect_vec(), ["2.0", "1e+16", "1e-7"]);
-}
-
-#[test]
 fn messages_that_begin_with_numbers_keep_their_times_before_an_older_generation() {
     check(
         &[
@@ -319,29 +300,6 @@ fn messages_that_begin_with_numbers_keep_their_times_before_an_older_generation(
         ],
         0,
     );
-}
-
-/// The same text is a log whose clock was wrong for a moment.
-#[test]
-#[should_panic(expected = "it has the time of the line before")]
-fn known_issue_a_listing_in_the_layout_of_a_file_without_levels_is_taken_for_logs() {
-    let (logs, _) = load(&[
-        "2027-01-01 04:00:00 listing",
-        "2026-12-20 10:00:00 a.txt",
-        "2027-01-01 04:00:01 done",
-    ]);
-    assert!(
-        time(&logs[1].0).starts_with("03:00"),
-        "it has the time of the line before"
-    );
-}
-
-/// pino writes the same bytes for a warning.
-#[test]
-#[should_panic(expected = "it is no warning")]
-fn known_issue_a_level_of_pythons_in_a_line_that_pino_could_have_written_is_one_too_low() {
-    let (logs, _) = load(&[r#"{"level":40,"time":"2027-01-01 04:00:00","msg":"failed"}"#]);
-    assert_ne!(level(&logs[0].0), "WARN", "it is no warning");
 }
 
 #[test]
@@ -405,7 +363,7 @@ fn a_file_may_have_only_errors() {
         ("2027-01-01 04:00:00 [ERROR-reporter] {} is up", ""),
     ] {
         let (logs, _) = load(&["bank", "disk"].map(|it| layout.replace("{}", it)));
-        assert_eq!(level(&logs[0].0), expected, "{layout}");
+        assert_eq!(level(&logs[0]), expected, "{layout}");
     }
 }
 
@@ -445,7 +403,7 @@ fn a_file_may_show_its_levels_wherever_they_stand() {
         for other in ["INFO", "WARN"] {
             let lines = [other, "ERROR"].map(|it| layout.replace("{}", it));
             let (logs, _) = load(&lines);
-            assert_eq!([level(&logs[0].0), level(&logs[1].0)], [other, "ERROR"]);
+            assert_eq!([level(&logs[0]), level(&logs[1])], [other, "ERROR"]);
         }
     }
     check(
@@ -472,18 +430,6 @@ fn a_stated_time_needs_no_majority() {
         ],
         0,
     );
-}
-
-#[test]
-fn a_nested_member_may_name_the_service() {
-    let calendar = Calendar {
-        zone: "+00:00".parse().unwrap(),
-        written: None,
-    };
-    let line = r#"{"msg":"no","service":{"name":"pay"}}"#;
-    let (_, content) = Objects::default().read(line, calendar).unwrap();
-    assert_eq!(content.service.as_deref(), Some("pay"));
-    assert_eq!(content.attributes, []);
 }
 
 #[test]
@@ -566,70 +512,14 @@ fn a_stated_time_is_kept_though_the_node_will_refuse_it() {
 }
 
 #[test]
-fn a_member_stays_unless_the_row_has_it_exactly() {
-    let check = |line: &str, expected: &str| {
-        let (log, host) = load(&[line, line]).0.remove(0);
-        let attributes = log
-            .attributes
-            .iter()
-            .map(|it| format!("{}={}", it.key, text(&it.value)));
-        let all = [log.severity_text.clone(), host]
-            .into_iter()
-            .chain(attributes);
-        assert_eq!(all.filter(|it| !it.is_empty()).join(" "), expected);
-    };
-    check(
-        r#"{"severity":"INFO","message":"battery","level":57}"#,
-        "INFO level=57",
-    );
-    check(
-        r#"{"level":50,"time":1798776000250,"pid":7,"hostname":"a","host":"db","message":"no","msg":"up"}"#,
-        "ERROR a level=50 pid=7 host=db message=no",
-    );
-    check(
-        r#"{"msg":"up","level":"notice","time":"2027-01-01T04:00:00Z","a":{"b":[1]}}"#,
-        "notice a.b=[1]",
-    );
-    check(
-        r#"{"level":"ERROR+2","time":"2027-01-01T04:00:00+02:00"}"#,
-        "ERROR level=ERROR+2 time=2027-01-01T04:00:00+02:00",
-    );
-    check(
-        r#"{"time":"2027-01-01T04:00:00Z to 05:00"}"#,
-        "time=2027-01-01T04:00:00Z to 05:00",
-    );
-    check(
-        r#"{"time":1500000000,"host":"","traceId":"?"}"#,
-        "time=1500000000 host= traceId=?",
-    );
-
-    let (logs, _) = load(&[r#"{"time":"2027-01-01T04:00:00Z"}"#; 2]);
-    assert_eq!(
-        logs[1].0.attributes.len(),
-        1,
-        "the second is a nanosecond off"
-    );
-}
-
-#[test]
 fn lines_of_one_time_keep_their_order_though_others_come_between() {
     let start: DateTime<Utc> = WRITTEN.parse().unwrap();
     let seconds = (0..2000).map(|number| number % 7);
     let lines = seconds.map(|it| format!("{:?} up", start - TimeDelta::seconds(it)));
     let (logs, _) = load(&lines.collect_vec());
-    for (number, (log, _)) in logs.iter().enumerate() {
-        assert_eq!(log.time_unix_nano % 1_000_000_000, number as u64 / 7);
+    for (number, log) in logs.iter().enumerate() {
+        assert_eq!(log.time.unwrap() % 1_000_000_000, number as i64 / 7);
     }
-}
-
-#[test]
-fn lines_without_times_are_sent_in_their_order() {
-    let lines = (0..10).map(|it| format!(r#"{{"host":"web-{}","msg":"{it}"}}"#, it % 2));
-    let (logs, _) = load(&lines.collect_vec());
-    assert_eq!(
-        logs.iter().map(|it| text(&it.0.body)).join(""),
-        "0123456789"
-    );
 }
 
 proptest! {
@@ -640,7 +530,7 @@ proptest! {
             1..6,
         )
     ) {
-        let bodies = load(&lines).0.into_iter().map(|it| text(&it.0.body));
+        let bodies = load(&lines).0.into_iter().map(|it| it.body);
         prop_assert_eq!(bodies.collect_vec(), lines);
     }
 }

@@ -1,0 +1,38 @@
+//! The flags that say how lines are read. No line's identity depends on them.
+
+use std::{sync::Once, time::SystemTime};
+
+use chrono::DateTime;
+use stratum_logparse::{Calendar, TimeZone};
+use stratum_model::Nanos;
+
+#[derive(clap::Args, Clone, Copy, Default)]
+#[group(skip)]
+pub struct Options {
+    /// Of times that state none, as -05:00 or America/New_York [default: this machine's]
+    #[arg(long, allow_hyphen_values = true)]
+    zone: Option<TimeZone>,
+}
+
+impl Options {
+    /// For a file that was last `written` then, or else for text that is being written now.
+    pub fn calendar(self, written: Option<SystemTime>) -> Calendar {
+        Calendar {
+            zone: self.zone.unwrap_or(TimeZone::Machine),
+            written: written.map(Into::into),
+        }
+    }
+}
+
+/// Once in a run, when a time has been read in a zone that nobody chose.
+pub fn announce_zone(zone: TimeZone, local_time: Option<Nanos>) {
+    static NOTICE: Once = Once::new();
+    if let (TimeZone::Machine, Some(time)) = (zone, local_time) {
+        NOTICE.call_once(|| {
+            let offset = zone.offset_at(DateTime::from_timestamp_nanos(time));
+            say!(
+                "times without a zone are read in this machine's, UTC{offset}. --zone names another"
+            );
+        });
+    }
+}

@@ -1,0 +1,198 @@
+//! Makes records of the lines of one source, such as a file, a pipe or a request.
+//!
+//! Each line comes with a *tag*, which its record carries out again. A loader's identities travel
+//! there, so that they depend on nothing that happens here.
+
+use std::{mem, time::Duration};
+
+use chrono::{DateTime, Utc};
+use stratum_model::Nanos;
+
+use crate::{
+    Calendar, RECORD_BYTES_MAX,
+    containers::Joiner,
+    header,
+    json::{Content, Objects},
+    layout::{Layouts, Offer, Sequel},
+    order::Order,
+    text,
+};
+
+/// At least what OTLP spends on an attribute, beside its key and the text of its value.
+const ATTRIBUTE_BYTES: usize = 18;
+/// So many lines are seen before the first of them is given its time and its level.
+const AHEAD_LINES: usize = 512;
+const AHEAD_BYTES: usize = 1 << 20;
+
+/// What a line says.
+#[derive(Debug)]
+pub struct Record<T> {
+    /// `None` if neither it nor a line before it states one.
+    pub time: Option<Nanos>,
+    /// The whole line, or the message of a JSON object.
+    pub body: String,
+    pub content: Content,
+    pub tag: T,
+}
+
+pub struct Parser<T> {
+    calendar: Calendar,
+    /// The clock by which the node judges the age of a log, as near as this machine has it.
+    pub now: fn() -> DateTime<Utc>,
+    joiner: Joiner<T>,
+    objects: Objects,
+    layouts: Layouts,
+    order: Order,
+    /// The last piece did not end its line.
+    is_within_line: bool,
+    /// The last of the `records` wait for their times and levels, one for each of these.
+    offers: Vec<Offer>,
+    records: Vec<Record<T>>,
+    waiting_bytes: usize,
+    settled_bytes: usize,
+}
+
+impl<T> Parser<T> {
+    /// The node accepts logs up to `age_max` old.
+    pub fn new(calendar: Calendar, age_max: Duration) -> Self {
+        Self {
+            calendar,
+            now: Utc::now,
+            joiner: Joiner::default(),
+            objects: Objects::default(),
+            layouts: Layouts::new(age_max, calendar.written),
+            order: Order::default(),
+            is_within_line: false,
+            offers: Vec::new(),
+            records: Vec::new(),
+            waiting_bytes: 0,
+            settled_bytes: 0,
+        }
+    }
+
+    /// How many have not been taken.
+    pub fn records(&self) -> usize {
+        self.records.len()
+    }
+
+    /// Of those records, roughly.
+    pub fn bytes(&self) -> usize {
+        self.settled_bytes + self.waiting_bytes
+    }
+
+    /// Whether a line that a container's runtime cut waits for its last part. Only [`Sequel::End`]
+    /// makes a record of it before that.
+    pub fn holds_cut_line(&self) -> bool {
+        self.joiner.is_holding()
+    }
+
+    /// How many of the lines that were taken seem to state a time that they were not given.
+    pub fn unread_times(&self) -> u64 {
+        self.layouts.unread_times
+    }
+
+    /// The latest time that was read in the calendar's zone, since its line states none.
+    pub fn last_local_time(&self) -> Option<Nanos> {
+        self.layouts.last_local_time
+    }
+
+    /// Adds a line with its line break, or a piece of a long one, of up to [`crate::LINE_BYTES_MAX`].
+    /// A blank line makes no record. The parts of a cut line make one, with the last one's tag.
+    pub fn push(&mut self, piece: &[u8], tag: T) {
+        // The hole that `copytruncate` or a crash leaves is no part of a line.
+        let piece = &piece[piece.iter().take_while(|it| **it == 0).count()..];
+        if piece.is_empty() {
+            return;
+        }
+        let line = piece.strip_suffix(b"\n").unwrap_or(piece);
+        if mem::replace(&mut self.is_within_line, line.len() == piece.len()) {
+            return self.read(line, tag, true);
+        }
+        for (line, tag) in self.joiner.push(line, tag).into_iter().flatten() {
+            self.read(&line, tag, false);
+        }
+    }
+
+    /// The records so far, in their order. If lines follow, the last may wait for a later call.
+    pub fn take(&mut self, sequel: Sequel) -> Vec<Record<T>> {
+        if sequel == Sequel::End {
+            for (line, tag) in self.joiner.give_up().into_iter().flatten() {
+                self.read(&line, tag, false);
+            }
+        }
+        self.settle(sequel);
+        self.settled_bytes = 0;
+        let waiting = self
+            .records
+            .split_off(self.records.len() - self.offers.len());
+        mem::replace(&mut self.records, waiting)
+    }
+
+    fn read(&mut self, line: &[u8], tag: T, goes_on: bool) {
+        let line = line.strip_suffix(b"\r").unwrap_or(line);
+        if line.is_empty() || (line.trim_ascii().is_empty() && !goes_on) {
+            return;
+        }
+        let text = text::of_bytes(line);
+        // Neither a byte order mark nor a return to the margin is part of a header.
+        let start = text.trim_start_matches(['\u{feff}', '\r']);
+        let (offer, mut content) = match goes_on {
+            true => (Offer::of_continuation(), Content::default()),
+            false => (self.objects.read(start, self.calendar))
+                .unwrap_or_else(|| (header::read(start, self.calendar), Content::default())),
+        };
+        if bytes_of(content.message.as_ref().unwrap_or(&text), &content) > RECORD_BYTES_MAX {
+            content = Content::default();
+        }
+        let body = content.message.take().map_or(text, |mut message| {
+            // A container's runtime leaves the line break in the message.
+            message.truncate(message.trim_end_matches(['\r', '\n']).len());
+            message
+        });
+        self.waiting_bytes += bytes_of(&body, &content);
+        self.offers.push(offer);
+        self.records.push(Record {
+            time: None,
+            body,
+            content,
+            tag,
+        });
+        if self.waiting_bytes >= AHEAD_BYTES {
+            // Long lines may fill the room before a listing has ended.
+            self.settle(Sequel::Lines);
+            if self.waiting_bytes >= AHEAD_BYTES {
+                self.settle(Sequel::End);
+            }
+        } else if self.offers.len() >= self.layouts.waiting_lines + AHEAD_LINES {
+            self.settle(Sequel::Lines);
+        }
+    }
+
+    fn settle(&mut self, sequel: Sequel) {
+        let first = self.records.len() - self.offers.len();
+        let readings = self.layouts.settle(&self.offers, sequel, (self.now)());
+        self.offers.drain(..readings.len());
+        for (record, reading) in self.records[first..].iter_mut().zip(readings) {
+            let (content, bytes) = (&mut record.content, &mut self.waiting_bytes);
+            *bytes -= bytes_of(&record.body, content);
+            record.time = reading.time.map(|it| self.order.next(it));
+            if let Some((place, time)) = content.exact_time.take()
+                && Some(time) == record.time
+            {
+                content.attributes.remove(place);
+            }
+            if content.level_text.is_none() {
+                content.level_text = reading.level.map(|it| it.name().to_owned());
+            }
+            self.settled_bytes += bytes_of(&record.body, content);
+        }
+    }
+}
+
+/// Of a record as OTLP, roughly.
+fn bytes_of(body: &str, content: &Content) -> usize {
+    let attributes = (content.attributes.iter())
+        .map(|(key, value)| ATTRIBUTE_BYTES + key.len() + value.as_str().map_or(0, str::len));
+    let names = content.service.iter().chain(&content.host).map(String::len);
+    ATTRIBUTE_BYTES + body.len() + attributes.chain(names).sum::<usize>()
+}

@@ -1,0 +1,62 @@
+//! Times that state no zone.
+
+use super::*;
+
+/// Each line with its time in UTC.
+fn check_in(zone: &str, lines: &[(&str, &str)]) {
+    let mut parser = parser_in(zone);
+    for (_, line) in lines {
+        parser.push(format!("{line} INFO up\n").as_bytes(), ());
+    }
+    let times = parser.take(Sequel::End).iter().map(time).collect_vec();
+    assert_eq!(times, lines.iter().map(|it| it.0).collect_vec());
+}
+
+#[test]
+fn a_place_has_the_offset_of_each_lines_day() {
+    check_in(
+        "America/New_York",
+        &[
+            ("2026-03-08 06:59:00", "2026-03-08 01:59:00"),
+            ("2026-03-08 07:00:30", "2026-03-08 02:00:30"),
+            ("2026-03-08 07:01:00", "2026-03-08 03:01:00"),
+            ("2026-07-01 16:00:00", "2026-07-01 12:00:00"),
+            ("2026-07-01 17:00:00", "2026-07-01 12:00:00 CDT"),
+            ("2026-12-01 17:00:00", "2026-12-01 12:00:00"),
+            ("2026-12-01 18:00:00", "2026-12-01 18:00:00Z"),
+        ],
+    );
+    check_in("Asia/Shanghai", &[("04:00:00", "2027-01-01 12:00:00 CST")]);
+}
+
+#[test]
+fn the_repeated_hour_is_told_by_the_order_of_the_lines() {
+    check_in(
+        "America/New_York",
+        &[
+            ("2026-11-01 05:10:00", "2026-11-01 01:10:00"),
+            ("2026-11-01 05:50:00", "2026-11-01 01:50:00"),
+            ("2026-11-01 05:49:58", "2026-11-01 01:49:58"),
+            ("2026-11-01 06:05:00", "2026-11-01 01:05:00"),
+            ("2026-11-01 06:55:00", "2026-11-01 01:55:00"),
+            ("2026-11-01 07:00:00", "2026-11-01 02:00:00"),
+        ],
+    );
+}
+
+#[test]
+fn only_a_time_that_was_used_and_states_no_zone_is_reported() {
+    for (line, is_local) in [
+        ("2027-01-01 04:00:00 up", true),
+        ("2027-01-01 04:00:00 IST up", true),
+        (r#"{"time":"2027-01-01 04:00:00"}"#, true),
+        ("2027-01-01T04:00:00Z up", false),
+        ("1798776000.5 up", false),
+        ("card expires on 2027-01-01 04:00:00", false),
+    ] {
+        let mut parser = parser_in("UTC");
+        parser.push(line.as_bytes(), ());
+        parser.take(Sequel::End);
+        assert_eq!(parser.last_local_time().is_some(), is_local, "{line}");
+    }
+}

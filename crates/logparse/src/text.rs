@@ -1,0 +1,27 @@
+//! Bytes as text.
+
+use std::fmt::Write;
+
+use crate::RECORD_BYTES_MAX;
+
+/// A control character that text does not have. Text has tabs, line breaks, bells and colours.
+pub fn is_control(byte: &u8) -> bool {
+    matches!(byte, 0..=6 | 14..=26 | 28..=31)
+}
+
+/// A byte that is no UTF-8 becomes `\xNN` in a line that quotes binary data, and U+FFFD in any other.
+pub fn of_bytes(line: &[u8]) -> String {
+    if str::from_utf8(line).is_err() && line.iter().any(is_control) {
+        let mut text = String::new();
+        for chunk in line.utf8_chunks() {
+            text += chunk.valid();
+            for byte in chunk.invalid() {
+                write!(text, "\\x{byte:02x}").expect("a string takes any text");
+            }
+        }
+        if text.len() < RECORD_BYTES_MAX {
+            return text;
+        }
+    }
+    String::from_utf8_lossy(line).into_owned()
+}
