@@ -69,6 +69,10 @@ pub struct Status {
     stale: bool,
     /// Of this node's program.
     version: &'static str,
+    /// Which releases' additions the store may hold.
+    feature_level: u32,
+    /// The highest that this node knows, and to which its `stratum upgrade` would raise the store.
+    feature_level_max: u32,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -123,6 +127,8 @@ async fn status(State(node): State<Node>, grant: Grant) -> Result<Json<Status>, 
         stale: status.leader.is_none(),
         leader: status.leader,
         version: env!("CARGO_PKG_VERSION"),
+        feature_level: catalog.level().number(),
+        feature_level_max: stratum_catalog::Level::NEWEST.number(),
     }))
 }
 

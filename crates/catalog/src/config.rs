@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use stratum_model::Nanos;
 
-use crate::{settings::Settings, state::Snapshot};
+use crate::{
+    settings::Settings,
+    state::{Level, Snapshot},
+};
 
 /// Takes the time by the bucket's clock, and the least [`Config::merge_memory_bytes`] of any live
 /// node.
@@ -28,9 +31,11 @@ pub struct Config {
     pub holds_files: bool,
     /// Used only if the store has no catalog yet.
     pub new_store: Settings,
+    /// Likewise. Only tests choose a lower one.
+    pub new_store_level: Level,
     /// Otherwise a place that holds no store is an error.
     pub may_create_store: bool,
-    /// Otherwise it does not lead a store of an older format, since that would shut older releases out.
+    /// Otherwise it does not lead a store of format 3, since that would shut its release out.
     pub may_raise_format: bool,
     /// Whether to have the leader look for this node's uploads before it adds them. Only tests that
     /// commit invented entries go without.
@@ -53,6 +58,7 @@ impl Default for Config {
             is_visitor: false,
             holds_files: true,
             new_store: Settings::default(),
+            new_store_level: Level::NEWEST,
             may_create_store: true,
             may_raise_format: true,
             checks_uploads: true,

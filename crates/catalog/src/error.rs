@@ -21,6 +21,12 @@ pub enum CatalogError {
     /// Needs an operator.
     #[error("this store cannot be used: {0}")]
     Unusable(String),
+    /// They stand in the way of an upgrade.
+    #[error(
+        "these nodes are of an earlier release, and would be shut out: {}. Upgrade or stop them first",
+        .0.join(", ")
+    )]
+    OutdatedNodes(Vec<String>),
 }
 
 impl CatalogError {

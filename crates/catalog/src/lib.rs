@@ -70,5 +70,5 @@ pub use protocol::{Node, Sought};
 pub use rebuild::{Lineages, RecoveryWarning, Upload};
 pub use recover::{DataFiles, Equality, InDoubt, Opened, Progress, Recovery, recover};
 pub use settings::Settings;
-pub use state::{Fingerprint, Revision, Snapshot, Totals};
+pub use state::{Fingerprint, Level, Revision, Snapshot, Totals};
 pub use stratum_dedup::{Ids, StoredRowIds};

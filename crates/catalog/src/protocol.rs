@@ -10,7 +10,7 @@ use stratum_model::{
 };
 use stratum_wire::{message, oneof};
 
-use crate::state::{Cursor, Page, Revision, Totals};
+use crate::state::{Cursor, Level, Page, Revision, Totals};
 
 /// The longest that the leader holds a [`Request::Follow`], and so how often an idle node is heard
 /// from.
@@ -28,8 +28,10 @@ pub struct Call {
     pub request: Request,
     /// Objects that the request adds. A leader whose bucket lacks one does nothing.
     pub uploads: Vec<ObjectName>,
+    /// The highest [`Level`] that the caller knows. No node of a store above it answers.
+    pub level_max: u32,
 }
-message!(Call { 1 place, 2 known, 3 request, 40 uploads });
+message!(Call { 1 place, 2 known, 3 request, 40 uploads, 180 level_max });
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -149,6 +151,8 @@ pub enum Reply {
     AnotherHistory,
     Date(Nanos),
     Files(Vec<Arc<Entry>>),
+    /// The store's feature level is higher than the caller's.
+    Outdated,
 }
 oneof!(Reply {
     1 Outcome(outcome, epoch),
@@ -167,6 +171,7 @@ oneof!(Reply {
     32 AnotherHistory,
     70 Date(date),
     130 Files(files),
+    180 Outdated,
 });
 
 /// A member of the cluster.
@@ -181,8 +186,10 @@ pub struct Node {
     pub is_sick: bool,
     /// Whether the names of its files have their epoch's tag. Those of format 3 do not.
     pub tags_files: bool,
+    /// As in a [`Call`].
+    pub level_max: u32,
 }
-message!(Node { 1 address, 2 roles, 3 merge_memory_bytes, 4 may_lead, 5 holds_files, 6 is_sick, 130 tags_files });
+message!(Node { 1 address, 2 roles, 3 merge_memory_bytes, 4 may_lead, 5 holds_files, 6 is_sick, 130 tags_files, 180 level_max });
 
 pub(crate) fn least_merge_memory(nodes: &[Node]) -> Option<u64> {
     nodes
@@ -241,6 +248,10 @@ pub struct Heartbeat {
     pub numbers_skipped: u64,
     /// As in the [`Baseline`](crate::provenance::Baseline).
     pub times_of_row_ids: Option<TimeRange>,
+    /// The store's, at `version`.
+    pub level: Level,
+    /// The highest that the leader knows.
+    pub level_max: u32,
 }
 // Field 8 said whether single records got ids.
 message!(Heartbeat {
@@ -273,6 +284,8 @@ message!(Heartbeat {
     130 names_holders,
     131 numbers_skipped,
     170 times_of_row_ids,
+    180 level,
+    181 level_max,
 });
 
 impl Heartbeat {
@@ -287,8 +300,10 @@ pub struct Operation {
     pub change: Change,
     /// Its sender makes no other attempt unless it has given this one up.
     pub is_first_attempt: bool,
+    /// As in its [`Call`], since the level may be raised while it waits to be decided.
+    pub level_max: u32,
 }
-message!(Operation { 1 id, 2 change, 3 is_first_attempt });
+message!(Operation { 1 id, 2 change, 3 is_first_attempt, 180 level_max });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct OperationId {
@@ -315,6 +330,8 @@ pub enum Change {
     /// Sent under the id of this file's commit, in its place. Whichever is decided first gives the
     /// outcome of both.
     Withdraw(ObjectName),
+    /// Does nothing if the store has reached it.
+    RaiseLevel(Level),
 }
 oneof!(Change {
     1 Commit { 1 entry, 3 ids },
@@ -322,6 +339,7 @@ oneof!(Change {
     3 SetRetention(retention),
     4 Rederive(object),
     5 Withdraw(object),
+    180 RaiseLevel(level),
 });
 
 impl Change {
@@ -330,7 +348,9 @@ impl Change {
         let (added, removed) = match self {
             Self::Commit { entry, .. } => (entry.as_slice(), &[][..]),
             Self::Swap { remove, add } => (&add[..], &remove[..]),
-            Self::Rederive(_) | Self::SetRetention(_) | Self::Withdraw(_) => return Vec::new(),
+            Self::Rederive(_) | Self::SetRetention(_) | Self::Withdraw(_) | Self::RaiseLevel(_) => {
+                return Vec::new();
+            }
         };
         let removed: HashSet<_> = removed.iter().map(|it| &it.object).collect();
         let added = added.iter().map(|it| &it.object);

@@ -78,5 +78,12 @@ pub async fn run(args: Args) -> Result<()> {
         &["node", "roles", "leader"].map(|name| (name, Alignment::Left)),
         &nodes.collect_vec(),
     )?;
+    let [level, level_max] = ["feature_level", "feature_level_max"].map(number);
+    if level < level_max {
+        writeln!(
+            out,
+            "\nThe feature level is {level} of {level_max}. Once every node is of this release, run `stratum upgrade`."
+        )?;
+    }
     Ok(out.flush()?)
 }

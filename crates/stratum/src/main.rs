@@ -23,7 +23,7 @@ use tracing_subscriber::{
     util::SubscriberInitExt,
 };
 
-use self::commands::{key, recover, retention, verify};
+use self::commands::{key, recover, retention, upgrade, verify};
 
 /// A store for logs and traces that lives in an object-storage bucket.
 #[derive(Parser)]
@@ -38,6 +38,9 @@ enum Command {
     Verify(verify::Args),
     /// Rebuilds a lost, damaged or outdated catalog from the rest of the store.
     Recover(recover::Args),
+    /// Once every node is of this release, lets the store use what earlier ones cannot read.
+    /// It cannot be undone.
+    Upgrade(upgrade::Args),
     /// Manages the file of --keys.
     #[command(subcommand)]
     Key(key::Command),
@@ -77,6 +80,10 @@ fn main() -> ExitCode {
         Command::Verify(args) => {
             log_errors();
             verify::run(args)
+        }
+        Command::Upgrade(args) => {
+            log_errors();
+            upgrade::run(args)
         }
         Command::Recover(args) => {
             log_errors();

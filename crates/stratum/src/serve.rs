@@ -6,7 +6,7 @@ use std::{fmt::Display, net::SocketAddr, path::PathBuf, sync::Arc, time::Duratio
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use stratum_api::{Node, Parts, Queries};
-use stratum_catalog::{Catalog, CatalogError, Settings};
+use stratum_catalog::{Catalog, CatalogError, Level, Settings};
 use stratum_compact::Compactor;
 use stratum_ingest::Ingester;
 use stratum_memory::Governor;
@@ -302,6 +302,7 @@ impl Server {
                 query_timeout_max: flags.query_timeout_max,
                 stale_limit: flags.stale_limit,
             },
+            new_store_level: Level::NEWEST,
             id_memory_bytes: Shares::of(self.memory_bytes, &flags.roles).ids as usize,
             merge_memory_bytes: flags
                 .has(Role::Compact)

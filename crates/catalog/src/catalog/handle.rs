@@ -18,7 +18,7 @@ use crate::{
     leader::{self, Surroundings},
     node::{self, Contact, Heard, Link, Wanted},
     settings::Settings,
-    state::{Revision, Snapshot},
+    state::{Level, Revision, Snapshot},
     system::{self, ClusterManifest, Process, StoreBucket},
     world::{Bucket, within},
 };
@@ -50,14 +50,17 @@ impl Catalog {
         cancel: CancellationToken,
     ) -> Result<Self> {
         let bucket = Arc::new(StoreBucket::new(store));
-        let new_store = config.may_create_store.then_some(config.new_store);
+        let new_store =
+            (config.may_create_store).then_some((config.new_store, config.new_store_level));
         let (mut manifest, is_new_store) = ClusterManifest::load(&*bucket, new_store).await?;
+        // Another release may have created the store, and died before it led.
+        config.new_store_level = manifest.level();
         if !config.may_raise_format && manifest.is_of_older_format() {
             config.may_lead = false;
         }
         // A store that takes no writes can still be read. Its leader tries again.
         if config.may_lead {
-            let raised = manifest.raise_format(&*bucket);
+            let raised = manifest.raise_format(&*bucket, Level::BASE);
             within(TAKEOVER, "raising the format", raised).await.ok();
         }
         let ClusterManifest {
@@ -258,7 +261,7 @@ impl Catalog {
         Ok(())
     }
 
-    async fn heard_afresh(&self, patience: Duration) -> Result<Heard> {
+    pub(super) async fn heard_afresh(&self, patience: Duration) -> Result<Heard> {
         let host = &self.link.around.host;
         let began = host.now();
         loop {
@@ -395,7 +398,7 @@ async fn keep_manifest(link: Arc<Link>, mut manifest: ClusterManifest) {
         }
         bucket.renew_anchor().await.ok();
         if let Err(error) =
-            (manifest.restore(bucket).await).and(manifest.raise_format(bucket).await)
+            (manifest.restore(bucket).await).and(manifest.raise_format(bucket, link.level()).await)
             && !error.is_retryable()
         {
             tracing::error!(%error, "no further node will be able to start");

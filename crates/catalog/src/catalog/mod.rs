@@ -10,6 +10,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod undecided;
+mod upgrading;
 mod writing;
 
 pub use claiming::Claim;

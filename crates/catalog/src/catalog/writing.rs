@@ -15,7 +15,7 @@ use crate::{
     node::{Contact, Link},
     protocol::{Change, Operation, OperationId, Outcome, Reply, Request},
     provenance::file_unique,
-    state::Revision,
+    state::{Level, Revision},
 };
 
 /// Outlasts a takeover several times over.
@@ -195,10 +195,11 @@ impl Catalog {
             !retention.is_zero(),
             "a retention of zero would keep nothing",
         )?;
-        let Outcome::Applied(_) = self
-            .apply(self.new_id()?, Change::SetRetention(retention))
-            .await?
-        else {
+        self.change_setting(Change::SetRetention(retention)).await
+    }
+
+    pub(super) async fn change_setting(&self, change: Change) -> Result<()> {
+        let Outcome::Applied(_) = self.apply(self.new_id()?, change).await? else {
             return Err(CatalogError::unavailable(
                 "this node has been out of touch with the leader",
             ));
@@ -238,6 +239,7 @@ impl Catalog {
                 id,
                 change: change.clone(),
                 is_first_attempt,
+                level_max: Level::NEWEST.number(),
             }));
             let term = self.latest().map(|it| it.heartbeat.term);
             match self.link.call(&request, ATTEMPT_TIMEOUT).await {

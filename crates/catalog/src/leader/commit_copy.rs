@@ -42,7 +42,7 @@ use crate::{
     protocol::Operation,
     provenance::{Epoch, Loss},
     settings::Settings,
-    state::{Head, Position, State},
+    state::{Head, Level, Position, State},
     watched::Watched,
     world::{Bucket, Condition, transfer_time, within},
 };
@@ -97,8 +97,9 @@ pub struct CommitCopy {
     pub time: Option<Nanos>,
     /// Of a recovery: the rows for which the ids of its `epochs` do not count.
     pub losses: Vec<Loss>,
+    pub level: Level,
 }
-message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until, 16 number, 17 time, 18 losses });
+message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until, 16 number, 17 time, 18 losses, 180 level });
 
 impl CommitCopy {
     /// With no operations or files.
@@ -122,6 +123,7 @@ impl CommitCopy {
             number: head.number().0,
             time: Some(head.clock.reached(head.uptime)),
             losses: Vec::new(),
+            level: head.level,
         }
     }
 }

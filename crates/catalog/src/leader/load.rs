@@ -223,6 +223,7 @@ pub fn empty_state(around: &Surroundings, now: Nanos) -> State {
     let mut state = State::default();
     state.seal(Arc::new(Head {
         retention: around.settings.retention,
+        level: around.config.new_store_level,
         clock: ClusterClock::starting_at(start),
         ..Head::default()
     }));

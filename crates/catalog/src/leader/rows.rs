@@ -21,7 +21,7 @@ use stratum_wire::Message;
 use crate::{
     error::{CatalogError, Result},
     protocol::OperationId,
-    state::Position,
+    state::{Head, Level, Position},
     world::Horizon,
 };
 
@@ -30,6 +30,9 @@ pub const BASELINE_KEY: Bytes = Bytes::from_static(b"ab");
 pub const HEAD_KEY: Bytes = Bytes::from_static(b"h");
 /// Rows before it are only read when a term begins.
 pub const FIRST_LOOKED_UP_KEY: Bytes = Bytes::from_static(b"o");
+/// Stands before such a head, and begins no message. A release that has no levels would skip the
+/// field, lead the store, and write the head without it.
+const ABOVE_BASE_LEVEL: &[u8] = &[0];
 
 pub fn record_key(position: Position) -> Bytes {
     [
@@ -77,7 +80,14 @@ pub fn encode(value: &impl Message) -> Bytes {
     stratum_wire::encode(value).into()
 }
 
+pub fn encode_head(head: &Head) -> Bytes {
+    match head.level {
+        Level::BASE => encode(head),
+        _ => [ABOVE_BASE_LEVEL, &encode(head)].concat().into(),
+    }
+}
+
 pub fn decode<T: Message>(bytes: &[u8]) -> Result<T> {
-    stratum_wire::decode(bytes)
+    stratum_wire::decode(bytes.strip_prefix(ABOVE_BASE_LEVEL).unwrap_or(bytes))
         .map_err(|error| CatalogError::undecodable("a row under catalog/", error))
 }

@@ -135,7 +135,7 @@ impl Sequencer {
             };
             let write = try_join5(self.ledger.write(batch), copy, lease, last, place);
             within(limit, "writing the catalog", write).await?;
-            log_retention(self.state.head(), state.head(), self.settings.grace);
+            log_settings(self.state.head(), state.head(), self.settings.grace);
             // If the bucket ignores conditions, a deposed leader's write is not fenced.
             self.leadership.until_valid().await?;
             self.watermark.epochs.note_written(own);
@@ -167,10 +167,13 @@ impl Sequencer {
     }
 }
 
-fn log_retention(before: &Head, after: &Head, grace: Duration) {
+fn log_settings(before: &Head, after: &Head, grace: Duration) {
     if before.retention != after.retention {
         let [from, to, grace] =
             [before.retention, after.retention, grace].map(humantime::format_duration);
         tracing::warn!(%from, %to, %grace, "changed the retention");
+    }
+    if before.level != after.level {
+        tracing::warn!(from = %before.level, to = %after.level, "raised the feature level");
     }
 }

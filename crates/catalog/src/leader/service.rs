@@ -21,7 +21,7 @@ use crate::{
     protocol::{
         Change, FOLLOW_HOLD, Heartbeat, Outcome, Reply, Request, Sought, least_merge_memory,
     },
-    state::{Cursor, Page, Revision, State},
+    state::{Cursor, Level, Page, Revision, State},
 };
 
 /// Some three megabytes, and a few milliseconds of the leader's time. Tests page through small
@@ -111,6 +111,11 @@ impl Leader {
     /// When any other node was last in touch.
     pub fn last_company(&self) -> Instant {
         self.membership.lock().last_company
+    }
+
+    /// For a node that reaches this one, but is turned away.
+    pub fn note_company(&self) {
+        self.membership.lock().last_company = self.around.host.now();
     }
 
     pub fn time_alone(&self) -> Duration {
@@ -328,6 +333,8 @@ impl Heartbeat {
             stamped_until: head.clock.stamped_until,
             names_holders: true,
             times_of_row_ids: None,
+            level: head.level,
+            level_max: Level::NEWEST.number(),
             numbers_skipped: head.number().0.saturating_sub(head.version.0),
         }
     }

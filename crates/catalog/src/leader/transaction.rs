@@ -87,6 +87,7 @@ impl Transaction {
             return Outcome::Forgotten;
         }
         let applied = match &operation.change {
+            _ if !self.head.level.admits(operation.level_max) => Err(Outcome::BelowFloor),
             Change::Commit { .. } if has_stored_id => Err(Outcome::AlreadyStored),
             Change::Commit { entry, .. } => entry.iter().try_for_each(|entry| self.commit(entry)),
             Change::Swap { remove, add } => self.swap(remove, add),
@@ -94,6 +95,10 @@ impl Transaction {
             Change::Withdraw(_) => Err(Outcome::Withdrawn),
             Change::SetRetention(retention) => {
                 self.head.retention = *retention;
+                Ok(())
+            }
+            Change::RaiseLevel(level) => {
+                self.head.level = self.head.level.max(*level);
                 Ok(())
             }
         };
@@ -109,7 +114,7 @@ impl Transaction {
                     .extend(objects.filter(|it| !removed.contains(it)).cloned());
             }
             Change::Withdraw(object) => self.refused.push(object.clone()),
-            Change::Rederive(_) | Change::SetRetention(_) => {}
+            Change::Rederive(_) | Change::SetRetention(_) | Change::RaiseLevel(_) => {}
         }
         let outcome = applied.err().unwrap_or(Outcome::Applied(self.head.version));
         self.batch.insert(
@@ -272,7 +277,7 @@ impl Transaction {
         }
         self.head.totals = self.state.file_index().totals;
         self.batch
-            .insert(rows::HEAD_KEY, Some(rows::encode(&self.head)));
+            .insert(rows::HEAD_KEY, Some(rows::encode_head(&self.head)));
         let forgotten = self.state.seal(Arc::new(self.head));
         self.batch.extend(
             forgotten

@@ -15,7 +15,7 @@ use crate::{
     error::{CatalogError, Result},
     leader::{Leader, Surroundings},
     protocol::{Call, FOLLOW_HOLD, Heartbeat, Node, Reply, Request},
-    state::Revision,
+    state::{Level, Revision},
     watched::Watched,
 };
 
@@ -168,12 +168,20 @@ impl Link {
             may_lead: config.may_lead,
             holds_files: self.holds_files(),
             tags_files: true,
+            level_max: Level::NEWEST.number(),
             is_sick: self.health.read(Health::is_sick) || self.place.standing().is_observer,
         }
     }
 
     pub fn holds_files(&self) -> bool {
         self.around.config.holds_files || self.around.config.may_lead
+    }
+
+    /// The highest that this node has seen the store at.
+    pub fn level(&self) -> Level {
+        let heard = self.contact.read(Contact::newest);
+        let heard = heard.map(|it| it.heartbeat.level);
+        heard.max(self.around.replica.level()).unwrap_or_default()
     }
 
     pub fn leads(&self) -> bool {
@@ -237,6 +245,7 @@ impl Link {
         Call {
             place: standing.token,
             uploads,
+            level_max: Level::NEWEST.number(),
             known: heard
                 .into_iter()
                 .chain(self.around.replica.revision())
@@ -303,11 +312,33 @@ impl Link {
 
     /// Answers a request from a peer.
     pub async fn answer(&self, call: Call) -> Reply {
+        match call.request {
+            // Whoever asks, since they can only rule out a stale answer. A caller that was frozen
+            // may have an old token.
+            Request::Date => return Reply::Date(dates::tell(self)),
+            Request::Stopwatch => return dates::tell_stopwatch(self),
+            _ => {}
+        }
+        let (level_max, has_history) = (call.level_max, !call.known.is_empty());
+        if self.level().admits(level_max) {
+            let reply = self.answer_member(call).await;
+            // The reply may tell of the very version that raised the level.
+            if self.level().admits(level_max) {
+                return reply;
+            }
+        }
+        // Its complaints must not pass for a sign that nobody reaches the leader.
+        self.leader().inspect(|leader| leader.note_company());
+        match has_history {
+            // It then drops its replica, and so gives not even a stale answer.
+            true => Reply::AnotherHistory,
+            false => Reply::Outdated,
+        }
+    }
+
+    async fn answer_member(&self, call: Call) -> Reply {
         let (leads, token) = (self.leads(), self.place.standing().token);
         match call.request {
-            // A caller that was frozen may have an old token.
-            Request::Date => Reply::Date(dates::tell(self)),
-            Request::Stopwatch => dates::tell_stopwatch(self),
             _ if call.place != token && leads => Reply::Elsewhere(token),
             _ if call.place != token => Reply::NotLeader,
             Request::ReadBack { nonce } if leads => {
@@ -414,6 +445,9 @@ impl Link {
             Ok(Reply::NotLeader) => {
                 CatalogError::unavailable("the leader is changing, or cannot reach the bucket")
             }
+            Ok(Reply::Outdated) => CatalogError::unavailable(
+                "the store's feature level is above this node's: upgrade Stratum",
+            ),
             Ok(reply) => return Ok(reply),
             Err(error) => error,
         };

@@ -41,6 +41,7 @@ use crate::{
     error::{CatalogError, Result},
     leader::Surroundings,
     protocol::{Call, Reply, Request},
+    state::Level,
     watched::Watched,
     world::{Condition, Host, within},
 };
@@ -197,6 +198,7 @@ async fn prove(link: &Link, leader: &Stranger) -> Result<Option<Standing>> {
             known: Vec::new(),
             request: Request::ReadBack { nonce },
             uploads: Vec::new(),
+            level_max: Level::NEWEST.number(),
         };
         match within(REQUEST_TIMEOUT, "a call", host.call(&leader.address, &call)).await? {
             Reply::Object(content) => Ok(content),

@@ -22,7 +22,7 @@ use crate::{
     error::{CatalogError, Result},
     provenance::{Epoch, Provenance},
     settings::Settings,
-    state::{Position, Revision, State},
+    state::{Level, Position, Revision, State},
     world::{Bucket, Condition},
 };
 
@@ -69,6 +69,7 @@ pub struct Checkpoint {
     pub segments: Option<Manifest>,
     /// By which clients know the version. Releases up to commit 831e09a say 0.
     pub number: u64,
+    pub level: Level,
 }
 message!(Checkpoint {
     1 version,
@@ -83,6 +84,7 @@ message!(Checkpoint {
     22 replaced,
     23 segments,
     24 number,
+    180 level,
 });
 
 impl Checkpoint {
@@ -137,6 +139,7 @@ impl Checkpoint {
             history: Some(history),
             segments: Some(segments.clone()),
             number: head.number().0,
+            level: head.level,
             ..Self::default()
         };
         rest.put_fields(&mut bytes);

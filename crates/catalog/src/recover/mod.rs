@@ -117,16 +117,17 @@ pub(crate) async fn recover_in(
         let (first, now) = first_version(bucket, surviving.highest_number()).await?;
         let epoch = around.host.random();
         rebuilt.recovery.version = set_apart(first, now, epoch);
-        let state = rebuilt.state(&surviving, &around, settings, now);
+        let level = surviving.level(manifest.as_ref().map(ClusterManifest::level));
+        let state = rebuilt.state(&surviving, &around, settings, level, now);
         let version = state.version();
         leadership.until_valid().await?;
         // It fails if the two copies are of different stores, so the old catalog must still work.
         let mut manifest = match manifest {
             Some(manifest) => manifest,
-            None => ClusterManifest::replace_lost(bucket, settings).await?,
+            None => ClusterManifest::replace_lost(bucket, settings, level).await?,
         };
         manifest.restore(bucket).await?;
-        manifest.raise_format(bucket).await?;
+        manifest.raise_format(bucket, level).await?;
         let mut copy = CommitCopy::of(state.head(), settings, now);
         copy.is_of_recovery = true;
         copy.has_doubts = !rebuilt.recovery.warnings.is_empty();
@@ -258,7 +259,7 @@ async fn write(
     let mut last = Batch::from_iter(packs);
     last.insert(rows::ID_MANIFEST_KEY, Some(rows::encode(segments)));
     last.insert(rows::BASELINE_KEY, Some(rows::encode(baseline)));
-    last.insert(rows::HEAD_KEY, Some(rows::encode(&**state.head())));
+    last.insert(rows::HEAD_KEY, Some(rows::encode_head(state.head())));
     ledger.write(last).await?;
     ledger.close().await;
     Ok(())

@@ -23,7 +23,9 @@ use crate::{
     provenance::{self, Baseline, Epoch, ValidIds},
     rebuild::{Flushed, RecoveryWarning, rebuild, rebuild_foreign_files},
     settings::Settings,
-    state::{ClusterClock, DISAGREEMENT_MIN, Head, READING_LAG_MAX, Record, State, Timeline},
+    state::{
+        ClusterClock, DISAGREEMENT_MIN, Head, Level, READING_LAG_MAX, Record, State, Timeline,
+    },
     world::Condition,
 };
 
@@ -244,6 +246,7 @@ impl<'a> Rebuilt<'a> {
         surviving: &SurvivingObjects,
         around: &Surroundings,
         settings: Settings,
+        level: Level,
         now: Nanos,
     ) -> State {
         let Recovery {
@@ -299,6 +302,7 @@ impl<'a> Rebuilt<'a> {
             clock,
             next_entry: live.len() as u64,
             retention,
+            level,
             timeline,
             totals: state.file_index().totals,
             ..Head::clone(state.head())

@@ -23,7 +23,7 @@ use crate::{
         drop_replaced_inputs, files_to_open, files_to_search,
     },
     settings::Settings,
-    state::Revision,
+    state::{Level, Revision},
     world::Bucket,
 };
 
@@ -305,6 +305,18 @@ impl SurvivingObjects {
     pub fn settings(&self) -> Option<Settings> {
         let copied = self.last_commit.copies.first().map(|it| it.settings);
         copied.or(self.checkpoints.first().and_then(|it| it.settings))
+    }
+
+    /// The store's feature level. If the manifest and the last commit are both lost it may be any,
+    /// and only the highest is safe.
+    pub fn level(&self, of_manifest: Option<Level>) -> Level {
+        let least = of_manifest.unwrap_or(match self.last_commit.is_current {
+            true => Level::BASE,
+            false => Level::NEWEST,
+        });
+        let copied = self.last_commit.copies.iter().map(|it| it.level);
+        let saved = self.checkpoints.iter().map(|it| it.level);
+        copied.chain(saved).fold(least, Ord::max)
     }
 }
 

@@ -18,7 +18,7 @@ use super::{
     universe::{Place, Universe},
     workload::{Clients, Worker},
 };
-use crate::{Catalog, Config, Settings, leader::Surroundings, world::Host};
+use crate::{Catalog, Config, Level, Settings, leader::Surroundings, world::Host};
 
 /// Simulated nodes call each other through their host.
 static UNUSED_PEERS: LazyLock<Peers> = LazyLock::new(|| Peers::new(""));
@@ -44,6 +44,7 @@ pub struct Cluster {
     pub universe: Arc<Universe>,
     pub settings: Settings,
     pub id_memory_bytes: usize,
+    pub new_store_level: Level,
     members: Arc<Mutex<BTreeMap<usize, Member>>>,
     listeners: Listeners,
     pub clients: Arc<Mutex<Clients>>,
@@ -56,6 +57,7 @@ impl Cluster {
             universe,
             settings,
             id_memory_bytes: Config::default().id_memory_bytes,
+            new_store_level: Level::NEWEST,
             members: Arc::default(),
             listeners: Arc::default(),
             clients: Arc::default(),
@@ -113,6 +115,7 @@ impl Cluster {
             config: Arc::new(Config {
                 advertise: node.to_string(),
                 id_memory_bytes: self.id_memory_bytes,
+                new_store_level: self.new_store_level,
                 ..Config::default()
             }),
             settings: self.settings,

@@ -16,7 +16,7 @@ use super::{
     universe::Universe,
     workload::Worker,
 };
-use crate::{Result, Settings, system::ClusterManifest, world::Host};
+use crate::{Level, Result, Settings, system::ClusterManifest, world::Host};
 
 const BYTES_MAX: usize = 32 << 20;
 
@@ -70,8 +70,11 @@ async fn story(universe: Arc<Universe>) {
         query_timeout_max: short,
         ..Settings::default()
     };
-    ClusterManifest::load(&bucket, Some(settings)).await.ok();
-    let Ok((manifest, _)) = ClusterManifest::load(&bucket, Some(settings)).await else {
+    ClusterManifest::load(&bucket, Some((settings, Level::NEWEST)))
+        .await
+        .ok();
+    let Ok((manifest, _)) = ClusterManifest::load(&bucket, Some((settings, Level::NEWEST))).await
+    else {
         return;
     };
     let cluster = Cluster::new(universe.clone(), manifest.settings);

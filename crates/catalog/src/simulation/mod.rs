@@ -35,4 +35,5 @@ mod sickness;
 mod suspension;
 mod two_leaders;
 mod universe;
+mod upgrades;
 mod workload;

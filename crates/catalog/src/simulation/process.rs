@@ -14,7 +14,10 @@ use parking_lot::Mutex;
 use stratum_model::Nanos;
 use tokio::{sync::oneshot, task::AbortHandle, time::Instant};
 
-use super::universe::{Place, Universe};
+use super::{
+    universe::{Place, Universe},
+    upgrades::without_levels,
+};
 use crate::{
     error::{CatalogError, Result},
     freezes::Freezes,
@@ -48,6 +51,7 @@ struct Life {
     /// When each ended by the node's own clock, and its length.
     suspensions: Vec<(Instant, Duration)>,
     wall_clock_shift: Nanos,
+    has_no_levels: bool,
 }
 
 impl Process {
@@ -80,6 +84,11 @@ impl Process {
             .lock()
             .pause
             .get_or_insert_with(|| (Instant::now(), Vec::new()));
+    }
+
+    /// From now on it calls as a release that has no feature levels.
+    pub fn forget_levels(&self) {
+        self.life.lock().has_no_levels = true;
     }
 
     pub fn set_wall_clock(&self, shift: Nanos) {
@@ -162,7 +171,10 @@ impl Host for Process {
     async fn call(&self, address: &str, call: &Call) -> Result<Reply> {
         let peer: usize = address.parse().map_err(CatalogError::unavailable)?;
         let (listeners, universe) = (self.listeners.clone(), self.universe.clone());
-        let call = decode(&universe.garble(encode(call)))?;
+        let mut call = decode(&universe.garble(encode(call)))?;
+        if self.life.lock().has_no_levels {
+            call = without_levels(call);
+        }
         let serve = async move {
             let link = listeners.lock().get(&peer).and_then(Weak::upgrade);
             let link = link.ok_or_else(|| CatalogError::unavailable("connection refused"))?;

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     CommitOutcome, InDoubt, Progress, Settings, leader::rows, recover::recover_in, state::Head,
-    system::ClusterManifest,
+    state::Level, system::ClusterManifest,
 };
 
 const CHECKPOINTS: [&str; 2] = ["checkpoints/", "spare/"];
@@ -97,7 +97,7 @@ fn a_recovery_adopts_the_manifest_that_a_killed_one_had_sent() {
         let universe = &cluster.universe;
         universe.oracle.lock().skips_rebuilds = true;
         lose(&cluster, &["cluster/", "catalog/"]).await;
-        let late = serde_json::to_vec(&ClusterManifest::new(cluster.settings));
+        let late = serde_json::to_vec(&ClusterManifest::new(cluster.settings, Level::NEWEST));
         let late = Bytes::from(late.unwrap());
         let arrive = |progress| {
             if let Progress::Writing = progress {

@@ -13,6 +13,7 @@ use stratum_wire::message;
 use super::{
     cluster_clock::ClusterClock,
     file_index::{FileIndex, Totals},
+    level::Level,
     numbering::Numbering,
     record::{Position, Record},
     snapshot::Snapshot,
@@ -45,8 +46,9 @@ pub struct Head {
     /// one of those or a recovery wrote the head: the next tick then sets it.
     pub former_ids_before: Option<Nanos>,
     pub numbering: Numbering,
+    pub level: Level,
 }
-message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 110 former_ids_before, 130 numbering });
+message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 110 former_ids_before, 130 numbering, 180 level });
 
 /// A version of one history. A store that is restored from a backup uses the same numbers again,
 /// but under other epochs.

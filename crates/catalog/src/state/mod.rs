@@ -5,6 +5,7 @@ mod delayed;
 mod feed;
 mod file_index;
 mod history;
+mod level;
 mod numbering;
 mod parts;
 mod record;
@@ -18,6 +19,7 @@ pub use cluster_clock::{ClusterClock, DISAGREEMENT_MIN, Observation, READING_LAG
 pub use feed::{CatchUp, Cursor, Page};
 pub use file_index::{Fingerprint, Totals};
 pub use history::{Head, Revision, State};
+pub use level::Level;
 pub use numbering::{Skip, microseconds};
 pub use record::{Position, Record};
 pub use replica::Replica;

@@ -7,7 +7,10 @@ use parking_lot::Mutex;
 use stratum_model::Version;
 use tokio::sync::watch;
 
-use super::history::{Revision, State};
+use super::{
+    history::{Revision, State},
+    level::Level,
+};
 use crate::watched::Watched;
 
 /// Far more leaders than a cursor outlives.
@@ -28,6 +31,10 @@ impl Replica {
 
     pub fn version(&self) -> Option<Version> {
         self.state.read(|state| state.as_ref().map(State::version))
+    }
+
+    pub fn level(&self) -> Option<Level> {
+        self.state.read(|state| Some(state.as_ref()?.head().level))
     }
 
     pub fn revision(&self) -> Option<Revision> {

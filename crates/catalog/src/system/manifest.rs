@@ -13,16 +13,21 @@ use crate::{
     error::{CatalogError, Result},
     identity,
     settings::Settings,
+    state::Level,
     world::{Bucket, Condition},
 };
 
 /// Every release looks here first, so that it can refuse a store of another format.
 const PATH: &str = "cluster/charter.json";
-/// Of everything in the store. Raise it when an older release would misread what this one writes.
-const FORMAT: u32 = 4;
+/// Of everything in the store.
+const FORMAT_NEWEST: u32 = format_at(Level::NEWEST);
 /// Earlier formats were never released, and the code that read them is gone.
 const FORMAT_OLDEST: u32 = 3;
 const ATTEMPTS_MAX: u32 = 8;
+
+const fn format_at(level: Level) -> u32 {
+    4 + level.number()
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ClusterManifest {
@@ -38,9 +43,9 @@ pub struct ClusterManifest {
 }
 
 impl ClusterManifest {
-    pub fn new(settings: Settings) -> Self {
+    pub fn new(settings: Settings, level: Level) -> Self {
         Self {
-            format: FORMAT,
+            format: format_at(level),
             id: format!("{:016x}", rand::random::<u64>()),
             secret: format!("{:032x}", rand::random::<u128>()),
             settings,
@@ -61,21 +66,28 @@ impl ClusterManifest {
 
     /// For a recovery that has found neither copy. The write of an earlier attempt, which was killed,
     /// may still arrive. Whichever arrives first counts.
-    pub async fn replace_lost(bucket: &dyn Bucket, settings: Settings) -> Result<Self> {
+    pub async fn replace_lost(
+        bucket: &dyn Bucket,
+        settings: Settings,
+        level: Level,
+    ) -> Result<Self> {
         if let Some(manifest) = Self::find(bucket).await? {
             return Ok(manifest);
         }
-        Self::new(settings).create(bucket, PATH).await?;
+        Self::new(settings, level).create(bucket, PATH).await?;
         let found = Self::read(bucket, PATH).await?;
         found.ok_or_else(|| CatalogError::unavailable(format!("{PATH} was deleted meanwhile")))
     }
 
-    /// Creates the store if the place is empty and there are `settings`. Also returns whether it did.
-    pub async fn load(bucket: &dyn Bucket, settings: Option<Settings>) -> Result<(Self, bool)> {
+    /// Creates the store if the place is empty and there is a `new_store`. Also returns whether it did.
+    pub async fn load(
+        bucket: &dyn Bucket,
+        new_store: Option<(Settings, Level)>,
+    ) -> Result<(Self, bool)> {
         let mut attempts = 0;
         loop {
             attempts += 1;
-            match Self::try_load(bucket, settings).await {
+            match Self::try_load(bucket, new_store).await {
                 Err(error) if error.is_retryable() && attempts < ATTEMPTS_MAX => {}
                 result => return result,
             }
@@ -95,7 +107,10 @@ impl ClusterManifest {
         }
     }
 
-    async fn try_load(bucket: &dyn Bucket, settings: Option<Settings>) -> Result<(Self, bool)> {
+    async fn try_load(
+        bucket: &dyn Bucket,
+        new_store: Option<(Settings, Level)>,
+    ) -> Result<(Self, bool)> {
         let found = match Self::read(bucket, PATH).await? {
             Some(manifest) => Some(manifest),
             None => Self::find_copy(bucket).await?,
@@ -104,7 +119,8 @@ impl ClusterManifest {
             manifest.restore(bucket).await?;
             return Ok((manifest, false));
         }
-        let manifest = Self::new(settings.ok_or_else(CatalogError::no_store)?);
+        let (settings, level) = new_store.ok_or_else(CatalogError::no_store)?;
+        let manifest = Self::new(settings, level);
         if !manifest.create(bucket, PATH).await? {
             return Err(CatalogError::unavailable(
                 "another node is creating the store",
@@ -175,32 +191,42 @@ impl ClusterManifest {
         Self::read(bucket, path).await.ok()??.written_again
     }
 
+    /// Whether it is too old for this release to lead, even at the base level.
     pub fn is_of_older_format(&self) -> bool {
-        self.format < FORMAT
+        self.format < format_at(Level::BASE)
     }
 
-    /// Shuts out the releases that would misread what this one writes, or delete what it keeps.
-    pub async fn raise_format(&mut self, bucket: &dyn Bucket) -> Result<()> {
-        if self.format == FORMAT {
+    /// The highest that its format allows. The store has reached it, or an upgrade was cut short.
+    pub fn level(&self) -> Level {
+        let number = self.format.saturating_sub(format_at(Level::BASE));
+        Level::known(number).expect("a newer format is refused as it is read")
+    }
+
+    /// Keeps the releases that do not know the `level` from starting. It never lowers the format.
+    pub async fn raise_format(&mut self, bucket: &dyn Bucket, level: Level) -> Result<()> {
+        let format = format_at(level);
+        if self.format >= format {
             return Ok(());
         }
         let raised = Self {
-            format: FORMAT,
+            format,
             ..self.clone()
         };
         // The one that is read first comes last, so that an attempt that is cut short is made again.
         for path in [&self.copy_path(), PATH] {
+            // This fails if a later release has raised it further.
+            if (Self::read(bucket, path).await?).is_some_and(|found| found.format >= format) {
+                continue;
+            }
             let dated = raised.dated(bucket, path).await;
             let bytes = serde_json::to_vec_pretty(&dated).expect("plain data always encodes");
-            // This fails if a later release has raised it further.
-            Self::read(bucket, path).await?;
             (bucket.write(path, bytes.into(), Condition::Always)).await?;
+            tracing::warn!(
+                path,
+                format,
+                "raised the store's format: earlier releases now refuse it"
+            );
         }
-        tracing::warn!(
-            from = self.format,
-            to = FORMAT,
-            "raised the store's format: earlier releases now refuse it"
-        );
         *self = raised;
         Ok(())
     }
@@ -238,9 +264,9 @@ impl ClusterManifest {
             ))
         };
         let Versioned { format } = serde_json::from_slice(bytes).map_err(damaged)?;
-        if format > FORMAT {
+        if format > FORMAT_NEWEST {
             let problem = format!(
-                "it has format {format}, and this release reads up to {FORMAT}: upgrade Stratum"
+                "it has format {format}, and this release reads up to {FORMAT_NEWEST}: upgrade Stratum"
             );
             return Err(CatalogError::Unusable(problem));
         }

@@ -5,4 +5,5 @@ mod direct;
 pub mod key;
 pub mod recover;
 pub mod retention;
+pub mod upgrade;
 pub mod verify;

@@ -3,21 +3,27 @@
 use std::{fs::File, io::Write, path::PathBuf};
 
 /// A file in the folder that `STRATUM_TEST_DATA` names. Without that, says that the test is skipped.
+pub fn path(name: &str) -> Option<PathBuf> {
+    let folder = path_or_skip("STRATUM_TEST_DATA", &format!("/{name}"))?;
+    Some(folder.join(name))
+}
+
+/// What an environment variable names. `within` is what the test needs of that.
 #[expect(
     clippy::explicit_write,
     reason = "the test runner hides `eprintln!` when a test passes"
 )]
-pub fn path(name: &str) -> Option<PathBuf> {
-    let Some(folder) = std::env::var_os("STRATUM_TEST_DATA") else {
+pub fn path_or_skip(variable: &str, within: &str) -> Option<PathBuf> {
+    let path = std::env::var_os(variable);
+    if path.is_none() {
         let test = std::thread::current().name().unwrap_or("a test").to_owned();
         writeln!(
             std::io::stderr(),
-            "SKIPPED {test}: it needs $STRATUM_TEST_DATA/{name}"
+            "SKIPPED {test}: it needs ${variable}{within}"
         )
         .unwrap();
-        return None;
-    };
-    Some(PathBuf::from(folder).join(name))
+    }
+    path.map(PathBuf::from)
 }
 
 /// As [`path`].

@@ -5,4 +5,5 @@ mod logs;
 mod older_tokens;
 pub mod samples;
 pub mod starting;
+mod upgrading;
 pub mod verify;

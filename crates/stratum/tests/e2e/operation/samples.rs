@@ -14,7 +14,10 @@ use stratum_lab::client::{Export, Signal};
 use stratum_lab::cluster::Store;
 use stratum_lab::s3::Family;
 
-use super::verify::verify;
+use super::{
+    upgrading::{levels, upgrade},
+    verify::verify,
+};
 use crate::bed::{Bed, eventually, node};
 use crate::records::{attributes, log, logs_of, rfc3339, span, spans_of, trace_id};
 
@@ -194,6 +197,10 @@ async fn every_sample_can_be_read_and_carried_on() {
             bed.store(&spans).await;
         }
         check_answers(&bed).await;
+
+        let (is_done, said) = upgrade(&bed.cluster).await;
+        let [level, level_max] = levels(&bed.cluster).await;
+        assert!(is_done && level == level_max, "{said}");
 
         bed.cluster.add(node("compact")).unwrap();
         bed.cluster.start_stopped().await.unwrap();

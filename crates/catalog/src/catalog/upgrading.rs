@@ -1,0 +1,96 @@
+//! Raising the store's feature [`Level`].
+//!
+//! 1. Ask the leader who is in the cluster, and refuse if any of them is of an earlier release.
+//!    That is a courtesy: a node that is paused or cut off is not listed, and is shut out all the same.
+//! 2. Raise the format in the cluster manifest, so that no such node starts again.
+//! 3. Commit the level.
+//!
+//! Hence the manifest's format covers whatever is in the store. An attempt that is cut short after
+//! step 2 leaves a cluster that works at its old level, and the next attempt finishes.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+
+use super::{handle::Catalog, writing::ATTEMPT_TIMEOUT};
+use crate::{
+    error::{CatalogError, Result},
+    node::Link,
+    protocol::{Change, Reply, Request},
+    state::Level,
+    system::ClusterManifest,
+};
+
+/// After a takeover, running nodes find the new leader well within it.
+const ROLL_CALL: Duration = Duration::from_secs(2);
+/// Long enough for a takeover, and for the leader to forget a node that has just been stopped.
+const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Catalog {
+    /// The store's, as this node last heard. It may be behind, which only delays a feature.
+    pub fn level(&self) -> Level {
+        self.link.level()
+    }
+
+    /// Raises the store to [`Level::NEWEST`], for good. Returns the level that it had.
+    pub async fn upgrade(&self) -> Result<Level> {
+        let before = self.heard_afresh(ROLL_CALL_TIMEOUT).await?.heartbeat.level;
+        if before < Level::NEWEST {
+            self.check_all_nodes_are_new().await?;
+        }
+        let bucket = &*self.link.around.bucket;
+        let (mut manifest, _) = ClusterManifest::load(bucket, None).await?;
+        manifest.raise_format(bucket, Level::NEWEST).await?;
+        if before < Level::NEWEST {
+            self.change_setting(Change::RaiseLevel(Level::NEWEST))
+                .await?;
+        }
+        Ok(before)
+    }
+
+    async fn check_all_nodes_are_new(&self) -> Result<()> {
+        let host = &self.link.around.host;
+        let (began, mut all_new_since) = (host.now(), None);
+        loop {
+            match self.term_if_all_nodes_are_new().await {
+                Ok(term) => {
+                    all_new_since.take_if(|(earlier, _)| *earlier != term);
+                    let (_, since) = all_new_since.get_or_insert((term, host.now()));
+                    if host.since(*since) >= ROLL_CALL {
+                        return Ok(());
+                    }
+                }
+                Err(error) if host.since(began) >= ROLL_CALL_TIMEOUT => return Err(error),
+                Err(_) => all_new_since = None,
+            }
+            self.link.pause().await;
+        }
+    }
+
+    async fn term_if_all_nodes_are_new(&self) -> Result<u64> {
+        let request = Request::Status {
+            with_backlog: false,
+        };
+        let Reply::Status {
+            heartbeat,
+            leader,
+            nodes,
+            ..
+        } = self.link.call(&request, ATTEMPT_TIMEOUT).await?
+        else {
+            return Err(Link::misunderstood());
+        };
+        // An older leader may not pass on the levels of the others.
+        let outdated = match Level::NEWEST.admits(heartbeat.level_max) {
+            false => vec![leader],
+            true => (nodes.into_iter())
+                .filter(|node| !Level::NEWEST.admits(node.level_max))
+                .map(|node| node.address)
+                .collect_vec(),
+        };
+        match outdated.is_empty() {
+            true => Ok(heartbeat.term),
+            false => Err(CatalogError::OutdatedNodes(outdated)),
+        }
+    }
+}

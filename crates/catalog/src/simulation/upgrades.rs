@@ -1,0 +1,146 @@
+//! Raising the feature level, beside nodes of a release that has no levels.
+
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    cluster::{Cluster, Role, simulate},
+    faults::put_to_work,
+    salvage::recover,
+    scenarios::{INGEST, LEADER, QUERY, STANDBY, seconds},
+};
+use crate::{
+    CatalogError, InDoubt, Level, Settings,
+    leader::rows,
+    protocol::{Call, Request},
+    state::Head,
+    system::ClusterManifest,
+    world::Bucket,
+};
+
+const MANIFEST: &str = "cluster/charter.json";
+
+/// The call as such a release would have sent it.
+pub fn without_levels(mut call: Call) -> Call {
+    call.level_max = 0;
+    match &mut call.request {
+        Request::Apply(operation) => std::sync::Arc::make_mut(operation).level_max = 0,
+        Request::Follow { node, .. } => node.level_max = 0,
+        _ => {}
+    }
+    call
+}
+
+/// On a store at the base level, whose query node and ingester are old.
+fn check<F: Future<Output = ()> + Send + 'static>(seeds: u64, scenario: fn(Cluster) -> F) {
+    for seed in 0..seeds {
+        let run = simulate(seed, async move |universe| {
+            let mut cluster = Cluster::new(universe, Settings::default());
+            cluster.new_store_level = Level::BASE;
+            let roles = [Role::All, Role::All, Role::Query, Role::Ingest];
+            for (node, role) in roles.into_iter().enumerate() {
+                let member = cluster.start(node, role);
+                if role != Role::All {
+                    member.process.forget_levels();
+                }
+                cluster.expect_service(node, seconds(5)).await;
+            }
+            let manifest = serde_json::to_vec(&ClusterManifest::new(cluster.settings, Level::BASE));
+            let manifest = (MANIFEST.to_owned(), manifest.unwrap().into());
+            cluster.universe.stored.lock().control.extend([manifest]);
+            scenario(cluster).await;
+        });
+        assert_eq!(run.failure, None, "seed {seed}");
+    }
+}
+
+/// The level in the ledger and in the manifest, and whether an old release could decode the head.
+async fn stored_levels(cluster: &Cluster) -> (Level, Level, bool) {
+    let row = cluster.universe.stored.lock().ledger[&rows::HEAD_KEY].clone();
+    let bucket: &dyn Bucket = &*cluster.member(LEADER).worker.bucket;
+    let manifest = ClusterManifest::find(bucket).await.unwrap().unwrap();
+    let head: Head = rows::decode(&row).unwrap();
+    let is_plain = stratum_wire::decode::<Head>(&row).is_ok();
+    (head.level, manifest.level(), is_plain)
+}
+
+async fn upgrade_without_the_old_nodes(cluster: &Cluster) {
+    for node in [QUERY, INGEST] {
+        cluster.member(node).process.pause();
+    }
+    let catalog = cluster.member(STANDBY).worker.catalog;
+    assert_eq!(catalog.upgrade().await, Ok(Level::BASE));
+}
+
+#[test]
+fn an_upgrade_names_the_old_nodes_that_run_and_changes_nothing() {
+    check(3, |cluster| async move {
+        let outdated = [QUERY, INGEST].map(|node| node.to_string()).into();
+        let upgraded = cluster.member(STANDBY).worker.catalog.upgrade().await;
+        assert_eq!(upgraded, Err(CatalogError::OutdatedNodes(outdated)));
+        let unchanged = (Level::BASE, Level::BASE, true);
+        assert_eq!(stored_levels(&cluster).await, unchanged);
+        cluster.expect_service(QUERY, seconds(5)).await;
+    });
+}
+
+#[test]
+fn old_nodes_that_sleep_through_an_upgrade_neither_write_nor_answer() {
+    check(10, |cluster| async move {
+        let quiet = CancellationToken::new();
+        for node in cluster.nodes() {
+            put_to_work(cluster.member(node), &quiet);
+        }
+        sleep(cluster.universe.millis(1000..3000)).await;
+        upgrade_without_the_old_nodes(&cluster).await;
+        let raised = (Level::NEWEST, Level::NEWEST, false);
+        assert_eq!(stored_levels(&cluster).await, raised);
+
+        for node in [QUERY, INGEST] {
+            cluster.member(node).process.resume(false);
+        }
+        // Far less than the stale limit.
+        sleep(seconds(2)).await;
+        for _ in 0..2 {
+            assert!(cluster.member(QUERY).worker.query().await.is_err());
+            assert!(cluster.member(INGEST).worker.ingest().await.is_err());
+            assert!(!cluster.member(QUERY).worker.catalog.is_ready());
+            cluster.expect_service(STANDBY, seconds(10)).await;
+            cluster.member(LEADER).process.kill();
+        }
+        let catalog = cluster.member(STANDBY).worker.catalog;
+        assert_eq!(catalog.upgrade().await, Ok(Level::NEWEST));
+        assert_eq!(stored_levels(&cluster).await, raised);
+    });
+}
+
+#[test]
+fn a_recovery_keeps_the_level_as_long_as_anything_tells_of_it() {
+    async fn recover_without(cluster: &Cluster, lost: &[&str]) -> Level {
+        for node in cluster.nodes() {
+            cluster.member(node).process.kill();
+        }
+        sleep(seconds(9)).await;
+        cluster.universe.oracle.lock().is_recovering = true;
+        cluster.universe.oracle.lock().skips_rebuilds = true;
+        let is_kept = |path: &String, _: &mut _| !lost.iter().any(|it| path.contains(it));
+        cluster.universe.stored.lock().control.retain(is_kept);
+        cluster.universe.stored.lock().ledger.clear();
+        recover(cluster, InDoubt::KeepAll).await.unwrap();
+        let (level, of_manifest, is_plain) = stored_levels(cluster).await;
+        assert_eq!((of_manifest, is_plain), (level, level == Level::BASE));
+        level
+    }
+    const MANIFESTS: [&str; 2] = [MANIFEST, "catalog/"];
+    check(2, |cluster| async move {
+        assert_eq!(recover_without(&cluster, &["commits/"]).await, Level::BASE);
+        assert_eq!(recover_without(&cluster, &MANIFESTS).await, Level::BASE);
+        // It may have been raised since the checkpoint.
+        let all = [MANIFEST, "catalog/", "commits/"];
+        assert_eq!(recover_without(&cluster, &all).await, Level::NEWEST);
+    });
+    check(2, |cluster| async move {
+        upgrade_without_the_old_nodes(&cluster).await;
+        assert_eq!(recover_without(&cluster, &MANIFESTS).await, Level::NEWEST);
+    });
+}

@@ -1,0 +1,55 @@
+//! The feature level: which releases' additions a store may hold.
+//!
+//! A release writes nothing that an earlier one would misread until the store's level allows it.
+//! So old and new nodes can run side by side, and an upgrade can be undone, until an operator runs
+//! `stratum upgrade`. That raises the level, which never falls again, and shuts out every node that
+//! does not know it:
+//!
+//! | such a node cannot | because |
+//! |---|---|
+//! | start | the cluster manifest's format rises with the level, and first (`system::manifest`) |
+//! | lead, or read the ledger itself | it cannot decode the head (`leader::rows`) |
+//! | write | each operation states its sender's highest level (`leader::transaction`) |
+//! | answer a query | so does each call, whose refusal makes it drop its replica (`node::link`) |
+//!
+//! To add a level, name it below and make it [`Level::NEWEST`]. Then describe it in
+//! docs/formats.md, and run `make sample`.
+
+use std::fmt;
+
+/// A feature level that this release knows. Decoding a higher one fails, and says to upgrade.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Level(u32);
+
+impl Level {
+    /// That of a store from before there were levels.
+    pub const BASE: Self = Self(0);
+    /// The last commit is copied to `data/commits/`, and no longer to `commits/`.
+    pub const COMMITS_WITH_DATA: Self = Self(1);
+    /// That of a new store, and the one to which `stratum upgrade` raises any other.
+    pub const NEWEST: Self = Self::COMMITS_WITH_DATA;
+
+    /// `None` if it is a later release's.
+    pub fn known(number: u32) -> Option<Self> {
+        Some(Self(number)).filter(|level| *level <= Self::NEWEST)
+    }
+
+    pub const fn number(self) -> u32 {
+        self.0
+    }
+
+    /// Whether a node whose highest level is `level_max` may use a store of this one.
+    pub fn admits(self, level_max: u32) -> bool {
+        self.0 <= level_max
+    }
+}
+
+stratum_wire::convert!(Level as u32, |level| level.0, |number| {
+    Level::known(number).ok_or(stratum_wire::Error::TooNew("feature level"))
+});
+
+impl fmt::Display for Level {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}

@@ -1,0 +1,191 @@
+//! `stratum upgrade`, and the rolling upgrade before it. See docs/upgrading.md.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use futures::future::join_all;
+use serde_json::Value;
+use stratum_lab::{
+    client::{Ack, Fleet},
+    cluster::{Cluster, NodeSpec, Store},
+};
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    bed::{BINARY, Bed, TIMEOUT, eventually, node, status_of},
+    real_data,
+    records::{CENSUS, census_of, now, numbered},
+};
+
+const BATCH_RECORDS: u64 = 50;
+
+/// Whether it succeeded, and what it said.
+pub async fn upgrade(cluster: &Cluster) -> (bool, String) {
+    let command = cluster.nodes[0].command("upgrade");
+    let output = tokio::process::Command::from(command).output().await;
+    let output = output.unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat());
+    (output.status.success(), said.unwrap())
+}
+
+/// The store's, and the highest that the first node knows.
+pub async fn levels(cluster: &Cluster) -> [u64; 2] {
+    let reply = cluster.nodes[0].client().get("/api/v1/status").send().await;
+    let status: Value = reply.unwrap().json().await.unwrap();
+    ["feature_level", "feature_level_max"].map(|name| status[name].as_u64().unwrap())
+}
+
+/// Senders that repeat each batch at another node, as if its ack were lost.
+struct Load {
+    batches: Arc<AtomicU64>,
+    stop: CancellationToken,
+    senders: Vec<JoinHandle<()>>,
+}
+
+impl Load {
+    fn start(fleet: &Fleet) -> Self {
+        let (batches, stop) = (Arc::<AtomicU64>::default(), CancellationToken::new());
+        let send = async |fleet: Fleet, batches: Arc<AtomicU64>, stop: CancellationToken| {
+            while !stop.is_cancelled() {
+                let first = batches.fetch_add(1, SeqCst) * BATCH_RECORDS;
+                let export = numbered(now(), first..first + BATCH_RECORDS);
+                for _ in 0..2 {
+                    assert_eq!(fleet.send(&export).await, Ok(Ack::default()));
+                }
+            }
+        };
+        let spawn = |_| tokio::spawn(send(fleet.clone(), batches.clone(), stop.clone()));
+        let senders = (0..4).map(spawn).collect();
+        Self {
+            batches,
+            stop,
+            senders,
+        }
+    }
+
+    async fn expect_progress(&self) {
+        let begun = async || self.batches.load(SeqCst);
+        let wanted = begun().await + 3 * self.senders.len() as u64;
+        eventually("more batches are stored", begun, |it| *it >= wanted).await;
+    }
+
+    /// Returns how many records were sent.
+    async fn finish(self) -> u64 {
+        self.stop.cancel();
+        for ended in join_all(self.senders).await {
+            ended.unwrap();
+        }
+        self.batches.load(SeqCst) * BATCH_RECORDS
+    }
+}
+
+/// The last release, which CI may not have.
+fn old_binary() -> Option<PathBuf> {
+    real_data::path_or_skip("STRATUM_OLD_BIN", "")
+}
+
+/// One at a time, under load.
+async fn replace(cluster: &mut Cluster, nodes: &[usize], binary: &Path, load: &Load) {
+    for &index in nodes {
+        let node = &mut cluster.nodes[index];
+        node.terminate().await.unwrap();
+        node.binary = binary.into();
+        node.start().unwrap();
+        node.wait_ready().await.unwrap();
+        load.expect_progress().await;
+    }
+}
+
+fn nodes() -> [NodeSpec; 5] {
+    ["all", "all", "catalog", "query", "ingest"].map(node)
+}
+
+/// The first two nodes go to the new release, back, and there again. The others stay old, and sleep
+/// through the upgrade.
+async fn upgrade_beside_paused_old_nodes(cluster: &mut Cluster, old: &Path) {
+    let (new, [standby, query, ingest]) = (Path::new(BINARY), [2, 3, 4]);
+    for node in &mut cluster.nodes {
+        node.binary = old.into();
+    }
+    cluster.start_stopped().await.unwrap();
+    let load = Load::start(&cluster.fleet("ingest").with_timeout(TIMEOUT / 40));
+    for binary in [new, old, new] {
+        replace(cluster, &[0, 1], binary, &load).await;
+        // The lead passes to one of those two.
+        replace(cluster, &[standby], old, &load).await;
+    }
+    let (is_done, said) = upgrade(cluster).await;
+    let names = |node: usize| said.contains(&cluster.nodes[node].advertised());
+    assert!(!is_done && names(standby) && !names(0), "{said}");
+    let [level, level_max] = levels(cluster).await;
+    assert_eq!(level, 0);
+
+    cluster.nodes[standby..].iter().for_each(|it| it.pause());
+    let is_done = |outcome: &(bool, String)| outcome.0;
+    eventually("it is upgraded", async || upgrade(cluster).await, is_done).await;
+    cluster.nodes[standby..].iter().for_each(|it| it.resume());
+    for node in &cluster.nodes[standby..] {
+        let is_ready = async || node.client().is_ready().await;
+        eventually("an old node is shut out", is_ready, |it| !it).await;
+    }
+    load.expect_progress().await;
+
+    // Only the old standby is left to lead.
+    cluster.nodes[..standby].iter_mut().for_each(|it| it.kill());
+    let standby_log = async || cluster.nodes[standby].log_tail();
+    let has_tried = |log: &String| log.contains("cannot lead");
+    eventually("it finds that it cannot", standby_log, has_tried).await;
+    let unstored = numbered(now(), 0..1);
+    let written = cluster.nodes[ingest].client().send(&unstored).await;
+    let answered = cluster.nodes[query].client().sql(CENSUS).await;
+    assert_eq!([status_of(written), status_of(answered)], [503, 503]);
+
+    cluster.nodes[query].start().unwrap();
+    let refusal = cluster.nodes[query].wait_ready().await.unwrap_err();
+    assert!(refusal.to_string().contains("upgrade Stratum"), "{refusal}");
+
+    for node in &mut cluster.nodes {
+        node.binary = new.into();
+        node.kill();
+    }
+    cluster.start_stopped().await.unwrap();
+    load.expect_progress().await;
+    let records = load.finish().await;
+    let census = cluster.fleet("query").sql(CENSUS).await.unwrap();
+    assert_eq!(Value::from(census.rows), census_of(records));
+    assert_eq!(levels(cluster).await, [level_max; 2]);
+}
+
+#[tokio::test]
+async fn a_rolling_upgrade_can_be_undone_until_the_level_is_raised_and_then_shuts_old_nodes_out() {
+    let Some(old) = old_binary() else { return };
+    upgrade_beside_paused_old_nodes(&mut Bed::stopped(nodes()).cluster, &old).await;
+}
+
+#[tokio::test]
+async fn so_can_that_of_a_folder() {
+    let Some(old) = old_binary() else { return };
+    let folder = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::new(BINARY, Store::folder(folder.path())).unwrap();
+    for spec in nodes() {
+        cluster.add(spec).unwrap();
+    }
+    upgrade_beside_paused_old_nodes(&mut cluster, &old).await;
+}
+
+#[tokio::test]
+async fn a_new_store_needs_no_upgrade() {
+    let bed = Bed::single().await;
+    let [level, level_max] = levels(&bed.cluster).await;
+    let (is_done, said) = upgrade(&bed.cluster).await;
+    assert!(
+        level == level_max && is_done && said.contains("already"),
+        "{said}"
+    );
+}
