@@ -69,11 +69,13 @@ export const cells = (page: Page) =>
     .locator(".result-table .list-row")
     .evaluateAll((rows) => rows.map((row) => [...row.children].map((cell) => cell.textContent)));
 
-/** The lines of the file that the CSV button saves. */
-export async function csv(page: Page) {
+/** The file that the CSV button saves. */
+export async function saved(page: Page) {
   const [download] = await Promise.all([
     page.waitForEvent("download"),
     page.getByRole("button", { name: "CSV" }).click(),
   ]);
-  return (await readFile(await download.path(), "utf8")).trim().split("\r\n");
+  return { name: download.suggestedFilename(), text: await readFile(await download.path(), "utf8") };
 }
+
+export const csv = async (page: Page) => (await saved(page)).text.trim().split("\r\n");

@@ -135,14 +135,3 @@ test.each([5, 100])("a row is shown among its neighbours, though %i share each t
     .toEqual(numbers(81).map((number) => name(72 + number)));
   expect(await page.locator(".lines [aria-current=true] .grow").innerText()).toBe("step 112");
 });
-
-test("the answer of a node that knows nothing of filters is not shown", async () => {
-  const page = await open(address("/logs", { filters: '["host:h0"]', ...RANGE }), (page) =>
-    page.route("**/search", async (route) => {
-      const headers = { "content-type": "application/json" };
-      const json = await (await route.fetch({ headers })).json();
-      await route.fulfill({ json: { ...json, stats: { ...json.stats, now: undefined } } });
-    }),
-  );
-  await page.getByRole("alert").getByText("earlier release").waitFor();
-});

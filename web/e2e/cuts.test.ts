@@ -1,7 +1,7 @@
 // Whatever shows only a part of an answer, or an old one, says so.
 
-import { test } from "vitest";
-import { results, search, setUp } from "./browser";
+import { expect, test } from "vitest";
+import { address, csv, results, saved, search, setUp } from "./browser";
 import { logs, spanId, spans, traceId } from "./otlp";
 
 const { cluster, open } = setUp();
@@ -76,4 +76,44 @@ test("a missing trace and the calls between services say that they are stale", a
     );
     await page.getByRole("alert").getByText("Stale result.").waitFor();
   }
+});
+
+const sendMany = (service: string, count: number, line: (number: number) => { body: string; level?: string }) =>
+  cluster.send(
+    "/v1/logs",
+    logs(
+      { "service.name": service },
+      numbers(count).map((it) => ({ ms: START_MS + it, ...line(it) })),
+    ),
+  );
+
+test("an export has the rows that are not loaded, and a limit says what it leaves out", async () => {
+  await sendMany("many", 10_632, (number) => ({ body: `=é${number}` }));
+  const explore = (steps: string) => open(address("/logs", { q: `service:many ${steps}` }));
+  expect(new Set(await csv(await explore(""))).size).toBe(10_633);
+  const { name, text } = await saved(await explore("| fields body"));
+  expect([name, text.split("\r\n").length]).toEqual(["stratum.csv", 10_634]);
+  expect(text).toMatch(/^\ufeffbody\r\n'=é10631\r\n/);
+  await (await explore("| limit 5")).getByText("the first 5 of 10,632").waitFor();
+});
+
+test("an export that stops at its limit says so", async () => {
+  await Promise.all(numbers(4).map((part) => sendMany("most", 25_001, () => ({ body: `part ${part}` }))));
+  const page = await open(address("/logs", { q: "service:most | fields body" }));
+  expect((await saved(page)).name).toBe("stratum-first-100000.csv");
+  await page.getByText("Saved only the first 100,000 rows").waitFor();
+});
+
+test("the filters and the export of patterns have the rare ones too", async () => {
+  const word = (number: number) => String(number).replace(/\d/g, (digit) => "ghijklmnop"[Number(digit)]!);
+  const line = (kind: number) => ({
+    body: ["x", "y", "z"].map((it) => it + word(kind)).join(" "),
+    level: kind < 400 ? "INFO" : "ERROR",
+  });
+  await sendMany("varied", 850, (number) => line(number % 450));
+  const page = await open("/logs?q=service:varied&as=patterns");
+  await page.getByText("The first 300 of 450").waitFor();
+  expect(await csv(page)).toHaveLength(451);
+  await page.getByRole("button", { name: "Errors 50" }).click();
+  await expect.poll(() => page.locator(".pattern").count()).toBe(50);
 });

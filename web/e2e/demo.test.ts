@@ -104,9 +104,7 @@ test.each(["logs", "spans"])("each figure of the %s leads to as many rows as it 
   // The demo goes on storing records, late ones too, so every search reads the snapshot of the first.
   const first = await fetch(`${demo.pageUrl}/api/v1/search`, { method: "POST", body: "{}" });
   const { snapshot } = await first.json();
-  const page = await open(`${demo.startPath.replace("/logs", `/${signal}`)}&exact=1`, (page) =>
-    page.route("**/search", (route) => route.continue({ postData: { ...route.request().postDataJSON(), snapshot } })),
-  );
+  const page = await open(`${demo.startPath.replace("/logs", `/${signal}`)}&snapshot=${snapshot}`);
   await checkSidebar(page, 4);
   await checkPatterns(page, 2);
   await checkRows(page, 2);

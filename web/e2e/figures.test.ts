@@ -17,11 +17,11 @@ const sendLines = (service: string, lines: Line[]) =>
 const inMinutes = (minutes: number[], shiftMs = 0) =>
   minutes.map((minute) => ({ ms: START_MS + minute * MINUTE_MS + shiftMs, body: "order placed" }));
 
-/** The values in the chart's tip at this minute of the range. */
-async function expectTip(page: Page, minute: number, values: string[]) {
+/** The values in the tip of a measure's chart at this minute of the range. */
+async function expectTip(page: Page, measure: string, minute: number, values: string[]) {
   const tip = async () => {
     // Each new answer replaces the plot.
-    const box = await page.locator(".result-chart .u-over").boundingBox();
+    const box = await page.getByRole("region", { name: measure, exact: true }).locator(".u-over").boundingBox();
     if (!box) return [];
     await page.mouse.move(box.x + (box.width * minute) / 39, box.y + box.height / 2 + Math.random(), { steps: 2 });
     return page.locator(".result-chart .tip b").allInnerTexts();
@@ -35,8 +35,10 @@ test("between bursts a count is 0, whatever its name, and another measure is abs
     inMinutes([10, 20, 30]).map((line) => ({ ...line, attributes: { n: "7" } })),
   );
   const page = await explore("service:bursts | stats count() as errors, max(n) by time(1m)");
-  await expectTip(page, 20, ["7", "1"]);
-  for (const minute of [2, 15, 38]) await expectTip(page, minute, ["–", "0"]);
+  for (const minute of [20, 2, 15, 38]) {
+    await expectTip(page, "errors", minute, [minute === 20 ? "1" : "0"]);
+    await expectTip(page, "max(n)", minute, [minute === 20 ? "7" : "–"]);
+  }
 });
 
 test("last week has what is missing now", async () => {
@@ -44,7 +46,7 @@ test("last week has what is missing now", async () => {
   await sendLines("weekly-mailer", inMinutes([10], -WEEK_MS));
   const chart = await explore("service:weekly | stats count() by time(1m)", { week: "1" });
   await chart.getByText("count a week earlier").waitFor();
-  await expectTip(chart, 20, ["2", "0"]);
+  await expectTip(chart, "count", 20, ["2", "0"]);
   const table = await explore("service:weekly* | stats count() by service", { week: "1", grid: "1" });
   await expect
     .poll(() => cells(table))

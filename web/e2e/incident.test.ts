@@ -206,13 +206,6 @@ test("SQL gives a table, a chart and a CSV file, with every digit", async () => 
 
   await page.getByRole("button", { name: "Chart" }).click();
   await page.reload();
-  await expect.poll(() => page.locator(".bars b").allInnerTexts()).toEqual(["40", "150", "40"]);
-});
-
-test("a range is widened to round times, which are shown, but not one of a few seconds", async () => {
-  const second = (count: number) => new Date(START_MS + count * 1000).toISOString();
-  const page = await open(`/logs?q=service:storefront&from=${second(7)}&to=${second(607)}`);
-  await expectTotal(page, "610 logs");
-  expect(await page.getByTestId("bounds").innerText()).toMatch(/:00 – .*:10$/);
-  await expectTotal(await open(`/logs?q=service:storefront&from=${second(7)}&to=${second(12)}`), "5 logs");
+  const bars = ["40", "150", "40"].flatMap((count) => [count, "9,007,199,254,740,993"]);
+  await expect.poll(() => page.locator(".bars b").allInnerTexts()).toEqual(bars);
 });

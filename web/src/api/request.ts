@@ -131,6 +131,19 @@ export async function requestJson<T>(path: string, signal: AbortSignal, body?: o
   return parse((await request(path, signal, body, onPreview)).text) as T;
 }
 
+/** Asks of the request's snapshot, or of the newest if that has expired. The answer says which it read. */
+export async function orNewest<Request extends { snapshot?: number }, Reply>(
+  request: Request,
+  ask: (request: Request) => Promise<Reply>,
+): Promise<Reply> {
+  try {
+    return await ask(request);
+  } catch (error) {
+    if (request.snapshot === undefined || !(error instanceof ApiError) || error.status !== 410) throw error;
+    return ask({ ...request, snapshot: undefined });
+  }
+}
+
 function failure(status: number, text: string, stale: boolean): ApiError {
   try {
     const { error, retryable, at } = JSON.parse(text);

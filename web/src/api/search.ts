@@ -1,7 +1,7 @@
 // `/api/v1/search` and the routes under it, as docs/interface.md describes them.
 
-import type { Interval } from "../time/range";
-import { ApiError, requestJson, type Answer, type OnPreview } from "./request";
+import { mayRound, type Bounds, type Interval } from "../time/range";
+import { requestJson, type Answer, type OnPreview } from "./request";
 import type { Table } from "./sql";
 
 export type Signal = "logs" | "spans";
@@ -52,7 +52,8 @@ export interface Page extends SearchAnswer {
   next: string | null;
 }
 
-export interface Counts {
+export interface Counts extends Bounds {
+  snapshot?: number;
   step_ms: number;
   total: number;
   buckets: { time: string; counts: Record<string, number> }[];
@@ -79,7 +80,7 @@ export interface Fields extends SearchAnswer {
 }
 
 export interface Differences extends SearchAnswer {
-  differences: { field: string; value: string; term?: string; selection: number; baseline: number }[];
+  differences: { field: string; value: string; term: string; selection: number; baseline: number }[];
   selection: { total: number; rows: number };
   baseline: { total: number; rows: number };
   sampled: boolean;
@@ -148,15 +149,8 @@ interface Around {
 
 const route =
   <Extra, Reply extends SearchAnswer>(path: string) =>
-  async (body: Scope & Extra, signal: AbortSignal, onPreview?: OnPreview<Reply>) => {
-    // During an upgrade the node that answers may be too old to know of filters, or of `now`, which came with them.
-    const isUnfiltered = ({ stats }: Reply) => Boolean(body.filters?.length) && !stats.now;
-    const report: typeof onPreview = onPreview && ((soFar) => isUnfiltered(soFar) || onPreview(soFar));
-    const answer = await requestJson<Reply>(`/api/v1/search${path}`, signal, body, report);
-    if (isUnfiltered(answer))
-      throw new ApiError("A node of an earlier release answered, without the filters.", 503, true);
-    return answer;
-  };
+  (body: Scope & Extra, signal: AbortSignal, onPreview?: OnPreview<Reply>) =>
+    requestJson<Reply>(`/api/v1/search${path}`, signal, body, onPreview);
 
 export const search = route<{ limit: number; order?: "newest" | "oldest"; cursor?: string }, Page>("");
 export const histogram = route<{ buckets: number }, Counts & SearchAnswer>("/histogram");
@@ -175,14 +169,13 @@ export const tail = route<
   SearchAnswer & { rows: Row[]; next: string; behind: boolean }
 >("/tail");
 
+/** The scope, with leave to round its range if that moves no time that a person chose. */
+export const rounded = (scope: Scope): Scope => ({ ...scope, round: mayRound(scope) });
+
 /** The scope that reads exactly what `answer` read, so that other answers agree with it. */
 export function pin(scope: Scope, answer: SearchAnswer): Scope {
-  return {
-    ...scope,
-    from: answer.from ?? undefined,
-    to: answer.to ?? undefined,
-    snapshot: answer.snapshot,
-  };
+  const pinned = { ...scope, from: answer.from ?? undefined, to: answer.to ?? undefined, snapshot: answer.snapshot };
+  return { ...pinned, round: pinned.to !== undefined && mayRound(pinned) };
 }
 
 /** The part of an answer's range that had happened when it was given. */

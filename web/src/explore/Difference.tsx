@@ -1,25 +1,25 @@
 import { skipToken, useQuery } from "@tanstack/react-query";
 import * as api from "../api/search";
-import { errorsOf, sum } from "../overview/counts";
-import { only, opposite } from "../records/filters";
+import { errorsOf } from "../overview/counts";
+import { opposite } from "../records/filters";
 import { term } from "../records/query";
-import { absolute, type Interval } from "../time/range";
+import type { Range } from "../time/range";
 import { Caveats, Cost } from "../ui/Cost";
 import { IconButton } from "../ui/Icon";
 import { Failure, Loading, Notice } from "../ui/Notice";
-import { cssShare, percent, whole } from "../ui/numbers";
+import { cssShare, percent, sum, whole } from "../ui/numbers";
 import { Swatch } from "../ui/Plot";
 
 interface Props {
   /** The whole chart, which less the spike is the baseline. Undefined until its snapshot is known. */
   scope?: api.Scope;
   counts?: api.Counts;
-  spike: Interval;
+  spike: Range;
   onNarrow(term: string): void;
 }
 
 export function Difference({ scope, counts, spike, onNarrow }: Props) {
-  const request = scope && api.compared(scope, absolute(spike));
+  const request = scope && api.compared(scope, spike);
   const { data, error } = useQuery({
     queryKey: ["difference", request],
     queryFn: request ? ({ signal }) => api.difference(request, signal) : skipToken,
@@ -91,8 +91,7 @@ function Findings({ answer, onNarrow }: { answer: api.Differences; onNarrow(term
     );
   }
   const peak = Math.max(...answer.differences.map(({ selection }) => selection));
-  // A node of an earlier release spells no term.
-  return answer.differences.map(({ field, value, term: filter = only(field, value), selection, baseline }) => (
+  return answer.differences.map(({ field, value, term: filter, selection, baseline }) => (
     <div className="finding" key={filter}>
       <button className="quiet grow" title={`Only ${term(field, value)}`} onClick={() => onNarrow(filter)}>
         <span className="grow">

@@ -9,17 +9,19 @@ import { Bounds, RangeTools } from "../overview/RangeTools";
 import { filtersOf, withFilter, withoutSource, writeFilters } from "../records/filters";
 import { splitTerms } from "../records/query";
 import { findRow, parsedNames, rowKey } from "../records/row";
-import { rowsQuery, writeStats } from "../records/steps";
+import { isOrdered, rowsQuery, unordered, writeStats } from "../records/steps";
 import { duration } from "../time/format";
-import { absolute, rangeOf, resolve, type Interval } from "../time/range";
+import { rangeOf, resolve, within, type Interval, type Range } from "../time/range";
 import { Choice } from "../ui/Choice";
-import { Caveats, Cost, SoFar } from "../ui/Cost";
+import { Caveats, Cost, Expired, SoFar } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
 import { Failure, Loading } from "../ui/Notice";
 import { plural, whole } from "../ui/numbers";
 import { useShortcuts } from "../ui/shortcuts";
-import { amend, Link, navigate, update, useRoute } from "../url/navigation";
-import { asTraceId, refresh, traceRoute, type Params } from "../url/route";
+import { amend, askAgain, editSearch, Link, navigate, update, useRoute } from "../url/navigation";
+import { pinnedTo, readRange, snapshotOf, unpinned, writeRange } from "../url/pin";
+import { asTraceId, traceRoute, type Params } from "../url/route";
+import { setUnsent } from "../url/unsent";
 import { FieldList } from "./FieldList";
 import { Filters } from "./Filters";
 import { readBand, type Band } from "./heat";
@@ -50,14 +52,15 @@ const TABS: [Tab, string][] = [
 
 export function Explore({ signal }: { signal: Signal }) {
   const { params } = useRoute();
-  const [query, range, isLive] = [params.q ?? "", rangeOf(params), Boolean(params.live)];
+  const [query, range, snapshot] = [params.q ?? "", rangeOf(params), snapshotOf(params)];
+  const isLive = Boolean(params.live) && !isOrdered(query);
   const filters = filtersOf(params);
   // All but the table is about the rows that go into it.
   const scope = {
     ...{ signal, query: rowsQuery(query), filters, ...range },
     ...{ qualify_parsed: true, allow_partial: Boolean(params.partial) },
   };
-  const results = useResults(scope, query, isLive, Boolean(params.exact));
+  const results = useResults({ ...scope, snapshot }, query, isLive);
   const { pages, searching, first, pinned, rows, counts, histogram, answers } = results;
   const tableScope = pinned && scope.query !== query ? { ...pinned, query } : undefined;
   const table = useTable(tableScope);
@@ -67,51 +70,61 @@ export function Explore({ signal }: { signal: Signal }) {
   const shown =
     scope.query !== query ? "chart" : (tabs.find(([name]) => name === params.as && name !== "chart")?.[0] ?? "rows");
   const show = (next: typeof shown) =>
-    update({
-      q: next !== "chart" ? scope.query : shown === "chart" ? query : writeStats(query, FIRST_CHART[signal]),
-      as: next === "patterns" || next === "latency" ? next : undefined,
-      row: undefined,
-    });
+    editSearch(
+      (text) =>
+        next !== "chart" ? rowsQuery(text) : rowsQuery(text) !== text ? text : writeStats(text, FIRST_CHART[signal]),
+      { as: next === "patterns" || next === "latency" ? next : undefined },
+    );
 
   const columns = useMemo(() => params.columns?.split("\t") ?? [], [params.columns]);
   const toggleColumn = (name: string) =>
     amend({ columns: (columns.includes(name) ? columns.filter((it) => it !== name) : [...columns, name]).join("\t") });
+  const pin = results.shown && pinnedTo(results.shown, params);
   const narrow = (added: string, also?: Params) =>
-    update({ ...also, filters: writeFilters(withFilter(filters, added)), row: undefined });
+    update({ ...(!isLive && pin), ...also, filters: writeFilters(withFilter(filters, added)), row: undefined });
   const submit = (text: string) => {
     const traceId = asTraceId(text);
+    setUnsent(signal, undefined);
     if (traceId) navigate(traceRoute(traceId));
-    else if (text === query) refresh();
-    else update({ q: text, row: undefined });
+    else askAgain(text === query ? {} : { q: text, row: undefined });
   };
 
   const selected = useMemo(() => (params.row ? findRow(rows, params.row) : -1), [rows, params.row]);
   const select = (index: number) => rows[index] && amend({ row: rowKey(rows, index) });
 
   const spike = useMemo(() => {
-    const [from, to] = params.spike?.split("_") ?? [];
-    const interval = from && to && resolve({ from, to }, Date.now());
-    return interval && interval.fromMs < interval.toMs ? interval : undefined;
+    const range = readRange(params.spike);
+    const interval = range && resolve(range, Date.now());
+    return interval && interval.fromMs < interval.toMs ? { range, interval } : undefined;
   }, [params.spike]);
   const showsSuspects = Boolean(spike && params.why);
   const band = signal === "spans" ? readBand(params.slow) : undefined;
-  const compare = (interval?: Interval, asSuspects = showsSuspects || !spike, band?: Band) =>
+  const compareRange = (selection?: Range, asSuspects = showsSuspects || !spike, band?: Band) =>
     update({
+      ...(isLive && selection && { ...pin, live: undefined }),
       slow: band?.join("_"),
-      spike: interval && Object.values(absolute(interval)).join("_"),
-      why: interval && asSuspects ? "1" : undefined,
-      live: undefined,
+      spike: selection && writeRange(selection),
+      why: selection && asSuspects ? "1" : undefined,
       row: undefined,
     });
+  const compare = (interval?: Interval, asSuspects?: boolean, band?: Band) =>
+    compareRange(interval && within(interval, results.shown ?? counts ?? {}), asSuspects, band);
   const suggestedSpike = counts && findSpikes(counts)[0];
   const togglePanel = (asSuspects: boolean) =>
-    compare(spike && asSuspects === showsSuspects ? undefined : (spike ?? suggestedSpike), asSuspects);
-  const toggleLive = () =>
-    update(
-      isLive
-        ? { live: undefined }
-        : { live: "1", spike: undefined, ...(range.to !== "now" && { from: "now-15m", to: undefined }) },
-    );
+    spike
+      ? compareRange(asSuspects === showsSuspects ? undefined : spike.range, asSuspects)
+      : compare(suggestedSpike, asSuspects);
+  const toggleLive = () => {
+    if (isLive) return update({ live: undefined });
+    const moving = unpinned(params);
+    const endsNow = rangeOf({ ...params, ...moving }).to === "now";
+    editSearch(unordered, {
+      ...moving,
+      live: "1",
+      spike: undefined,
+      ...(!endsNow && { from: "now-15m", to: undefined }),
+    });
+  };
 
   const goDown = () => select(selected + 1);
   const goUp = () => select(selected - 1);
@@ -121,7 +134,7 @@ export function Explore({ signal }: { signal: Signal }) {
     c: () => togglePanel(true),
     d: () => togglePanel(false),
     p: () => show(shown === "patterns" ? "rows" : "patterns"),
-    Escape: () => (params.row ? amend({ row: undefined }) : compare(undefined)),
+    Escape: () => (params.row ? amend({ row: undefined }) : spike && compare(undefined)),
   });
 
   const failure = pages.data ? null : pages.error;
@@ -135,7 +148,7 @@ export function Explore({ signal }: { signal: Signal }) {
           isBusy={pages.isFetching}
           onSubmit={submit}
         />
-        <RangeTools range={range} resolved={pinned}>
+        <RangeTools shown={results.shown} now={isLive ? undefined : first?.stats.now}>
           <button aria-label="Live" aria-pressed={isLive} title="Live tail (l)" onClick={toggleLive}>
             {isLive ? <i className="pulse" /> : <Icon name="play" />}
             <span className="wide-only">Live</span>
@@ -144,6 +157,7 @@ export function Explore({ signal }: { signal: Signal }) {
       </div>
       <Filters filters={filters} />
       <Caveats answers={answers} />
+      {!isLive && <Expired asked={snapshot} answer={first} />}
       {failure ? (
         <Refusal query={scope.query} error={failure} />
       ) : !pages.data && !searching ? (
@@ -192,7 +206,7 @@ export function Explore({ signal }: { signal: Signal }) {
               {histogram.error ? (
                 <Failure error={histogram.error} />
               ) : counts ? (
-                <Histogram counts={counts} marked={spike} onCompare={compare} />
+                <Histogram counts={counts} marked={spike?.interval} onCompare={compare} />
               ) : (
                 <Loading>Counting</Loading>
               )}
@@ -202,7 +216,7 @@ export function Explore({ signal }: { signal: Signal }) {
               <SoFar preview={searching} />
               <span className="grow" />
               {shown === "rows" && !searching && rows.length > 0 && (
-                <RowTools signal={signal} query={query} rows={rows} isPartial={answers.some((it) => it?.partial)} />
+                <RowTools signal={signal} query={query} results={results} />
               )}
             </div>
             {isLive && shown !== "rows" && (
@@ -219,7 +233,7 @@ export function Explore({ signal }: { signal: Signal }) {
                 <Heatmap
                   scope={pinned}
                   counts={histogram.isPlaceholderData ? undefined : histogram.data}
-                  marked={spike && [spike, band]}
+                  marked={spike && [spike.interval, band]}
                   onSelect={(interval, band) => compare(interval, true, band)}
                 />
               ) : shown === "chart" ? (
@@ -259,7 +273,7 @@ export function Explore({ signal }: { signal: Signal }) {
               <SpikePanel
                 scope={pinned}
                 counts={counts}
-                spike={spike}
+                spike={spike.range}
                 band={band}
                 showsSuspects={showsSuspects}
                 onNarrow={narrow}
@@ -300,10 +314,10 @@ function StatusBar(props: { results: Results; isLive: boolean; isComparing: bool
         {first &&
           counts &&
           !isLive &&
-          `${duration(counts.step_ms * 1e6)} a bar. ${isComparing ? "Drag to compare another stretch." : "Drag to zoom; hold Shift to compare."}`}
+          `${duration(counts.step_ms * 1e6)} a bar. ${isComparing ? "Drag to compare another stretch." : "Click or drag to zoom; hold Shift to compare."}`}
       </span>
       {sql && (
-        <Link to={{ view: "sql", params: { sql } }}>
+        <Link to={{ view: "sql", params: { sql, snapshot: first?.snapshot.toString() } }}>
           {shown === "patterns" || shown === "latency" ? "Open the rows in SQL" : "Open in SQL"}
         </Link>
       )}

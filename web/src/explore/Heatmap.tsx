@@ -11,7 +11,7 @@ import { paint } from "../ui/colors";
 import { Caveats, SoFar } from "../ui/Cost";
 import { Failure, Loading } from "../ui/Notice";
 import { compact, whole } from "../ui/numbers";
-import { DRAG_MIN_PX, Plot } from "../ui/Plot";
+import { Plot } from "../ui/Plot";
 import { cellAt, regionOf, toHeat, type Band, type Heat } from "./heat";
 import { useTable } from "./results";
 
@@ -61,13 +61,6 @@ function Cells({ heat, peak, marked, onSelect }: { heat: Heat; peak: number } & 
   const zone = timeZone.use();
   const { startMs, stepMs, columns, edges, cells } = heat;
   const data = useMemo((): uPlot.AlignedData => [[startMs], [0]], [heat]);
-  const finishDrag = (plot: uPlot) => {
-    const { left, top, width, height } = plot.select;
-    plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
-    if (Math.max(width, height) < DRAG_MIN_PX) return;
-    const interval = { fromMs: plot.posToVal(left, "x"), toMs: plot.posToVal(left + width, "x") };
-    onSelect(...regionOf(heat, interval, plot.posToVal(top + height, "y"), plot.posToVal(top, "y")));
-  };
   const tip = (ms: number, _: number, height: number) => {
     const { column, row } = cellAt(heat, ms, height);
     return (
@@ -94,6 +87,7 @@ function Cells({ heat, peak, marked, onSelect }: { heat: Heat; peak: number } & 
       format={(row) => duration(edges[row] ?? 0)}
       ticks={labelled}
       tip={tip}
+      onSelect={({ interval, values }) => onSelect(...regionOf(heat, interval, ...values))}
       options={() => ({
         series: [{}, { paths: () => null, points: { show: false } }],
         scales: {
@@ -101,7 +95,7 @@ function Cells({ heat, peak, marked, onSelect }: { heat: Heat; peak: number } & 
           y: { range: () => [0, edges.length - 1] },
         },
         cursor: { x: false, y: false, points: { show: false }, drag: { x: true, y: true, setScale: false } },
-        hooks: { draw: [(plot) => draw(plot, heat, peak, marked)], setSelect: [finishDrag] },
+        hooks: { draw: [(plot) => draw(plot, heat, peak, marked)] },
       })}
     />
   );

@@ -6,6 +6,7 @@ import { fullTime, timeZone } from "../time/format";
 import { absolute } from "../time/range";
 import { Loading } from "../ui/Notice";
 import { changed, Link } from "../url/navigation";
+import { fixedTo } from "../url/pin";
 
 /** Around a match that lies outside the range. */
 const MARGIN_MS = 30 * 60_000;
@@ -20,7 +21,7 @@ export function Hints({ scope }: { scope?: api.Scope }) {
   if (isFetching) return <Loading>Looking for the reason</Loading>;
   return data?.hints.map(({ reason, query, signal, time }) => {
     const ms = time && Date.parse(time);
-    const change = ms ? absolute({ fromMs: ms - MARGIN_MS, toMs: ms + MARGIN_MS }) : { q: query };
+    const change = ms ? fixedTo(absolute({ fromMs: ms - MARGIN_MS, toMs: ms + MARGIN_MS })) : { q: query };
     return (
       <div className="hint" key={reason}>
         <p>{reason.split("`").map((part, index) => (index % 2 ? <code key={index}>{part}</code> : part))}</p>

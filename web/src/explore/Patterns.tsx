@@ -13,7 +13,9 @@ import { percent, plural, whole } from "../ui/numbers";
 import { Sparkline } from "../ui/Sparkline";
 import type { Params } from "../url/route";
 
-const PATTERNS_MAX = 300;
+/** The most that the server lists. All are fetched, so that the filters and the export miss none. */
+const PATTERNS_MAX = 10_000;
+const DRAWN_AT_ONCE = 300;
 const FILTERS = {
   All: () => true,
   "New or vanished": (pattern: api.Pattern) => pattern.change !== null,
@@ -34,15 +36,18 @@ export function Patterns({ scope, elapsed, onNarrow }: Props) {
     queryFn: scope ? ({ signal }) => api.patterns({ ...scope, limit: PATTERNS_MAX }, signal, report) : skipToken,
   });
   const [filter, setFilter] = useState<keyof typeof FILTERS>("All");
+  const [drawn, setDrawn] = useState(DRAWN_AT_ONCE);
   const data = exact ?? soFar;
   if (error) return <Failure error={error} />;
   if (!data) return <Loading>Grouping</Loading>;
-  const rows = data.patterns.map(({ pattern, count, errors, change }) => [pattern, count, errors, change]);
-  const table = {
+  const passing = data.patterns.filter(FILTERS[filter]);
+  const isCut = data.only_commonest || data.distinct > data.patterns.length;
+  const table = () => ({
     columns: ["pattern", "count", "errors", "change"],
     types: ["text", "integer", "integer", "text"],
-    rows,
-  };
+    rows: passing.map(({ pattern, count, errors, change }) => [pattern, count, errors, change]),
+    isCut,
+  });
   return (
     <>
       <Caveats answers={[exact]} />
@@ -55,18 +60,20 @@ export function Patterns({ scope, elapsed, onNarrow }: Props) {
             onClick={() => setFilter(name as typeof filter)}
           >
             {name} {whole(data.patterns.filter(passes).length)}
+            {isCut && "+"}
           </button>
         ))}
         <SoFar preview={exact ? undefined : soFar} />
         <span className="grow clip muted number">
           {data.only_commonest
             ? "Found in a sample, and counted in all rows. Narrow the search to see rare ones."
-            : data.distinct > data.patterns.length && `of ${plural(data.distinct, "pattern")}`}
+            : isCut &&
+              `Only the ${whole(data.patterns.length)} commonest of ${plural(data.distinct, "pattern")}. Narrow the search to see the rest.`}
         </span>
-        <ExportButton table={exact && (() => table)} isPartial={data.partial} />
+        <ExportButton table={exact && table} isPartial={data.partial} />
       </div>
       <div className="scrolls" role="list" aria-label="Patterns">
-        {data.patterns.filter(FILTERS[filter]).map(({ pattern, count, errors, counts, change, term }) => (
+        {passing.slice(0, drawn).map(({ pattern, count, errors, counts, change, term }) => (
           <div className="pattern" role="listitem" key={pattern}>
             <button className="quiet grow" title="Show these rows" onClick={() => onNarrow(term, { as: undefined })}>
               <b className="number">{whole(count)}</b>
@@ -89,6 +96,14 @@ export function Patterns({ scope, elapsed, onNarrow }: Props) {
             />
           </div>
         ))}
+        {passing.length > drawn && (
+          <p className="list-end">
+            The first {whole(drawn)} of {whole(passing.length)}.{" "}
+            <button className="small" onClick={() => setDrawn(2 * drawn)}>
+              Show more
+            </button>
+          </p>
+        )}
       </div>
     </>
   );

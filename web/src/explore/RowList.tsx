@@ -1,17 +1,21 @@
 import { memo, useMemo } from "react";
 import type { Row, Signal } from "../api/search";
-import { withoutSource } from "../records/filters";
+import { nameInSteps, withoutSource } from "../records/filters";
 import { highlighter } from "../records/query";
 import { parsedNames, severityOf, valueOf } from "../records/row";
 import { Severity } from "../records/Severity";
+import { hasLimit, readSort } from "../records/steps";
+import { SortHeader } from "../table/sorting";
 import { clock, day, duration, timeZone, type Zone } from "../time/format";
 import { Failure } from "../ui/Notice";
 import { cssShare, whole } from "../ui/numbers";
 import { VirtualList } from "../ui/VirtualList";
 import { ROWS_MAX, type Results } from "./results";
+import { sortRows } from "./RowTools";
 
 /** More than the widest screen shows. A body may be a megabyte. */
 const TEXT_SHOWN_MAX = 600;
+const LARGEST_FIRST = ["time", "level", "duration"];
 
 interface Props {
   signal: Signal;
@@ -30,18 +34,23 @@ export function RowList({ signal, query, results, columns: chosen, wraps, select
   const columns = useMemo(() => [...new Set([...parsed.split("\t").filter(Boolean), ...chosen])], [parsed, chosen]);
   const highlight = useMemo(() => highlighter(query), [query]);
   const mayLoad = showsHistory && pages.hasNextPage && !pages.isFetching && !pages.error;
+  const sorting = {
+    order: readSort(query) || "-time",
+    onSort: (order: string) => sortRows(order === "-time" ? "" : order),
+  };
+  const heading = (name: string, className: string, text: string) => (
+    <SortHeader key={name} {...{ name, className, ...sorting }} descendsFirst={LARGEST_FIRST.includes(name)}>
+      {text}
+    </SortHeader>
+  );
   const header = (
     <>
-      <span className="time">Time ({zone === "utc" ? "UTC" : "local"})</span>
-      <span className="severity">{signal === "logs" ? "Level" : "Status"}</span>
-      <span className="service">Service</span>
-      {columns.map((name) => (
-        <span key={name} className="extra clip" title={name}>
-          {withoutSource(name)}
-        </span>
-      ))}
-      <span className="grow">{signal === "logs" ? "Message" : "Name"}</span>
-      {signal === "spans" && <span className="duration">Duration</span>}
+      {heading("time", "time", `Time (${zone === "utc" ? "UTC" : "local"})`)}
+      {signal === "logs" ? heading("level", "severity", "Level") : heading("status", "severity", "Status")}
+      {heading("service", "service", "Service")}
+      {columns.map((name) => heading(nameInSteps(name), "extra", withoutSource(name)))}
+      {signal === "logs" ? heading("body", "grow", "Message") : heading("name", "grow", "Name")}
+      {signal === "spans" && heading("duration", "duration", "Duration")}
     </>
   );
   return (
@@ -50,7 +59,7 @@ export function RowList({ signal, query, results, columns: chosen, wraps, select
       count={rows.length}
       wraps={wraps}
       header={header}
-      footer={pages.error ? <Failure error={pages.error} /> : <p className="list-end">{ending(results)}</p>}
+      footer={pages.error ? <Failure error={pages.error} /> : <p className="list-end">{ending(results, query)}</p>}
       active={{ key: rows[selected], index: selected }}
       prepended={tail.received}
       onNearEnd={mayLoad ? pages.fetchNextPage : undefined}
@@ -70,13 +79,16 @@ export function RowList({ signal, query, results, columns: chosen, wraps, select
   );
 }
 
-function ending({ rows, pages, searching, showsHistory }: Results): string {
+function ending({ rows, pages, searching, showsHistory, histogram }: Results, query: string): string {
   if (searching)
     return rows.length > 0 ? "Still searching. Newer rows may yet be found." : "Nothing so far. Still searching.";
   if (!showsHistory) return `A live tail keeps the last ${whole(rows.length)} rows. Stop it to go further back.`;
   if (pages.hasNextPage) return "Loading more";
   if (pages.data?.pages.at(-1)?.next)
     return `These are the first ${whole(ROWS_MAX)}. Drag over the histogram to see others.`;
+  const total = histogram.isPlaceholderData ? undefined : histogram.data?.total;
+  if (hasLimit(query) && total !== rows.length)
+    return `These are the first ${whole(rows.length)}${total ? ` of ${whole(total)}` : ""}, as the limit step asks.`;
   return rows.length > 0 ? "That is all in this range." : "Waiting for records. They will appear here as they arrive.";
 }
 

@@ -1,9 +1,11 @@
-import type { Row, Signal } from "../api/search";
+import type { Signal } from "../api/search";
 import { readSort, writeSort } from "../records/steps";
 import { ExportButton } from "../table/ExportButton";
 import { Choice } from "../ui/Choice";
-import { plural } from "../ui/numbers";
-import { amend, update, useRoute } from "../url/navigation";
+import { whole } from "../ui/numbers";
+import { amend, editSearch, useRoute } from "../url/navigation";
+import { allRows, EXPORT_ROWS_MAX } from "./export";
+import type { Results } from "./results";
 
 const ORDERS: [string, string][] = [
   ["", "Newest"],
@@ -11,22 +13,19 @@ const ORDERS: [string, string][] = [
   ["-duration", "Slowest"],
 ];
 
+/** The server sorts, since the browser has only the first rows. */
+export const sortRows = (order: string) => editSearch((text) => writeSort(text, order), { live: undefined });
+
 /** The order of the rows, whether they wrap, and their export. */
-export function RowTools(props: { signal: Signal; query: string; rows: Row[]; isPartial?: boolean }) {
-  const { signal, query, rows, isPartial } = props;
+export function RowTools({ signal, query, results: { shown } }: { signal: Signal; query: string; results: Results }) {
   const { params } = useRoute();
-  const table = () => {
-    const columns = Object.keys(rows[0] ?? {}) as (keyof Row)[];
-    const types = columns.map((name) => (name === "duration_ns" ? "integer" : "text"));
-    return { columns, types, rows: rows.map((row) => columns.map((name) => row[name])) };
-  };
   return (
     <>
       <Choice
         label="Order"
         value={readSort(query)}
         options={ORDERS.slice(0, signal === "spans" ? 3 : 2)}
-        onChange={(order) => update({ q: writeSort(query, order), live: undefined, row: undefined })}
+        onChange={sortRows}
       />
       <button
         className="small wide-only roomy-only"
@@ -35,7 +34,10 @@ export function RowTools(props: { signal: Signal; query: string; rows: Row[]; is
       >
         Wrap
       </button>
-      <ExportButton table={table} isPartial={isPartial} title={`The ${plural(rows.length, "row")} loaded so far`} />
+      <ExportButton
+        table={shown && ((stop) => allRows(shown, stop))}
+        title={`Every row of this search, up to ${whole(EXPORT_ROWS_MAX)}`}
+      />
     </>
   );
 }

@@ -1,11 +1,12 @@
 import { skipToken, useQuery } from "@tanstack/react-query";
-import { useEffect, useLayoutEffect, useRef, useState, type KeyboardEvent } from "react";
+import { useLayoutEffect, useRef, useState, type KeyboardEvent } from "react";
 import { pause, TYPING_PAUSE_MS } from "../api/request";
 import * as api from "../api/search";
 import { draftAt, spellValue, type Draft } from "../records/query";
 import { Icon } from "../ui/Icon";
 import { compact } from "../ui/numbers";
 import { useShortcuts } from "../ui/shortcuts";
+import { setUnsent, useUnsent } from "../url/unsent";
 import { UNHELPFUL } from "./FieldList";
 
 const SUGGESTIONS_MAX = 10;
@@ -61,11 +62,11 @@ interface Props {
 
 export function SearchBox({ scope, fields, isBusy, onSubmit }: Props) {
   const input = useRef<HTMLInputElement>(null);
-  const [text, setText] = useState(scope.query);
+  const text = useUnsent().q ?? scope.query;
+  const isSent = text.trim() === scope.query.trim();
   const [draft, setDraft] = useState<Draft>();
   const [chosen, setChosen] = useState(-1);
   const suggestions = useSuggestions(scope, fields, draft);
-  useEffect(() => setText(scope.query), [scope.query]);
   useShortcuts({ "/": () => input.current!.focus() });
 
   const caretToSet = useRef<number>(null);
@@ -75,7 +76,7 @@ export function SearchBox({ scope, fields, isBusy, onSubmit }: Props) {
   });
 
   const edit = (next: string, caret: number) => {
-    setText(next);
+    setUnsent(scope.signal, next === scope.query ? undefined : next);
     setDraft(draftAt(next, caret));
     setChosen(-1);
   };
@@ -100,7 +101,7 @@ export function SearchBox({ scope, fields, isBusy, onSubmit }: Props) {
   };
 
   return (
-    <div className="search-box">
+    <div className={isSent ? "search-box" : "search-box unsent"}>
       {isBusy ? <span className="spinner" /> : <Icon name="search" />}
       <input
         ref={input}
@@ -119,7 +120,10 @@ export function SearchBox({ scope, fields, isBusy, onSubmit }: Props) {
         onBlur={() => setDraft(undefined)}
         onKeyDown={onKeyDown}
       />
-      <kbd>{text.trim() === scope.query ? "/" : "Enter"}</kbd>
+      <span className="search-keys">
+        {!isSent && <span className="kind">Not searched yet</span>}
+        <kbd>{isSent ? "/" : "Enter"}</kbd>
+      </span>
       {suggestions.length > 0 && (
         <div className="popover" id="suggestions" role="listbox" onMouseDown={(event) => event.preventDefault()}>
           {suggestions.map((suggestion, index) => (

@@ -5,10 +5,12 @@ import { findSpikes } from "../overview/counts";
 import { setRange } from "../overview/RangeTools";
 import { filtersOf, withFilter, writeFilters } from "../records/filters";
 import { clock, duration, period, timeZone } from "../time/format";
-import { absolute, type Interval } from "../time/range";
+import { resolve, within, type Interval, type Range } from "../time/range";
 import { Choice } from "../ui/Choice";
 import { IconButton } from "../ui/Icon";
 import { update, useRoute } from "../url/navigation";
+import { writeRange } from "../url/pin";
+import type { Params } from "../url/route";
 import { Difference } from "./Difference";
 import { bandTerms, type Band } from "./heat";
 import { Suspects } from "./Suspects";
@@ -17,7 +19,7 @@ interface Props {
   /** The whole chart, which less the spike is the baseline. Undefined until its snapshot is known. */
   scope?: Scope;
   counts?: Counts;
-  spike: Interval;
+  spike: Range;
   /** Of a region of the heat map. */
   band?: Band;
   showsSuspects: boolean;
@@ -31,17 +33,15 @@ export function SpikePanel({ scope, counts, spike, band, showsSuspects, onNarrow
   const spikes = counts ? findSpikes(counts).sort((a, b) => a.fromMs - b.fromMs) : [];
   const name = ({ fromMs, toMs }: Interval) =>
     counts!.step_ms < 300_000 ? `Spike at ${clock(fromMs, zone, 60_000)}` : period(fromMs, toMs, zone);
+  const zoom = (also?: Params) => setRange({ ...spike, snapshot: scope?.snapshot }, also);
   const showRows = (band: Band) =>
-    setRange(absolute(spike), {
-      filters: writeFilters(withFilter(filtersOf(params), bandTerms(band))),
-      exact: "1",
-      as: undefined,
-    });
+    zoom({ filters: writeFilters(withFilter(filtersOf(params), bandTerms(band))), as: undefined });
+  const { fromMs, toMs } = resolve(spike, Date.now());
   return (
     <aside className="side-panel difference" aria-label={title}>
       <header className="bar">
-        <h2 className="grow clip">{period(spike.fromMs, spike.toMs, zone)}</h2>
-        <button className="small" onClick={() => setRange(absolute(spike))}>
+        <h2 className="grow clip">{period(fromMs, toMs, zone)}</h2>
+        <button className="small" onClick={() => zoom()}>
           Zoom in
         </button>
         <IconButton className="quiet small" icon="close" label="Close" shortcut="Esc" onClick={() => onCompare()} />
@@ -62,7 +62,7 @@ export function SpikePanel({ scope, counts, spike, band, showsSuspects, onNarrow
             <button
               key={other.fromMs}
               className="small"
-              aria-pressed={other.fromMs === spike.fromMs && other.toMs === spike.toMs}
+              aria-pressed={writeRange(within(other, counts!)) === writeRange(spike)}
               onClick={() => onCompare(other)}
             >
               {name(other)}

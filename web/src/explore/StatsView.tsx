@@ -3,19 +3,24 @@
 import { useMemo } from "react";
 import { ApiError } from "../api/request";
 import type * as api from "../api/search";
-import { readStats, withAllGroups, writeStats, type SimpleStats } from "../records/steps";
+import { nameInSteps } from "../records/filters";
+import { spellName } from "../records/query";
+import { readSort, readStats, rowsQuery, withAllGroups, writeStats, type SimpleStats } from "../records/steps";
 import { ExportButton } from "../table/ExportButton";
 import { ResultChart } from "../table/ResultChart";
 import { ResultTable } from "../table/ResultTable";
 import { beside } from "../table/beside";
+import { useSorted, type Sorting } from "../table/sorting";
 import { absolute, type Interval } from "../time/range";
 import { Choice } from "../ui/Choice";
 import { Caveats, SoFar } from "../ui/Cost";
 import { Loading, Notice } from "../ui/Notice";
 import { whole } from "../ui/numbers";
-import { amend, update, useRoute } from "../url/navigation";
+import { amend, editSearch, useRoute } from "../url/navigation";
+import { allRows } from "./export";
 import { Refusal } from "./Refusal";
 import { useTable } from "./results";
+import { sortRows } from "./RowTools";
 
 const WEEK_MS = 7 * 86_400_000;
 const MEASURES = ["count", "distinct", "sum", "avg", "min", "max", "p50", "p95", "p99"];
@@ -47,7 +52,9 @@ export function StatsView({ scope, now, elapsed, query, fields, onCompare }: Pro
     () => (now.data && then.data?.rows.length ? beside(now.data, then.data, WEEK_MS) : undefined),
     [now.data, then.data],
   );
-  const table = joined ?? shown;
+  // Only the server can sort rows of which the table has just the first, and only it can give the rest.
+  const isCut = Boolean(shown?.more);
+  const { table = shown, ...inBrowser } = useSorted(isCut ? undefined : (joined ?? shown));
   const isChart = !params.grid && Boolean(shown?.roles?.some((role) => role === "time" || role === "group"));
   const remark =
     params.week && scope && !scope.to
@@ -60,13 +67,17 @@ export function StatsView({ scope, now, elapsed, query, fields, onCompare }: Pro
             ? "Last week cannot be set beside this. That takes a stats step, all its groups, and steps of time that divide a week."
             : !joined.all_groups && "Last week is shown only for the groups that the steps keep this week.";
   const [stats, error] = [readStats(query), now.error ?? (lacksLine ? null : then.error)];
+  // A step that has been typed over, and that the controls cannot show, is sent as it is.
+  const change = (changes: Partial<SimpleStats>) =>
+    editSearch((text) => {
+      const typed = readStats(text);
+      return typed || rowsQuery(text) === text ? writeStats(text, { ...(typed ?? stats!), ...changes }) : text;
+    });
   return (
     <>
       <Caveats answers={[now.data, then.data]} />
       <div className="bar result-tools">
-        {stats && (
-          <Controls stats={stats} fields={fields} onChange={(next) => update({ q: writeStats(query, next) })} />
-        )}
+        {stats && <Controls stats={stats} fields={fields} onChange={change} />}
         <SoFar preview={now.preview} />
         <span className="grow clip muted">{now.data?.more && `The first ${whole(now.data.rows.length)} rows.`}</span>
         <button
@@ -85,7 +96,10 @@ export function StatsView({ scope, now, elapsed, query, fields, onCompare }: Pro
           ]}
           onChange={(grid) => amend({ grid })}
         />
-        <ExportButton table={now.data && (() => table!)} isPartial={now.data?.partial || then.data?.partial} />
+        <ExportButton
+          table={now.data && ((stop) => (isCut ? allRows(scope!, stop) : table!))}
+          isPartial={now.data?.partial || then.data?.partial}
+        />
       </div>
       {remark && <p className="aside">{remark}</p>}
       {error ? (
@@ -97,13 +111,22 @@ export function StatsView({ scope, now, elapsed, query, fields, onCompare }: Pro
       ) : isChart ? (
         <ResultChart table={table} elapsed={elapsed} onSelect={onCompare} />
       ) : (
-        <ResultTable table={table} />
+        <ResultTable table={table} {...(isCut ? onServer(query, table.columns) : inBrowser)} />
       )}
     </>
   );
 }
 
-function Controls(props: { stats: SimpleStats; fields: api.Field[]; onChange(stats: SimpleStats): void }) {
+/** Sorts a table of rows by a `sort` step. */
+function onServer(query: string, columns: string[]): Sorting {
+  const orders = columns.flatMap((name) => ["", "-"].map((sign) => [sign + name, sign + nameInSteps(spellName(name))]));
+  return {
+    order: orders.find(([, step]) => step === readSort(query))?.[0] ?? "",
+    onSort: (order) => sortRows(orders.find(([name]) => name === order)?.[1] ?? ""),
+  };
+}
+
+function Controls(props: { stats: SimpleStats; fields: api.Field[]; onChange(changes: Partial<SimpleStats>): void }) {
   const { stats, fields, onChange } = props;
   const spelt = ({ name, source }: api.Field) =>
     source === "column" ? name.replace(/^duration_ns$/, "duration") : name === "time" ? `${source}.time` : name;
@@ -113,7 +136,7 @@ function Controls(props: { stats: SimpleStats; fields: api.Field[]; onChange(sta
   const choices = (measure: string) => (measure === "distinct" ? names : numbers);
   const setMeasure = (measure: string) => {
     const of = choices(measure).includes(stats.of) ? stats.of : (choices(measure)[0] ?? "duration");
-    onChange({ ...stats, measure, of: measure === "count" ? "" : of });
+    onChange({ measure, of: measure === "count" ? "" : of });
   };
   return (
     <>
@@ -125,21 +148,16 @@ function Controls(props: { stats: SimpleStats; fields: api.Field[]; onChange(sta
             label="Of"
             value={stats.of}
             options={choices(stats.measure)}
-            onChange={(of) => onChange({ ...stats, of })}
+            onChange={(of) => onChange({ measure: stats.measure, of })}
           />
         </>
       )}
       by
-      <Select
-        label="By"
-        value={stats.by}
-        options={["", "pattern", ...names]}
-        onChange={(by) => onChange({ ...stats, by })}
-      />
+      <Select label="By" value={stats.by} options={["", "pattern", ...names]} onChange={(by) => onChange({ by })} />
       <button
         className="small"
         aria-pressed={Boolean(stats.time)}
-        onClick={() => onChange({ ...stats, time: stats.time ? "" : "time()" })}
+        onClick={() => onChange({ time: stats.time ? "" : "time()" })}
       >
         Over time
       </button>

@@ -2,7 +2,8 @@
 
 import { skipToken, useQuery } from "@tanstack/react-query";
 import * as api from "../api/search";
-import { absolute, type Interval } from "../time/range";
+import { rowsRoute } from "../records/filters";
+import type { Range } from "../time/range";
 import { Caveats, Cost } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
 import { Failure, Loading, Notice } from "../ui/Notice";
@@ -22,9 +23,9 @@ const KINDS: Record<api.Evidence["kind"], string> = {
 };
 
 /** `scope` is the whole chart, which less the spike is the baseline. With a `band`, only such spans' traces are selected. */
-export function Suspects({ scope, spike, band }: { scope?: api.Scope; spike: Interval; band?: Band }) {
+export function Suspects({ scope, spike, band }: { scope?: api.Scope; spike: Range; band?: Band }) {
   const request = scope && {
-    ...api.compared(scope, absolute(spike)),
+    ...api.compared(scope, spike),
     ...(band && { filters: [...(scope.filters ?? []), bandTerms(band)], only_matching: true }),
   };
   const { data, error } = useQuery({
@@ -92,11 +93,7 @@ function Evidence({ service, evidence, scope }: { service: string; evidence: api
             Example trace
           </Link>
         )}
-        <Link
-          className="button small"
-          title={query}
-          to={{ view: signal, params: { q: query, from: scope.from, to: scope.to } }}
-        >
+        <Link className="button small" title={query} to={rowsRoute({ ...scope, signal, query, filters: [] })}>
           <Icon name="lines" />
           Show the {signal}
         </Link>

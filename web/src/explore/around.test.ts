@@ -14,11 +14,10 @@ const rowsOf = (...sizes: number[]) =>
     }),
   );
 
-/** As the server does, it gives the rows of one time in one order, whichever way it goes. */
 const around = (stored: Row[], row: Row) =>
   readAround(row, async ({ from, to, order, limit }) => {
     const rows = stored.filter(({ time }) => time >= from! && time < to!);
-    if (order === "newest") rows.sort((a, b) => b.time.localeCompare(a.time));
+    if (order === "newest") rows.reverse();
     return { rows: rows.slice(0, limit), next: rows.length > limit ? "more" : null } as Page;
   });
 

@@ -1,7 +1,7 @@
 // The rows of one process next to a given row, without a gap, in the order of a search for the oldest first.
 //
-// Rows that share a time are in one order whichever way a search goes. So a page of the newest may end with the first
-// rows of a time, where those next to the later ones are the last, and such a time is read whole.
+// Rows that share a time stay in the server's order. So a search for the newest only finds how far back to go, and
+// every row that is shown comes from a search for the oldest.
 
 import type { Page, Row, Scope } from "../api/search";
 import { only } from "../records/filters";
@@ -23,9 +23,9 @@ export async function readAround(row: Row, search: Search) {
     answers.push(page);
     return page;
   };
-  const readTime = (time: string) => read(toNanos(time), toNanos(time) + 1n, "oldest", SAME_TIME_ROWS_MAX);
 
-  const [nanos, same] = [toNanos(row.time), await readTime(row.time)];
+  const nanos = toNanos(row.time);
+  const same = await read(nanos, nanos + 1n, "oldest", SAME_TIME_ROWS_MAX);
   const found = findRow(same.rows, rowKey([row], 0));
   if (found < 0 && same.next) return { answers, rows: [row], current: 0, isCut: true };
   // A row that a tail has just brought may be newer than this node's snapshot.
@@ -36,14 +36,14 @@ export async function readAround(row: Row, search: Search) {
     before.length < ROWS_EACH_WAY ? read(nanos - REACH_NANOS, nanos, "newest", ROWS_EACH_WAY) : undefined,
     after.length < ROWS_EACH_WAY && !isCut ? read(nanos + 1n, nanos + REACH_NANOS, "oldest", ROWS_EACH_WAY) : undefined,
   ]);
-  let older = earlier?.rows.toSorted((a, b) => Number(a.time > b.time) - Number(a.time < b.time)) ?? [];
-  if (earlier?.next && older[0]) {
-    const oldest = older[0].time;
-    const whole = await readTime(oldest);
-    isCut ||= whole.next !== null;
-    older = [...(whole.next === null ? whole.rows : []), ...older.filter(({ time }) => time !== oldest)];
+  const start = earlier?.rows.at(-1)?.time;
+  let older = start ? await read(toNanos(start), nanos, "oldest", SAME_TIME_ROWS_MAX) : undefined;
+  if (start && older?.next) {
+    // Too many share the first time to reach its last rows.
+    isCut = true;
+    older = toNanos(start) + 1n < nanos ? await read(toNanos(start) + 1n, nanos, "oldest", ROWS_EACH_WAY) : undefined;
   }
-  before = [...older, ...before].slice(-ROWS_EACH_WAY);
+  before = [...(older?.rows ?? []), ...before].slice(-ROWS_EACH_WAY);
   after = [...after, ...(later?.rows ?? [])].slice(0, ROWS_EACH_WAY);
   return { answers, rows: [...before, row, ...after], current: before.length, isCut };
 }

@@ -4,9 +4,10 @@
 import { keepPreviousData, skipToken, useInfiniteQuery, useQuery } from "@tanstack/react-query";
 import { useMemo } from "react";
 import { usePreview } from "../api/preview";
+import { orNewest } from "../api/request";
 import * as api from "../api/search";
 import { advance } from "../overview/counts";
-import { mayRound } from "../time/range";
+import { fromNanos, toNanos } from "../time/format";
 import { refreshes } from "../url/route";
 import { useTail } from "./tail";
 
@@ -20,19 +21,18 @@ const UNDRAWN_STEP_MS = 60_000;
 
 export type Results = ReturnType<typeof useResults>;
 
-/**
- * `typed` is the query with all its steps. Each new one gets a new snapshot, even if its rows are asked for alike.
- * Unless `isExact`, the server may widen the range to round times.
- */
-export function useResults(asked: api.Scope, typed: string, isLive: boolean, isExact: boolean) {
+/** `typed` is the query with all its steps. Each new one gets a new snapshot, unless `asked` names one. */
+export function useResults(asked: api.Scope, typed: string, isLive: boolean) {
   // A tail brings only what is stored later, so its first rows must include any that are stamped in the future.
-  const scope = isLive ? { ...asked, to: undefined } : { ...asked, round: !isExact && mayRound(asked) };
+  const scope = isLive ? { ...asked, to: undefined, snapshot: undefined } : asked;
   const round = refreshes.use();
   const [rowsSoFar, reportRows] = usePreview<api.Page>([scope, typed, round]);
   const pages = useInfiniteQuery({
     queryKey: ["rows", scope, typed, round],
     queryFn: ({ pageParam, signal }) =>
-      api.search({ ...scope, ...pageParam }, signal, pageParam.cursor ? undefined : reportRows),
+      pageParam.cursor
+        ? api.search({ ...scope, snapshot: undefined, ...pageParam }, signal)
+        : orNewest(scope, (it) => api.search({ ...(isLive ? it : api.rounded(it)), ...pageParam }, signal, reportRows)),
     initialPageParam: { limit: FIRST_PAGE_ROWS } as { limit: number; cursor?: string },
     getNextPageParam(last, all) {
       // Each page doubles what is there, so the further someone scrolls the less often they wait.
@@ -69,7 +69,10 @@ export function useResults(asked: api.Scope, typed: string, isLive: boolean, isE
   const slides = asked.from?.startsWith("now") ?? true;
   const preview = histogram.isFetching ? soFar : undefined;
   const counts = useMemo(
-    () => (counted && tail.last ? advance(counted, tail.arrivals, endMs, slides) : (preview ?? histogram.data)),
+    (): api.Counts | undefined =>
+      counted && tail.last
+        ? { ...advance(counted, tail.arrivals, endMs, slides), snapshot: tail.last.snapshot }
+        : (preview ?? histogram.data),
     [histogram.data, preview, tail.arrivals],
   );
 
@@ -83,7 +86,28 @@ export function useResults(asked: api.Scope, typed: string, isLive: boolean, isE
   const answers = first
     ? [...pages.data!.pages, counted, fields.isPlaceholderData ? undefined : fields.data, tail.last]
     : [];
-  return { pages, searching, first, pinned, rows, showsHistory, histogram, counts, preview, fields, tail, answers };
+  /** What the rows and the histogram are of at this moment. In Live, that moves on from `pinned`. */
+  const shown = useMemo(() => {
+    if (!isLive || !pinned) return pinned;
+    const { snapshot, stats } = tail.last ?? first!;
+    const newest = rows.reduce((latest, { time }) => (time > latest ? time : latest), stats.now);
+    return { ...pinned, from: (counted && counts?.from) ?? pinned.from, to: fromNanos(toNanos(newest) + 1n), snapshot };
+  }, [pinned, counts, rows]);
+  return {
+    pages,
+    searching,
+    first,
+    pinned,
+    shown,
+    rows,
+    showsHistory,
+    histogram,
+    counts,
+    preview,
+    fields,
+    tail,
+    answers,
+  };
 }
 
 /** The table of a query with steps, or what has been found of it so far. */

@@ -1,8 +1,8 @@
 // A live tail. The server's cursor is what makes it neither skip nor repeat: it moves only when an answer has arrived.
 
 import { useEffect, useState } from "react";
-import { ApiError, pause, type Answer } from "../api/request";
-import { tail, type Row, type Scope } from "../api/search";
+import { ApiError, pause } from "../api/request";
+import { tail, type Row, type Scope, type SearchAnswer } from "../api/search";
 import { tally, type Arrivals } from "../overview/counts";
 
 const ROWS_MAX = 50_000;
@@ -18,7 +18,7 @@ export interface Tail {
   /** More than `rows.length` once the oldest have been let go. */
   received: number;
   arrivals: Arrivals;
-  last?: Answer & { behind: boolean; to: string | null };
+  last?: SearchAnswer & { behind: boolean };
   /** The tail carries on by itself if this is retryable. */
   error?: ApiError;
 }

@@ -1,13 +1,13 @@
 import "./overview.css";
-import { useEffect, useMemo, useRef } from "react";
+import { useMemo } from "react";
 import uPlot from "uplot";
 import type { Counts, Signal } from "../api/search";
 import { period, timeZone } from "../time/format";
-import { absolute, type Interval } from "../time/range";
+import { within, type Interval } from "../time/range";
 import { paint } from "../ui/colors";
-import { compact, whole } from "../ui/numbers";
-import { DRAG_MIN_PX, Plot, Swatch } from "../ui/Plot";
-import { errorsOf, SEVERITIES, severityColor, sum, totalOf } from "./counts";
+import { compact, sum, whole } from "../ui/numbers";
+import { Plot, Swatch } from "../ui/Plot";
+import { errorsOf, SEVERITIES, severityColor, totalOf } from "./counts";
 import { setRange } from "./RangeTools";
 
 /** Errors are often 1% of a bar, where tripling cannot be seen. So they also get a lane above, on a scale of their own. */
@@ -21,7 +21,7 @@ interface Mark {
 
 interface Props {
   counts: Counts;
-  /** The stretch being compared. While there is one, a drag moves it and does not zoom. */
+  /** The stretch being compared. While there is one, a drag or a click moves it and does not zoom. */
   marked?: Interval;
   /** Moments to point out, such as releases. */
   marks?: Mark[];
@@ -40,16 +40,11 @@ export function Histogram({ counts, marked, marks = [], onCompare }: Props) {
 
   const hasLane = data[1].some((total, index) => total > errorsOf(buckets[index]!)) && buckets.some(errorsOf);
 
-  const compare = useRef(onCompare);
-  useEffect(() => void (compare.current = onCompare));
-  const finishDrag = (plot: uPlot) => {
-    const { left, width } = plot.select;
-    plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
-    if (width < DRAG_MIN_PX) return;
-    const [first, last] = [indexAt(plot.posToVal(left, "x")), indexAt(plot.posToVal(left + width, "x"))];
-    const interval = { fromMs: startMs + first * stepMs, toMs: startMs + (last + 1) * stepMs };
-    if (compare.current && (marked || plot.cursor.event?.shiftKey)) compare.current(interval);
-    else setRange(absolute(interval));
+  const select = (interval: Interval, { shiftKey }: MouseEvent) => {
+    const [first, last] = [indexAt(interval.fromMs), indexAt(interval.toMs)];
+    const bars = { fromMs: startMs + first * stepMs, toMs: startMs + (last + 1) * stepMs };
+    if (onCompare && (marked || shiftKey)) onCompare(bars);
+    else setRange({ ...within(bars, counts), snapshot: counts.snapshot });
   };
 
   const tip = (ms: number) => {
@@ -75,6 +70,7 @@ export function Histogram({ counts, marked, marks = [], onCompare }: Props) {
       data={data}
       variant={JSON.stringify([marked, marks])}
       tip={tip}
+      onSelect={({ interval, event }) => select(interval, event)}
       options={() => ({
         padding: [hasLane ? LANE_PX + LANE_GAP_PX : 8, 20, 0, 0],
         series: [{}, { paths: () => null, points: { show: false } }],
@@ -85,7 +81,6 @@ export function Histogram({ counts, marked, marks = [], onCompare }: Props) {
         cursor: { y: false, points: { show: false }, drag: { x: true, setScale: false } },
         hooks: {
           draw: [(plot) => drawBars(plot, counts, hasLane, marked), (plot) => drawMarks(plot, marks)],
-          setSelect: [finishDrag],
         },
       })}
     />

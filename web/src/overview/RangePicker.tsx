@@ -12,16 +12,17 @@ interface Props {
   onChange(range: Range): void;
 }
 
-export function RangePicker({ range, onChange }: Props) {
+/** `chosen` is the relative range that a click has pinned as `range`. */
+export function RangePicker({ range, chosen, onChange }: Props & { chosen?: Range }) {
   const zone = timeZone.use();
   const [isOpen, setOpen] = useState(false);
   const mover = (fromShare: number, toShare: number) => () => onChange(move(range, fromShare, toShare, Date.now()));
   const [earlier, later, zoomOut] = [mover(-0.5, -0.5), mover(0.5, 0.5), mover(-0.5, 0.5)];
   useShortcuts({ t: () => setOpen(true), "[": earlier, "]": later, "-": zoomOut });
 
-  const choose = (chosen: Range) => {
+  const choose = (next: Range) => {
     setOpen(false);
-    onChange(chosen);
+    onChange(next);
   };
   return (
     <div className="range-picker">
@@ -29,6 +30,11 @@ export function RangePicker({ range, onChange }: Props) {
         <IconButton icon="left" label="Earlier" shortcut="[" onClick={earlier} />
         <button aria-expanded={isOpen} title="Time range (t)" onClick={() => setOpen(!isOpen)}>
           <Icon name="clock" />
+          {chosen && (
+            <span className="muted wide-only" title="Held at the time of your click. Ask again (r) to move on.">
+              {describe(chosen, zone)}, held:
+            </span>
+          )}
           {describe(range, zone)}
         </button>
         <IconButton icon="right" label="Later" shortcut="]" disabled={range.to === "now"} onClick={later} />

@@ -1,25 +1,25 @@
+import { skipToken, useQuery } from "@tanstack/react-query";
 import type { ReactNode } from "react";
-import { period, timeZone } from "../time/format";
-import type { Range } from "../time/range";
+import * as api from "../api/search";
+import { fromNanos, period, timeZone, toNanos } from "../time/format";
+import { rangeOf } from "../time/range";
 import { CopyButton } from "../ui/CopyButton";
 import { IconButton } from "../ui/Icon";
-import { changed, update } from "../url/navigation";
-import { href, refresh, type Params } from "../url/route";
+import { askAgain, changed, update, useRoute } from "../url/navigation";
+import { fixedTo, readRange, type Pin } from "../url/pin";
+import { href, type Params } from "../url/route";
 import { RangePicker } from "./RangePicker";
 
-export function setRange({ from, to }: Range, also: Params = {}) {
-  update({
-    exact: undefined,
+/** With a snapshot, it shows a part of an answer that is on the screen. Without, it asks anew. */
+export function setRange(range: Pin, also: Params = {}) {
+  const changes = {
     ...also,
-    from,
-    to: to === "now" ? undefined : to,
-    spike: undefined,
-    slow: undefined,
-    why: undefined,
-    ...(to !== "now" && { live: undefined }),
-  });
+    ...fixedTo(range),
+    ...{ spike: undefined, slow: undefined, why: undefined },
+    ...(range.to !== "now" && { live: undefined }),
+  };
   // "Last hour", chosen again, is another hour.
-  refresh();
+  (range.snapshot === undefined ? askAgain : update)(changes);
 }
 
 /** The range that an answer is of. */
@@ -27,30 +27,50 @@ export function Bounds({ of }: { of?: { from: string | null; to: string | null }
   const zone = timeZone.use();
   if (!of?.from || !of.to) return null;
   return (
-    <span data-testid="bounds" title="The range that was searched. It may be widened a little, to round times.">
+    <span data-testid="bounds" title="The range that was searched. One that ends now is widened to round times.">
       {period(Date.parse(of.from), Date.parse(of.to), zone)}
     </span>
   );
 }
 
 interface Props {
-  range: Range;
-  /** The range as the server resolved it. */
-  resolved?: Partial<Range>;
+  /** What the figures on the screen are of. */
+  shown?: api.Scope;
+  /** When they were asked for. */
+  now?: string;
   children?: ReactNode;
 }
 
 /** The right-hand end of a toolbar. */
-export function RangeTools({ range, resolved, children }: Props) {
+export function RangeTools({ shown, now, children }: Props) {
+  const { params } = useRoute();
+  const to = usePastEnd(shown, now);
   // "The last hour" would be another hour by the time that a colleague looked.
-  const link = () =>
-    location.origin + href(changed(resolved?.to ? { from: resolved.from, to: resolved.to, exact: "1" } : {}));
+  const link = () => {
+    const pin = shown && { ...fixedTo({ ...shown, to }), live: undefined };
+    return location.origin + href(changed({ q: params.q, ...pin }));
+  };
   return (
     <>
-      <RangePicker range={range} onChange={(range) => setRange(range)} />
+      <RangePicker range={rangeOf(params)} chosen={readRange(params.range)} onChange={(range) => setRange(range)} />
       {children}
-      <IconButton icon="refresh" label="Ask again" shortcut="r" onClick={refresh} />
-      <CopyButton icon="link" className="" label="Copy a link to exactly this time" text={link} />
+      <IconButton icon="refresh" label="Ask again" shortcut="r" onClick={() => askAgain()} />
+      <CopyButton icon="link" className="" label="Copy a link to exactly this time" text={link} disabled={!to} />
     </>
   );
+}
+
+/**
+ * An end that gives the same rows as the scope's, without the time that had yet to happen. A link outlives its
+ * snapshot, and that time then fills. It is `now`, unless a sender's fast clock has stamped a row later.
+ */
+function usePastEnd(scope?: api.Scope, now?: string): string | undefined {
+  const { signal, from, to, snapshot } = scope ?? {};
+  const ahead = signal && from && to && now && from < now && now < to && { signal, query: "", from: now, to, snapshot };
+  const { data, isError } = useQuery({
+    queryKey: ["ahead", ahead],
+    queryFn: ahead ? ({ signal }) => api.search({ ...ahead, limit: 1 }, signal) : skipToken,
+  });
+  if (!ahead || isError) return to;
+  return data && (data.rows[0] ? fromNanos(toNanos(data.rows[0].time) + 1n) : now);
 }

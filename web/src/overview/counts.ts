@@ -3,6 +3,7 @@
 import type { Counts, Row } from "../api/search";
 import { severityOf } from "../records/row";
 import type { Interval } from "../time/range";
+import { sum } from "../ui/numbers";
 
 type Bucket = Counts["buckets"][number];
 
@@ -14,7 +15,6 @@ export function severityColor(severity: string): string {
   return `--${borrowed[severity] ?? severity.toLowerCase()}`;
 }
 
-export const sum = (values: number[]) => values.reduce((total, value) => total + value, 0);
 export const totalOf = (bucket: Bucket) => sum(Object.values(bucket.counts));
 export const errorsOf = ({ counts }: Bucket) => (counts.ERROR ?? 0) + (counts.FATAL ?? 0);
 
@@ -83,7 +83,8 @@ const BUCKETS_MAX = 260;
  * Adds a live tail's rows, and buckets until the last one holds `nowMs`. If the range `slides`, as "the last hour"
  * does, it loses as many at its start.
  */
-export function advance({ buckets, step_ms }: Counts, arrivals: Arrivals, nowMs: number, slides: boolean): Counts {
+export function advance(counts: Counts, arrivals: Arrivals, nowMs: number, slides: boolean): Counts {
+  const { buckets, step_ms } = counts;
   const firstMs = Date.parse(buckets[0]!.time);
   const end = Math.max(buckets.length, Math.floor((nowMs - firstMs) / step_ms) + 1);
   const start = slides ? end - buckets.length : 0;
@@ -98,5 +99,6 @@ export function advance({ buckets, step_ms }: Counts, arrivals: Arrivals, nowMs:
   };
   buckets.forEach(({ counts }, index) => add(index, counts));
   arrivals.forEach((counts, ms) => add((ms - firstMs) / step_ms, counts));
-  return { step_ms: step_ms * merged, buckets: moved, total: sum(moved.map(totalOf)) };
+  const from = start > 0 ? moved[0]!.time : counts.from;
+  return { from, step_ms: step_ms * merged, buckets: moved, total: sum(moved.map(totalOf)) };
 }

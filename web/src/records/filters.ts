@@ -2,6 +2,7 @@
 // joined to it, they could change how it reads.
 
 import type { Scope } from "../api/search";
+import { fixedTo } from "../url/pin";
 import type { Params, Route } from "../url/route";
 import { quote, spellName, spellValue } from "./query";
 
@@ -24,6 +25,9 @@ export const nameIn = (source: "attributes" | "resource", key: string) => spellN
 /** A name or a filter as people read it. */
 export const withoutSource = (text: string) => text.replace(/^(-?"?)(attributes|resource|parsed)\./, "$1");
 
+/** What a step calls a column of an answer. */
+export const nameInSteps = (spelt: string) => spelt.replace(/^("?)parsed\./, "$1");
+
 /** For exactly this value of the field with this spelt name. Unquoted, `5s` would also find 5000 in `took_ms`. */
 export const only = (name: string, value: string) => `${name}:${/^\d/.test(value) ? quote(value) : spellValue(value)}`;
 
@@ -44,6 +48,6 @@ export const withFilter = (filters: string[], added: string) => [
 ];
 
 /** Explore with exactly the rows that `scope` has counted, and that the `added` filters match. */
-export function rowsRoute({ signal, query, filters = [], from, to }: Scope, ...added: string[]): Route {
-  return { view: signal, params: { q: query, filters: writeFilters([...filters, ...added]), from, to, exact: "1" } };
+export function rowsRoute({ signal, query, filters = [], ...pin }: Scope, ...added: string[]): Route {
+  return { view: signal, params: { q: query, filters: writeFilters([...filters, ...added]), ...fixedTo(pin) } };
 }

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { draftAt, splitSteps } from "./query";
-import { readStats, rowsQuery, withAllGroups, writeSort, writeStats } from "./steps";
+import { readStats, rowsQuery, unordered, withAllGroups, writeSort, writeStats } from "./steps";
 
 test("a pipe starts a step where the server says that it does", () => {
   expect(splitSteps('a|b "c | limit" /d | sort/|stats count() | lim')).toEqual([
@@ -44,4 +44,23 @@ test("what is completed depends on the step", () => {
   expect(at("| stats p99(dur")).toMatchObject({ wants: "name", prefix: "dur" });
   expect(at("| stats count() by host, se")).toMatchObject({ wants: "group", prefix: "se" });
   expect(at("a | where host:w")).toMatchObject({ field: "host", prefix: "w", start: 15, others: "a" });
+});
+
+test.each([
+  ["sort -count | limit 5", { by: "host" }, "count() by host | sort -count | limit 5"],
+  ["where count>9 | sort service, -count", { by: "host" }, "count() by host | where count>9 | sort host, -count"],
+  [
+    "sort -count() | fields service, count",
+    { measure: "p99", of: "n" },
+    "p99(n) by service | sort -p99 | fields service, p99",
+  ],
+  ["sort service | limit 5", { by: "" }, "count() | limit 5"],
+])("a control keeps the later steps %s", (later, changes, expected) => {
+  const query = `a | stats count() by service | ${later}`;
+  expect(writeStats(query, { ...readStats(query)!, ...changes })).toBe(`a | stats ${expected}`);
+});
+
+test("a live tail's rows are in no order, but their groups may be", () => {
+  expect(unordered("a | parse json | sort time | limit 5")).toBe("a | parse json");
+  expect(unordered("a | stats count() by b | sort b")).toBe("a | stats count() by b | sort b");
 });

@@ -39,15 +39,51 @@ export function readStats(query: string): SimpleStats | undefined {
 
 /** With `step` in place of any `stats` and what follows it. */
 export function withStats(query: string, step: string): string {
-  const kept = splitSteps(rowsQuery(query)).filter((step, index) => index === 0 || !/^(sort|limit)\b/.test(step));
-  return joinSteps([...kept, step]);
+  return joinSteps([...splitSteps(unordered(rowsQuery(query))), step]);
 }
 
-export function writeStats(query: string, { measure, of, by, time }: SimpleStats): string {
-  const groups = [by, time].filter(Boolean).join(", ");
-  // The server would take `load/5` for a division.
-  const name = /^[^"]*\/[-\d.e]+$/i.test(of) ? `"${of}"` : of;
-  return withStats(query, `stats ${measure}(${name})${groups && ` by ${groups}`}`);
+// The server would take `load/5` for a division.
+const measureOf = ({ measure, of }: SimpleStats) => `${measure}(${/^[^"]*\/[-\d.e]+$/i.test(of) ? `"${of}"` : of})`;
+
+/** The query with this `stats` step. If that replaces one, the other steps stay, and its sorts follow the change. */
+export function writeStats(query: string, next: SimpleStats): string {
+  const groups = [next.by, next.time].filter(Boolean).join(", ");
+  const [step, old] = [`stats ${measureOf(next)}${groups && ` by ${groups}`}`, readStats(query)];
+  if (!old) return withStats(query, step);
+  const names = new Map([[old.by, next.by]]);
+  if (measureOf(old) !== measureOf(next)) [measureOf(old), old.measure].forEach((it) => names.set(it, next.measure));
+  if (old.time && !next.time) names.set("time", "");
+  const parts = splitSteps(query);
+  const at = parts.findIndex(isStats);
+  const later = parts.slice(at + 1).map((it) => withColumnsRenamed(it, names));
+  return joinSteps([...parts.slice(0, at), step, ...later.filter(Boolean)]);
+}
+
+/** A column whose new name is empty is left out, and so is a step that then lists none. A `where` stays as it is. */
+function withColumnsRenamed(step: string, names: Map<string, string>): string {
+  if (!["sort", "fields"].includes(keyword(step))) return step;
+  const listed = step.slice(keyword(step).length).match(/(?:"(?:\\.|[^"\\])*"|[^,"])+/g) ?? [];
+  const columns = listed.flatMap((column) => {
+    const [, sign, name] = /^(-?)(.*)/s.exec(column.trim())!;
+    const renamed = names.get(name!) ?? name;
+    return renamed ? [sign + renamed] : [];
+  });
+  return columns.length > 0 ? `${keyword(step)} ${columns.join(", ")}` : "";
+}
+
+const isOrdering = (step: string, index: number) => index > 0 && ["sort", "limit"].includes(keyword(step));
+
+/** Whether the rows that go into any table are sorted or limited. A live tail cannot be. */
+export const isOrdered = (query: string) => splitSteps(rowsQuery(query)).some(isOrdering);
+
+export const hasLimit = (query: string) => splitSteps(query).some((it, index) => index > 0 && keyword(it) === "limit");
+
+/** The query with its rows neither sorted nor limited. Its groups still may be. */
+export function unordered(query: string): string {
+  if (!isOrdered(query)) return query;
+  const parts = splitSteps(query);
+  const stats = parts.findIndex(isStats);
+  return joinSteps(parts.filter((step, index) => !isOrdering(step, index) || (stats > 0 && index > stats)));
 }
 
 export function readSort(query: string): string {

@@ -10,11 +10,12 @@ import { only, rowsRoute } from "../records/filters";
 import { term } from "../records/query";
 import { ResultChart } from "../table/ResultChart";
 import { duration } from "../time/format";
-import { absolute, rangeOf, type Interval } from "../time/range";
-import { Caveats, Cost } from "../ui/Cost";
+import { rangeOf, within, type Interval } from "../time/range";
+import { Caveats, Cost, Expired } from "../ui/Cost";
 import { Failure, Loading } from "../ui/Notice";
 import { percent, plural, rate, whole } from "../ui/numbers";
 import { changed, Link, navigate, useRoute } from "../url/navigation";
+import { snapshotOf, writeRange } from "../url/pin";
 import type { Route } from "../url/route";
 import { ERROR_SHARE_BAD } from "./health";
 import { useCalls, useOverview } from "./queries";
@@ -37,11 +38,13 @@ interface Line {
 
 export function ServicePage({ service }: { service: string }) {
   const { params } = useRoute();
+  const snapshot = snapshotOf(params);
   const [range, query] = [rangeOf(params), term("service", service)];
   const { overview, scope, elapsed, lengthMs } = useOverview({
     signal: "spans",
     query,
     ...range,
+    snapshot,
     allow_partial: Boolean(params.partial),
   });
   const latency = useTable(scope, [ENDPOINTS], "p50(duration), p95(duration) by time()");
@@ -67,7 +70,7 @@ export function ServicePage({ service }: { service: string }) {
     const { view, params } = rowsRoute(scope!, ENDPOINTS);
     navigate({
       view,
-      params: { ...params, as: "latency", spike: Object.values(absolute(interval)).join("_"), why: "1" },
+      params: { ...params, as: "latency", spike: writeRange(within(interval, scope!)), why: "1" },
     });
   };
   const neighbours = (own: "parent" | "child", other: "parent" | "child") =>
@@ -100,9 +103,10 @@ export function ServicePage({ service }: { service: string }) {
         <Link className="button" to={explore("spans")}>
           Spans
         </Link>
-        <RangeTools range={range} resolved={scope} />
+        <RangeTools shown={scope} now={overview.data?.stats.now} />
       </div>
       <Caveats answers={[...answers, links]} />
+      <Expired asked={snapshot} answer={overview.data} />
       {error ? (
         <Failure error={error} />
       ) : !overview.data ? (

@@ -3,10 +3,9 @@
 import { keepPreviousData, skipToken, useQuery } from "@tanstack/react-query";
 import { useMemo } from "react";
 import { fetchCalls } from "../api/calls";
-import { pause, TYPING_PAUSE_MS } from "../api/request";
-import { elapsed, histogram, pin, type Scope } from "../api/search";
+import { orNewest, pause, TYPING_PAUSE_MS } from "../api/request";
+import { elapsed, histogram, pin, rounded, type Scope } from "../api/search";
 import { runSql } from "../api/sql";
-import { mayRound } from "../time/range";
 import { refreshes } from "../url/route";
 import { healthSql, summarise, trends } from "./health";
 
@@ -14,17 +13,16 @@ const BUCKETS = 130;
 /** A sparkline is small, and with a point for every bar it is all noise. */
 const BARS_PER_POINT = 2;
 
-/** The histogram, which fixes the snapshot and the range for all else. An end that was typed is not widened. */
+/** The histogram, which fixes the snapshot and the range for all else. */
 export function useOverview(asked: Scope) {
-  const scope = { ...asked, round: [asked.from, asked.to].every((end) => end?.startsWith("now")) && mayRound(asked) };
   const overview = useQuery({
     queryKey: ["overview", asked, refreshes.use()],
-    queryFn: ({ signal }) => histogram({ ...scope, buckets: BUCKETS }, signal),
+    queryFn: ({ signal }) => orNewest(asked, (it) => histogram({ ...rounded(it), buckets: BUCKETS }, signal)),
   });
   const passed = overview.data && elapsed(overview.data);
   return {
     overview,
-    scope: useMemo(() => overview.data && pin(scope, overview.data), [overview.data]),
+    scope: useMemo(() => overview.data && pin(asked, overview.data), [overview.data]),
     elapsed: passed,
     /** What a rate is over. */
     lengthMs: passed ? passed.toMs - passed.fromMs : NaN,

@@ -6,8 +6,9 @@ import { toggleTheme, useTheme } from "../ui/colors";
 import { IconButton } from "../ui/Icon";
 import { bytes, compact, plural } from "../ui/numbers";
 import { useShortcuts } from "../ui/shortcuts";
-import { Link, navigate, useRoute } from "../url/navigation";
-import { refresh, VIEWS, type Route, type View } from "../url/route";
+import { askAgain, changed, Link, navigate, useRoute } from "../url/navigation";
+import { VIEWS, type Route, type View } from "../url/route";
+import { useUnsent } from "../url/unsent";
 import { HelpDialog } from "./HelpDialog";
 import logo from "./logo.svg";
 
@@ -20,7 +21,7 @@ export const VIEW_NAMES: Record<View, string> = {
 };
 
 export function TopBar() {
-  const route = useRoute();
+  const [route, unsent] = [useRoute(), useUnsent()];
   const [status, theme, zone, key] = [useStatus(), useTheme(), timeZone.use(), apiKey.use()];
   const [isHelpOpen, setHelpOpen] = useState(false);
   const toggleZone = () => timeZone.set(zone === "utc" ? "local" : "utc");
@@ -29,9 +30,9 @@ export function TopBar() {
     location.reload();
   };
   useShortcuts({
-    ...Object.fromEntries(VIEWS.map((view, index) => [index + 1, () => navigate(switchTo(view, route))])),
+    ...Object.fromEntries(VIEWS.map((view, index) => [index + 1, () => navigate(switchTo(view, route, unsent.q))])),
     "?": () => setHelpOpen(true),
-    r: refresh,
+    r: () => askAgain(),
     u: toggleZone,
   });
   return (
@@ -42,7 +43,7 @@ export function TopBar() {
       </Link>
       <nav>
         {VIEWS.map((view) => (
-          <Link key={view} to={switchTo(view, route)} aria-current={view === route.view ? "page" : undefined}>
+          <Link key={view} to={switchTo(view, route, unsent.q)} aria-current={view === route.view ? "page" : undefined}>
             {VIEW_NAMES[view]}
           </Link>
         ))}
@@ -72,9 +73,11 @@ export function TopBar() {
   );
 }
 
-/** The time range comes along, and between logs and spans the search does too. */
-function switchTo(view: View, route: Route): Route {
-  if (view === route.view) return route;
-  const { from, to, exact, q, filters } = route.params;
-  return { view, params: { ...((view === "logs" || view === "spans") && { q, filters }), from, to, exact } };
+/** The time range comes along, and to logs and spans the search does too, sent or not. */
+function switchTo(view: View, route: Route, unsent?: string): Route {
+  if (view === route.view) return changed({});
+  const { from, to, snapshot, range, q, filters } = route.params;
+  const search = view === "logs" || view === "spans" ? { q: unsent?.trim() ?? q, filters } : {};
+  // SQL has no use for them, and its own `snapshot` is of its statement.
+  return { view, params: { ...search, from, to, range, ...(![view, route.view].includes("sql") && { snapshot }) } };
 }

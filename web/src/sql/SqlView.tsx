@@ -1,17 +1,21 @@
 import "./sql.css";
 import { skipToken, useQuery } from "@tanstack/react-query";
-import { useEffect, useState } from "react";
+import { useState } from "react";
+import { orNewest } from "../api/request";
 import { runSql } from "../api/sql";
 import { ExportButton } from "../table/ExportButton";
 import { ResultChart } from "../table/ResultChart";
 import { ResultTable } from "../table/ResultTable";
+import { useSorted } from "../table/sorting";
 import { Choice } from "../ui/Choice";
-import { Caveats, Cost } from "../ui/Cost";
+import { Caveats, Cost, Expired } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { plural } from "../ui/numbers";
-import { amend, Link, update, useRoute } from "../url/navigation";
-import { refresh, refreshes } from "../url/route";
+import { amend, askAgain, Link, useRoute } from "../url/navigation";
+import { snapshotOf } from "../url/pin";
+import { refreshes } from "../url/route";
+import { setUnsent, useUnsent } from "../url/unsent";
 import { Editor } from "./Editor";
 
 const LAST_HOUR = "time > now() - INTERVAL '1 hour'";
@@ -24,18 +28,19 @@ const EXAMPLES = {
 
 export default function SqlView() {
   const { params } = useRoute();
-  const [sql, round] = [params.sql ?? "", refreshes.use()];
-  const [draft, setDraft] = useState(sql);
-  useEffect(() => setDraft(sql), [sql]);
+  const [sql, snapshot, round] = [params.sql ?? "", snapshotOf(params), refreshes.use()];
+  const draft = useUnsent().sql ?? sql;
+  const setDraft = (text: string) => setUnsent("sql", text === sql ? undefined : text);
 
   const attempt = `${round} ${sql}`;
   const [cancelled, setCancelled] = useState<string>();
-  const request = sql && cancelled !== attempt ? { sql, allow_partial: Boolean(params.partial) } : undefined;
+  const request = sql && cancelled !== attempt ? { sql, snapshot, allow_partial: Boolean(params.partial) } : undefined;
   const { data, error, isFetching } = useQuery({
     queryKey: ["sql", request, round],
-    queryFn: request ? ({ signal }) => runSql(request, signal) : skipToken,
+    queryFn: request ? ({ signal }) => orNewest(request, (it) => runSql(it, signal)) : skipToken,
   });
-  const run = () => (draft === sql ? refresh() : update({ sql: draft }));
+  const { table, ...sorting } = useSorted(data);
+  const run = () => askAgain({ sql: draft });
 
   return (
     <>
@@ -50,6 +55,7 @@ export default function SqlView() {
         ) : (
           <kbd>{navigator.userAgent.includes("Mac") ? "⌘" : "Ctrl"} Enter</kbd>
         )}
+        {sql && draft.trim() !== sql.trim() && <span className="kind">Edited since it ran</span>}
         <span className="grow" />
         <Choice
           label="Show as"
@@ -60,21 +66,22 @@ export default function SqlView() {
           ]}
           onChange={(as) => amend({ as })}
         />
-        <ExportButton table={data && (() => data)} isPartial={data?.partial} />
+        <ExportButton table={table && (() => table)} isPartial={data?.partial} />
       </div>
       <Caveats answers={[data]} />
+      <Expired asked={snapshot} answer={data} />
       {error ? (
         <Failure error={error} />
       ) : isFetching ? (
         <Loading>Running</Loading>
-      ) : !data ? (
+      ) : !table ? (
         <Examples />
-      ) : data.rows.length === 0 ? (
+      ) : table.rows.length === 0 ? (
         <Notice title="No rows">Loosen a condition, or look further back. Levels and statuses are in capitals.</Notice>
       ) : params.as === "chart" ? (
-        <ResultChart table={data} />
+        <ResultChart table={table} />
       ) : (
-        <ResultTable table={data} />
+        <ResultTable table={table} {...sorting} />
       )}
       <footer className="bar status-bar">
         <span className="grow">{data && plural(data.rows.length, "row")}</span>

@@ -7,9 +7,9 @@ import type { Interval } from "../time/range";
 import { paint, seriesColor } from "../ui/colors";
 import { Notice } from "../ui/Notice";
 import { cssShare, figure, plural, whole } from "../ui/numbers";
-import { DRAG_MIN_PX, Plot, Swatch } from "../ui/Plot";
+import { Plot, Swatch } from "../ui/Plot";
 import { EARLIER } from "./beside";
-import { heightOf, toChart, type Bars, type Drawable, type Lines } from "./chart";
+import { heightOf, toChart, type Bars, type Drawable, type Lines, type Panel } from "./chart";
 
 interface Props {
   table: Drawable;
@@ -41,21 +41,36 @@ function show(cell: unknown, isDuration: boolean): string {
   return height === null ? String(cell ?? "–") : isDuration ? duration(height) : figure(cell as number | string);
 }
 
-function LineChart({ chart, elapsed, onSelect }: { chart: Lines } & Omit<Props, "table">) {
-  const finishDrag = (plot: uPlot) => {
-    const { left, width } = plot.select;
-    plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
-    if (width > DRAG_MIN_PX) onSelect?.({ fromMs: plot.posToVal(left, "x"), toMs: plot.posToVal(left + width, "x") });
-  };
-  const { times, stepMs, lines, omitted, untimed } = chart;
+function LineChart({ chart, ...rest }: { chart: Lines } & Omit<Props, "table">) {
+  const { times, stepMs, panels, untimed } = chart;
+  const notes = [
+    rest.onSelect && "Drag over a rise to find its cause.",
+    isPartOfStep(times.at(-1), stepMs, rest.elapsed) && "The last point is of only part of a step.",
+    !stepMs && "The answer does not say what lies between its points.",
+  ];
+  return (
+    <div className="pane result-chart">
+      {panels.map((panel, index) => (
+        <LinePanel key={index} chart={chart} panel={panel} {...rest} />
+      ))}
+      <div className="legend">
+        {untimed > 0 && <b>Not drawn: {plural(untimed, "row")} without a time.</b>}
+        <span>{notes.filter(Boolean).join(" ")}</span>
+      </div>
+    </div>
+  );
+}
+
+const isPartOfStep = (ms = 0, stepMs?: number, elapsed?: Interval) =>
+  Boolean(elapsed && stepMs && (ms < elapsed.fromMs || ms + stepMs > elapsed.toMs));
+
+function LinePanel({ chart, panel, elapsed, onSelect }: { chart: Lines; panel: Panel } & Omit<Props, "table">) {
+  const [{ times, stepMs }, { title, isDuration, lines, omitted }] = [chart, panel];
   const chosenZone = timeZone.use();
   const zone = chart.isWallClock ? "utc" : chosenZone;
-  const isPart = (ms = 0) => Boolean(elapsed && stepMs && (ms < elapsed.fromMs || ms + stepMs > elapsed.toMs));
+  const isPart = (ms?: number) => isPartOfStep(ms, stepMs, elapsed);
   const areSeverities = lines.every(({ name }) => SEVERITIES.includes(name));
-  const kinds = [...new Set(lines.map(({ name }) => name.replace(EARLIER, "")))];
-  const colors = lines.map(({ name }) =>
-    areSeverities ? severityColor(name) : seriesColor(kinds.indexOf(name.replace(EARLIER, ""))),
-  );
+  const colors = lines.map(({ name, color }) => (areSeverities ? severityColor(name) : seriesColor(color)));
   const heights = useMemo(() => lines.map(({ cells }) => cells.map(heightOf)), [chart]);
   // Part of a step has fewer rows than a whole one, so a line to it would show a fall that is not there.
   const isJoined = (values: (number | null)[], at: number) =>
@@ -78,7 +93,7 @@ function LineChart({ chart, elapsed, onSelect }: { chart: Lines } & Omit<Props, 
         {fullTime(times[at] ?? 0, zone)}
         {isPart(times[at]) && ", part of a step"}
       </p>
-      {lines.map(({ name, cells, isDuration }, index) => (
+      {lines.map(({ name, cells }, index) => (
         <p key={index}>
           <Swatch color={colors[index]!} />
           {name}
@@ -88,18 +103,15 @@ function LineChart({ chart, elapsed, onSelect }: { chart: Lines } & Omit<Props, 
     </>
   );
   return (
-    <div className="pane result-chart">
+    <section className="chart-panel" aria-label={title}>
       <div className="legend">
+        {!lines.every(({ name }) => title.includes(name.replace(EARLIER, ""))) && <h3>{title}</h3>}
         {lines.map(({ name }, index) => (
           <span key={index}>
             <Swatch color={colors[index]!} />
             {name}
           </span>
         ))}
-        {onSelect && <span className="muted wide-only">Drag over a rise to find its cause.</span>}
-        {isPart(times.at(-1)) && <span className="muted">The last point is of only part of a step.</span>}
-        {!stepMs && <span className="muted">The answer does not say what lies between its points.</span>}
-        {untimed > 0 && <b>Not drawn: {plural(untimed, "row")} without a time.</b>}
         {omitted > 0 && <b>{whole(omitted)} smaller lines are not drawn.</b>}
       </div>
       <Plot
@@ -107,12 +119,13 @@ function LineChart({ chart, elapsed, onSelect }: { chart: Lines } & Omit<Props, 
         data={data}
         tip={tip}
         zone={zone}
-        format={lines.every((line) => line.isDuration) ? (nanos) => duration(nanos) : undefined}
+        format={isDuration ? (nanos) => duration(nanos) : undefined}
+        onSelect={onSelect && (({ interval, isClick }) => isClick || onSelect(interval))}
         options={() => ({
           series: [
             {},
-            ...lines.map(({ name }, index) => ({
-              dash: name.endsWith(EARLIER) ? [4, 4] : undefined,
+            ...lines.map(({ isEarlier }, index) => ({
+              dash: isEarlier ? [4, 4] : undefined,
               stroke: paint(colors[index]!),
               width: 1.5,
               ...(!stepMs && { paths: () => null }),
@@ -128,31 +141,45 @@ function LineChart({ chart, elapsed, onSelect }: { chart: Lines } & Omit<Props, 
           ],
           scales: { y: { range: (_, min, max) => [Math.min(0, min), Math.max(0, max * 1.05) || 1] } },
           cursor: { y: false, drag: { x: true, setScale: !onSelect } },
-          hooks: { setSelect: onSelect ? [finishDrag] : [] },
         })}
       />
-    </div>
+    </section>
   );
 }
 
-function BarChart({ chart: { measure, isDuration, bars, omitted } }: { chart: Bars }) {
+function BarChart({ chart: { labels, measures, omitted } }: { chart: Bars }) {
   const lengthOf = (cell: unknown) => Math.abs(heightOf(cell) ?? 0);
-  const peak = Math.max(...bars.flatMap(({ cell, earlier }) => [cell, earlier].map(lengthOf))) || 1;
-  const width = (cell: unknown) => ({ width: cssShare(lengthOf(cell) / peak) });
+  const peaks = measures.map(({ cells, earlier }) => Math.max(...[...cells, ...earlier].map(lengthOf)) || 1);
+  const bar = ({ isDuration, cells, earlier }: Bars["measures"][number], column: number, row: number) => {
+    const width = (cell: unknown) => ({ width: cssShare(lengthOf(cell) / peaks[column]!) });
+    return (
+      <Fragment key={column}>
+        <b className="number">{show(cells[row], isDuration)}</b>
+        <span>
+          {cells[row] != null && <i style={{ ...width(cells[row]), background: `var(${seriesColor(column)})` }} />}
+          {earlier[row] != null && (
+            <i className="earlier" title={show(earlier[row], isDuration) + EARLIER} style={width(earlier[row])} />
+          )}
+        </span>
+      </Fragment>
+    );
+  };
   return (
     <div className="scrolls result-chart">
-      <h3>{measure}</h3>
-      <div className="bars">
-        {bars.map(({ name, cell, earlier }, index) => (
-          <Fragment key={index}>
-            <span className="clip">{name}</span>
-            <b className="number">{show(cell, isDuration)}</b>
-            <span>
-              {cell != null && <i style={width(cell)} />}
-              {earlier != null && (
-                <i className="earlier" title={show(earlier, isDuration) + EARLIER} style={width(earlier)} />
-              )}
-            </span>
+      <div
+        className="bars"
+        style={{ gridTemplateColumns: `fit-content(40%) repeat(${measures.length}, auto minmax(40px, 1fr))` }}
+      >
+        <span />
+        {measures.map(({ title }, column) => (
+          <h3 key={column} className="clip">
+            {title}
+          </h3>
+        ))}
+        {labels.map((label, row) => (
+          <Fragment key={row}>
+            <span className="clip">{label}</span>
+            {measures.map((measure, column) => bar(measure, column, row))}
           </Fragment>
         ))}
       </div>

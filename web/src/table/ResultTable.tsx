@@ -5,14 +5,16 @@ import { duration, fullTime, timeZone } from "../time/format";
 import { VirtualList } from "../ui/VirtualList";
 import { Link } from "../url/navigation";
 import { asTraceId, traceRoute } from "../url/route";
+import { SortHeader, type Sorting } from "./sorting";
 import { cellText, isNumeric } from "./table";
 
 const MEASURED_ROWS = 500;
 const COLUMN_CHARACTERS_MAX = 140;
 const TOOLTIP_CHARACTERS_MAX = 2_000;
 const TIME_CHARACTERS = 23;
+const SORT_MARK_CHARACTERS = 2;
 
-export function ResultTable({ table }: { table: Table }) {
+export function ResultTable({ table, ...sorting }: { table: Table } & Sorting) {
   const { columns, types, units, rows } = table;
   const zone = timeZone.use();
   const styles = useMemo(
@@ -21,7 +23,7 @@ export function ResultTable({ table }: { table: Table }) {
         const lengths = rows
           .slice(0, MEASURED_ROWS)
           .map((row) => (types[index] === "timestamp" ? TIME_CHARACTERS : cellText(row[index]).length));
-        const characters = Math.min(Math.max(4, name.length, ...lengths), COLUMN_CHARACTERS_MAX);
+        const characters = Math.min(Math.max(4, name.length + SORT_MARK_CHARACTERS, ...lengths), COLUMN_CHARACTERS_MAX);
         return { width: `${characters + 1}ch`, textAlign: isNumeric(types[index]) ? ("right" as const) : undefined };
       }),
     [table],
@@ -40,15 +42,17 @@ export function ResultTable({ table }: { table: Table }) {
         label="Result"
         count={rows.length}
         header={columns.map((name, index) => (
-          <span
+          <SortHeader
             key={index}
             className="clip"
-            role="columnheader"
+            name={name}
+            descendsFirst={isNumeric(types[index])}
+            {...sorting}
             title={units?.[index] === "wall_clock" ? "timestamp without a zone, shown as it is" : types[index]}
             style={styles[index]}
           >
             {name}
-          </span>
+          </SortHeader>
         ))}
         row={(at) => (
           <div key={at} className="list-row" role="row">

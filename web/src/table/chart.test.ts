@@ -17,6 +17,8 @@ function stats(rows: unknown[][], more: Partial<Shape> = {}): Table & Shape {
   };
 }
 
+const drawn = (...lines: object[]) => ({ panels: [{ lines }] });
+
 const BURSTS = [1, 3, 5].map((minute) => ["a", at(minute), 7]);
 
 test.each<[string, Partial<Shape>, unknown[]]>([
@@ -24,12 +26,12 @@ test.each<[string, Partial<Shape>, unknown[]]>([
   ["another measure has no value there", { roles: ["group", "time", "measure"] }, [null, 7, null, 7, null, 7, null]],
   ["nor has a count whose group may have been dropped", { all_groups: false }, [null, 7, null, 7, null, 7, null]],
 ])("over the whole range, %s", (_, shape, cells) =>
-  expect(toChart(stats(BURSTS, shape), minutes(0, 6.5))).toMatchObject({ lines: [{ name: "a", cells }] }),
+  expect(toChart(stats(BURSTS, shape), minutes(0, 6.5))).toMatchObject(drawn({ name: "a", cells })),
 );
 
 test("of a million steps, those next to a burst are 0", () => {
   const chart = toChart(stats([["a", at(1000), 7]]), minutes(0, 1e6));
-  expect(chart).toMatchObject({ lines: [{ cells: [0, 0, 0, 7, 0, 0, 0] }] });
+  expect(chart).toMatchObject(drawn({ cells: [0, 0, 0, 7, 0, 0, 0] }));
 });
 
 test("SQL's time column gives the points of each label, the largest first, and none between them", () => {
@@ -41,10 +43,7 @@ test("SQL's time column gives the points of each label, the largest first, and n
   expect(toChart({ columns: ["t", "k", "count"], types: ["timestamp", "text", "integer"], rows })).toMatchObject({
     times: [1000, 4000],
     stepMs: undefined,
-    lines: [
-      { name: "b", cells: [7, null] },
-      { name: "a", cells: [2, 1] },
-    ],
+    ...drawn({ name: "b", cells: [7, null] }, { name: "a", cells: [2, 1] }),
   });
 });
 
@@ -56,17 +55,15 @@ test("no row of SQL's takes another's place", () => {
       rows: rows.map((row) => [at(0), ...row]),
     });
   expect(chart([200, 990], [500, 10])).toMatchObject({
-    lines: [
-      { name: "200 · n", cells: [990] },
-      { name: "500 · n", cells: [10] },
-    ],
+    ...drawn({ name: "200 · n", cells: [990] }, { name: "500 · n", cells: [10] }),
   });
   expect(chart([200, 990], [200, 10])).toEqual({ kind: "ambiguous" });
 });
 
 test("without a time there are bars, and without a number no chart", () => {
   expect(toChart({ columns: ["code", "n"], types: ["integer", "integer"], rows: [[500, 3]] })).toMatchObject({
-    bars: [{ name: "500", cell: 3 }],
+    labels: ["500"],
+    measures: [{ cells: [3] }],
   });
   expect(toChart({ columns: ["k"], types: ["text"], rows: [["a"]] })).toEqual({ kind: "no number" });
 });
@@ -78,8 +75,8 @@ test("a group that is a number is a label, and a measure that is a time no axis"
     rows: [["pay", 1000, at(0), 7]],
   };
   expect(toChart({ ...table, roles: ["group", "group", "measure", "count"] })).toMatchObject({
-    measure: "count",
-    bars: [{ name: "pay · 1000", cell: 7 }],
+    labels: ["pay · 1000"],
+    measures: [{ title: "count", cells: [7] }],
   });
 });
 
@@ -119,5 +116,51 @@ test("steps that do not divide a week are not matched", () => {
 
 test("a step that is yet to come has last week's count, and none of this week", () => {
   const table = beside(stats([["a", at(0), 5]]), stats([["a", at(1, 0), 9]]), WEEK_MS)!;
-  expect(toChart(table, minutes(0, 1))).toMatchObject({ lines: [{ cells: [0, 9] }, { cells: [5, null] }] });
+  expect(toChart(table, minutes(0, 1))).toMatchObject(drawn({ cells: [0, 9] }, { cells: [5, null] }));
 });
+
+const MEASURED = {
+  columns: ["service", "time", "count", "avg(duration)", "p99(duration)"],
+  types: ["text", "timestamp", "integer", "float", "float"],
+  units: [null, null, null, "ns", "ns"] satisfies Table["units"],
+  roles: ["group", "time", "count", "measure", "measure"] satisfies Shape["roles"],
+  rows: [
+    ["busy", at(0), 900, 2e6, 3e6],
+    ["slow", at(0), 5, 8e8, 9e8],
+  ],
+};
+const without = (column: number) =>
+  Object.fromEntries(
+    Object.entries(MEASURED).map(([key, values]) => [
+      key,
+      key === "rows" ? [MEASURED.rows[0]!.toSpliced(column, 1)] : values.toSpliced(column, 1),
+    ]),
+  ) as typeof MEASURED;
+
+test("every measure has its bars", () =>
+  expect(toChart(without(1))).toMatchObject({
+    measures: [
+      { title: "count", isDuration: false, cells: [900] },
+      { title: "avg(duration)", isDuration: true, cells: [2e6] },
+      { title: "p99(duration)", isDuration: true, cells: [3e6] },
+    ],
+  }));
+
+test("over time every measure has its axis, and a group keeps its colour", () => {
+  const [busy, slow] = [
+    { name: "busy", color: 0 },
+    { name: "slow", color: 1 },
+  ];
+  expect(toChart(MEASURED)).toMatchObject({
+    panels: [
+      { title: "count", isDuration: false, lines: [busy, slow] },
+      { title: "avg(duration)", isDuration: true, lines: [slow, busy] },
+      { title: "p99(duration)", isDuration: true, lines: [slow, busy] },
+    ],
+  });
+});
+
+test("durations of the same rows share an axis", () =>
+  expect(toChart(without(0))).toMatchObject({
+    panels: [{ title: "count" }, { isDuration: true, lines: [{ name: "p99(duration)" }, { name: "avg(duration)" }] }],
+  }));

@@ -1,11 +1,14 @@
 // A result as a chart.
 //
+// Every measure is drawn, on a scale of its own. Only durations of the same rows, such as a p50 and a p95, share one.
+//
 // Invariant: every point is a cell of the answer, or a count of 0 that the answer vouches for. Points are joined only
 // where they are one step apart, so an answer that states no step, as SQL's does not, is drawn as dots.
 
 import type { Shape } from "../api/search";
 import type { Table } from "../api/sql";
 import type { Interval } from "../time/range";
+import { sum } from "../ui/numbers";
 import { EARLIER } from "./beside";
 import { cellText, isNumeric } from "./table";
 
@@ -19,9 +22,19 @@ export type Drawable = Table & Partial<Shape>;
 
 export interface Line {
   name: string;
-  isDuration: boolean;
+  /** Lines of one group have one colour, whatever their measure and week. */
+  color: number;
+  isEarlier: boolean;
   /** One for each time, with all its digits. */
   cells: unknown[];
+}
+
+/** The lines that share a vertical axis. */
+export interface Panel {
+  title: string;
+  isDuration: boolean;
+  lines: Line[];
+  omitted: number;
 }
 
 export interface Lines {
@@ -29,17 +42,15 @@ export interface Lines {
   times: number[];
   stepMs?: number;
   isWallClock: boolean;
-  lines: Line[];
-  omitted: number;
+  panels: Panel[];
   /** Rows that have no time. */
   untimed: number;
 }
 
 export interface Bars {
   kind: "bars";
-  measure: string;
-  isDuration: boolean;
-  bars: { name: string; cell: unknown; earlier?: unknown }[];
+  labels: string[];
+  measures: { title: string; isDuration: boolean; cells: unknown[]; earlier: unknown[] }[];
   omitted: number;
 }
 
@@ -97,14 +108,23 @@ function isUnique({ rows }: Table, layout: Layout): boolean {
 
 const labelsOf = (row: unknown[], { labels }: Layout) => labels.map((at) => cellText(row[at] ?? "NULL"));
 
-function toBars({ columns, units, rows }: Table, layout: Layout): Bars {
-  const measure = layout.measures[0]!;
-  const earlier = columns.indexOf(columns[measure] + EARLIER);
-  const bars = rows
-    .slice(0, BARS_MAX)
-    .map((row) => ({ name: labelsOf(row, layout).join(" · "), cell: row[measure], earlier: row[earlier] }));
-  const isDuration = units?.[measure] === "ns";
-  return { kind: "bars", measure: columns[measure]!, isDuration, bars, omitted: rows.length - bars.length };
+/** Each measure of this week, with the column that has it a week earlier, if any has. */
+function withEarlier({ columns }: Table, { measures }: Layout): number[][] {
+  const earlierOf = (at: number) => measures.filter((other) => columns[other] === columns[at] + EARLIER);
+  const earlier = new Set(measures.flatMap(earlierOf));
+  return measures.filter((at) => !earlier.has(at)).map((at) => [at, ...earlierOf(at)]);
+}
+
+function toBars(table: Table, layout: Layout): Bars {
+  const rows = table.rows.slice(0, BARS_MAX);
+  const measures = withEarlier(table, layout).map(([at = -1, earlier = -1]) => ({
+    title: table.columns[at]!,
+    isDuration: table.units?.[at] === "ns",
+    cells: rows.map((row) => row[at]),
+    earlier: rows.map((row) => row[earlier]),
+  }));
+  const labels = rows.map((row) => labelsOf(row, layout).join(" · "));
+  return { kind: "bars", labels, measures, omitted: table.rows.length - rows.length };
 }
 
 function toLines(table: Drawable, layout: Layout, elapsed?: Interval): Lines {
@@ -119,31 +139,60 @@ function toLines(table: Drawable, layout: Layout, elapsed?: Interval): Lines {
   const listed = new Set(timed.map((row) => timeOf(row, layout)));
   const times = [...(stepMs ? withEmptySteps(listed, stepMs, elapsed) : listed)].sort((a, b) => a - b);
 
-  const { labels, measures } = layout;
-  const namesMeasure = measures.length > 1 || labels.length === 0 || labels.some((at) => isNumeric(types[at]));
-  const drawn = [...groups.values()]
-    .flatMap((rows) => measures.map((measure) => ({ rows, measure })))
-    .filter(({ rows, measure }) => rows.some((row) => heightOf(row[measure]) !== null))
-    .map((it) => ({ ...it, size: it.rows.reduce((sum, row) => sum + Math.abs(heightOf(row[it.measure]) ?? 0), 0) }))
-    .sort((a, b) => b.size - a.size);
-  const lines = drawn.slice(0, LINES_MAX).map(({ rows, measure }) => {
+  const cellsOf = (rows: unknown[][], measure: number) => {
     const cells = new Map(rows.map((row) => [timeOf(row, layout), row[measure]]));
     const absent = table.all_groups && roles?.[measure] === "count" ? 0 : null;
     // Last week, or a sender's fast clock, can add steps that are yet to come. Nothing has failed to happen in those.
     const isYetToCome = (ms: number) => elapsed && ms >= elapsed.toMs && !columns[measure]!.endsWith(EARLIER);
-    const cellAt = (ms: number) => {
+    return times.map((ms) => {
       const cell = cells.has(ms) ? cells.get(ms) : absent;
       return cell === 0 && roles?.[measure] === "count" && isYetToCome(ms) ? null : cell;
-    };
-    return {
-      name: [...labelsOf(rows[0]!, layout), ...(namesMeasure ? [columns[measure]] : [])].join(" · "),
-      isDuration: units?.[measure] === "ns",
-      cells: times.map(cellAt),
-    };
+    });
+  };
+
+  const [{ labels }, measures] = [layout, withEarlier(table, layout)];
+  const isDuration = (at: number) => units?.[at] === "ns";
+  const together = measures.filter(([at]) => labels.length === 0 && isDuration(at!));
+  const byPanel = measures.flatMap((it) => (it === together[0] ? [together] : together.includes(it) ? [] : [[it]]));
+  let colors = new Map<string, number>();
+  const panels = byPanel.map((measures): Panel => {
+    const namesMeasure = labels.length === 0 || measures[0]!.length > 1 || labels.some((at) => isNumeric(types[at]));
+    const sizeOf = (rows: unknown[][], at: number) => sum(rows.map((row) => Math.abs(heightOf(row[at]) ?? 0)));
+    const series = [...groups]
+      .flatMap(([group, rows]) =>
+        measures.map((weeks) => {
+          const drawn = weeks.filter((at) => rows.some((row) => heightOf(row[at]) !== null));
+          const size = sum(drawn.map((at) => sizeOf(rows, at)));
+          return { key: labels.length > 0 ? group : String(weeks[0]), rows, weeks, drawn, size };
+        }),
+      )
+      .filter(({ drawn }) => drawn.length > 0)
+      .sort((a, b) => b.size - a.size);
+    const largest = series.slice(0, LINES_MAX);
+    colors = withColors(
+      largest.map(({ key }) => key),
+      colors,
+    );
+    const lines = largest.flatMap(({ key, rows, weeks, drawn }) =>
+      drawn.toReversed().map((at) => ({
+        name: [...labelsOf(rows[0]!, layout), ...(namesMeasure ? [columns[at]] : [])].join(" · "),
+        color: colors.get(key)!,
+        isEarlier: at !== weeks[0],
+        cells: cellsOf(rows, at),
+      })),
+    );
+    const title = measures.map(([at]) => columns[at!]).join(", ");
+    return { title, isDuration: isDuration(measures[0]![0]!), lines, omitted: series.length - largest.length };
   });
   const isWallClock = units?.[layout.time] === "wall_clock" || types[layout.time] === "date";
-  const [omitted, untimed] = [drawn.length - lines.length, rows.length - timed.length];
-  return { kind: "lines", times, stepMs, isWallClock, lines, omitted, untimed };
+  return { kind: "lines", times, stepMs, isWallClock, panels, untimed: rows.length - timed.length };
+}
+
+/** A colour for each key: the one that it had in the panel before, or else one that is free. */
+function withColors(keys: string[], before: Map<string, number>): Map<string, number> {
+  const taken = keys.map((key) => before.get(key));
+  const free = [...Array(LINES_MAX).keys()].filter((color) => !taken.includes(color));
+  return new Map(keys.map((key) => [key, before.get(key) ?? free.shift()!]));
 }
 
 /** The steps that have rows, and the others of the range. */

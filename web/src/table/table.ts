@@ -7,16 +7,53 @@ export const isNumeric = (type?: string) => type === "integer" || type === "floa
 export const cellText = (cell: unknown) =>
   typeof cell === "object" && cell !== null ? JSON.stringify(cell) : String(cell ?? "");
 
-export function toCsv({ columns, types, rows }: Table): string {
-  const field = (cell: unknown, type?: string) => {
-    // A spreadsheet would run such a text as a formula, and logs hold whatever an attacker sent.
-    // Where the comma is the decimal sign, a semicolon or a line break begins a cell, even within quotes.
-    const text = isNumeric(type) ? cellText(cell) : cellText(cell).replace(/^[\t\r]|(?<=^|[;\r\n]"?)[=+\-@]/g, "'$&");
-    return /[",\r\n]/.test(text) || cell === "" ? `"${text.replaceAll('"', '""')}"` : text;
+/** As the server sorts them. */
+const LEVELS = ["TRACE", "DEBUG", "INFO", "WARN", "ERROR", "FATAL"];
+const TEXTS = new Intl.Collator("en", { numeric: true });
+
+/** A number too long for a double is given as its digits. */
+function compareNumbers(a: unknown, b: unknown): number {
+  const scaled = (cell: unknown) => {
+    const [, whole, fraction = ""] = /^(-?\d+)(?:\.(\d+))?$/.exec(String(cell)) ?? [];
+    return whole ? BigInt(whole + fraction.padEnd(80, "0")) : 0n;
   };
-  const lines = [
-    columns.map((name) => field(name)),
-    ...rows.map((row) => row.map((cell, index) => field(cell, types[index]))),
-  ];
-  return lines.map((line) => `${line.join(",")}\r\n`).join("");
+  return Number(a) - Number(b) || (a === b ? 0 : Number(scaled(a) - scaled(b)));
 }
+
+/** By the column that `order` names, descending if a `-` comes before its name. Missing values come last. */
+export function sortedBy<T extends Table>(table: T, order: string): T {
+  const descends = !table.columns.includes(order) && order.startsWith("-");
+  const at = table.columns.indexOf(descends ? order.slice(1) : order);
+  if (at < 0 || !order) return table;
+  const isNumber = isNumeric(table.types[at]);
+  const isMissing = (row: unknown[]) => row[at] == null || (isNumber && Number.isNaN(Number(row[at])));
+  const present = table.rows.filter((row) => !isMissing(row));
+  const compare = isNumber
+    ? compareNumbers
+    : present.every((row) => LEVELS.includes(row[at] as string))
+      ? (a: unknown, b: unknown) => LEVELS.indexOf(a as string) - LEVELS.indexOf(b as string)
+      : // An attribute is text, even if it holds numbers.
+        present.every((row) => /^-?\d+(\.\d+)?$/.test(cellText(row[at])))
+        ? compareNumbers
+        : (a: unknown, b: unknown) => TEXTS.compare(cellText(a), cellText(b));
+  present.sort((a, b) => (descends ? -1 : 1) * compare(a[at], b[at]));
+  return { ...table, rows: present.concat(table.rows.filter(isMissing)) };
+}
+
+/**
+ * A spreadsheet runs a cell that begins with one of these signs as a formula, and logs hold whatever an attacker sent.
+ * By its settings it may also begin a cell at a semicolon, a tab or a line break, even within quotes, and trim spaces.
+ */
+const FORMULA = /^[\t\r]|[=+\-@＝＋－＠](?<=(?:^|[;\t\r\n])[" ]*.)/g;
+
+function csvField(cell: unknown, type?: string): string {
+  const text = isNumeric(type) ? cellText(cell) : cellText(cell).replace(FORMULA, "'$&");
+  return /[",\r\n]/.test(text) || cell === "" ? `"${text.replaceAll('"', '""')}"` : text;
+}
+
+const csvLine = (cells: unknown[], types: string[] = []) =>
+  `${cells.map((cell, index) => csvField(cell, types[index])).join(",")}\r\n`;
+
+export const csvRows = ({ types, rows }: Table) => rows.map((row) => csvLine(row, types)).join("");
+
+export const toCsv = (table: Table) => csvLine(table.columns) + csvRows(table);

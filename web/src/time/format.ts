@@ -39,6 +39,9 @@ export function parseTime(text: string, zone: Zone): number {
 
 export const isoTime = (ms: number) => new Date(ms).toISOString().replace(".000Z", "Z");
 
+/** The same time without the decimals that are zero. */
+export const shortTime = (time: string) => time.replace(/(\.\d*[1-9])0*Z$|\.0*Z$/, "$1Z");
+
 /** From the server's form, which has nine decimals. */
 export const toNanos = (time: string) =>
   BigInt(Date.parse(`${time.slice(0, 19)}Z`)) * 1_000_000n + BigInt(time.slice(20, 29));

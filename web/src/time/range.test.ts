@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { duration, fromNanos, toNanos } from "./format";
-import { describe, move, parseEnd } from "./range";
+import { describe, mayRound, move, parseEnd, within } from "./range";
 
 const at = (time: string) => `2027-01-01T${time}:00Z`;
 
@@ -39,4 +39,24 @@ test("durations take the unit that suits them", () => {
     "250 ms",
     "1.5 min",
   ]);
+});
+
+test.each([
+  [{ from: "now-1h", to: "now" }, true],
+  [{ from: "now-1m", to: "now" }, false],
+  [{ from: "now-2h", to: "now-1h" }, false],
+  [{ from: "2020-01-01T04:01:07Z", to: "now" }, false],
+  [{ from: at("04:01"), to: at("09:01") }, false],
+  [{ from: at("04:01"), to: at("09:01"), snapshot: 7 }, true],
+  [{ from: at("04:01"), to: "2027-01-01T09:01:00.000000001Z", snapshot: 7 }, false],
+])("whether %j may be rounded", (range, may) => expect(mayRound(range)).toBe(may));
+
+test("a stretch of a chart stays within its answer's bounds, to the nanosecond", () => {
+  const bounds = { from: "2027-01-01T04:00:00.000000500Z", to: "2027-01-01T04:59:30.000000000Z" };
+  const bars = (from: string, to: string) => ({ fromMs: Date.parse(at(from)), toMs: Date.parse(at(to)) });
+  expect(within(bars("04:00", "05:00"), bounds)).toEqual({
+    from: "2027-01-01T04:00:00.0000005Z",
+    to: "2027-01-01T04:59:30Z",
+  });
+  expect(within(bars("04:10", "04:20"), bounds)).toEqual({ from: at("04:10"), to: at("04:20") });
 });

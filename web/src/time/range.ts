@@ -1,6 +1,6 @@
 // A range as the address and the API write it: each end is `now`, `now-15m` or RFC 3339.
 
-import { fullTime, isoTime, parseTime, period, type Zone } from "./format";
+import { fullTime, isoTime, parseTime, period, shortTime, type Zone } from "./format";
 
 export type Range = { from: string; to: string };
 
@@ -31,10 +31,36 @@ export function resolve(range: Range, nowMs: number): Interval {
   return { fromMs: instant(range.from, nowMs), toMs: instant(range.to, nowMs) };
 }
 
-/** Round bounds mean bars of 10 s or more, which would not do for someone who has zoomed in to seconds. */
-export function mayRound({ from = "now-1h", to = "now" }: Partial<Range>): boolean {
+/** The finest period that the server rounds to. */
+const ROUND_MS = 10_000;
+
+/**
+ * Whether the server may round a range, which makes counts far cheaper. It may if that moves no time that a person
+ * chose: for "the last hour", and for round bounds with their snapshot, which it leaves as they are.
+ */
+export function mayRound({ from = "now-1h", to = "now", snapshot }: Partial<Range> & { snapshot?: number }): boolean {
   const { fromMs, toMs } = resolve({ from, to }, Date.now());
-  return toMs - fromMs >= 5 * 60_000;
+  const isRound = (end: string) => parseTime(end, "utc") % ROUND_MS === 0 && !/\.\d*[1-9]/.test(end);
+  // Round bounds mean bars of 10 s or more, which would not do for someone who has zoomed in to seconds.
+  if (!(toMs - fromMs >= 5 * 60_000)) return false;
+  return (AGO.test(from) && to === "now") || (snapshot !== undefined && isRound(from) && isRound(to));
+}
+
+export const isRelative = ({ from, to }: Range) => from.startsWith("now") || to.startsWith("now");
+
+/** The bounds of an answer. A missing one is open. */
+export interface Bounds {
+  from?: string | null;
+  to?: string | null;
+}
+
+/** The part of `interval` that an answer covers. Its first and last bars usually reach beyond its bounds. */
+export function within(interval: Interval, { from, to }: Bounds): Range {
+  const range = absolute(interval);
+  return {
+    from: from && Date.parse(from) >= Date.parse(range.from) ? shortTime(from) : range.from,
+    to: to && Date.parse(to) < Date.parse(range.to) ? shortTime(to) : range.to,
+  };
 }
 
 export function absolute({ fromMs, toMs }: Interval): Range {

@@ -6,16 +6,17 @@ interface Props {
   text: () => string;
   icon?: IconName;
   className?: string;
+  disabled?: boolean;
 }
 
-export function CopyButton({ label, text, icon = "copy", className = "quiet small" }: Props) {
+export function CopyButton({ text, icon = "copy", className = "quiet small", ...rest }: Props) {
   const [isDone, setDone] = useState(false);
   const onClick = async () => {
     await copy(text());
     setDone(true);
     setTimeout(() => setDone(false), 1500);
   };
-  return <IconButton icon={isDone ? "check" : icon} label={label} className={className} onClick={onClick} />;
+  return <IconButton icon={isDone ? "check" : icon} className={className} onClick={onClick} {...rest} />;
 }
 
 async function copy(text: string) {

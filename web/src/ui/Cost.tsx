@@ -49,6 +49,16 @@ export function SoFar({ preview }: { preview?: { progress: number } }) {
   );
 }
 
+/** For an address that names a snapshot, if the answer is of another. */
+export function Expired({ asked, answer }: { asked?: number; answer?: Answer }) {
+  if (asked === undefined || !answer || answer.snapshot === asked) return null;
+  return (
+    <p className="aside" role="note">
+      This link's snapshot has expired. These are the same times as they are stored now, with any late records.
+    </p>
+  );
+}
+
 export function Caveats({ answers }: { answers: ({ partial?: boolean; stale?: boolean } | undefined)[] }) {
   return (
     <>

@@ -10,6 +10,7 @@ const PATHS = {
   clock: `${circle(8, 8, 6)}M8 4.5V8l2.5 1.5`,
   left: "M10 4L6 8l4 4",
   right: "M6 4l4 4-4 4",
+  up: "M4 10l4-4 4 4",
   down: "M4 6l4 4 4-4",
   close: "M4 4l8 8M12 4l-8 8",
   plus: "M8 3.5v9M3.5 8h9",

@@ -3,11 +3,21 @@
 import { useEffect, useEffectEvent, useRef, useState, type ReactNode } from "react";
 import uPlot from "uplot";
 import { clock, day, timeZone, type Zone } from "../time/format";
+import type { Interval } from "../time/range";
 import { paint, useTheme } from "./colors";
 import { compact } from "./numbers";
 
 /** A shorter drag is taken for a click that slipped. */
-export const DRAG_MIN_PX = 4;
+const DRAG_MIN_PX = 4;
+
+/** What was dragged over, or the point that was clicked. */
+interface Selection {
+  interval: Interval;
+  /** The lowest and the highest value. */
+  values: [number, number];
+  isClick: boolean;
+  event: MouseEvent;
+}
 
 interface Props {
   label: string;
@@ -22,9 +32,11 @@ interface Props {
   /** The values that get a label there, if not evenly spaced round ones. */
   ticks?(plot: uPlot): number[];
   tip(timeMs: number, nearestIndex: number, value: number): ReactNode;
+  onSelect?(selection: Selection): void;
 }
 
-export function Plot({ label, data, options, variant, zone: fixedZone, format = compact, ticks, tip }: Props) {
+export function Plot(props: Props) {
+  const { label, data, options, variant, zone: fixedZone, format = compact, ticks, tip, onSelect } = props;
   const box = useRef<HTMLDivElement>(null);
   const [theme, chosenZone] = [useTheme(), timeZone.use()];
   const zone = fixedZone ?? chosenZone;
@@ -42,6 +54,29 @@ export function Plot({ label, data, options, variant, zone: fixedZone, format = 
     setHeld(data);
     addEventListener("mouseup", () => setHeld(undefined), { once: true });
   };
+
+  const select = useEffectEvent((plot: uPlot, down: MouseEvent, up: MouseEvent) => {
+    if (!onSelect) return;
+    plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
+    const isClick = Math.max(Math.abs(up.clientX - down.clientX), Math.abs(up.clientY - down.clientY)) < DRAG_MIN_PX;
+    const [ends, { left, top, width, height }] = [[down, isClick ? down : up], plot.over.getBoundingClientRect()];
+    const valuesAt = (places: number[], size: number, scale: string) =>
+      places.map((px) => plot.posToVal(Math.max(0, Math.min(px, size)), scale)).sort((a, b) => a - b) as [
+        number,
+        number,
+      ];
+    const [fromMs, toMs] = valuesAt(
+      ends.map((it) => it.clientX - left),
+      width,
+      "x",
+    );
+    const values = valuesAt(
+      ends.map((it) => it.clientY - top),
+      height,
+      "y",
+    );
+    onSelect({ interval: { fromMs, toMs }, values, isClick, event: up });
+  });
 
   const create = useEffectEvent((width: number, height: number) => {
     const axis = { stroke: paint("--muted"), font: `11px ${paint("--sans")}`, ticks: { show: false } };
@@ -85,11 +120,17 @@ export function Plot({ label, data, options, variant, zone: fixedZone, format = 
   useEffect(() => {
     const element = box.current!;
     const plot = create(element.clientWidth, element.clientHeight);
+    const listeners = new AbortController();
+    const press = (down: MouseEvent) =>
+      down.button === 0 &&
+      addEventListener("mouseup", (up) => select(plot, down, up), { once: true, signal: listeners.signal });
+    plot.over.addEventListener("mousedown", press);
     const observer = new ResizeObserver(() =>
       plot.setSize({ width: element.clientWidth, height: element.clientHeight }),
     );
     observer.observe(element);
     return () => {
+      listeners.abort();
       observer.disconnect();
       plot.destroy();
     };

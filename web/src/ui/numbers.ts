@@ -6,6 +6,8 @@ const FIGURE = new Intl.NumberFormat("en-US", {
   roundingPriority: "morePrecision",
 });
 
+export const sum = (values: number[]) => values.reduce((total, value) => total + value, 0);
+
 /** With every digit before the point, even if it is given as text, and never 0 unless it is. */
 export const figure = (value: number | string) => FIGURE.format(value as number);
 export const whole = (value: number) => WHOLE.format(value);

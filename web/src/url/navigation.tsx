@@ -2,7 +2,9 @@
 
 import type { AnchorHTMLAttributes, MouseEvent } from "react";
 import { createStore } from "../store";
-import { href, parseRoute, type Params, type Route } from "./route";
+import { unpinned } from "./pin";
+import { href, parseRoute, refresh, type Params, type Route } from "./route";
+import { arriveAt, sending, setUnsent } from "./unsent";
 
 /** Browsers refuse more than about 100 history updates in 30 s, which holding a key down would reach. */
 const AMEND_GAP_MS = 350;
@@ -10,24 +12,41 @@ const AMEND_GAP_MS = 350;
 const current = createStore(parseRoute(location.href));
 let amendTimer: number | undefined;
 
-addEventListener("popstate", () => current.set(parseRoute(location.href)));
+addEventListener("popstate", () => {
+  const route = parseRoute(location.href);
+  if (route.view === current.get().view) setUnsent(route.view, undefined);
+  current.set(route);
+});
 
 export const useRoute = current.use;
 
 export function navigate(route: Route) {
   writeAddress();
+  arriveAt(route);
   if (href(route) !== href(current.get())) history.pushState(null, "", href(route));
   current.set(parseRoute(href(route)));
 }
 
-/** A step that the back button undoes. */
+/** A step that the back button undoes. It also sends what has been typed. */
 export function update(changes: Params) {
   navigate(changed(changes));
 }
 
+/** A step that changes the search, as it stands in its box. */
+export function editSearch(edit: (query: string) => string, also?: Params) {
+  update({ ...also, q: edit(changed({}).params.q ?? ""), row: undefined });
+}
+
+/** A step that reads the store as it is now, even if the address stays the same. */
+export function askAgain(changes: Params = {}) {
+  update({ ...unpinned(current.get().params), ...changes });
+  refresh();
+}
+
 /** A change too small for the back button, such as moving the selection. */
 export function amend(changes: Params) {
-  current.set(parseRoute(href(changed(changes))));
+  const route = current.get();
+  current.set(parseRoute(href({ ...route, params: { ...route.params, ...changes } })));
   if (amendTimer !== undefined) return;
   writeAddress();
   amendTimer = window.setTimeout(() => {
@@ -36,8 +55,10 @@ export function amend(changes: Params) {
   }, AMEND_GAP_MS);
 }
 
+/** Where `update` would go. */
 export function changed(changes: Params): Route {
-  return { ...current.get(), params: { ...current.get().params, ...changes } };
+  const route = current.get();
+  return { ...route, params: { ...route.params, ...sending(route.view), ...changes } };
 }
 
 function writeAddress() {

@@ -1,0 +1,38 @@
+// A pinned address reads exactly what an earlier answer read, so a click on a figure finds as many rows as it counts.
+//
+// It has that answer's `from`, `to` and `snapshot`. If the range was relative, `range` remembers it. Asking again, or
+// for something new, drops the pin.
+
+import { shortTime } from "../time/format";
+import { isRelative, rangeOf, type Bounds, type Range } from "../time/range";
+import type { Params } from "./route";
+
+export type Pin = Bounds & { snapshot?: number };
+
+export const snapshotOf = ({ snapshot = "" }: Params) => (/^\d{1,16}$/.test(snapshot) ? Number(snapshot) : undefined);
+
+export const writeRange = ({ from, to }: Range) => `${from}_${to}`;
+
+export function readRange(text = ""): Range | undefined {
+  const [from, to] = text.split("_");
+  return from && to ? { from, to } : undefined;
+}
+
+/** The parameters for a range that stays whatever is asked next. */
+export const fixedTo = ({ from, to, snapshot }: Pin): Params => ({
+  from: from ? shortTime(from) : undefined,
+  to: to && to !== "now" ? shortTime(to) : undefined,
+  snapshot: snapshot?.toString(),
+  range: undefined,
+});
+
+/** The parameters that pin an address until something new is asked. */
+export function pinnedTo(pin: Pin, params: Params): Params {
+  const chosen = readRange(params.range) ?? rangeOf(params);
+  return { ...fixedTo(pin), range: isRelative(chosen) ? writeRange(chosen) : undefined };
+}
+
+export function unpinned(params: Params): Params {
+  const chosen = readRange(params.range);
+  return chosen ? fixedTo(chosen) : { snapshot: undefined };
+}
