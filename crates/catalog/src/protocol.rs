@@ -60,7 +60,6 @@ pub enum Request {
     /// Asks which of a batch's ids are stored or held, and holds the others for it.
     Hold {
         holder: u64,
-        /// Releases up to commit 831e09a name none.
         tenant: Option<Tenant>,
         ids: Arc<Ids>,
     },
@@ -118,7 +117,7 @@ message!(Sought { 1 tenant, 2 signal, 3 times, 4 services });
 
 #[derive(Clone, Debug)]
 pub enum Reply {
-    /// With the epoch that wrote an applied version. A leader of format 3 does not tell it.
+    /// With the epoch that wrote an applied version. The leader keeps only so many.
     Outcome(Outcome, Option<u64>),
     Heartbeat(Heartbeat, Option<Page>),
     Status {
@@ -184,7 +183,7 @@ pub struct Node {
     pub holds_files: bool,
     /// Whether it has found itself worse off than its peers.
     pub is_sick: bool,
-    /// Whether the names of its files have their epoch's tag. Those of format 3 do not.
+    /// Always true. A leader at the base level takes a node without it for one of format 3.
     pub tags_files: bool,
     /// As in a [`Call`].
     pub level_max: u32,
@@ -214,8 +213,6 @@ pub struct Heartbeat {
     pub expired_before: Nanos,
     pub totals: Totals,
     pub is_backlogged: bool,
-    /// Whether the leader still has ids that an earlier release gave to blocks and records.
-    pub has_legacy_ids: bool,
     /// Of flushed files, from all ingesters, over about the last ten seconds.
     pub commits_per_second: f64,
     /// As the lease names the leader.
@@ -242,7 +239,7 @@ pub struct Heartbeat {
     pub former_ids_before: Option<Nanos>,
     /// Logs may have been stamped up to this time by a folder's clock that has since been set back.
     pub stamped_until: Nanos,
-    /// Whether the leader knows [`Request::Holders`]. Those up to commit c796b1d do not.
+    /// Always true. Without it, an ingester at the base level acknowledges retries unchecked.
     pub names_holders: bool,
     /// How far the number of `version` is ahead of it.
     pub numbers_skipped: u64,
@@ -253,7 +250,7 @@ pub struct Heartbeat {
     /// The highest that the leader knows.
     pub level_max: u32,
 }
-// Field 8 said whether single records got ids.
+// Fields 8 and 17 are retired.
 message!(Heartbeat {
     1 version,
     2 uptime,
@@ -266,7 +263,6 @@ message!(Heartbeat {
     10 clock_went_back,
     11 commits_per_second,
     12 corroborated,
-    17 has_legacy_ids,
     20 holder,
     21 is_read_only,
     22 peers_digest,

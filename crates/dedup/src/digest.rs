@@ -27,15 +27,6 @@ pub(crate) enum Tag {
     Row = 31,
 }
 
-/// In which order the entries of maps are hashed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum KeyOrder {
-    /// By key. A record whose keys were sent in that order has the same hash either way.
-    Sorted,
-    /// As releases up to commit c796b1d did.
-    AsSent,
-}
-
 /// Whether a sender has left `value` unset, whichever type it gave it.
 pub(crate) fn is_blank(value: &Value) -> bool {
     match value {
@@ -54,7 +45,6 @@ pub(crate) struct Hasher {
     /// A hash of the tenant, the signal and the idempotency key.
     key: [u8; 32],
     input: Vec<u8>,
-    pub order: KeyOrder,
     /// A stack of the positions of the entries of the maps that are being hashed.
     positions: Vec<usize>,
 }
@@ -64,7 +54,6 @@ impl Hasher {
         let mut hasher = Self {
             key: [0; 32],
             input: Vec::new(),
-            order: KeyOrder::Sorted,
             positions: Vec::new(),
         };
         hasher
@@ -96,10 +85,7 @@ impl Hasher {
 
     pub fn service(&mut self, origin: &Origin) -> u128 {
         let name = attribute(&origin.resource, "service.name");
-        self.service_named(name.unwrap_or(&Value::Empty))
-    }
-
-    pub fn service_named(&mut self, name: &Value) -> u128 {
+        let name = name.unwrap_or(&Value::Empty);
         self.begin(Tag::Service).value(name).finish()
     }
 
@@ -117,11 +103,9 @@ impl Hasher {
             let keys = [&it.id_keys, &it.description_keys].map(Vec::from_iter);
             (&it.schema_url, &it.kind, keys)
         }));
-        if self.order == KeyOrder::Sorted {
-            let keys = entities.iter_mut().flat_map(|it| &mut it.2);
-            keys.for_each(|keys| keys.sort_unstable());
-            entities.sort_unstable();
-        }
+        let keys = entities.iter_mut().flat_map(|it| &mut it.2);
+        keys.for_each(|keys| keys.sort_unstable());
+        entities.sort_unstable();
         for (schema_url, kind, keys) in entities {
             self.text(schema_url).text(kind);
             for keys in keys {
@@ -180,25 +164,14 @@ impl Hasher {
     /// Leaves out what a Collector may add or change between tries: attributes, the rest of the
     /// resource, and the observed time. Careless senders reuse a uid, so that alone is not enough.
     pub fn log_with_uid(&mut self, service: u128, uid: &Value, log: &Log) -> u128 {
-        self.uid_with(service, uid, log.time, &log.body, &log.event_name)
-    }
-
-    pub fn uid_with(
-        &mut self,
-        service: u128,
-        uid: &Value,
-        time: i64,
-        body: &Value,
-        event_name: &str,
-    ) -> u128 {
         self.begin(Tag::LogWithUid)
             .word(service)
             .value(uid)
-            .number(time)
-            .value(body);
+            .number(log.time)
+            .value(&log.body);
         // An event often has no body, and says with its name what happened.
-        if is_blank(body) {
-            self.text(event_name);
+        if is_blank(&log.body) {
+            self.text(&log.event_name);
         }
         self.finish()
     }
@@ -266,16 +239,14 @@ impl Hasher {
     fn entries(&mut self, entries: &Attributes, keeps_repeats: bool) -> &mut Self {
         let start = self.positions.len();
         self.positions.extend(0..entries.len());
-        if self.order == KeyOrder::Sorted {
-            self.positions[start..].sort_unstable_by_key(|&at| (&entries[at].0, at));
-            if !keeps_repeats {
-                debug_assert_eq!(start, 0, "attributes lie in no other map");
-                self.positions.dedup_by(|later, kept| {
-                    let is_repeat = entries[*later].0 == entries[*kept].0;
-                    *kept = if is_repeat { *later } else { *kept };
-                    is_repeat
-                });
-            }
+        self.positions[start..].sort_unstable_by_key(|&at| (&entries[at].0, at));
+        if !keeps_repeats {
+            debug_assert_eq!(start, 0, "attributes lie in no other map");
+            self.positions.dedup_by(|later, kept| {
+                let is_repeat = entries[*later].0 == entries[*kept].0;
+                *kept = if is_repeat { *later } else { *kept };
+                is_repeat
+            });
         }
         let end = self.positions.len();
         self.length(end - start);

@@ -12,11 +12,9 @@
 //! Under the id of a request or a block, places count the refused records too, since two tries of
 //! it may have had different ones refused. Under the id of a sorted block, a row's place is its rank.
 //!
-//! A legacy file has other ids for the same records. So a newer file also keeps the legacy ids that
-//! its ingester asked about, and holds its rows under those too. They only ever make repeats of a
-//! legacy file's rows, since they are too weak to tell two newer records apart.
-//!
-//! A file keeps its records' former ids as well (`identity`). Those prove as much as their own.
+//! Files of format 3 have other ids for the same records. So earlier releases of format 4 wrote those
+//! beside their own, and such a file holds its rows under them too. *Former* ids prove as much as its
+//! own. *Legacy* ids are weak, and only ever make repeats of a legacy file's rows.
 
 use std::{
     collections::HashMap,
@@ -48,9 +46,9 @@ pub struct FileIds {
     requests: Vec<RequestIds>,
     /// The receipts that its commit revises. They cover rows of earlier files too.
     revised: Ids,
-    /// Whether its rows have their deliveries. Those of releases up to commit 831e09a do not.
+    /// Whether its rows have their deliveries. Those of early files do not.
     pub has_deliveries: bool,
-    /// The `unique` of the name under which it was uploaded. Those releases do not say.
+    /// The `unique` of the name under which it was uploaded. Those files do not say.
     pub uploaded_as: Option<u64>,
 }
 message!(FileIds { 1 asked_after, 2 requests, 3 revised, 4 has_deliveries, 5 uploaded_as });
@@ -68,7 +66,7 @@ struct RequestIds {
     details: Rows,
     /// The first and last of [`Identity::accepted`], if any record was refused. Legacy files lack it.
     accepted: Option<(Nanos, Nanos)>,
-    /// What `ids` would be in a legacy file, as far as they were worked out. No commit stores them.
+    /// What `ids` would be in a legacy file. Only read, and no commit stored them.
     legacy_ids: Parts,
     /// As in [`Identity::ranks`].
     ranks: Vec<u32>,
@@ -79,9 +77,9 @@ struct RequestIds {
     /// Those of `twins` that lie in a pair which was stored already, in order. If the file has such a
     /// row, it is one more than the stored one, and must not pass for that.
     surplus: Vec<u32>,
-    /// As in [`Identity::former_parts`].
+    /// The ids that the records have with their keys in the order in which they were sent. Only read.
     former_ids: Parts,
-    /// As in [`Identity::former_ranks`].
+    /// The `ranks` under those.
     former_ranks: Vec<u32>,
     /// Whether it is known to have come under an idempotency key.
     has_key: bool,
@@ -234,17 +232,11 @@ impl FileIds {
                 group: 0,
                 rows: 0..rows,
             };
-            let (own, legacy) = (request.request, request.legacy_request);
-            let legacy_parts = request.legacy_parts.iter().map(|part| Part {
-                shape: Shape::Named,
-                ..part.clone()
-            });
             let ungrouped = |part: &Part| Part {
                 group: 0,
                 ..part.clone()
             };
             let parts = request.parts.iter().map(ungrouped);
-            let former_parts = request.former_parts.iter().map(ungrouped);
             let mut receipt = Receipt::of(&request.rows);
             receipt.notes.equal_rows = *equal_rows;
             let has_both_times = !request.rows.iter().map(|row| row.is_stamped).all_equal();
@@ -255,18 +247,25 @@ impl FileIds {
                 receipt,
                 rows,
                 kept: kept.clone().unwrap_or_default(),
-                ids: Parts(own.into_iter().map(whole).chain(parts).collect()),
+                ids: Parts(
+                    request
+                        .request
+                        .into_iter()
+                        .map(whole)
+                        .chain(parts)
+                        .collect(),
+                ),
                 refused: request.refused.clone(),
                 details: Rows(details.unwrap_or_default()),
                 accepted: (!request.refused.is_empty())
                     .then(|| request.accepted.clone().into_inner()),
-                legacy_ids: Parts(legacy.into_iter().map(whole).chain(legacy_parts).collect()),
+                legacy_ids: Parts(Vec::new()),
                 ranks: request.ranks.clone(),
                 scattered_pairs: request.scattered_pairs.clone(),
                 twins: request.twins.clone(),
                 surplus: twins_in_stored_pairs(request, &selection.ids),
-                former_ids: Parts(former_parts.collect()),
-                former_ranks: request.former_ranks.clone(),
+                former_ids: Parts(Vec::new()),
+                former_ranks: Vec::new(),
                 has_key: request.has_idempotency_key,
             }
         };
@@ -478,7 +477,7 @@ fn twins_in_stored_pairs(request: &Identity, new: &Ids) -> Vec<u32> {
         return Vec::new();
     }
     let twins = request.twins.iter().map(|it| it.1).sorted().collect_vec();
-    let pairs = request.all_parts().filter(|it| it.shape == Shape::Pair);
+    let pairs = request.parts.iter().filter(|it| it.shape == Shape::Pair);
     let stored = pairs.filter(|it| !new[it.kind].contains(it.id));
     let rows = stored.flat_map(|it| it.rows.clone()).sorted().dedup();
     rows.filter(|row| twins.binary_search(row).is_ok())

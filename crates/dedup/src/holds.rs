@@ -59,7 +59,7 @@ impl Holds {
             let is_sampled = |id: Id| takes_all || id.hash.is_multiple_of(SAMPLING);
             let new = ids[kind]
                 .iter()
-                .filter(|&(id, _)| is_sampled(id) && !id.is_legacy() && !stored[kind].contains(id));
+                .filter(|&(id, _)| is_sampled(id) && !stored[kind].contains(id));
             IdSet::from_sorted(new.filter(|&(id, _)| holder_of(id) != holder))
         })
     }

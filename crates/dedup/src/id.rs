@@ -49,7 +49,8 @@ impl Id {
         self.time < 0
     }
 
-    /// Whether it is of 64 bits, as earlier releases made them.
+    /// Whether it is of 64 bits, as early stores of format 3 have them. Such ids are kept until they
+    /// expire, and never asked about.
     pub(crate) fn is_legacy(self) -> bool {
         (64..128).contains(&{ self.hash }.trailing_zeros())
     }

@@ -19,9 +19,6 @@
 //!
 //! Every id covers the tenant, the signal and the key. None covers which records were refused as too
 //! old or too new: a receipt tells that.
-//!
-//! Releases up to commit c796b1d hashed the keys of maps in the order in which they were sent. A record
-//! that one of those may have stored has its *former* ids too, where they differ.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -30,14 +27,12 @@ use stratum_model::{
 };
 
 use crate::{
-    Id, IdKind, Item, LegacyDigest, Receipt,
+    Id, IdKind, Item, Receipt,
     digest::{Hasher, Tag, is_blank},
     evidence::{Row, has_identity, is_certain, shows_ticks},
-    legacy::LegacyIds,
 };
 
 mod deliveries;
-mod former;
 mod pairs;
 
 pub(crate) const UID_KEY: &str = "log.record.uid";
@@ -59,10 +54,6 @@ pub struct Identity {
     /// Rows that would be stored twice if their block came again in another request. None if there
     /// is a key.
     pub doubtful_rows: u32,
-    /// Looked up and stored as `parts` are. The request's is among them.
-    pub(crate) former_parts: Vec<Part>,
-    pub(crate) legacy_request: Option<Id>,
-    pub(crate) legacy_parts: Vec<Part>,
     /// See `row_ids`. Each follows its row.
     pub(crate) row_ids: Vec<(u32, Id)>,
     pub(crate) has_idempotency_key: bool,
@@ -76,15 +67,12 @@ pub struct Identity {
     /// For each row under a [`Shape::Sorted`], its place in the sorted block, where refused records
     /// count too. It ends with the last such row.
     pub(crate) ranks: Vec<u32>,
-    /// The same under `former_parts`. Records of one time are sorted by their hashes, which differ.
-    pub(crate) former_ranks: Vec<u32>,
     /// The pairs that occur in several places of their block, other than in one run of equal records:
     /// the first row of each occurrence, with that of the last occurrence.
     pub(crate) scattered_pairs: Vec<(u32, u32)>,
     /// The logs without a uid that occur several times in their block: each row after the first row
     /// that equals it, in order.
     pub(crate) twins: Vec<(u32, u32)>,
-    pub(crate) too_old: u32,
     /// The times between those of the records that were too old and too new.
     pub(crate) accepted: RangeInclusive<Nanos>,
 }
@@ -136,11 +124,6 @@ impl Identity {
         self.rows.len()
     }
 
-    /// Every part whose id is looked up and stored.
-    pub(crate) fn all_parts(&self) -> impl Iterator<Item = &Part> {
-        self.parts.iter().chain(&self.former_parts)
-    }
-
     /// How many rows the sender must be told were not stored, if the whole request is left out.
     /// `told_before` is what the try that was stored was told.
     pub fn equal_rows_of_retry(&self, told_before: u32) -> u32 {
@@ -158,14 +141,11 @@ impl Identity {
 
     pub fn memory_bytes(&self) -> usize {
         capacity_bytes(&self.parts)
-            + capacity_bytes(&self.former_parts)
-            + capacity_bytes(&self.legacy_parts)
             + capacity_bytes(&self.row_ids)
             + capacity_bytes(&self.weak_blocks)
             + capacity_bytes(&self.rows)
             + capacity_bytes(&self.refused)
             + capacity_bytes(&self.ranks)
-            + capacity_bytes(&self.former_ranks)
             + capacity_bytes(&self.scattered_pairs)
             + capacity_bytes(&self.twins)
     }
@@ -174,8 +154,6 @@ impl Identity {
 /// Works out an [`Identity`] from a request's records, in the order in which they were sent.
 pub struct IdentityBuilder {
     hasher: Hasher,
-    legacy: LegacyIds,
-    former: former::FormerIds,
     /// Of the blocks that have ended.
     block_hashes: Vec<u128>,
     newest: Option<Nanos>,
@@ -275,20 +253,11 @@ struct Record {
 
 impl IdentityBuilder {
     pub fn new(tenant: &Tenant, signal: Signal, idempotency_key: Option<&[u8]>) -> Self {
-        let key = idempotency_key.unwrap_or_default();
-        Self::of(
-            Hasher::new(tenant, signal, idempotency_key),
-            LegacyIds::new(tenant.as_str(), signal.name(), key),
-            idempotency_key.is_some(),
-        )
-    }
-
-    fn of(mut hasher: Hasher, legacy: LegacyIds, has_idempotency_key: bool) -> Self {
+        let mut hasher = Hasher::new(tenant, signal, idempotency_key);
+        let has_idempotency_key = idempotency_key.is_some();
         let key_hash = has_idempotency_key.then(|| hasher.combine(Tag::Key, []) as u64);
         Self {
             hasher,
-            legacy,
-            former: former::FormerIds::default(),
             block_hashes: Vec::new(),
             newest: None,
             has_block_with_identity: false,
@@ -297,9 +266,6 @@ impl IdentityBuilder {
                 request: None,
                 parts: Vec::new(),
                 doubtful_rows: 0,
-                former_parts: Vec::new(),
-                legacy_request: None,
-                legacy_parts: Vec::new(),
                 row_ids: Vec::new(),
                 has_idempotency_key,
                 key_hash,
@@ -307,27 +273,16 @@ impl IdentityBuilder {
                 rows: Vec::new(),
                 refused: Vec::new(),
                 ranks: Vec::new(),
-                former_ranks: Vec::new(),
                 scattered_pairs: Vec::new(),
                 twins: Vec::new(),
-                too_old: 0,
                 accepted: Nanos::MIN..=Nanos::MAX,
             },
         }
     }
 
-    /// Works out the ids that an earlier release gave to blocks and records too, if `are_stored`.
-    #[must_use]
-    pub fn with_legacy_parts(mut self, are_stored: bool) -> Self {
-        if are_stored {
-            self.legacy.want_parts();
-        }
-        self
-    }
-
     /// Must come before a record whose scope is not that of the last one.
     pub fn change_scope(&mut self) {
-        (self.block.origin.scope, self.former.origin.scope) = (None, None);
+        self.block.origin.scope = None;
     }
 
     /// `log.time` is as it was sent: 0 if the log states none. `time` is that of its row.
@@ -335,12 +290,11 @@ impl IdentityBuilder {
         &mut self,
         origin: &Origin,
         log: &Log,
-        legacy: LegacyDigest,
         time: Nanos,
         verdict: Result<(), Rejection>,
     ) {
         if let Some(line) = line::Line::of(log) {
-            return self.add_line(origin, &line, legacy, time, verdict);
+            return self.add_line(origin, &line, time, verdict);
         }
         let Self { hasher, block, .. } = self;
         if block.rows.is_empty() {
@@ -367,8 +321,7 @@ impl IdentityBuilder {
             has_time,
             is_accepted: verdict.is_ok(),
         };
-        self.add(row, record, legacy, verdict);
-        self.add_former_log(origin, log, uid);
+        self.add(row, record, verdict);
     }
 
     /// `time` is that of its row.
@@ -376,7 +329,6 @@ impl IdentityBuilder {
         &mut self,
         origin: &Origin,
         span: &Span,
-        legacy: LegacyDigest,
         time: Nanos,
         verdict: Result<(), Rejection>,
     ) {
@@ -394,13 +346,7 @@ impl IdentityBuilder {
             has_time: true,
             is_accepted: verdict.is_ok(),
         };
-        self.add(row, record, legacy, verdict);
-        self.add_former_span(origin, span, service);
-    }
-
-    /// For a record that is refused whenever it comes, and was not decoded.
-    pub fn add_invalid_record(&mut self) {
-        self.legacy.add_invalid_record();
+        self.add(row, record, verdict);
     }
 
     /// The next record begins another block, and may have another resource. A request that never
@@ -408,7 +354,6 @@ impl IdentityBuilder {
     pub fn end_block(&mut self) -> Result<(), TooManyIds> {
         let mut block = std::mem::take(&mut self.block);
         if !block.rows.is_empty() {
-            self.add_former_block(&block)?;
             self.add_block(&mut block)?;
         }
         (self.block.rows, self.block.records) = (block.rows, block.records);
@@ -432,8 +377,6 @@ impl IdentityBuilder {
         let Block { rows, records, .. } = &self.block;
         self.identity.memory_bytes()
             + self.hasher.memory_bytes()
-            + self.legacy.memory_bytes()
-            + self.former.memory_bytes()
             + capacity_bytes(&self.block_hashes)
             + capacity_bytes(rows)
             + capacity_bytes(records)
@@ -444,12 +387,8 @@ impl IdentityBuilder {
         self.end_block()?;
         let has_id = self.identity.has_idempotency_key || self.has_block_with_identity;
         if has_id {
-            self.finish_former();
             let hash = self.hasher.combine(Tag::Request, self.block_hashes);
             self.identity.request = Some(id(IdKind::Request, self.newest, hash as u64, hash));
-            let (request, parts) = self.legacy.finish();
-            self.identity.legacy_request = Some(request);
-            self.identity.legacy_parts.extend(parts);
         }
         self.identity.parts.shrink_to_fit();
         self.identity.rows.shrink_to_fit();
@@ -457,13 +396,7 @@ impl IdentityBuilder {
         Ok(self.identity)
     }
 
-    fn add(
-        &mut self,
-        mut row: Row,
-        record: Record,
-        legacy: LegacyDigest,
-        verdict: Result<(), Rejection>,
-    ) {
+    fn add(&mut self, mut row: Row, record: Record, verdict: Result<(), Rejection>) {
         let Self {
             block, identity, ..
         } = self;
@@ -471,7 +404,6 @@ impl IdentityBuilder {
         match verdict {
             Ok(()) => {}
             Err(Rejection::TooOld) => {
-                identity.too_old += 1;
                 identity.accepted = oldest.max(row.time.saturating_add(1))..=newest;
             }
             Err(_) => identity.accepted = oldest..=newest.min(row.time.saturating_sub(1)),
@@ -481,7 +413,6 @@ impl IdentityBuilder {
         block.records.push(record);
         trim(&mut block.rows);
         trim(&mut block.records);
-        self.legacy.add(legacy, &row, record.is_accepted);
     }
 
     fn add_block(&mut self, block: &mut Block) -> Result<(), TooManyIds> {
@@ -501,9 +432,8 @@ impl IdentityBuilder {
 
         let refused_before = block.records.iter().take_while(|it| !it.is_accepted);
         let refused_before = refused_before.count() as u32;
-        self.add_aliases(block)?;
+        self.add_aliases(block);
         let rows = self.take_accepted(block);
-        self.legacy.end_block(rows.clone(), block_has_identity);
         self.note_weakness(
             rows.clone(),
             &block.rows,

@@ -22,7 +22,6 @@ mod holds;
 mod id;
 mod identity;
 mod index;
-mod legacy;
 mod matches;
 mod receipt;
 mod row_ids;
@@ -38,7 +37,6 @@ pub use index::{
     Archiver, IdIndex, Lookup, Manifest, NextPack, Now, Pack, SegmentName, SegmentStore,
     Unavailable, Update,
 };
-pub use legacy::LegacyDigest;
 pub use matches::Match;
 pub use receipt::{Notes, Receipt};
 pub use row_ids::RowIds;

@@ -21,32 +21,23 @@ pub struct Match {
 impl Known {
     /// Visits every row that is under a stored id, perhaps several times.
     pub fn visit_matches(&self, identity: &Identity, mut visit: impl FnMut(Match)) {
-        let receipt_of = |kind, id: Id| {
-            let (_, mut receipt) = self.stored[kind].get(id)?;
-            if let Some(receipt) = receipt.as_mut().filter(|_| id.is_legacy()) {
-                receipt.oldest_row = receipt.newest_row;
-            }
-            Some(receipt)
-        };
-        let all = 0..identity.rows.len();
-        for id in identity.request.into_iter().chain(identity.legacy_request) {
-            if let Some(receipt) = receipt_of(IdKind::Request, id) {
-                visit_rows(identity, all.clone(), receipt, &mut visit);
-            }
+        let receipt_of = |kind, id: Id| Some(self.stored[kind].get(id)?.1);
+        if let Some(receipt) = (identity.request).and_then(|id| receipt_of(IdKind::Request, id)) {
+            visit_rows(identity, 0..identity.rows.len(), receipt, &mut visit);
         }
         for &(row, id) in &identity.row_ids {
             if self.stored[IdKind::Record].contains(id) {
                 visit_rows(identity, row as usize..row as usize + 1, None, &mut visit);
             }
         }
-        for part in identity.all_parts().chain(&identity.legacy_parts) {
+        for part in &identity.parts {
             let Some(receipt) = receipt_of(part.kind, part.id) else {
                 continue;
             };
             let (row, id) = (part.rows.start as usize, part.id);
             // A line of a file is known whatever time and service an earlier load gave it.
             let elsewhere = match receipt {
-                _ if part.shape != Shape::Named || id.is_legacy() => None,
+                _ if part.shape != Shape::Named => None,
                 Some(receipt) => Some(receipt.times()),
                 None => Some(id.coarse_times()).filter(|it| !it.contains(identity.rows[row].time)),
             };

@@ -33,9 +33,7 @@ pub struct Notes {
     pub revision: u32,
     /// Of a request: how many rows were left out on weak evidence. Its retries are told of them too.
     pub equal_rows: u32,
-    /// A legacy receipt has no `oldest_row`, but counts the records that were too old.
-    pub legacy_too_old: u32,
-    /// The records of these times are stored too. An earlier release forgets them.
+    /// The records of these times are stored too.
     pub earlier: TimeRange,
 }
 
@@ -44,30 +42,26 @@ impl Default for Notes {
         Self {
             revision: 0,
             equal_rows: 0,
-            legacy_too_old: 0,
             earlier: TimeRange::EMPTY,
         }
     }
 }
 
-/// Fields 2 to 4 counted other rejections in legacy receipts.
+/// Fields 1 to 4 counted rejections in legacy receipts.
 struct StoredNotes {
-    legacy_too_old: u32,
     revision: u32,
     equal_rows: u32,
     earlier: Option<TimeRange>,
 }
-message!(StoredNotes { 1 legacy_too_old, 5 revision, 6 equal_rows, 7 earlier });
+message!(StoredNotes { 5 revision, 6 equal_rows, 7 earlier });
 convert!(
     Notes as StoredNotes,
     |notes| StoredNotes {
-        legacy_too_old: notes.legacy_too_old,
         revision: notes.revision,
         equal_rows: notes.equal_rows,
         earlier: Some(notes.earlier).filter(|it| !it.is_empty()),
     },
     |stored| Ok(Notes {
-        legacy_too_old: stored.legacy_too_old,
         revision: stored.revision,
         equal_rows: stored.equal_rows,
         earlier: stored.earlier.unwrap_or(TimeRange::EMPTY),

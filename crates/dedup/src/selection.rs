@@ -15,7 +15,6 @@ use stratum_wire::message;
 use crate::{
     Id, IdKind, IdSet, Identity, Ids, Item, Part, Receipt, Shape,
     evidence::{Row, are_a_retry, has_identity, may_match_by_chance, runs_of, spare_surplus},
-    legacy,
 };
 
 /// What the leader knows of the ids that an ingester is about to store.
@@ -35,11 +34,8 @@ impl Known {
 
     /// The receipt of the request, if earlier tries of it have stored every row of this one.
     pub fn receipt(&self, identity: &Identity) -> Option<Receipt> {
-        let own = request_receipt(&self.stored, identity.request);
-        let mut receipts = own
-            .into_iter()
-            .chain(legacy_receipt(&self.stored, identity));
-        receipts.find(|receipt| identity.rows.iter().all(|row| receipt.covers(row)))
+        let (_, receipt) = self.stored[IdKind::Request].get(identity.request?)?;
+        receipt.filter(|receipt| identity.rows.iter().all(|row| receipt.covers(row)))
     }
 
     /// Whether another batch holds any id of the request.
@@ -48,7 +44,8 @@ impl Known {
             .request
             .is_some_and(|id| self.held[IdKind::Request].contains(id))
             || identity
-                .all_parts()
+                .parts
+                .iter()
                 .any(|part| self.held[part.kind].contains(part.id))
     }
 }
@@ -105,18 +102,6 @@ impl Selection {
     /// The ids to ask the leader about, if this is the selection of `requests` with nothing stored.
     pub fn question(&self, requests: &[&Identity]) -> Ids {
         let mut ids = Ids::clone(&self.ids);
-        let legacy = requests.iter().filter_map(|it| it.legacy_request);
-        let legacy = legacy.map(|id| (id, Some(Receipt::default())));
-        ids[IdKind::Request] = ids[IdKind::Request].iter().chain(legacy).collect();
-        for kind in [IdKind::Block, IdKind::Record] {
-            let legacy = requests.iter().flat_map(|it| &it.legacy_parts);
-            let receipt = kind.has_receipts().then(Receipt::default);
-            let legacy = legacy.filter(|part| part.kind == kind);
-            let legacy = IdSet::from_iter(legacy.map(|part| (part.id, receipt)));
-            if !legacy.is_empty() {
-                ids[kind] = ids[kind].merged(&legacy);
-            }
-        }
         let of_rows = IdSet::from_ids(requests.iter().flat_map(|it| &it.row_ids).map(|it| it.1));
         if !of_rows.is_empty() {
             ids[IdKind::Record] = ids[IdKind::Record].merged(&of_rows);
@@ -130,14 +115,13 @@ fn distinct_ids(requests: &[&Identity]) -> Option<Ids> {
     let mut are_distinct = true;
     let ids = Ids::from_fn(|kind| {
         let parts = requests.iter().flat_map(|request| {
-            let parts = request.all_parts().filter(move |part| part.kind == kind);
+            let parts = request.parts.iter().filter(move |part| part.kind == kind);
             parts.map(|part| part.item(&request.rows))
         });
         let own = |request: &&Identity| Some((request.request?, Some(Receipt::of(&request.rows))));
         let mut count = 0;
         let set = match kind {
             IdKind::Request => (requests.iter().filter_map(own))
-                .chain(parts)
                 .inspect(|_| count += 1)
                 .collect(),
             IdKind::Block => parts.inspect(|_| count += 1).collect(),
@@ -147,14 +131,6 @@ fn distinct_ids(requests: &[&Identity]) -> Option<Ids> {
         set
     });
     are_distinct.then_some(ids)
-}
-
-fn request_receipt(stored: &Ids, id: Option<Id>) -> Option<Receipt> {
-    stored[IdKind::Request].get(id?)?.1
-}
-
-fn legacy_receipt(stored: &Ids, identity: &Identity) -> Option<Receipt> {
-    request_receipt(stored, identity.legacy_request).map(|it| legacy::receipt_for(identity, it))
 }
 
 /// What becomes of a row. Of two matches, the stronger counts.
@@ -318,15 +294,12 @@ impl Batch<'_> {
             self.meet(IdKind::Request, item, (number, 0), |it| widen(it, rows))?
                 .1
         });
-        for receipt in earlier
-            .into_iter()
-            .chain(legacy_receipt(self.stored, request))
-        {
-            leave_out(0..rows.len(), Some(receipt));
+        if earlier.is_some() {
+            leave_out(0..rows.len(), earlier);
         }
         let mut known_pairs = Vec::new();
         let mut told_before = earlier.map_or(0, |receipt| receipt.notes.equal_rows);
-        for part in request.all_parts() {
+        for part in &request.parts {
             let widen = |receipt| match part.shape {
                 Shape::Block { .. } | Shape::Sorted => widen(receipt, &rows[part.range()]),
                 Shape::Named | Shape::Pair => receipt,
@@ -340,13 +313,6 @@ impl Batch<'_> {
                     told_before = told_before.max(receipt.map_or(0, |it| it.notes.equal_rows));
                     leave_out(part.range(), receipt)
                 }
-            }
-        }
-        let is_stored = |part: &&Part| self.stored[part.kind].contains(part.id);
-        for part in request.legacy_parts.iter().filter(is_stored) {
-            match part.shape {
-                Shape::Pair => known_pairs.push(part),
-                Shape::Named | Shape::Block { .. } | Shape::Sorted => leave_out(part.range(), None),
             }
         }
         leave_out_pieces(request, known_pairs, &mut fates);

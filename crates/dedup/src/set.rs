@@ -490,7 +490,6 @@ mod tests {
             notes: Notes {
                 revision: id.hash as u32,
                 equal_rows: (id.hash >> 64) as u32,
-                legacy_too_old: (id.hash >> 65) as u32,
                 earlier: stratum_model::TimeRange::at(id.time / 4),
             },
         };

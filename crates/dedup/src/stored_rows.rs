@@ -5,7 +5,7 @@ use itertools::Itertools;
 use stratum_model::{Log, Nanos, Origin, Signal, Span, Tenant, Value};
 
 use crate::{
-    Id, IdKind, IdentityBuilder, Ids, LegacyDigest, RowIds, Shape,
+    Id, IdKind, IdentityBuilder, Ids, RowIds, Shape,
     identity::{line, value_of},
 };
 
@@ -57,7 +57,7 @@ impl StoredRowIds {
     }
 
     pub fn add_span(&mut self, origin: &Origin, span: &Span) {
-        (self.builder).add_span(origin, span, LegacyDigest::default(), span.start, Ok(()));
+        (self.builder).add_span(origin, span, span.start, Ok(()));
         self.end_record();
     }
 
@@ -71,12 +71,12 @@ impl StoredRowIds {
             .flatten()
         {
             log.time = sent;
-            (self.builder).add_log(origin, &log, LegacyDigest::default(), time, Ok(()));
+            (self.builder).add_log(origin, &log, time, Ok(()));
             self.end_record();
         }
         log.time = time;
         (log.attributes).push((line::KEY.into(), Value::Array(vec![Value::Empty])));
-        (self.builder).add_log(origin, &log, LegacyDigest::default(), time, Ok(()));
+        (self.builder).add_log(origin, &log, time, Ok(()));
         self.end_record();
     }
 

@@ -205,9 +205,7 @@ impl Ingester {
             &envelope.tenant,
             envelope.signal,
             envelope.idempotency_key.as_deref(),
-        )
-        .with_legacy_parts(self.batcher.flusher.catalog.has_legacy_ids())
-        .with_former_ids(self.batcher.flusher.catalog.former_ids_before());
+        );
         let (signal, catalog) = (envelope.signal, &self.batcher.flusher.catalog);
         let times = catalog.times_of_row_ids();
         let row_ids = times.map(|times| (RowIds::new(&envelope.tenant, signal), times));

@@ -2,7 +2,7 @@
 //! they come.
 
 use stratum_catalog::Clock;
-use stratum_dedup::{Identity, IdentityBuilder, LegacyDigest, RowIds, TooManyIds};
+use stratum_dedup::{Identity, IdentityBuilder, RowIds, TooManyIds};
 use stratum_format::{Likeness, Rows, RowsBuilder};
 use stratum_model::{Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span, TimeRange};
 
@@ -119,39 +119,28 @@ impl Intake {
 
     /// A `time` of 0, which says that the log states none, is replaced with its observed time, or
     /// else with the time of arrival. Such logs go a nanosecond apart, which keeps their order.
-    pub fn push_log(
-        &mut self,
-        origin: &Origin,
-        log: &mut Log,
-        digest: LegacyDigest,
-    ) -> Result<(), WriteError> {
+    pub fn push_log(&mut self, origin: &Origin, log: &mut Log) -> Result<(), WriteError> {
         self.give_ids_to_ended_block()?;
         let stated = stated(log.time).or(log.observed_time.and_then(stated));
         let time = stated.unwrap_or(self.clock.now + self.unstamped_logs);
         self.unstamped_logs += Nanos::from(stated.is_none());
         let verdict = self.judge(time)?;
-        self.identity.add_log(origin, log, digest, time, verdict);
+        self.identity.add_log(origin, log, time, verdict);
         stratum_dedup::strip_line(log);
         log.time = time;
         self.push(origin, verdict, |builder| builder.push_log(log))
     }
 
-    pub fn push_span(
-        &mut self,
-        origin: &Origin,
-        span: &Span,
-        digest: LegacyDigest,
-    ) -> Result<(), WriteError> {
+    pub fn push_span(&mut self, origin: &Origin, span: &Span) -> Result<(), WriteError> {
         self.give_ids_to_ended_block()?;
         let time = stated(span.start).unwrap_or(0);
         let verdict = self.judge(time)?;
-        self.identity.add_span(origin, span, digest, time, verdict);
+        self.identity.add_span(origin, span, time, verdict);
         self.push(origin, verdict, |builder| builder.push_span(span))
     }
 
     /// Counts a record that could not be stored at any time.
     pub fn reject(&mut self, rejection: Rejection) {
-        self.identity.add_invalid_record();
         self.rejections.add(rejection);
     }
 

@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all};
 use stratum_catalog::{Catalog, Clock, Settings};
-use stratum_dedup::{IdentityBuilder, LegacyDigest, Selection};
+use stratum_dedup::{IdentityBuilder, Selection};
 use stratum_format::{Footer, KeyClass, RowsBuilder};
 use stratum_model::{
     DAY, Entry, Kind, Log, Nanos, Origin, Part, Signal, Span, SpanId, Tenant, TimeRange, TraceId,
@@ -135,9 +135,6 @@ impl Cluster {
 }
 
 fn push(intake: &mut Intake, body: &str, time: Nanos) -> Result<(), WriteError> {
-    let digest = LegacyDigest::default()
-        .then(body.as_bytes())
-        .then(&time.to_le_bytes());
     intake.push_log(
         &Origin::default(),
         &mut Log {
@@ -145,7 +142,6 @@ fn push(intake: &mut Intake, body: &str, time: Nanos) -> Result<(), WriteError> 
             body: body.into(),
             ..Log::default()
         },
-        digest,
     )
 }
 

@@ -86,8 +86,8 @@ fn decode(request: &kestrel::Batch) -> Result<Rows> {
         }
         match decoded {
             Decoded::NewOrigin => is_new_origin = true,
-            Decoded::Log(_, log, _) => rows.push_log(log),
-            Decoded::Span(_, span, _) => rows.push_span(span),
+            Decoded::Log(_, log) => rows.push_log(log),
+            Decoded::Span(_, span) => rows.push_span(span),
             _ => {}
         }
         Ok(())

@@ -257,8 +257,8 @@ fn decode(
     protobuf::decode(signal, &request, |decoded| {
         match decoded {
             Decoded::NewOrigin => intake.change_origin(),
-            Decoded::Log(origin, log, digest) => intake.push_log(origin, log, digest)?,
-            Decoded::Span(origin, span, digest) => intake.push_span(origin, span, digest)?,
+            Decoded::Log(origin, log) => intake.push_log(origin, log)?,
+            Decoded::Span(origin, span) => intake.push_span(origin, span)?,
             Decoded::EndOfBlock => intake.end_block(),
             Decoded::Rejected(rejection) => intake.reject(rejection),
         }

@@ -6,7 +6,6 @@
 
 use std::mem::take;
 
-use stratum_dedup::LegacyDigest;
 use stratum_ingest::WriteError;
 use stratum_model::{
     Attributes, EntityRef, Event, Link, Log, Nanos, Origin, Rejection, Signal, Span, SpanId,
@@ -30,8 +29,8 @@ pub enum Decoded<'r, 'a> {
     /// The next record's origin may differ from the last one's.
     NewOrigin,
     /// Its `time` is 0 if it states none, even if it has an observed time.
-    Log(&'r Origin<'a>, &'r mut Log<'a>, LegacyDigest),
-    Span(&'r Origin<'a>, &'r Span<'a>, LegacyDigest),
+    Log(&'r Origin<'a>, &'r mut Log<'a>),
+    Span(&'r Origin<'a>, &'r Span<'a>),
     Rejected(Rejection),
     /// Follows the last record of each `ResourceLogs` or `ResourceSpans`.
     EndOfBlock,
@@ -109,11 +108,11 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
                     "its records, each with its resource, are over 2 GiB".into(),
                 ));
             }
-            self.record(record, header.digest.then(record))
+            self.record(record)
         })
     }
 
-    fn record(&mut self, record: &'a [u8], digest: LegacyDigest) -> Result<(), WriteError> {
+    fn record(&mut self, record: &'a [u8]) -> Result<(), WriteError> {
         self.attributes.clear();
         let attributes = take(&mut self.attributes);
         self.attributes = match self.signal {
@@ -123,7 +122,7 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
                     ..Log::default()
                 };
                 (self.sink)(match unless_too_deep(read_log(record, &mut log))? {
-                    Some(()) => Decoded::Log(&self.origin, &mut log, digest),
+                    Some(()) => Decoded::Log(&self.origin, &mut log),
                     None => Decoded::Rejected(Rejection::Unreadable),
                 })?;
                 log.attributes
@@ -134,7 +133,7 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
                     ..Span::new(TraceId([0; 16]), SpanId([0; 8]))
                 };
                 (self.sink)(match unless_too_deep(read_span(record, &mut span))? {
-                    Some(true) => Decoded::Span(&self.origin, &span, digest),
+                    Some(true) => Decoded::Span(&self.origin, &span),
                     Some(false) => Decoded::Rejected(Rejection::InvalidIds),
                     None => Decoded::Rejected(Rejection::Unreadable),
                 })?;
@@ -171,7 +170,6 @@ fn each_message<'a, E: From<Malformed>>(
 #[derive(Clone, Copy, Default)]
 struct Header {
     bytes: usize,
-    digest: LegacyDigest,
     is_unreadable: bool,
 }
 
@@ -182,12 +180,11 @@ fn read_header<'a>(
     outer: Header,
     mut merge: impl FnMut(&'a [u8]) -> Result<(), Malformed>,
 ) -> Result<(Header, std::borrow::Cow<'a, str>), Malformed> {
-    let (mut bytes, mut digest, mut schema_url) = (0, outer.digest.then(&[]), Default::default());
+    let (mut bytes, mut schema_url) = (0, Default::default());
     let (mut fields, mut is_unreadable) = (Fields(group), outer.is_unreadable);
     while let Some((number, field)) = fields.read()? {
         if matches!(number, 1 | 3) {
             bytes += field.bytes()?.len();
-            digest = digest.then(field.bytes()?);
         }
         match number {
             _ if bytes > RECORD_BYTES_MAX => {}
@@ -200,7 +197,6 @@ fn read_header<'a>(
     bytes += outer.bytes;
     let header = Header {
         bytes,
-        digest,
         is_unreadable,
     };
     Ok((header, schema_url))

@@ -13,7 +13,7 @@ use stratum_search::NotACursor;
 
 use crate::failure::Failure;
 
-/// The last revision that a reader has seen. A cursor of an earlier release names none.
+/// The last revision that a reader has seen. A node that reads without a leader knows none.
 pub(super) struct History(Option<Revision>);
 
 /// The place that a cursor names, and its history.
@@ -34,21 +34,8 @@ pub(super) fn read_cursor<T: FromStr<Err = NotACursor>>(
         }
         None => (cursor, None),
     };
-    if place.is_some_and(is_of_an_earlier_release) {
-        let message = "this cursor is from before an upgrade, and does not say what range was asked for: start again without it";
-        return Err(QueryError::SnapshotGone(message.into()).into());
-    }
     let place = place.map(str::parse).transpose();
     Ok((place.map_err(Failure::invalid)?, History(seen)))
-}
-
-/// A page's place then had four numbers, where it now has six.
-fn is_of_an_earlier_release(place: &str) -> bool {
-    let page = place.split_once('.').map_or(place, |(_, page)| page);
-    let numbers = page.split('_').map(|it| it.parse::<i64>().ok());
-    numbers
-        .collect::<Option<Vec<_>>>()
-        .is_some_and(|it| it.len() == 4)
 }
 
 impl History {
@@ -66,21 +53,6 @@ impl History {
         match self.0 {
             Some(Revision { version, epoch }) => format!("{place}@{version}_{epoch:x}"),
             None => place.to_string(),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_cursor_from_before_the_upgrade_is_told_from_any_other() {
-        for place in ["7_-1_5_2", "3.7_-1_5_2"] {
-            assert!(is_of_an_earlier_release(place));
-        }
-        for place in ["7", "7_0_9_-1_5_2", "3.7_0_9_-1_5_2~ab~1", "a_b_c_d"] {
-            assert!(!is_of_an_earlier_release(place));
         }
     }
 }

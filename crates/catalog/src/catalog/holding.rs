@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use stratum_dedup::{Ids, Known};
-use stratum_model::{Entry, Nanos, Tenant, TimeRange};
+use stratum_model::{Entry, Tenant, TimeRange};
 
 use super::{handle::Catalog, writing::ATTEMPT_TIMEOUT};
 use crate::{
@@ -41,19 +41,6 @@ impl Catalog {
         (self.latest()).map_or(Some(TimeRange::ALL), |it| it.heartbeat.times_of_row_ids)
     }
 
-    /// Whether to ask about the ids that an earlier release gave to blocks and records too, as for
-    /// an hour after an upgrade.
-    pub fn has_legacy_ids(&self) -> bool {
-        (self.latest().ok()).is_none_or(|heard| heard.heartbeat.has_legacy_ids)
-    }
-
-    /// Logs before this time may be stored under the ids that an earlier release gave them. `None` in
-    /// a store that no such release has led.
-    pub fn former_ids_before(&self) -> Option<Nanos> {
-        let stated = (self.latest().ok()).and_then(|heard| heard.heartbeat.former_ids_before);
-        Some(stated.unwrap_or(Nanos::MAX)).filter(|&time| time > Nanos::MIN)
-    }
-
     /// Stands for the history in which [`Self::hold`] answers next, if a leader has been heard.
     pub fn history(&self) -> Option<Revision> {
         let Heartbeat { version, epoch, .. } = self.link.contact.read(|it| it.latest)?.heartbeat;
@@ -61,14 +48,14 @@ impl Catalog {
     }
 
     /// The live data files that may hold such `rows`, if those were stored in that `history` before this call. It
-    /// asks until a leader answers, and fails if that has another. One of commit c796b1d or earlier names none.
+    /// asks until a leader answers, and fails if that has another.
     pub async fn holders(
         &self,
         rows: Sought,
         history: Option<Revision>,
     ) -> Result<Vec<Arc<Entry>>> {
         let request = Request::Holders(Arc::new(rows));
-        while self.latest()?.heartbeat.names_holders {
+        loop {
             match self
                 .link
                 .call_knowing(history.as_slice(), &request, ATTEMPT_TIMEOUT)
@@ -81,7 +68,6 @@ impl Catalog {
                 Err(_) => self.link.pause().await,
             }
         }
-        Ok(Vec::new())
     }
 
     /// Tells which of `ids` are stored or held by others, and holds the rest for a few seconds. It

@@ -28,7 +28,6 @@ mod intake;
 mod large_commits;
 mod names;
 mod places;
-mod upgrade;
 
 async fn join(store: &Store, config: Config) -> Catalog {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

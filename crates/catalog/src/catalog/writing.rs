@@ -253,7 +253,6 @@ impl Catalog {
                 }
                 Ok(Reply::Outcome(outcome, epoch)) => {
                     if let (&Outcome::Applied(version), Ok(term)) = (&outcome, term) {
-                        // Any tag will do for a version of format 3.
                         let epoch = epoch.unwrap_or(term);
                         let applied = Revision { version, epoch };
                         (self.link.contact).update(|it| it.note_applied(applied, term));

@@ -57,7 +57,7 @@ struct Content {
     address: String,
     /// The catalog has durably reached it.
     version: u64,
-    /// A leader of an earlier release would not notice that its file was replaced.
+    /// Always true. A node at the base level challenges no leader without it.
     #[serde(default)]
     may_be_deposed: bool,
 }
@@ -218,7 +218,7 @@ impl Lock {
     /// Challenges the leader. Returns the challenge once that has been ignored for long enough.
     fn ignored_challenge(&mut self) -> Option<Challenge> {
         let was_blocked = std::mem::replace(&mut self.was_blocked, true);
-        if !was_blocked || self.read().is_some_and(|it| !it.may_be_deposed) {
+        if !was_blocked {
             return None;
         }
         File::create_new(self.folder.join(CHALLENGE_PATH)).ok();

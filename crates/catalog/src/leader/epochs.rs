@@ -15,15 +15,12 @@ use crate::{
     error::{CatalogError, Result},
     provenance::{Baseline, Epoch, Provenance},
     state::Revision,
-    watched::Watched,
     world::{Batch, Ledger},
 };
 
 /// A deposed leader's write may be late by this many takeovers, and still be noticed. An
 /// unlisted file of an older epoch is foreign.
 const EPOCHS_MAX: usize = 1024;
-/// A node calls twice a second, but may name a file by any version that it hears of meanwhile.
-const VERSIONS_BETWEEN_CALLS_MAX: u64 = 1000;
 
 /// The latest epochs, as one leader knows them.
 #[derive(Clone)]
@@ -33,28 +30,6 @@ pub struct Epochs {
     pub baseline: Arc<Baseline>,
     pub own_id: u64,
     own_first: Version,
-    /// Clones share it.
-    untagged: Arc<Watched<Untagged>>,
-}
-
-/// See [`Epoch::untagged_before`].
-#[derive(Default)]
-struct Untagged {
-    /// The newest version that a node of format 3 was to hear of.
-    heard: Option<Version>,
-    /// As the ledger has it.
-    durable_before: Version,
-}
-
-impl Untagged {
-    fn before(&self) -> Version {
-        let end = |it: Version| Version(it.0.saturating_add(VERSIONS_BETWEEN_CALLS_MAX));
-        self.heard.map(end).unwrap_or_default()
-    }
-
-    fn is_durable(&self) -> bool {
-        self.heard < Some(self.durable_before)
-    }
 }
 
 impl Epochs {
@@ -72,7 +47,6 @@ impl Epochs {
             earlier,
             baseline: Arc::new(rows::decode(&baseline.unwrap_or_default())?),
             own_id,
-            untagged: Arc::default(),
             own_first: Version(version.0.saturating_add(1)),
         })
     }
@@ -116,29 +90,13 @@ impl Epochs {
         earlier.iter().copied().chain(own).collect()
     }
 
-    /// A node of format 3 is about to hear of this `version`. Returns once the next leader would know that.
-    pub async fn allow_untagged_files(&self, version: Version) {
-        (self.untagged).update(|it| it.heard = it.heard.max(Some(version)));
-        (self.untagged.wait_until(|it| version < it.durable_before)).await;
-    }
-
-    /// Returns when such a node waits for a write.
-    pub async fn needs_write(&self) {
-        self.untagged.wait_until(|it| !it.is_durable()).await;
-    }
-
-    /// The [`Self::rows`] of this epoch are durable.
-    pub fn note_written(&self, own: Epoch) {
-        (self.untagged).update(|it| it.durable_before = own.untagged_before);
-    }
-
     pub fn own(&self, last: Version) -> Epoch {
         Epoch {
             id: self.own_id,
             first: self.own_first,
             last,
             has_tags: true,
-            untagged_before: self.untagged.read(Untagged::before),
+            ..Epoch::default()
         }
     }
 

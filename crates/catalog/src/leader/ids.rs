@@ -179,10 +179,6 @@ impl StoredIds {
         self.index.needs_write().await;
     }
 
-    pub fn has_legacy_parts(&self) -> bool {
-        self.index.has_legacy_parts()
-    }
-
     /// Whether more ids may be added, now or within a moment. A commit that is refused comes again
     /// with all its ids, several times a second, on the threads that the archiver needs.
     pub async fn wait_for_room(&self) -> bool {

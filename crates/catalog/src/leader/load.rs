@@ -204,7 +204,7 @@ async fn read(ledger: &dyn Ledger, known: Option<State>, head: Arc<Head>) -> Res
             state.apply(rows::decode(&record)?);
             tokio::task::consume_budget().await;
         }
-        state.follow(head);
+        state.seal(head);
     }
     Ok(state)
 }

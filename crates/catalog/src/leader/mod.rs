@@ -28,8 +28,6 @@ pub use arrival::is_put_back;
 pub use clocks::SUSPENSION_IGNORED;
 pub use collector::UNKNOWN_PATH;
 pub use commit_copy::{CommitCopy, CopyName};
-#[cfg(test)]
-pub use epochs::Epochs;
 pub use leadership::{Confirmation, Leadership};
 pub use load::{Known, empty_state, inspect, load};
 pub use service::Leader;

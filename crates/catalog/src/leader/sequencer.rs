@@ -61,7 +61,6 @@ impl Sequencer {
                 biased;
                 _ = timeout(self.idle_time(), operations) => {}
                 () = self.ids.needs_write() => {}
-                () = self.watermark.epochs.needs_write() => self.must_write = true,
             }
             self.step(group).await?;
         }
@@ -138,7 +137,6 @@ impl Sequencer {
             log_settings(self.state.head(), state.head(), self.settings.grace);
             // If the bucket ignores conditions, a deposed leader's write is not fenced.
             self.leadership.until_valid().await?;
-            self.watermark.epochs.note_written(own);
             self.garbage.add_refused(refused);
             self.copies.supersede_before(state.head());
             if state.head().clock.stamped_until != stamped_until {

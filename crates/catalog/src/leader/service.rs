@@ -184,21 +184,12 @@ impl Leader {
                 cursor,
                 in_touch,
             } => {
-                let (tags_files, mut waited) = (node.tags_files, Duration::ZERO);
                 self.membership.lock().hear(node, in_touch, now);
-                if !tags_files {
-                    // It takes a longer silence for this leader's death.
-                    let allowed = self.epochs.allow_untagged_files(self.state().version());
-                    timeout(FOLLOW_HOLD, allowed).await.ok();
-                    waited = self.around.host.since(now);
-                }
                 if in_touch {
                     // A lapse is news too: the sooner a standby hears of it, the sooner it leads.
                     let news = pin!(self.news_for(cursor));
                     let lapse = pin!(self.leadership.until_lapsed());
-                    timeout(FOLLOW_HOLD.saturating_sub(waited), select(news, lapse))
-                        .await
-                        .ok();
+                    timeout(FOLLOW_HOLD, select(news, lapse)).await.ok();
                 }
                 let state = self.state();
                 Reply::Heartbeat(
@@ -292,7 +283,6 @@ impl Leader {
             is_merely_slow: self.leadership.is_merely_slow(),
             still_commits: self.leadership.still_commits(),
             peers_digest: self.membership.lock().peers_digest,
-            has_legacy_ids: self.ids.has_legacy_parts(),
             times_of_row_ids: self.epochs.baseline.times_of_row_ids,
             ..stored
         }
@@ -328,7 +318,6 @@ impl Heartbeat {
             is_merely_slow: false,
             still_commits: false,
             peers_digest: 0,
-            has_legacy_ids: true,
             former_ids_before: head.former_ids_before,
             stamped_until: head.clock.stamped_until,
             names_holders: true,

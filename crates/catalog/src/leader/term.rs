@@ -112,8 +112,7 @@ pub async fn lead(
             was_following,
         ));
         let is_copied = copies.end_at(state.head());
-        // Until this leader's first tick, followers take its versions for an old release's (`State::follow`).
-        let was_of_old_release = state.head().former_ids_before.is_none();
+        let is_recovered = state.head().epoch == 0;
         let may_be_restored = (is_cold || !was_following) && state.version() > Version(0);
         let (wall_clock, epoch) = (around.host.wall_clock(), watermark.epochs.own_id);
         let last = state.head().revision();
@@ -137,7 +136,7 @@ pub async fn lead(
             settings: around.settings,
             has_more_to_expire: false,
             // So that every file from now on is newer than a copy made while no node ran.
-            must_write: is_cold || !is_copied || was_of_old_release,
+            must_write: is_cold || !is_copied || is_recovered,
         };
         // Publishes the state.
         let again = again.into_iter().map(Prepared::again);

@@ -18,8 +18,6 @@ use crate::{
 const UNCOMPACTED_FILES_MAX: u64 = 200_000;
 /// Keeps a shortened retention from holding up the commits of one group for long.
 const EXPIRIES_PER_VERSION_MAX: usize = 4096;
-/// A day for all nodes to be upgraded, and the day by which a record's time may be ahead.
-const UPGRADE_TIME: Nanos = 2 * DAY;
 
 pub fn is_backlogged(state: &State) -> bool {
     state.file_index().uncompacted >= UNCOMPACTED_FILES_MAX
@@ -66,6 +64,7 @@ impl Transaction {
             version: Version(state.version().0 + 1),
             uptime,
             epoch,
+            former_ids_before: state.head().former_ids_before.or(Some(Nanos::MIN)),
             ..Head::clone(state.head())
         };
         Self {
@@ -220,10 +219,6 @@ impl Transaction {
             timeline.tick(version, uptime, expire_before, rows_end, &settings);
             timeline.collected = timeline.collected.max(tick.collected);
             self.ticked = true;
-            self.head.former_ids_before.get_or_insert(match version {
-                Version(1) => Nanos::MIN,
-                _ => latest.max(tick.wall_clock).saturating_add(UPGRADE_TIME),
-            });
             self.expire_classes(undisputed.saturating_sub(nanos(settings.grace)));
         }
     }

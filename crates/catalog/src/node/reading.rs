@@ -118,8 +118,8 @@ async fn confirmed_view(link: &Link, wanted: Wanted, stop: &CancellationToken) -
     let (host, mut first_failure) = (&link.around.host, None);
     loop {
         let view = view_by_clocks(link, wanted, stop).await?;
-        // A folder's lock rests on no clock, and a leader of an earlier release names no term.
-        let must_do = link.around.bucket.folder().is_some() || view.heard.heartbeat.term == 0;
+        // A folder's lock rests on no clock.
+        let must_do = link.around.bucket.folder().is_some();
         if must_do || !view.is_fresh || !wanted.needs_confirming(&view.state) {
             return Ok(view);
         }
@@ -253,11 +253,6 @@ pub async fn heard_since_waking(link: &Link) -> Result<Heard> {
 /// A heartbeat whose time rests on no clock of this node or of the leader: the leader has read its
 /// lease for it, and so the bucket's date. It makes one attempt.
 pub async fn heard_afresh(link: &Link, timeout: Duration) -> Result<Heard> {
-    let latest = link.contact.read(|contact| contact.latest);
-    // A leader of an earlier release names no term, and does not know the request.
-    if latest.is_none_or(|it| it.heartbeat.term == 0) {
-        return link.heartbeat(timeout).await;
-    }
     link.ask_for_heartbeat(&Request::Confirm, timeout).await
 }
 

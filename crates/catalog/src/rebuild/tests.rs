@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use itertools::Itertools;
-use stratum_dedup::{FileIds, Identity, IdentityBuilder, Ids, LegacyDigest, Selection};
+use stratum_dedup::{FileIds, Identity, IdentityBuilder, Ids, Selection};
 use stratum_model::{
     Entry, Extent, Kind, Lineage, Log, Nanos, ObjectName, Origin, Part, Signal, Tenant, TimeRange,
     Version,
@@ -200,8 +200,7 @@ fn flush_of_a_log(file: &str, key: Option<&[u8]>, now: Nanos) -> Upload {
 
 fn try_of_a_log(key: Option<&[u8]>, now: Nanos) -> Identity {
     let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, key);
-    let (origin, legacy) = (Origin::default(), LegacyDigest::default());
-    builder.add_log(&origin, &Log::default(), legacy, now, Ok(()));
+    builder.add_log(&Origin::default(), &Log::default(), now, Ok(()));
     builder.finish().unwrap()
 }
 

@@ -2,7 +2,7 @@
 //! new events that only look like retries. Each event has a number that no node sees, by which the
 //! oracle knows a double or a loss.
 
-use stratum_dedup::{Identity, IdentityBuilder, LegacyDigest};
+use stratum_dedup::{Identity, IdentityBuilder};
 use stratum_model::{Log, Nanos, Origin, Rejection, SECOND, Signal, Tenant, Value};
 
 use super::{oracle::Row, universe::Universe};
@@ -56,8 +56,12 @@ impl Request {
                     ),
                     ..Log::default()
                 };
-                let (origin, legacy) = (Origin::default(), LegacyDigest::default());
-                builder.add_log(&origin, &log, legacy, time, rejection.map_or(Ok(()), Err));
+                builder.add_log(
+                    &Origin::default(),
+                    &log,
+                    time,
+                    rejection.map_or(Ok(()), Err),
+                );
                 rows.extend(rejection.is_none().then_some(Row {
                     event: event.number,
                     time,

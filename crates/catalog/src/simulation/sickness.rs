@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use stratum_dedup::{IdentityBuilder, Ids, LegacyDigest, Selection};
+use stratum_dedup::{IdentityBuilder, Ids, Selection};
 use stratum_model::{Log, Origin, Signal, Tenant, Version};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -257,7 +257,7 @@ fn refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket() {
         let commit = async |key: &[u8]| {
             let mut request = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(key));
             let (origin, log) = (Origin::default(), Log::default());
-            request.add_log(&origin, &log, LegacyDigest::default(), time, Ok(()));
+            request.add_log(&origin, &log, time, Ok(()));
             request.end_block().unwrap();
             let ids = Selection::of(&[&request.finish().unwrap()], &Ids::default()).ids;
             let upload = worker.upload(vec![Row { event: 0, time }], Default::default());

@@ -101,7 +101,7 @@ impl CatchUp {
             *self = Self::from(None);
             return None;
         }
-        self.partial.follow(head);
+        self.partial.seal(head);
         Some(self.partial.clone())
     }
 }

@@ -42,8 +42,7 @@ pub struct Head {
     pub totals: Totals,
     /// Of the leader that wrote this version. Zero if that is not known.
     pub epoch: u64,
-    /// Logs before this time may be stored under the ids of releases up to commit c796b1d. `None` if
-    /// one of those or a recovery wrote the head: the next tick then sets it.
+    /// Only for nodes at the base level, which take a head without it for one of format 3.
     pub former_ids_before: Option<Nanos>,
     pub numbering: Numbering,
     pub level: Level,
@@ -103,18 +102,6 @@ impl State {
                 .remove(record.position_while_live(), &record.entry);
         }
         self.records.insert(record.position(), record);
-    }
-
-    /// Seals a version that a leader wrote. One of commit c796b1d drops the numbering, but clients
-    /// hold its numbers, so it goes on here, and is written again when this node leads.
-    /// A newer leader's always counts, even if it is empty, or this node would differ from the rest for good.
-    pub fn follow(&mut self, mut head: Arc<Head>) {
-        let is_of_old_release =
-            head.former_ids_before.is_none() && head.numbering == Numbering::default();
-        if is_of_old_release && head.numbering != self.head.numbering {
-            Arc::make_mut(&mut head).numbering = self.head.numbering.clone();
-        }
-        self.seal(head);
     }
 
     /// Completes a version whose records were applied. Forgets the removed records whose objects have been deleted, and returns where they were.

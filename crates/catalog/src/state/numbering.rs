@@ -89,10 +89,7 @@ impl Numbering {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use super::*;
-    use crate::state::{Head, State};
 
     fn skipping(skips: &[(u64, u64)], read_floor: u64) -> Numbering {
         let mut numbering = Numbering::default();
@@ -117,33 +114,6 @@ mod tests {
             assert_eq!(numbering.version(number), version);
             assert!(version.is_none_or(|it| numbering.number(it) == number));
         }
-    }
-
-    #[test]
-    fn numbers_go_on_under_a_leader_that_drops_the_numbering() {
-        let mut state = State::default();
-        for (version, numbering) in [(3, skipping(&[(3, 100)], 0)), (5, Numbering::default())] {
-            state.follow(Arc::new(Head {
-                version: Version(version),
-                numbering,
-                ..Head::default()
-            }));
-        }
-        assert_eq!(state.head().number(), SnapshotNumber(102));
-    }
-
-    #[test]
-    fn a_newer_leader_that_has_no_numbering_is_followed_in_that_too() {
-        let mut state = State::default();
-        for (version, numbering) in [(3, skipping(&[(3, 100)], 0)), (5, Numbering::default())] {
-            state.follow(Arc::new(Head {
-                version: Version(version),
-                numbering,
-                former_ids_before: Some(0),
-                ..Head::default()
-            }));
-        }
-        assert_eq!(state.head().number(), SnapshotNumber(5));
     }
 
     #[test]

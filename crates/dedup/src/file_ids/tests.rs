@@ -3,7 +3,7 @@ use stratum_model::{Signal, Tenant};
 use super::*;
 use crate::{
     IdentityBuilder,
-    identity::tests::{former_identity, identity, identity_in},
+    identity::tests::{identity, identity_in},
 };
 
 /// Each file is a request, and what was stored when it was flushed. Its repeats are marked `-`.
@@ -37,75 +37,47 @@ fn a_repeat_is_known_by_its_request_its_block_or_a_neighbour() {
     check(&[("a@1 b@2 c@3", ""), ("b@2 c@3 d@4", "")], &["+++", "--+"]);
 }
 
+fn file_of(request: &Identity) -> FileIds {
+    let selection = Selection::of(&[request], &Ids::default());
+    FileIds::of(&[request], &selection, None)
+}
+
+fn marks_after(first: &FileIds, second: &FileIds) -> String {
+    let files = [first, second].map(|it| stratum_wire::decode(&stratum_wire::encode(it)).unwrap());
+    let mut held = HeldRows::of_ids_in(&files, Nanos::MIN);
+    held.add(&files[0]);
+    let mark = |is_repeat| if is_repeat { '-' } else { '+' };
+    held.add(&files[1]).into_iter().map(mark).collect()
+}
+
+/// As in a file of format 3: the same parts, under other hashes.
+fn with_other_hashes(request: &str) -> FileIds {
+    let builder = IdentityBuilder::new(&Tenant::default(), Signal::Spans, None);
+    file_of(&identity_in(builder, request))
+}
+
 #[test]
-fn a_repeat_is_known_across_an_upgrade_though_its_keys_are_unsorted() {
-    let [former, newer]: [fn(&str) -> Identity; 2] = [former_identity, |request| {
-        let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
-        identity_in(builder.with_former_ids(Some(2000)), request)
-    }];
-    let file = |request: Identity| {
-        let file = FileIds::of(
-            &[&request],
-            &Selection::of(&[&request], &Ids::default()),
-            None,
-        );
-        let file: FileIds = stratum_wire::decode(&stratum_wire::encode(&file)).unwrap();
-        assert!(file.fits(request.row_count() as u64));
+fn a_repeat_is_known_by_the_former_ids_that_a_stored_file_has() {
+    let with_both = |request: &str| {
+        let (mut file, former) = (file_of(&identity(request)), with_other_hashes(request));
+        let ([own], [former]) = (&mut file.requests[..], &former.requests[..]) else {
+            unreachable!("each has one request");
+        };
+        (own.former_ids, own.former_ranks) = (former.ids.clone(), former.ranks.clone());
+        assert!(file.fits(identity(request).row_count() as u64));
         file
     };
-    let request = "x@1000 | map@1001 map@1002 a@1003 b@1004 map@1005";
+    let request = "x@1000 | m@1001 m@1002 a@1003 b@1004 m@1005";
     for (retry, expected) in [
         (request, "------"),
-        ("map@1002 a@1003 b@1004 map@1005 map@1006", "----+"),
-        ("map@1005 a@1003 map@1001 b@1004 map@1002", "-----"),
+        ("m@1002 a@1003 b@1004 m@1005 m@1006", "----+"),
+        ("m@1005 a@1003 m@1001 b@1004 m@1002", "-----"),
     ] {
-        for (first, second) in [(former, newer), (newer, former)] {
-            let files = [file(first(request)), file(second(retry))];
-            let mut held = HeldRows::of_ids_in(&files, Nanos::MIN);
-            held.add(&files[0]);
-            let repeats = held.add(&files[1]).into_iter();
-            assert_eq!(
-                repeats.map(|it| ["+", "-"][usize::from(it)]).join(""),
-                expected
-            );
-        }
-    }
-}
-
-/// A leader that commits the file for a dead ingester has no others, and nodes of c796b1d may be running.
-#[test]
-fn a_file_gives_all_the_ids_of_its_commit_the_former_ones_too() {
-    let text = "x@1000 | map@1001 map@1002 a@1003 b@1004 map@1005";
-    let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
-    let requests = [&identity_in(builder.with_former_ids(Some(2000)), text)];
-    let selection = Selection::of(&requests, &Ids::default());
-    let file = stratum_wire::encode(&FileIds::of(&requests, &selection, None));
-    let ids = stratum_wire::decode::<FileIds>(&file).unwrap().to_ids();
-    let former_request = former_identity(text).request.unwrap();
-    assert!(ids[IdKind::Request].contains(former_request));
-    assert_eq!(ids, *selection.ids);
-}
-
-#[test]
-fn a_shuffled_repeat_is_known_across_an_upgrade() {
-    let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
-    let tries = [
-        former_identity("map@1001 a@1303 b@1505 map@1707"),
-        identity_in(
-            builder.with_former_ids(Some(2000)),
-            "b@1505 map@1001 map@1707 a@1303",
-        ),
-    ];
-    let files = tries.map(|it| {
-        let file = FileIds::of(&[&it], &Selection::of(&[&it], &Ids::default()), None);
-        let file: FileIds = stratum_wire::decode(&stratum_wire::encode(&file)).unwrap();
-        assert!(file.fits(4));
-        file
-    });
-    for [first, second] in [[0, 1], [1, 0]] {
-        let mut held = HeldRows::of_ids_in(&files, Nanos::MIN);
-        held.add(&files[first]);
-        assert_eq!(held.add(&files[second]), [true; 4]);
+        let marks = [
+            marks_after(&with_other_hashes(request), &with_both(retry)),
+            marks_after(&with_both(request), &with_other_hashes(retry)),
+        ];
+        assert_eq!(marks, [expected; 2]);
     }
 }
 
@@ -232,36 +204,25 @@ fn neighbours_without_an_identity_are_no_repeats() {
 }
 
 #[test]
-fn a_legacy_file_repeats_only_the_rows_that_a_newer_one_holds() {
-    let file = |request, key: Option<&[u8]>, stored| {
-        let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, key);
-        let requests = [&identity_in(builder.with_legacy_parts(true), request)];
-        let stored = Selection::of(&[&identity(stored)], &Ids::default()).ids;
-        let file = FileIds::of(&requests, &Selection::of(&requests, &stored), None);
-        stratum_wire::decode::<FileIds>(&stratum_wire::encode(&file)).unwrap()
+fn a_legacy_file_repeats_only_the_rows_that_a_stored_file_holds_under_legacy_ids() {
+    // Equal records share a legacy id.
+    let legacy_ids = |request: &str| {
+        let part = |(row, record): (u32, &str)| Part {
+            rows: row..row + 1,
+            ..with_other_hashes(record).requests[0].ids.0[1].clone()
+        };
+        Parts((0..).zip(request.split(' ')).map(part).collect())
     };
-    let check = |newer: FileIds, mut legacy: FileIds, expected: &str| {
-        let request = &mut legacy.requests[0];
-        request.ids.0 = std::mem::take(&mut request.legacy_ids.0);
-        let mut held = HeldRows::of_ids_in(std::slice::from_ref(&legacy), Nanos::MIN);
-        held.add(&newer);
-        let mark = |is_repeat| if is_repeat { '-' } else { '+' };
-        let marks = String::from_iter(held.add(&legacy).into_iter().map(mark));
-        assert_eq!(marks, expected);
-    };
-    let plain = |request| file(request, None, "");
-    check(plain("a@1 | x@1000"), plain("a@1 | x@1000"), "--");
-    check(plain("!a@1 b@2"), plain("a@1 b@2"), "+-");
-    check(plain("b@2 c@3 d@4"), plain("a@1 b@2 c@3"), "+--");
-    check(plain("span@2"), plain("span@1 span@2"), "+-");
-    check(plain("x@1000"), plain("x@1000"), "+");
-    check(plain("span@1"), plain("span@1 span@1"), "-+");
-    check(plain("a@1 b@2"), plain("a@1 b@2 a@1 b@2"), "--++");
-    check(plain("span@1 span@1 span@2"), plain("span@1 span@1"), "--");
-    check(file("a@1 | b@2", None, "b@2"), plain("a@1 | b@2"), "-+");
-    let keyed = |key| file("a@0 b@1", Some(key), "");
-    check(keyed(b"k"), keyed(b"k"), "--");
-    check(keyed(b"l"), keyed(b"k"), "++");
+    for (newer, legacy, expected) in [
+        ("span@2", "span@1 span@2", "+-"),
+        ("span@1", "span@1 span@1", "-+"),
+        ("span@1 span@1 span@2", "span@1 span@1", "--"),
+    ] {
+        let mut files = [newer, legacy].map(|it| file_of(&identity(it)));
+        files[0].requests[0].legacy_ids = legacy_ids(newer);
+        files[1].requests[0].ids = legacy_ids(legacy);
+        assert_eq!(marks_after(&files[0], &files[1]), expected);
+    }
 }
 
 #[test]

@@ -4,30 +4,24 @@
 //! another log. A loader therefore ends the log's attributes with [`KEY`], which is not stored:
 //!
 //! ```text
-//! stratum.line = [name, [uid, time, service, body], ...]
+//! stratum.line = [name, ...]
 //! ```
 //!
 //! - `name` alone identifies the log in its tenant. If it is unset, the `log.record.uid` is the
 //!   name. If it is set, a uid is the program's own, and the log has that uid's usual id as well.
-//! - Each further item is a log that an earlier loader may have made of this line. Its id is looked
-//!   up and never stored. A `time` of 0 is none, and an unset `service` or `body` is this log's own.
+//! - Further items are ignored.
 
 use ahash::AHashMap;
 use stratum_model::{Log, Nanos, Origin, Rejection, Value};
 
-use super::{
-    Block, IdentityBuilder, PARTS_MAX, Part, Record, Shape, TooManyIds, UID_KEY, first_bytes, id,
-    value_of,
-};
+use super::{Block, IdentityBuilder, Part, Record, Shape, UID_KEY, first_bytes, id, value_of};
 use crate::{
-    IdKind, LegacyDigest,
+    IdKind,
     digest::{Tag, is_blank},
     evidence::Row,
 };
 
 pub(crate) const KEY: &str = "stratum.line";
-/// Further ones are ignored, so that a request's ids stay in proportion to its records.
-const FORMER_LOGS_MAX: usize = 8;
 
 /// Takes [`KEY`] off a log whose ids have been worked out.
 pub fn strip_line(log: &mut Log) {
@@ -41,29 +35,23 @@ pub(super) struct Line<'l, 'a> {
     log: &'l Log<'a>,
     name: &'l Value<'a>,
     own_uid: Option<&'l Value<'a>>,
-    former_logs: &'l [Value<'a>],
 }
 
 impl<'l, 'a> Line<'l, 'a> {
     pub fn of(log: &'l Log<'a>) -> Option<Self> {
-        let (name, former_logs) = match log.attributes.last()? {
-            (key, Value::Array(items)) if key == KEY => items.split_first()?,
+        let name = match log.attributes.last()? {
+            (key, Value::Array(items)) if key == KEY => items.first()?,
             _ => return None,
         };
         let (name, own_uid) = match value_of(&log.attributes, UID_KEY) {
             uid if is_blank(name) => (uid?, None),
             uid => (name, uid),
         };
-        Some(Self {
-            log,
-            name,
-            own_uid,
-            former_logs,
-        })
+        Some(Self { log, name, own_uid })
     }
 }
 
-/// The further ids of the lines of one block.
+/// The ids of the programs' own uids, among the lines of one block.
 #[derive(Default)]
 pub(super) struct Aliases(Vec<Alias>);
 
@@ -73,7 +61,6 @@ struct Alias {
     hash: u128,
     neighbourhood: u64,
     time: Option<Nanos>,
-    is_former: bool,
 }
 
 impl Aliases {
@@ -88,37 +75,17 @@ impl IdentityBuilder {
         &mut self,
         origin: &Origin,
         line: &Line,
-        legacy: LegacyDigest,
         time: Nanos,
         verdict: Result<(), Rejection>,
     ) {
         let (Self { hasher, block, .. }, log) = (&mut *self, line.log);
-        let own = (line.own_uid).map(|uid| (uid, log.time, &Value::Empty, &Value::Empty, false));
-        let former = (line.former_logs.iter().take(FORMER_LOGS_MAX)).filter_map(|it| match it {
-            Value::Array(fields)
-                if let [uid, Value::Int(time @ 0..), service, body] = &fields[..] =>
-            {
-                Some((uid, *time, service, body, true))
-            }
-            _ => None,
-        });
-        let aliases = own.into_iter().chain(former).filter(|_| verdict.is_ok());
-        for (uid, time, service, body, is_former) in aliases {
-            let service = match service {
-                Value::Empty => hasher.service(origin),
-                name => hasher.service_named(name),
-            };
-            let body = if *body == Value::Empty {
-                &log.body
-            } else {
-                body
-            };
+        if let Some(uid) = line.own_uid.filter(|_| verdict.is_ok()) {
+            let service = hasher.service(origin);
             block.aliases.0.push(Alias {
                 place: block.rows.len(),
-                hash: hasher.uid_with(service, uid, time, body, &log.event_name),
+                hash: hasher.log_with_uid(service, uid, log),
                 neighbourhood: first_bytes(uid),
-                time: (time != 0).then_some(time),
-                is_former,
+                time: (log.time != 0).then_some(log.time),
             });
         }
         let row = Row {
@@ -134,13 +101,13 @@ impl IdentityBuilder {
             has_time: false,
             is_accepted: verdict.is_ok(),
         };
-        self.add(row, record, legacy, verdict);
+        self.add(row, record, verdict);
     }
 
     /// Before the block's rows are added. Its equal logs are numbered, as those with a uid always are.
-    pub(super) fn add_aliases(&mut self, block: &mut Block) -> Result<(), TooManyIds> {
+    pub(super) fn add_aliases(&mut self, block: &mut Block) {
         if block.aliases.0.is_empty() {
-            return Ok(());
+            return;
         }
         let identity = &mut self.identity;
         let first_row = identity.rows.len() as u32;
@@ -152,19 +119,13 @@ impl IdentityBuilder {
         }));
         let mut occurrences = AHashMap::new();
         for alias in block.aliases.0.drain(..) {
-            let before: &mut u32 = occurrences
-                .entry((alias.hash, alias.is_former))
-                .or_default();
+            let before: &mut u32 = occurrences.entry(alias.hash).or_default();
             let hash = match std::mem::replace(before, *before + 1) {
                 0 => alias.hash,
                 before => (self.hasher).combine(Tag::Occurrence, [alias.hash, before.into()]),
             };
             let kind = alias.time.map_or(IdKind::Block, |_| IdKind::Record);
-            let parts = match alias.is_former {
-                true => &mut identity.legacy_parts,
-                false => &mut identity.parts,
-            };
-            parts.push(Part {
+            identity.parts.push(Part {
                 kind,
                 id: id(kind, alias.time, alias.neighbourhood, hash),
                 shape: Shape::Named,
@@ -175,10 +136,6 @@ impl IdentityBuilder {
                 },
                 rows: rows[alias.place]..rows[alias.place] + 1,
             });
-        }
-        match identity.legacy_parts.len() > PARTS_MAX {
-            true => Err(TooManyIds),
-            false => Ok(()),
         }
     }
 }
@@ -209,8 +166,7 @@ mod tests {
         let mut stored = Ids::default();
         let store = |log: &Log| {
             let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
-            let (digest, time) = (LegacyDigest::default(), log.time.max(1));
-            builder.add_log(&Origin::default(), log, digest, time, Ok(()));
+            builder.add_log(&Origin::default(), log, log.time.max(1), Ok(()));
             let requests = [&builder.finish().unwrap()];
             let asked = Selection::of(&requests, &Ids::default()).question(&requests);
             let known = Ids::from_fn(|kind| {
@@ -232,18 +188,13 @@ mod tests {
     }
 
     #[test]
-    fn a_line_is_known_by_the_log_that_an_earlier_loader_made_of_it() {
-        for time in [0, 1 << 40] {
-            let former = ["old".into(), Value::Int(time), Value::Empty, "x".into()];
-            let items = vec![Value::Empty, Value::Array(former.into())];
-            let (old, new) = (log("old", time, "x"), line(log("new", 7, "y"), items));
-            let later = line(log("new", 8, "z"), vec![Value::Empty]);
-            assert_eq!(
-                kept(&[old.clone(), new.clone(), later]),
-                [true, false, false]
-            );
-            assert_eq!(kept(&[new, old]), [true, true], "it is not stored");
-        }
+    fn items_after_the_name_are_accepted_and_change_nothing() {
+        let further = Value::Array(vec!["old".into(), Value::Int(7)]);
+        let read = |items| line(log("a", 7, "x"), items);
+        let mut logs = [read(vec![Value::Empty]), read(vec![Value::Empty, further])];
+        assert_eq!(kept(&logs), [true, false]);
+        strip_line(&mut logs[1]);
+        assert_eq!(logs[1].attributes.len(), 1);
     }
 
     #[test]

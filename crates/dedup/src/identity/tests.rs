@@ -5,7 +5,7 @@ use super::*;
 
 /// Blocks are separated by `|`, and records by spaces. A record is a body, `@` and a time in
 /// nanoseconds. These bodies are special: `span`; `uid`, a log that has one; `instance`, a log of a
-/// resource that names its instance; `map`, a log whose keys are out of order; and `seen`, a log that was observed at 5,000. A log that is too
+/// resource that names its instance; and `seen`, a log that was observed at 5,000. A log that is too
 /// old has `!` before it, and one that is too new has it after. One at 0 is stamped at 500.
 pub(crate) fn identity_in(mut builder: IdentityBuilder, request: &str) -> Identity {
     for block in request.split('|') {
@@ -17,10 +17,7 @@ pub(crate) fn identity_in(mut builder: IdentityBuilder, request: &str) -> Identi
             };
             let record = record.trim_matches('!');
             let (body, time) = record.split_once('@').expect("a record has a time");
-            let (time, legacy) = (
-                time.parse().unwrap(),
-                LegacyDigest::default().then(record.as_bytes()),
-            );
+            let time = time.parse().unwrap();
             let only_for = |name, key: &'static str| {
                 Vec::from_iter((body == name).then(|| (key.into(), "x".into())))
             };
@@ -29,19 +26,17 @@ pub(crate) fn identity_in(mut builder: IdentityBuilder, request: &str) -> Identi
                 ..Origin::default()
             };
             if body == "span" {
-                builder.add_span(&origin, &span(time), legacy, time, verdict);
+                builder.add_span(&origin, &span(time), time, verdict);
             } else {
                 let log = Log {
                     time,
                     observed_time: (body == "seen").then_some(5000),
                     body: body.into(),
-                    attributes: [("uid", UID_KEY), ("map", "z"), ("map", "y")]
-                        .map(|(name, key)| only_for(name, key))
-                        .concat(),
+                    attributes: only_for("uid", UID_KEY),
                     ..Log::default()
                 };
                 let time = if time == 0 { 500 } else { time };
-                builder.add_log(&origin, &log, legacy, time, verdict);
+                builder.add_log(&origin, &log, time, verdict);
             }
         }
         builder.end_block().unwrap();
@@ -51,13 +46,6 @@ pub(crate) fn identity_in(mut builder: IdentityBuilder, request: &str) -> Identi
 
 pub(crate) fn identity(request: &str) -> Identity {
     identity_in(builder(), request)
-}
-
-/// As commit c796b1d worked it out.
-pub(crate) fn former_identity(request: &str) -> Identity {
-    let mut builder = builder();
-    builder.hasher.order = crate::digest::KeyOrder::AsSent;
-    identity_in(builder, request)
 }
 
 /// Logs whose times are `step` apart, from `first`.
@@ -202,7 +190,7 @@ fn check_changes<T: Clone>(
 fn add_log(builder: &mut IdentityBuilder, origin: &Origin, log: &Log) {
     let time = Some(log.time).filter(|&time| time != 0);
     let time = time.or(log.observed_time).unwrap_or(7);
-    builder.add_log(origin, log, LegacyDigest::default(), time, Ok(()));
+    builder.add_log(origin, log, time, Ok(()));
 }
 
 fn pair(
@@ -216,9 +204,7 @@ fn pair(
 fn a_span_keeps_its_id_whatever_a_collector_adds() {
     check_changes(
         &span(1000),
-        |builder, origin, span| {
-            builder.add_span(origin, span, LegacyDigest::default(), span.start, Ok(()))
-        },
+        |builder, origin, span| builder.add_span(origin, span, span.start, Ok(())),
         &[
             (false, &|origin, _| {
                 origin.resource.push(pair("gateway", "a"))
@@ -344,12 +330,12 @@ fn any_other_log_is_known_by_all_that_it_says() {
 fn ids_never_change() {
     let identity = identity("a@1001 a@1001 a@1001 b@0 | span@5 | uid@0");
     let parts = identity.parts.iter().map(|part| part.id);
-    let ids = parts.chain(identity.request).chain(identity.legacy_request);
+    let ids = parts.chain(identity.request);
     let hash = blake3::hash(
         &ids.flat_map(|id| stratum_wire::encode(&(id,)))
             .collect::<Vec<_>>(),
     );
-    assert_eq!(&hash.to_hex()[..16], "c6dbf313953ac969");
+    assert_eq!(&hash.to_hex()[..16], "4b7b884f6a2dd5bc");
 }
 
 #[test]
@@ -357,8 +343,8 @@ fn a_request_has_all_its_ids_or_is_refused() {
     let parts_of = |spans: usize| {
         let mut builder = builder();
         for start in 1..=spans as Nanos {
-            let (origin, legacy) = Default::default();
-            builder.add_span(&origin, &span(start), legacy, start, Ok(()));
+            let origin = Origin::default();
+            builder.add_span(&origin, &span(start), start, Ok(()));
         }
         builder.finish().map(|identity| identity.parts.len())
     };
@@ -415,23 +401,4 @@ proptest! {
         });
         prop_assert_eq!(one, other);
     }
-}
-
-#[test]
-fn a_span_whose_service_is_an_unsorted_map_has_its_former_id_too() {
-    let name = Value::Map(["z", "y"].map(|key| (key.into(), "x".into())).into());
-    let origin = Origin {
-        resource: vec![("service.name".into(), name)],
-        ..Origin::default()
-    };
-    let ids = |mut builder: IdentityBuilder| {
-        builder.add_span(&origin, &span(1000), LegacyDigest::default(), 1000, Ok(()));
-        let identity = builder.finish().unwrap();
-        Vec::from_iter(identity.all_parts().map(|it| it.id).chain(identity.request))
-    };
-    let mut former = builder();
-    former.hasher.order = crate::digest::KeyOrder::AsSent;
-    let (former, newer) = (ids(former), ids(builder().with_former_ids(Some(1001))));
-    assert!(former.iter().all(|it| newer.contains(it)));
-    assert_eq!(ids(builder().with_former_ids(Some(1000))), ids(builder()));
 }

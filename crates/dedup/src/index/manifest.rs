@@ -13,7 +13,10 @@ use stratum_model::{Nanos, Version};
 use stratum_wire::message;
 
 use super::{objects::SegmentName, segment::Segment};
-use crate::{Id, IdKind, legacy};
+use crate::{Id, IdKind};
+
+/// How long the legacy ids of blocks and records are kept, in the leaders' uptime.
+const LEGACY_PARTS_LIFETIME: Duration = Duration::from_hours(1);
 
 /// Level 0 is merged when it has this many, and level 1 holds as many full ones.
 pub(super) const FIRST_LEVELS_SEGMENTS: usize = 4;
@@ -75,7 +78,7 @@ impl Manifest {
     pub(super) fn expired(&self, now: Now) -> HashSet<SegmentName> {
         let has_expired = |segment: &&Segment| match segment.newest_row {
             Some(newest_row) => newest_row < now.dropped_before && segment.list.is_none(),
-            None => now.uptime.saturating_sub(segment.written_at) > legacy::PARTS_LIFETIME,
+            None => now.uptime.saturating_sub(segment.written_at) > LEGACY_PARTS_LIFETIME,
         };
         self.segments
             .iter()

@@ -55,8 +55,7 @@ pub use self::{
     validation::{Lookup, NextPack},
 };
 use self::{
-    memtable::Memtable, objects::Result, reader::Reader, search::Search, segment::Segment,
-    validation::PackList,
+    memtable::Memtable, objects::Result, reader::Reader, search::Search, validation::PackList,
 };
 use crate::{
     IdKind, Ids, Item,
@@ -247,15 +246,6 @@ impl IdIndex {
             }
         }
         unarchived
-    }
-
-    /// Whether an earlier release's ids of blocks and records are still kept, and so are worth
-    /// asking for.
-    pub fn has_legacy_parts(&self) -> bool {
-        let tables = self.tables.lock();
-        tables.active.has_legacy_parts
-            || tables.frozen.has_legacy_parts
-            || tables.manifest.segments.iter().any(Segment::is_legacy)
     }
 
     /// Whether so many ids wait to be archived that no more should be added.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use stratum_model::{Log, Origin, Signal, Tenant, Value};
 use stratum_wire::{decode, encode};
 
-use super::*;
+use super::{segment::Segment, *};
 use crate::{Id, IdSet, IdentityBuilder, Receipt, Selection};
 
 #[derive(Default)]
@@ -348,7 +348,6 @@ async fn legacy_ids_of_blocks_and_records_last_an_hour_whatever_their_times() {
     leader.now.dropped_before = 100 << 26;
     for round in 0..13 {
         leader = leader.restart();
-        assert!(leader.index.has_legacy_parts());
         assert_eq!(leader.find(&wanted).await.0, [0, 0, 4]);
         let mut others = Ids::default();
         others[IdKind::Record] =
@@ -360,7 +359,6 @@ async fn legacy_ids_of_blocks_and_records_last_an_hour_whatever_their_times() {
         .unwrap();
     assert!(rebuilt.segments.iter().any(Segment::is_legacy));
     leader.commit(&Ids::default(), 1).await;
-    assert!(!leader.index.has_legacy_parts());
     assert_eq!(leader.find(&wanted).await.0, [0; 3]);
 }
 

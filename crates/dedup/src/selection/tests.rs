@@ -3,8 +3,8 @@ use stratum_model::{Nanos, SECOND, Signal, Tenant, TimeRange};
 
 use super::*;
 use crate::{
-    IdentityBuilder, Notes,
-    identity::tests::{former_identity, identity, identity_in, lines},
+    IdentityBuilder,
+    identity::tests::{identity, identity_in, lines},
 };
 
 const MILLISECOND: Nanos = 1_000_000;
@@ -374,27 +374,6 @@ fn a_cut_retry_is_known_whichever_neighbours_its_tries_refused() {
 }
 
 #[test]
-fn a_retry_of_what_was_stored_with_its_keys_unsorted_is_known_in_both_directions() {
-    let [former, newer]: [fn(&str) -> Identity; 2] = [former_identity, |request| {
-        let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
-        identity_in(builder.with_former_ids(Some(2000)), request)
-    }];
-    let request = "x@1000 | map@1001 map@1002 map@1003 a@1004";
-    for (retry, expected) in [
-        (request, "-----"),
-        ("map@1001 map@1002 map@1003 a@1004 | y@1000", "----+"),
-        ("y@1000 | map@1002 map@1003 a@1004", "+---"),
-    ] {
-        for (first, second) in [(former, newer), (newer, former)] {
-            let mut stored = Ids::default();
-            store(&mut stored, &[first(request)]);
-            assert_eq!(store(&mut stored, &[second(retry)]), [expected]);
-        }
-    }
-    assert_eq!(newer("map@2001 map@2002").former_parts, []);
-}
-
-#[test]
 fn a_request_with_a_key_keeps_its_equal_blocks_and_its_retry_is_certain() {
     let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"k"));
     let keyed = [identity_in(builder, "a@1 | a@1 | span@1 | span@1")];
@@ -444,79 +423,6 @@ fn two_tries_are_both_known_though_a_record_between_them_was_refused() {
 }
 
 #[test]
-fn a_request_that_an_earlier_release_stored_is_known_but_for_what_it_refused() {
-    let check = |request, legacy_too_old, newest_row, expected: &str| {
-        let request = [identity(request)];
-        let receipt = Receipt {
-            oldest_row: newest_row,
-            newest_row,
-            notes: Notes {
-                legacy_too_old,
-                ..Notes::default()
-            },
-        };
-        let mut stored = Ids::default();
-        stored[IdKind::Request] =
-            IdSet::from_iter([(request[0].legacy_request.unwrap(), Some(receipt))]);
-        assert_eq!(store(&mut stored, &request), [expected]);
-    };
-    check("span@3 span@1 span@2", 0, 3, "---");
-    check("span@3 span@1 span@2", 0, 2, "+--");
-    check("span@3 span@1 span@2", 2, 3, "-++");
-    check("span@3 !span@1 span@2", 2, 3, "-+");
-    check("span@3 !span@1 !span@2", 1, 3, "-");
-}
-
-fn with_legacy_parts(request: &str) -> Identity {
-    let builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
-    identity_in(builder.with_legacy_parts(true), request)
-}
-
-/// What an earlier release stored with `request`, but for its own id.
-fn legacy_parts_of(request: &str) -> Ids {
-    let (parts, mut stored) = (with_legacy_parts(request).legacy_parts, Ids::default());
-    stored[IdKind::Record] = IdSet::from_ids(parts.iter().map(|part| part.id));
-    stored
-}
-
-#[test]
-fn a_retry_that_is_cut_across_the_upgrade_is_known() {
-    let mut stored = legacy_parts_of("span@1 span@2 span@3");
-    assert_eq!(
-        store(&mut stored, &[with_legacy_parts("span@1 span@2")]),
-        ["--"],
-        "a piece of what an earlier release stored is left out"
-    );
-    // It has the new ids from then on.
-    assert_eq!(store(&mut stored, &[identity("span@2")]), ["-"]);
-
-    let check = |before, after, expected: &str| {
-        let (request, all) = ([with_legacy_parts(after)], legacy_parts_of(before));
-        let selection = Selection::of(&[&request[0]], &Ids::default());
-        let question = selection.question(&[&request[0]]);
-        let mut stored = Ids::from_fn(|kind| IdSet::from_iter(all[kind].matching(&question[kind])));
-        assert_eq!(store(&mut stored, &request), [expected]);
-    };
-    check("a@1 | b@2 c@3", "d@4 | a@1", "+-1");
-    check("a@1 b@2 c@3", "!x@1 | b@2 c@3 d@4", "--+2");
-    check("a@1 b@2 c@3", "c@3 d@4", "++");
-    check("uid@0 a@0", "b@0 uid@0", "+-");
-    check("a@1000 b@2000", "a@1000 b@2000 | c@1", "+++");
-    check("a@1 b@2!", "a@1 b@2", "++");
-}
-
-/// That release kept the ids of records for five minutes, so only the request's is left.
-#[test]
-#[should_panic(expected = "the piece is left out")]
-fn known_issue_a_cut_retry_of_what_e3ae1b8_stored_long_ago_is_doubled() {
-    let (request, mut stored) = (identity("span@1 span@2 span@3"), Ids::default());
-    let receipt = Some(Receipt::of(&request.rows));
-    stored[IdKind::Request] = IdSet::from_iter([(request.legacy_request.unwrap(), receipt)]);
-    let marks = store(&mut stored, &[with_legacy_parts("span@1 span@2")]);
-    assert_eq!(marks, ["--"], "the piece is left out");
-}
-
-#[test]
 fn a_batch_is_kept_whole_only_where_taking_its_requests_in_turn_would_keep_it() {
     let texts = [
         "a@1 b@2 c@3",
@@ -528,9 +434,9 @@ fn a_batch_is_kept_whole_only_where_taking_its_requests_in_turn_would_keep_it() 
         "uid@0 h@0",
         "i@1000",
     ];
-    let requests = texts.map(with_legacy_parts);
+    let requests = texts.map(identity);
     let ids_of = |request| Ids::clone(&Selection::of(&[request], &Ids::default()).ids);
-    let stores = (requests.iter().map(ids_of)).chain(texts.map(legacy_parts_of));
+    let stores = requests.iter().map(ids_of).chain([Ids::default()]);
     for (stored, batch) in stores.cartesian_product(requests.iter().permutations(2)) {
         if let Some(whole) = Selection::whole(&batch, &stored) {
             let in_turn = Selection::in_turn(&batch, &stored);
@@ -539,21 +445,4 @@ fn a_batch_is_kept_whole_only_where_taking_its_requests_in_turn_would_keep_it() 
     }
     let (retry, rest) = (&requests[0], [&requests[2], &requests[4]]);
     assert!(Selection::whole(&rest, &ids_of(retry)).is_some());
-}
-
-/// If this fails, these are no longer the ids that commit e3ae1b8 gave.
-#[test]
-fn legacy_ids_never_change() {
-    let parts = with_legacy_parts("a@1001 a@1001 b@2000 !c@3 d@4 e@0").legacy_parts;
-    let ids = parts
-        .iter()
-        .map(|it| ((it.id.hash >> 64) as u64, it.rows.clone()));
-    assert_eq!(
-        ids.collect_vec(),
-        [
-            (15364694805149818158, 1..3),
-            (17101773415142505849, 3..5),
-            (411429662769932804, 0..5)
-        ]
-    );
 }

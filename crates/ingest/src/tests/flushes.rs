@@ -281,7 +281,7 @@ async fn a_resource_is_stored_once_for_all_its_scopes() {
         (0..1000).try_for_each(|scope: u32| {
             origin.scope_name = scope.to_string().into();
             intake.change_origin();
-            intake.push_log(&origin, &mut Log::default(), Default::default())
+            intake.push_log(&origin, &mut Log::default())
         })
     };
     let memory = ingester.admit(&Tenant::default()).unwrap();

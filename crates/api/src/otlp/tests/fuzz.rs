@@ -74,12 +74,12 @@ fn is_stored(signal: Signal, request: &[u8], random: &mut SmallRng) -> bool {
     let decoded = protobuf::decode(signal, request, |decoded| {
         // The ingester would refuse most of these times.
         match decoded {
-            Decoded::Log(origin, log, _) => {
+            Decoded::Log(origin, log) => {
                 log.time = log.time.rem_euclid(2 * DAY);
                 builder.set_origin(origin);
                 builder.push_log(log);
             }
-            Decoded::Span(origin, span, _) => {
+            Decoded::Span(origin, span) => {
                 builder.set_origin(origin);
                 builder.push_span(&stratum_model::Span {
                     start: span.start.rem_euclid(2 * DAY),

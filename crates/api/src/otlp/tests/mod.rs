@@ -38,8 +38,8 @@ fn decode(signal: Signal, bytes: &[u8]) -> Result<Vec<String>, WriteError> {
     protobuf::decode(signal, bytes, |decoded| {
         match decoded {
             Decoded::NewOrigin | Decoded::EndOfBlock => {}
-            Decoded::Log(origin, log, _) => records.push(Record::Log(origin, log).show()),
-            Decoded::Span(origin, span, _) => records.push(Record::Span(origin, span).show()),
+            Decoded::Log(origin, log) => records.push(Record::Log(origin, log).show()),
+            Decoded::Span(origin, span) => records.push(Record::Span(origin, span).show()),
             Decoded::Rejected(rejection) => records.push(Record::Rejected(rejection).show()),
         }
         Ok(())

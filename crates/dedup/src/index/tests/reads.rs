@@ -35,7 +35,7 @@ fn logs_with_random_uids(numbers: Range<i64>, state_time: bool) -> Ids {
             attributes: vec![("log.record.uid".into(), Value::Text(uid.to_string().into()))],
             ..Log::default()
         };
-        builder.add_log(&Origin::default(), &log, Default::default(), time, Ok(()));
+        builder.add_log(&Origin::default(), &log, time, Ok(()));
     }
     Arc::unwrap_or_clone(Selection::of(&[&builder.finish().unwrap()], &Ids::default()).ids)
 }
