@@ -100,6 +100,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Result<Entry> {
         rederiving: None,
         setback: None,
         group_bytes: 0,
+        nested_keys: Default::default(),
         footer: Default::default(),
     })
 }

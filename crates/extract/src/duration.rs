@@ -2,6 +2,8 @@
 
 use stratum_model::{HOUR, MINUTE, Nanos, SECOND};
 
+use crate::Number;
+
 /// Microseconds are written with the micro sign, or with the Greek letter that looks like it.
 const UNITS: [(&str, Nanos); 10] = [
     ("ns", 1),
@@ -36,6 +38,12 @@ pub fn as_duration(text: &str) -> Option<Nanos> {
         rest = before.trim_end_matches(|it: char| !it.is_alphabetic());
         nanos += amount(&before[rest.len()..])? * unit as f64;
     }
+}
+
+/// The same as a number of `unit`s.
+pub(crate) fn in_unit(text: &str, unit: &str) -> Option<String> {
+    let (_, unit) = UNITS.into_iter().find(|(name, _)| *name == unit)?;
+    Some(Number::of_units(as_duration(text)?, unit).to_string())
 }
 
 #[cfg(test)]

@@ -9,25 +9,30 @@ use crate::quoted::unquote;
 /// Each level reads the rest of its text again, so this bounds the work.
 const DEPTH_MAX: usize = 16;
 
-/// From the first object in the text that has it, since a line may have anything around its JSON,
-/// other braces too. A string loses its quotes, and anything else stays as it was written.
-pub(crate) fn field(mut text: &str, path: &str) -> Option<String> {
-    loop {
-        text = &text[text.find('{')?..];
-        let length = if !text[1..].trim_ascii_start().starts_with('"') {
-            1
-        } else if let Some(Ok(object)) =
-            Deserializer::from_str(text).into_iter::<&RawValue>().next()
-        {
-            if let Some(found) = member(object, path) {
-                return Some(found);
-            }
-            object.get().len()
-        } else {
-            length_of_malformed(text)?
-        };
-        text = &text[length..];
-    }
+/// From the first object in the text that has it. A string loses its quotes, and anything else stays
+/// as it was written.
+pub(crate) fn field(text: &str, path: &str) -> Option<String> {
+    objects(text).find_map(|object| member(object, path))
+}
+
+/// Those that are within no other. A line may have anything around its JSON, other braces too.
+pub(crate) fn objects(mut text: &str) -> impl Iterator<Item = &RawValue> {
+    std::iter::from_fn(move || {
+        loop {
+            text = &text[text.find('{')?..];
+            let length = if !text[1..].trim_ascii_start().starts_with('"') {
+                1
+            } else if let Some(Ok(object)) =
+                Deserializer::from_str(text).into_iter::<&RawValue>().next()
+            {
+                text = &text[object.get().len()..];
+                return Some(object);
+            } else {
+                length_of_malformed(text)?
+            };
+            text = &text[length..];
+        }
+    })
 }
 
 /// To the brace that closes its first, so that an object within it is not taken for the line's own.

@@ -10,10 +10,12 @@
 mod duration;
 mod json;
 mod logfmt;
+mod members;
 mod number;
 mod pike;
 mod quoted;
 mod regexes;
+mod subnet;
 
 use std::{borrow::Cow, convert::Infallible, sync::Arc};
 
@@ -23,13 +25,15 @@ use arrow::{
     datatypes::DataType,
 };
 use md5::{Digest, Md5};
-use stratum_model::token::second_reading;
+use stratum_model::{Level, token::second_reading};
 use stratum_patterns::{LINE_BREAK, PatternList};
 
 pub use self::{
     duration::as_duration,
-    number::as_number,
+    members::{EVERY_KEY, Member, for_each_leaf, members_of_line, members_of_value},
+    number::{EXACT_FLOAT_MAX, Number, as_number},
     regexes::{CompiledRegex, RegexBudget, RegexError, RegexUse, UNINTERRUPTED_STEPS_MAX},
+    subnet::Subnet,
 };
 
 /// How many values [`Extraction::Lot`] has.
@@ -59,6 +63,10 @@ pub enum Extraction {
     Values,
     /// The digits of the nanoseconds in a text such as `1.5s`.
     Nanoseconds,
+    /// Such a text as a number of this unit: `1500` for `ms`.
+    Duration(String),
+    /// The name of the level that a text spells: `WARN` for `warning`.
+    Level,
     /// One of 65,536 lots: the first four digits of the text's MD5. Counting by it finds a common
     /// text in bounded memory, however many and long the others are.
     Lot,
@@ -75,11 +83,13 @@ stratum_wire::oneof!(Extraction {
     7 FirstPattern(patterns),
     8 Nanoseconds,
     9 Lot,
+    10 Duration(unit),
+    11 Level,
 });
 
 impl Extraction {
     /// The functions that SQL lacks otherwise, and how many constant texts follow the value.
-    pub const FUNCTIONS: [(&str, usize); 7] = [
+    pub const FUNCTIONS: [(&str, usize); 9] = [
         ("log_pattern", 0),
         ("first_pattern", 1),
         ("json_field", 1),
@@ -87,6 +97,8 @@ impl Extraction {
         ("exceptions", 0),
         ("values_text", 0),
         ("nanoseconds_text", 0),
+        ("duration_text", 1),
+        ("level_name", 0),
     ];
 
     /// From what [`Self::name`] and [`Self::arguments`] give.
@@ -100,6 +112,8 @@ impl Extraction {
             ("exceptions", []) => Self::Exceptions,
             ("values_text", []) => Self::Values,
             ("nanoseconds_text", []) => Self::Nanoseconds,
+            ("duration_text", &[unit]) => Self::Duration(unit.into()),
+            ("level_name", []) => Self::Level,
             _ => return None,
         })
     }
@@ -115,6 +129,8 @@ impl Extraction {
             Self::Exceptions => "exceptions",
             Self::Values => "values_text",
             Self::Nanoseconds => "nanoseconds_text",
+            Self::Duration(_) => "duration_text",
+            Self::Level => "level_name",
             Self::Lot => "md5",
         }
     }
@@ -122,12 +138,16 @@ impl Extraction {
     /// Those of its function, after the value.
     pub fn arguments(&self) -> Vec<&str> {
         match self {
-            Self::Pattern | Self::Exceptions | Self::Values | Self::Nanoseconds | Self::Lot => {
-                Vec::new()
-            }
+            Self::Pattern
+            | Self::Exceptions
+            | Self::Values
+            | Self::Nanoseconds
+            | Self::Level
+            | Self::Lot => Vec::new(),
             Self::FirstPattern(text)
             | Self::Json(text)
             | Self::Logfmt(text)
+            | Self::Duration(text)
             | Self::Regex(text) => vec![text],
         }
     }
@@ -203,6 +223,8 @@ impl Extractor {
                 Extraction::Exceptions => json::exceptions(text).map(Cow::Owned),
                 Extraction::Regex(_) | Extraction::Values => None,
                 Extraction::Nanoseconds => as_duration(text).map(|it| it.to_string().into()),
+                Extraction::Duration(unit) => duration::in_unit(text, unit).map(Cow::Owned),
+                Extraction::Level => Level::from_text(text).map(|it| it.name().into()),
                 Extraction::Lot => Some(lot_of(text).into()),
             }));
         }
@@ -352,6 +374,10 @@ mod tests {
             {"name":"exception","attributes":{"exception.type":"Oops","exception.stacktrace":"a\n\tb"}}]"#;
         check("exceptions", &[], events, Some("Oops\na\n\tb\n"));
         check("exceptions", &[], "[]", None);
+        check("duration_text", &["ms"], "1.5s", Some("1500"));
+        check("duration_text", &["s"], "250ms", Some("0.25"));
+        check("duration_text", &["s"], "250", None);
+        check("level_name", &[], "Warning", Some("WARN"));
         assert_eq!(lot_of("a"), "0cc1");
     }
 }

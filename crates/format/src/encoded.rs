@@ -1,7 +1,9 @@
 //! An object that is ready to upload, and the reading back of one that is wholly in memory.
 
 use bytes::Bytes;
-use stratum_model::{Entry, Extent, Kind, ObjectName, Part, ServiceRange, Signal, TimeRanges};
+use stratum_model::{
+    Entry, Extent, Kind, NestedKeys, ObjectName, Part, ServiceRange, Signal, TimeRanges,
+};
 use stratum_wire::Message;
 
 use crate::{FormatError, error::Damage, sealed};
@@ -15,6 +17,7 @@ pub struct EncodedFile {
     pub(crate) group_bytes: u32,
     pub times: TimeRanges,
     pub(crate) services: ServiceRange,
+    pub(crate) nested_keys: NestedKeys,
     pub(crate) part: Part,
     pub(crate) footer: Extent,
 }
@@ -30,6 +33,7 @@ impl EncodedFile {
             group_bytes: self.group_bytes,
             times: self.times.clone(),
             services: self.services.clone(),
+            nested_keys: self.nested_keys.clone(),
             part: self.part,
             merges: 0,
             covered: false,
@@ -86,6 +90,7 @@ impl Blocks {
             rows,
             times,
             group_bytes: 0,
+            nested_keys: Default::default(),
             services: ServiceRange::default(),
             part,
             footer,

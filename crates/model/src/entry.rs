@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stratum_wire::{message, oneof};
 
-use crate::{Extent, Kind, ObjectName, Signal, TimeRanges, token};
+use crate::{Extent, Kind, NestedKeys, ObjectName, Signal, TimeRanges, token};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -18,6 +18,8 @@ pub struct Entry {
     pub times: TimeRanges,
     /// For data.
     pub services: ServiceRange,
+    /// For data.
+    pub nested_keys: NestedKeys,
     /// For all but data.
     pub part: Part,
     /// How many merges lie behind it: 0 for a file that an ingester flushed.
@@ -56,6 +58,7 @@ message!(Entry {
     50 setback,
     51 group_bytes,
     20 token_version,
+    60 nested_keys,
 });
 
 impl Entry {

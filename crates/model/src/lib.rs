@@ -7,6 +7,7 @@ mod digest;
 mod entry;
 mod ids;
 mod lineage;
+mod nested_keys;
 mod object;
 mod rate;
 mod record;
@@ -20,6 +21,7 @@ pub use digest::Digest;
 pub use entry::{Derivatives, Entry, Part, Rederiving, ServiceRange, Setback};
 pub use ids::{InvalidTenant, SnapshotNumber, SpanId, Tenant, TraceId, Version};
 pub use lineage::{Ancestors, Lineage};
+pub use nested_keys::NestedKeys;
 pub use object::{Extent, Kind, ObjectName, checksum};
 pub use rate::MovingRate;
 pub use record::{

@@ -9,7 +9,7 @@ use std::{collections::HashMap, ops::RangeInclusive};
 use stratum_format::{AttributeMap, Column, Fixed, Key, KeyClass};
 use stratum_model::{TimeRange, TraceId, token::is_token_byte};
 
-use crate::{Comparison, Extraction, Literal, Pattern, Postings, Predicate, Scalar};
+use crate::{Comparison, Extraction, Literal, MemberTest, Pattern, Postings, Predicate, Scalar};
 
 /// Facts of which a matching row must have all, or any.
 #[derive(Clone, Debug)]
@@ -69,6 +69,20 @@ impl Condition {
                     ) => Self::holds(events.clone(), needle),
                     (column, ..) => column.cloned().map_or(Self::UNKNOWN, Self::not_null),
                 }
+            }
+            Predicate::HasMember(members, test) => {
+                let in_root = |(root, _): &(Scalar, _)| match (root.as_column().cloned(), test) {
+                    // The index has the ids in the JSON of these, and in it a member is whole tokens.
+                    (
+                        Some(
+                            column @ (Column::Fixed(Fixed::Events)
+                            | Column::Attribute(AttributeMap::Attributes, _)),
+                        ),
+                        MemberTest::Equals(value),
+                    ) => Self::holds(column, value),
+                    (column, _) => column.map_or(Self::UNKNOWN, Self::not_null),
+                };
+                Self::Any(members.roots().iter().map(in_root).collect())
             }
             Predicate::Not(part) if let Predicate::Matches(Scalar::Column(column), _) = &**part => {
                 Self::not_null(column.clone())

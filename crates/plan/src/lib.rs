@@ -16,6 +16,7 @@
 
 mod condition;
 mod estimate;
+mod members;
 pub mod postings;
 mod predicate;
 mod request;
@@ -29,6 +30,7 @@ mod wire;
 
 pub use condition::{Condition, Fact};
 pub use estimate::SELECTIVITY_DEFAULT;
+pub use members::{MemberTest, Members};
 pub use postings::Postings;
 pub use predicate::{Comparison, Literal, Pattern, Predicate, looks_like_id};
 pub use request::{InvalidRequest, Measure, Output, ScanRequest, SortKey};
@@ -36,7 +38,8 @@ pub use scalar::Scalar;
 pub use slices::TimeCuts;
 pub use sources::{Counter, RollupPlan, Share, Sources};
 pub use stratum_extract::{
-    CompiledRegex, Extraction, Extractor, LOTS, RegexBudget, RegexError, RegexUse,
-    UNINTERRUPTED_STEPS_MAX, as_duration, as_number, lot_of,
+    CompiledRegex, EVERY_KEY, EXACT_FLOAT_MAX, Extraction, Extractor, LOTS, Member, Number,
+    RegexBudget, RegexError, RegexUse, Subnet, UNINTERRUPTED_STEPS_MAX, as_duration, as_number,
+    for_each_leaf, lot_of, members_of_line, members_of_value,
 };
 pub use stratum_format::{AttributeMap, Column, Fixed, SERVICE_BYTES_MAX};

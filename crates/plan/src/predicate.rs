@@ -10,7 +10,7 @@ use arrow::datatypes::DataType;
 use stratum_format::Column;
 use stratum_model::Signal;
 
-use crate::{InvalidRequest, Scalar, request::require};
+use crate::{InvalidRequest, MemberTest, Members, Number, Scalar, request::require};
 
 /// Which rows a request is about.
 #[derive(Clone, Debug, PartialEq)]
@@ -31,6 +31,8 @@ pub enum Predicate {
     In(Scalar, Vec<Literal>),
     /// A search of a text.
     Matches(Scalar, Pattern),
+    /// Whether any of some members passes. Never NULL.
+    HasMember(Members, MemberTest),
     /// Passes about `below` in 2^32 rows, by a hash of these values. So the same request gets the
     /// same sample, and a sample by `trace_id` has whole traces.
     Sampled { by: Vec<Scalar>, below: u32 },
@@ -47,6 +49,8 @@ pub enum Pattern {
     LikeInAnyCase(String),
     /// A regular expression, anywhere in the text.
     Regex(String),
+    /// A range of IP addresses in CIDR notation, of which the whole text is one.
+    Subnet(String),
 }
 
 /// A constant. A time is its nanoseconds.
@@ -157,6 +161,7 @@ impl Predicate {
             | Self::Compare(value, ..)
             | Self::In(value, _)
             | Self::Matches(value, _) => value.leaves(),
+            Self::HasMember(members, _) => members.leaves(),
             Self::Sampled { by, .. } => by.iter().flat_map(Scalar::leaves).collect(),
         }
     }
@@ -181,6 +186,10 @@ impl Predicate {
                     && literals.iter().all(|literal| literal.is_of(&data_type))
             }
             Self::Matches(value, _) => type_of(value)? == DataType::Utf8View,
+            Self::HasMember(members, test) => {
+                (members.map().is_some() || type_of(members.within())? == DataType::Utf8View)
+                    && !matches!(test, MemberTest::Number(_, it) if Number::typed(it).is_none())
+            }
             Self::Sampled { by, .. } => by
                 .iter()
                 .try_fold(true, |all, it| Ok(all && !type_of(it)?.is_nested()))?,

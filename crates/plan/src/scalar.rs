@@ -5,7 +5,7 @@ use stratum_extract::Extraction;
 use stratum_format::{AttributeMap, Column, Fixed};
 use stratum_model::{Nanos, Signal};
 
-use crate::{InvalidRequest, Predicate, request::require, table};
+use crate::{InvalidRequest, MemberTest, Members, Pattern, Predicate, request::require, table};
 
 /// A value of one row: a column to return, a key to group by, or the operand of a test.
 ///
@@ -22,7 +22,7 @@ pub enum Scalar {
     Float(Box<Scalar>),
     /// A text as [`crate::as_number`] reads it: never NaN or infinite.
     Number(Box<Scalar>),
-    /// An integer, or the row's time, as text.
+    /// An integer, or one of the row's times, as text.
     Text(Box<Scalar>),
     /// A text in lower case.
     Lower(Box<Scalar>),
@@ -35,6 +35,8 @@ pub enum Scalar {
     Test(Box<Predicate>),
     /// A text that is taken out of a text, or out of a whole map.
     Extract(Box<Scalar>, Extraction),
+    /// The text of the only one of these, or else a JSON list of them all. NULL if there are none.
+    Member(Members),
     /// One text and then another. NULL if either is.
     Concat(Box<Scalar>, Box<Scalar>),
 }
@@ -55,6 +57,23 @@ impl Scalar {
     /// What `extraction` takes out of it.
     pub fn extract(self, extraction: Extraction) -> Self {
         Self::Extract(self.into(), extraction)
+    }
+
+    /// What SQL's `has_member`, `member_text` or `in_subnet` gives for it and these constants.
+    pub fn called(self, function: &str, constants: &[&str]) -> Option<Self> {
+        let test = match (function, constants) {
+            ("member_text", [path]) => return Some(Self::Member(Members::new(self, path))),
+            ("has_member", [path]) => {
+                Predicate::HasMember(Members::new(self, path), MemberTest::Exists)
+            }
+            ("has_member", [path, operator, operand]) => Predicate::HasMember(
+                Members::new(self, path),
+                MemberTest::named(operator, operand)?,
+            ),
+            ("in_subnet", &[subnet]) => Predicate::Matches(self, Pattern::Subnet(subnet.into())),
+            _ => return None,
+        };
+        Some(Self::Test(test.into()))
     }
 
     /// One of 65,536 lots, the same for rows that are equal in their service and in `texts`.
@@ -94,9 +113,11 @@ impl Scalar {
             Self::Coalesce(choices) => choices.first().map_or(DataType::Null, Self::data_type),
             Self::Integer(_) | Self::RoundedDown(_) => DataType::Int64,
             Self::Float(_) | Self::Number(_) => DataType::Float64,
-            Self::Text(_) | Self::Lower(_) | Self::Extract(..) | Self::Concat(..) => {
-                DataType::Utf8View
-            }
+            Self::Text(_)
+            | Self::Lower(_)
+            | Self::Extract(..)
+            | Self::Member(_)
+            | Self::Concat(..) => DataType::Utf8View,
             Self::TimeBucket { .. } => Self::from(Fixed::Time).data_type(),
             Self::Test(_) => DataType::Boolean,
         }
@@ -115,6 +136,7 @@ impl Scalar {
             | Self::Lower(of) => of.leaves(),
             Self::Test(predicate) => predicate.leaves(),
             Self::Extract(of, _) => of.leaves(),
+            Self::Member(members) => members.leaves(),
             Self::Concat(first, second) => [first.leaves(), second.leaves()].concat(),
         }
     }
@@ -130,7 +152,8 @@ impl Scalar {
             .unwrap_or(Column::Fixed(Fixed::Time))
     }
 
-    pub(crate) fn check(&self, signal: Signal) -> Result<(), InvalidRequest> {
+    /// Whether its types fit, and its table has its columns.
+    pub fn check(&self, signal: Signal) -> Result<(), InvalidRequest> {
         use DataType::{Int64, Utf8View};
         let takes = |operand: &Self, types: &[DataType]| {
             operand
@@ -152,7 +175,11 @@ impl Scalar {
             Self::Integer(of) | Self::Float(of) | Self::Number(of) => {
                 takes(of, &[Utf8View, Int64])?
             }
-            Self::Text(of) if of.is(Fixed::Time) => true,
+            Self::Text(of) if of.is(Fixed::Time) || of.is(Fixed::ObservedTime) => {
+                of.check(signal).is_ok()
+            }
+            Self::Member(members) if members.map().is_some() => !members.are_all_values(),
+            Self::Member(members) => takes(members.within(), &[Utf8View])?,
             Self::Text(of) | Self::RoundedDown(of) => takes(of, &[Int64])?,
             Self::Extract(of, Extraction::Values) => {
                 matches!(of.as_column(), Some(Column::Whole(_)))

@@ -11,7 +11,9 @@ use stratum_format::Column;
 use stratum_kernels::has_wildcard;
 use stratum_model::Nanos;
 
-use crate::{Extraction, Literal, Measure, Output, Pattern, Predicate, Scalar, ScanRequest};
+use crate::{
+    Extraction, Literal, Measure, Members, Output, Pattern, Predicate, Scalar, ScanRequest,
+};
 
 /// A text as a literal. A backslash means nothing in this dialect's literals.
 struct Quoted<'a>(&'a str);
@@ -92,8 +94,16 @@ impl Display for Scalar {
                     .join("");
                 write!(out, "{}({of}{arguments})", extraction.name())
             }
+            Self::Member(members) => write!(out, "member_text({members})"),
             Self::Concat(first, second) => write!(out, "({first} || {second})"),
         }
+    }
+}
+
+/// As a function's first two arguments.
+impl Display for Members {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        write!(out, "{}, {}", self.within(), Quoted(self.path()))
     }
 }
 
@@ -124,6 +134,17 @@ impl Display for Predicate {
                 Pattern::Like(text) => write!(out, "{value} LIKE {}", Quoted(text)),
                 Pattern::LikeInAnyCase(text) => write!(out, "{value} ILIKE {}", Quoted(text)),
                 Pattern::Regex(text) => write!(out, "regexp_like({value}, {})", regex(text)),
+                Pattern::Subnet(text) => write!(out, "in_subnet({value}, {})", Quoted(text)),
+            },
+            Self::HasMember(members, test) => match test.arguments() {
+                None => write!(out, "has_member({members})"),
+                Some((operator, operand)) => {
+                    write!(
+                        out,
+                        "has_member({members}, '{operator}', {})",
+                        Quoted(&operand)
+                    )
+                }
             },
             Self::Sampled { by, below } => {
                 let part = |value: &Scalar| match value.data_type().is_temporal() {

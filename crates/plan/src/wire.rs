@@ -7,7 +7,8 @@
 use stratum_wire::{Error, enumeration, message, oneof};
 
 use crate::{
-    Comparison, Literal, Measure, Output, Pattern, Predicate, Scalar, ScanRequest, SortKey,
+    Comparison, Literal, Measure, MemberTest, Output, Pattern, Predicate, Scalar, ScanRequest,
+    SortKey,
 };
 
 const VERSION: u32 = 1;
@@ -39,6 +40,7 @@ oneof!(Scalar {
     11 Concat(first, second),
     12 RoundedDown(of),
     13 Number(of),
+    14 Member(members),
 });
 oneof!(Predicate {
     1 And(parts),
@@ -50,8 +52,22 @@ oneof!(Predicate {
     7 In(value, literals),
     8 Matches(value, pattern),
     9 Sampled { 1 by, 2 below },
+    10 HasMember(members, test),
 });
-oneof!(Pattern { 1 Tokens(text), 2 Like(text), 3 LikeInAnyCase(text), 4 Regex(text) });
+oneof!(MemberTest {
+    1 Exists,
+    2 Equals(text),
+    3 Matches(pattern),
+    4 Number(comparison, text),
+    5 Duration(comparison, nanos),
+});
+oneof!(Pattern {
+    1 Tokens(text),
+    2 Like(text),
+    3 LikeInAnyCase(text),
+    4 Regex(text),
+    5 Subnet(text),
+});
 oneof!(Literal { 1 Text(text), 2 Integer(number), 3 Float(number) });
 enumeration!(Comparison { 0 Equal, 1 NotEqual, 2 Below, 3 AtMost, 4 Above, 5 AtLeast });
 

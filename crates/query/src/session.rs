@@ -142,6 +142,17 @@ impl Session {
         .boxed()
     }
 
+    /// The request without the members of lists and maps that this snapshot cannot have. Peers get it
+    /// so, and must not narrow it themselves: they may be reading for another snapshot than their own.
+    fn narrowed(&self, mut request: ScanRequest) -> ScanRequest {
+        request.joined_to = (request.joined_to).map(|other| self.narrowed(*other).into());
+        let Execution {
+            snapshot, tenant, ..
+        } = &*self.query;
+        let files = snapshot.entries(tenant, request.signal, Kind::Data, request.times);
+        request.without_absent_members(files)
+    }
+
     pub fn answer_bytes_max(&self) -> usize {
         answer_bytes_max(&self.query.resources)
     }
@@ -232,7 +243,8 @@ impl Host for Session {
         request: ScanRequest,
         counters: Arc<Counters>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        let run = |request| match Scan::new(self.query.clone(), request, counters) {
+        let start = |request| Scan::new(self.query.clone(), self.narrowed(request), counters);
+        let run = |request| match start(request) {
             Ok(scan) => traced(&scan, scan.partial_results()),
             Err(error) => stream::iter([Err(error)]).boxed(),
         };

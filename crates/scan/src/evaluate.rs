@@ -24,7 +24,8 @@ use stratum_format::{AttributeMap, Column, Fixed};
 use stratum_memory::checkpoint;
 use stratum_model::token::Needle;
 use stratum_plan::{
-    Comparison, Extraction, Extractor, Literal, Pattern, Predicate, RegexBudget, Scalar, as_number,
+    Comparison, Extraction, Extractor, Literal, MemberTest, Members, Pattern, Predicate,
+    RegexBudget, Scalar, as_number,
 };
 use stratum_summary::Phrase;
 
@@ -32,6 +33,7 @@ use crate::{
     buckets::Buckets,
     error::{QueryError, Result},
     interrupt::Interrupt,
+    members::{MemberMatcher, finder, member_texts, values_of_key},
     search::Search,
 };
 
@@ -82,6 +84,8 @@ enum Node {
     HasPhrase(Arc<Phrase>, Box<Node>),
     /// `has_token(values_text(…), …)`, and the same by way of the whole map.
     AnyValueHas(AttributeMap, Box<Needle>, Box<Node>),
+    /// A test of all the values of a map.
+    AnyValue(AttributeMap, Arc<MemberMatcher>),
     Exists(Box<Node>),
     NotTrue(Box<Node>),
     And(Vec<Node>),
@@ -193,6 +197,16 @@ impl Compiler {
                     extractor.apply_while(values, || interrupt.check())
                 })
             }
+            Scalar::Member(members) => {
+                let (find, mut choices) = (finder(members), Vec::new());
+                for (root, path) in members.roots().iter().rev() {
+                    let path = path.clone();
+                    choices.push(self.value(root)?.map(move |texts, _| {
+                        Ok(member_texts(texts.as_string_view(), find, &path))
+                    }));
+                }
+                Node::Coalesce(choices)
+            }
             Scalar::Concat(first, second) => {
                 Node::Concat(self.value(first)?.into(), self.value(second)?.into())
             }
@@ -220,6 +234,22 @@ impl Compiler {
             }
             _ => search,
         }
+    }
+
+    fn has_member(&mut self, members: &Members, test: &MemberTest) -> Result<Node> {
+        let matcher = Arc::new(MemberMatcher::new(test, &self.regexes)?);
+        if let Some(map) = members.map().filter(|_| members.are_all_values()) {
+            return Ok(Node::AnyValue(map, matcher));
+        }
+        let (find, mut parts) = (finder(members), Vec::new());
+        for (root, path) in members.roots() {
+            let (matcher, path) = (matcher.clone(), path.clone());
+            parts.push(self.value(root)?.map(move |texts, interrupt| {
+                matcher.in_members(texts.as_string_view(), (find, &path), interrupt)
+            }));
+        }
+        // Twice, so that NULL becomes false.
+        Ok(Node::NotTrue(Node::NotTrue(Node::Or(parts).into()).into()))
     }
 
     fn test(&mut self, predicate: &Predicate) -> Result<Node> {
@@ -255,6 +285,7 @@ impl Compiler {
                     _ => searched,
                 }
             }
+            Predicate::HasMember(members, test) => self.has_member(members, test)?,
             Predicate::Sampled { by, below } => Node::Sampled(self.values(by)?, *below),
         })
     }
@@ -286,7 +317,13 @@ pub fn passing(predicate: &Predicate, values: &ArrayRef, until: &Interrupt) -> R
     Ok(Vec::from_iter(only_true(verdicts.as_boolean()).values()))
 }
 
-/// Stands for whichever column is asked for.
+/// The values of a scalar whose only column, or whole attribute map, stands for `values`.
+pub fn evaluate_alone(scalar: &Scalar, values: &ArrayRef, until: &Interrupt) -> Result<ArrayRef> {
+    let formula = Compiler::new(Arc::default()).scalar(scalar)?;
+    formula.evaluate(&mut OneColumn(values.clone()), until)
+}
+
+/// Stands for whichever column is asked for. If it is a map, its keys stand for attributes.
 struct OneColumn(ArrayRef);
 
 impl Columns for OneColumn {
@@ -294,8 +331,11 @@ impl Columns for OneColumn {
         self.0.len()
     }
 
-    fn column(&mut self, _: &Column) -> Result<ArrayRef> {
-        Ok(self.0.clone())
+    fn column(&mut self, column: &Column) -> Result<ArrayRef> {
+        match (self.0.as_map_opt(), column) {
+            (Some(maps), Column::Attribute(_, key)) => values_of_key(maps, key),
+            _ => Ok(self.0.clone()),
+        }
     }
 
     fn keep(&mut self, verdicts: &BooleanArray) -> Result<()> {
@@ -333,6 +373,9 @@ impl Node {
                 let mut has_it = |value: &str| needle.is_in(value, scratch);
                 rows.any_value(*map, &mut has_it)?
             }
+            Self::AnyValue(map, matcher) => {
+                matcher.in_stored_maps(|test| rows.any_value(*map, test), interrupt)?
+            }
             _ => None,
         };
         if let Some(verdicts) = known {
@@ -350,6 +393,9 @@ impl Node {
                     }
                     _ => function(&plain(&values)?, interrupt)?,
                 }
+            }
+            Self::AnyValue(map, matcher) => {
+                Arc::new(matcher.in_maps(rows.column(&Column::Whole(*map))?.as_map(), interrupt)?)
             }
             Self::Exists(of) => Arc::new(is_not_null(&evaluate(of)?)?),
             Self::NotTrue(of) => Arc::new(not(&only_true(evaluate(of)?.as_boolean()))?),

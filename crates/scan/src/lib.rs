@@ -36,6 +36,7 @@ mod interrupt;
 mod locate;
 mod long_poll;
 mod look_up;
+mod members;
 mod memory_pool;
 mod morsel;
 mod page;
@@ -65,7 +66,7 @@ pub use self::{
     counters::Counters,
     cpu_scheduler::{Account, CpuPermit, CpuScheduler},
     error::{QueryError, Result, SUM_OVERFLOW},
-    evaluate::passing,
+    evaluate::{evaluate_alone, passing},
     execution::{Coverage, Execution, Resources, Stats},
     fair_pool::{FairPool, Holding, Owner},
     fair_semaphore::{FairPermit, FairSemaphore},

@@ -76,6 +76,7 @@ mod tests {
             bytes: 1,
             rows: 1,
             group_bytes: 0,
+            nested_keys: Default::default(),
             times: TimeRange::at(catalog.clock().unwrap().now - days * DAY).into(),
             services: Default::default(),
             part: Part::WHOLE,

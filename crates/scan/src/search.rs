@@ -17,7 +17,9 @@ use arrow::{
 };
 use regex_automata::{Input, MatchKind, hybrid::dfa::DFA, nfa::thompson::NFA};
 use stratum_model::token::Needle;
-use stratum_plan::{CompiledRegex, Pattern, RegexBudget, RegexUse, UNINTERRUPTED_STEPS_MAX};
+use stratum_plan::{
+    CompiledRegex, Pattern, RegexBudget, RegexUse, Subnet, UNINTERRUPTED_STEPS_MAX,
+};
 
 use crate::{
     Interrupt,
@@ -33,6 +35,7 @@ pub(crate) enum Search {
     /// A `LIKE` with one piece of text, which Arrow finds in linear time.
     Substring(arrow::array::Scalar<StringViewArray>),
     Regex(Box<Automata>),
+    Subnet(Subnet),
 }
 
 pub(crate) struct Automata {
@@ -60,6 +63,9 @@ impl Search {
             Pattern::Like(text) => regex(format!("(?s){}", like_as_regex(text))),
             Pattern::LikeInAnyCase(text) => regex(format!("(?si){}", like_as_regex(text))),
             Pattern::Regex(text) => regex(text.clone()),
+            Pattern::Subnet(text) => Subnet::new(text).map(Self::Subnet).ok_or_else(|| {
+                QueryError::Invalid(format!("{text:?} is not a subnet such as 10.0.0.0/8"))
+            }),
         }
     }
 
@@ -78,6 +84,7 @@ impl Search {
     pub fn in_each(&self, texts: &StringViewArray, interrupt: &Interrupt) -> Result<BooleanArray> {
         match self {
             Self::Substring(pattern) => Ok(like(texts, pattern)?),
+            Self::Subnet(subnet) => each(texts, 1, interrupt, |text, _| Ok(subnet.contains(text))),
             Self::Tokens(needle) => {
                 let mut scratch = Vec::new();
                 each(texts, 1, interrupt, |text, _| {

@@ -20,7 +20,8 @@ use datafusion::{
 use stratum_dialect::{FLOAT_KEY, ROUND_TIME, text_of};
 use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND, Signal};
 use stratum_plan::{
-    AttributeMap, Column, Comparison, Extraction, Fixed, Literal, Pattern, Predicate, Scalar,
+    AttributeMap, Column, Comparison, Extraction, Fixed, Literal, MemberTest, Pattern, Predicate,
+    Scalar,
 };
 
 /// The node compiles what is pushed down, and cannot be interrupted meanwhile. So a pattern is left to
@@ -88,6 +89,9 @@ pub(crate) fn scalar(signal: Signal, expr: &Expr) -> Option<Scalar> {
             let text = scalar(signal, &call.args[0]).filter(|it| it.data_type().is_string())?;
             Some(Scalar::Number(text.into()))
         }
+        Expr::ScalarFunction(call) if call.name() == "member_text" => {
+            called(signal, call.name(), &call.args)
+        }
         Expr::Literal(..) => None,
         test => predicate(signal, test).map(|test| Scalar::Test(test.into())),
     }
@@ -148,6 +152,13 @@ pub(crate) fn predicate(signal: Signal, expr: &Expr) -> Option<Predicate> {
         Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
             ("has_token", [value, text]) => matched(signal, value, text, Pattern::Tokens)?,
             ("regexp_like", [value, text]) => matched(signal, value, text, Pattern::Regex)?,
+            ("in_subnet", [value, text]) => matched(signal, value, text, Pattern::Subnet)?,
+            (name @ "has_member", arguments) => match called(signal, name, arguments)? {
+                Scalar::Test(test) => Some(*test).filter(|it| {
+                    !matches!(it, Predicate::HasMember(_, MemberTest::Matches(pattern)) if !compiles_quickly(pattern))
+                })?,
+                _ => return None,
+            },
             _ => return None,
         },
         _ => return None,
@@ -160,13 +171,30 @@ fn matched(
     text: &Expr,
     kind: fn(String) -> Pattern,
 ) -> Option<Predicate> {
-    let text = text_of(text).filter(|text| text.len() <= PATTERN_BYTES_MAX)?;
-    let pattern = kind(text.to_owned());
-    let classes =
-        text.matches('[').count() + text.matches(r"\p").count() + text.matches(r"\P").count();
+    let pattern = Some(kind(text_of(text)?.to_owned())).filter(compiles_quickly)?;
     let value = operand(signal, value).filter(|value| value.data_type().is_string())?;
-    (classes <= CLASSES_MAX || !matches!(pattern, Pattern::Regex(_)))
-        .then_some(Predicate::Matches(value, pattern))
+    Some(Predicate::Matches(value, pattern))
+}
+
+fn compiles_quickly(pattern: &Pattern) -> bool {
+    match pattern {
+        Pattern::Regex(text) => {
+            let classes = ["[", r"\p", r"\P"].map(|it| text.matches(it).count());
+            text.len() <= PATTERN_BYTES_MAX && classes.iter().sum::<usize>() <= CLASSES_MAX
+        }
+        Pattern::Tokens(text)
+        | Pattern::Like(text)
+        | Pattern::LikeInAnyCase(text)
+        | Pattern::Subnet(text) => text.len() <= PATTERN_BYTES_MAX,
+    }
+}
+
+/// A function of a value and some constants, as [`Scalar::called`] has it.
+fn called(signal: Signal, name: &str, arguments: &[Expr]) -> Option<Scalar> {
+    let (value, constants) = arguments.split_first()?;
+    let constants: Option<Vec<_>> = constants.iter().map(text_of).collect();
+    let scalar = scalar(signal, value)?.called(name, &constants?)?;
+    scalar.check(signal).is_ok().then_some(scalar)
 }
 
 /// A predicate that passes every row that `expr` passes, and maybe others.

@@ -60,6 +60,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Entry {
         rederiving: None,
         setback: None,
         group_bytes: 0,
+        nested_keys: Default::default(),
         token_version: stratum_model::token::VERSION,
         footer: Default::default(),
     }

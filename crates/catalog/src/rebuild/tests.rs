@@ -42,6 +42,7 @@ pub(super) fn entry(file: &str) -> Arc<Entry> {
         token_version: stratum_model::token::VERSION,
         setback: None,
         group_bytes: 0,
+        nested_keys: Default::default(),
         footer: Extent::of(0, rows),
     })
 }

@@ -346,6 +346,7 @@ impl Worker {
             rederiving: None,
             setback: None,
             group_bytes: 0,
+            nested_keys: Default::default(),
             footer: Extent::of(0, format!("{rows:?}").as_bytes()),
         };
         self.dawdle().await;

@@ -39,6 +39,7 @@ fn entry(unique: u64, times: Vec<TimeRange>) -> Arc<Entry> {
         rederiving: None,
         setback: None,
         group_bytes: 0,
+        nested_keys: Default::default(),
         token_version: stratum_model::token::VERSION,
         footer: Default::default(),
     })

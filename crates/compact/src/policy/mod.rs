@@ -258,6 +258,7 @@ pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
         rederiving: None,
         setback: None,
         group_bytes: 0,
+        nested_keys: Default::default(),
         footer: Default::default(),
     }
 }

@@ -42,9 +42,10 @@ pub(super) fn encode(
     purpose: Purpose,
 ) -> Result<EncodedFile, FormatError> {
     let mut counts = KeyCounts::default();
-    batches
-        .iter()
-        .for_each(|rows| counts.add_attributes_of(rows.table()));
+    for rows in batches {
+        counts.add_attributes_of(rows.table());
+        counts.add_nested_of(rows.table());
+    }
     let schema = Schema::new(batches[0].signal(), columns, &counts)?;
     let sources: Vec<_> = batches
         .iter()

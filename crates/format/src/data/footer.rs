@@ -8,7 +8,8 @@ use std::{
 use ahash::AHashSet;
 use bytes::Bytes;
 use stratum_model::{
-    Entry, Extent, Kind, ObjectName, Part, ServiceRange, Signal, TimeRange, TimeRanges, checksum,
+    Entry, Extent, Kind, NestedKeys, ObjectName, Part, ServiceRange, Signal, TimeRange, TimeRanges,
+    checksum,
 };
 use stratum_wire::{enumeration, message};
 
@@ -44,6 +45,7 @@ pub(super) struct Contents {
     pub group_bytes: u32,
     /// That of its filters and its templates.
     pub token_version: u32,
+    pub nested_keys: NestedKeys,
 }
 message!(Contents {
     1 signal,
@@ -56,6 +58,7 @@ message!(Contents {
     8 lineage,
     50 group_bytes,
     20 token_version,
+    60 nested_keys,
 });
 
 /// What is known of one attribute map's keys.
@@ -420,6 +423,7 @@ impl Contents {
             part: Part::WHOLE,
             rows: self.groups.iter().map(|group| u64::from(group.rows)).sum(),
             group_bytes: self.group_bytes,
+            nested_keys: self.nested_keys.clone(),
             times: TimeRanges::covering(times.copied()),
             services: ServiceRange::new(first, services.last().unwrap_or(first)),
             footer,

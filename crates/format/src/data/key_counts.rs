@@ -8,6 +8,7 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use ahash::AHashMap;
+use stratum_model::NestedKeys;
 use stratum_wire::message;
 
 use crate::{AttributeMap, column::HOST_KEY, rows::Table};
@@ -35,13 +36,26 @@ pub(super) struct KeyCount {
 }
 message!(KeyCount { 1 rows, 2 values });
 
-/// By attribute map and key.
-#[derive(Debug, Default)]
-pub(super) struct KeyCounts([AHashMap<Arc<str>, KeyCount>; 2]);
+/// What is known of the keys of the rows that a file is to have.
+#[derive(Debug)]
+pub(super) struct KeyCounts {
+    /// By attribute map and key.
+    counts: [AHashMap<Arc<str>, KeyCount>; 2],
+    pub nested: NestedKeys,
+}
+
+impl Default for KeyCounts {
+    fn default() -> Self {
+        Self {
+            counts: Default::default(),
+            nested: NestedKeys::NONE,
+        }
+    }
+}
 
 impl KeyCounts {
     pub fn add(&mut self, map: AttributeMap, key: &str, more: KeyCount) {
-        let counts = &mut self.0[map as usize];
+        let counts = &mut self.counts[map as usize];
         match counts.get_mut(key) {
             Some(count) => {
                 count.rows = count.rows.saturating_add(more.rows);
@@ -70,9 +84,21 @@ impl KeyCounts {
         }
     }
 
+    /// Notes the keys that hold a list or a map, in rows that are in no file yet.
+    pub fn add_nested_of(&mut self, table: &Table) {
+        for map in AttributeMap::ALL {
+            let pairs = table.attribute_map(map);
+            for pair in pairs.runs().flat_map(|(_, pairs)| pairs) {
+                if NestedKeys::is_nested(table.bytes(pair.value)) {
+                    self.nested.add(table.str(pairs.keys[pair.key as usize]));
+                }
+            }
+        }
+    }
+
     /// The keys with the best claim to a column, best first.
     pub fn leading(&self, map: AttributeMap) -> Vec<(Arc<str>, KeyCount)> {
-        let mut counts: Vec<_> = self.0[map as usize].iter().collect();
+        let mut counts: Vec<_> = self.counts[map as usize].iter().collect();
         counts.sort_unstable_by_key(|&(key, count)| (Reverse((count.values, count.rows)), key));
         let leading = counts.into_iter().take(COUNTED_KEYS_MAX);
         leading.map(|(key, count)| (key.clone(), *count)).collect()
@@ -80,7 +106,7 @@ impl KeyCounts {
 
     /// In byte order.
     pub fn keys_to_shred(&self, map: AttributeMap) -> Vec<Arc<str>> {
-        let hosts = self.0[map as usize].get(HOST_KEY);
+        let hosts = self.counts[map as usize].get(HOST_KEY);
         let hosts = hosts.map_or(0, |count| count.values);
         let mut keys: Vec<Arc<str>> = Vec::new();
         for (key, KeyCount { rows, values }) in self.leading(map) {

@@ -126,6 +126,7 @@ pub fn merge_files(
 pub(super) fn schema_of(signal: Signal, files: &[WholeFile]) -> Result<Schema, FormatError> {
     let mut counts = KeyCounts::default();
     for file in files {
+        counts.nested.extend(&file.footer.contents.nested_keys);
         for map in AttributeMap::ALL {
             for (key, count) in &file.footer.contents.keys(map).counts {
                 counts.add(map, key, *count);

@@ -25,7 +25,7 @@ use parquet::{
     errors::Result,
     schema::types::{SchemaDescPtr, SchemaDescriptor, Type, TypePtr},
 };
-use stratum_model::Signal;
+use stratum_model::{NestedKeys, Signal};
 
 use super::{key_counts::KeyCounts, layout::Layout};
 use crate::{AttributeMap, Fixed, Storage, names::Names};
@@ -42,6 +42,7 @@ pub(super) struct Schema {
     /// The path of each leaf.
     pub paths: Names,
     pub layout: Layout,
+    pub nested_keys: NestedKeys,
 }
 
 impl Schema {
@@ -60,6 +61,7 @@ impl Schema {
             paths.push(&leaf.path().string());
         }
         Ok(Self {
+            nested_keys: counts.nested.clone(),
             layout: Layout::new(signal, &paths),
             parquet,
             paths,

@@ -331,6 +331,7 @@ impl FileWriter {
             groups: self.groups,
             lineage: file.write(lineage)?,
             group_bytes: self.group_bytes,
+            nested_keys: self.schema.nested_keys.clone(),
         };
         let sealed = sealed::seal(Kind::Data, &contents);
         let rows = contents.groups.iter().map(|it| u64::from(it.rows)).sum();

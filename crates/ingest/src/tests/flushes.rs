@@ -121,6 +121,7 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
         rederiving: None,
         setback: None,
         group_bytes: 0,
+        nested_keys: Default::default(),
         token_version: stratum_model::token::VERSION,
         footer: Default::default(),
     };

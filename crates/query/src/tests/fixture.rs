@@ -16,14 +16,15 @@ use datafusion::{
 use rand::{SeedableRng, rngs::SmallRng};
 use stratum_catalog::{Catalog, CommitOutcome, SwapOutcome};
 use stratum_format::{
-    MergeOptions, RowsBuilder, encode_flush, merge_files, merge_indexes, merge_rollups,
+    AttributeMap, Column, EncodedFile, MergeOptions, RowsBuilder, encode_flush, merge_files,
+    merge_indexes, merge_rollups,
 };
 use stratum_model::*;
 use stratum_sql::HasToken;
 use stratum_store::{CacheConfig, Store};
 use stratum_summary::{Summarizer, merge_summaries};
 
-use super::records::{Record, record};
+use super::records::{Record, nest, record};
 use crate::{Answer, Config, Engine, QueryError, SqlRequest, Table};
 
 pub struct Fixture {
@@ -36,6 +37,10 @@ pub struct Fixture {
     pub records: Vec<Record>,
     /// How the next files are flushed.
     pub is_degraded: bool,
+    /// Whether their random records have lists, maps and events.
+    pub nests: bool,
+    /// Whether the next entries say nothing of their lists and maps, as those of older releases.
+    pub forgets_nested_keys: bool,
     /// Whether merges summarize their rows even if no input is summarized.
     pub summarizes: bool,
     /// The rate that the next summaries are made for, which decides what gaps they have.
@@ -98,6 +103,8 @@ impl Fixture {
             random: SmallRng::seed_from_u64(seed),
             records: Vec::new(),
             is_degraded: false,
+            nests: false,
+            forgets_nested_keys: false,
             summarizes: false,
             rows_per_second: None,
             catalog,
@@ -131,9 +138,11 @@ impl Fixture {
             min: self.start + minutes.start * MINUTE,
             max: self.start + minutes.end * MINUTE - 1,
         };
-        let records = (0..rows)
-            .map(|_| record(&mut self.random, signal, times, ids))
-            .collect();
+        let mut records =
+            Vec::from_iter((0..rows).map(|_| record(&mut self.random, signal, times, ids)));
+        if self.nests {
+            (records.iter_mut()).for_each(|it| nest(&mut self.random, it, ids));
+        }
         self.commit(signal, records).await
     }
 
@@ -150,11 +159,8 @@ impl Fixture {
         self.records.extend(records);
         let file =
             encode_flush(&[builder.finish()], &Default::default(), self.is_degraded).unwrap();
-        let entry = file.entry(
-            self.catalog
-                .new_object(&Tenant::default(), Kind::Data)
-                .unwrap(),
-        );
+        let object = self.catalog.new_object(&Tenant::default(), Kind::Data);
+        let entry = self.entry(&file, object.unwrap());
         self.store.put(&entry.object, file.bytes).await.unwrap();
         let outcome = self
             .catalog
@@ -162,6 +168,14 @@ impl Fixture {
             .await
             .unwrap();
         assert!(matches!(outcome, CommitOutcome::Committed(_)));
+        entry
+    }
+
+    fn entry(&self, file: &EncodedFile, object: ObjectName) -> Entry {
+        let mut entry = file.entry(object);
+        if self.forgets_nested_keys {
+            entry.nested_keys = NestedKeys::default();
+        }
         entry
     }
 
@@ -208,7 +222,7 @@ impl Fixture {
                 merges: 1,
                 covered: output.kind == Kind::Data,
                 summarized: output.kind == Kind::Data && summarizes,
-                ..output.entry(object)
+                ..self.entry(&output, object)
             });
         }
         assert_eq!(
@@ -262,7 +276,7 @@ impl Fixture {
         )
     }
 
-    /// Shares none of the engine's code but `has_token` and `approx_percentile_cont`.
+    /// Shares none of the engine's code but the functions that DataFusion lacks.
     pub fn plain(&self) -> SessionContext {
         let config = SessionConfig::new()
             .with_target_partitions(1)
@@ -307,6 +321,7 @@ impl Fixture {
         );
         span_columns.extend([
             ("name", texts(&spans, |(_, span)| Some(span.name.clone()))),
+            ("events", texts(&spans, |(_, span)| events(&span.events))),
             ("kind", texts(&spans, |(_, span)| Some(span.kind.name()))),
             (
                 "status",
@@ -348,6 +363,15 @@ fn common(
     ]
 }
 
+fn events(events: &[Event]) -> Option<String> {
+    let event = |it: &Event| {
+        let attributes = Value::Map(it.attributes.clone()).to_text();
+        format!(r#"{{"name":"{}","attributes":{attributes}}}"#, it.name)
+    };
+    (!events.is_empty())
+        .then(|| format!("[{}]", Vec::from_iter(events.iter().map(event)).join(",")))
+}
+
 fn texts<R, T: ToString>(rows: &[R], text: impl Fn(&R) -> Option<T>) -> ArrayRef {
     let texts: StringArray = rows
         .iter()
@@ -370,7 +394,12 @@ fn map<'a>(attribute_maps: impl Iterator<Item = &'a Attributes<'static>>) -> Arr
         }
         map.append(true).unwrap();
     }
-    Arc::new(map.finish())
+    let in_sql = Column::Whole(AttributeMap::Attributes);
+    cast(
+        &map.finish(),
+        stratum_plan::table::field(&in_sql).data_type(),
+    )
+    .unwrap()
 }
 
 /// Each row as text, in the order of the answer.

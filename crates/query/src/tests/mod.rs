@@ -10,6 +10,7 @@ mod fuzz;
 mod hostile;
 mod large;
 mod locate;
+mod members;
 mod memory;
 mod peers;
 mod priority;

@@ -7,7 +7,7 @@ use stratum_model::{DAY, Entry, HOUR, Kind, MINUTE, Part, SECOND, Signal};
 use super::{
     fixture::{Fixture, lines},
     peers::Conduct::*,
-    records::{SERVICES, WORDS, id_text, trace_id},
+    records::{SERVICES, WORDS, id_text, member_test, trace_id},
 };
 
 const IDS: u64 = 20_000;
@@ -25,6 +25,9 @@ fn time(fixture: &mut Fixture) -> String {
 }
 
 fn test(fixture: &mut Fixture, signal: Signal) -> String {
+    if fixture.random.random_bool(0.15) {
+        return member_test(&mut fixture.random, signal, IDS);
+    }
     let (service, other) = (
         pick(fixture, &SERVICES),
         pick(fixture, &["cart", "b", "zz"]),
@@ -165,6 +168,7 @@ fn query(fixture: &mut Fixture) -> String {
             "host",
             "resource['version']",
             "attributes['code']",
+            "coalesce(member_text(attributes, 'code'), attributes['code'])",
             &bin,
         ],
     );
@@ -302,9 +306,13 @@ async fn check(mut fixture: Fixture) {
             let start = fixture.random.random_range(-30..200);
             let minutes = start..start + fixture.random.random_range(1..40);
             let rows = *[1, 40, 3000].choose(&mut fixture.random).unwrap();
+            // The earliest rows have no lists, so that a range of them keeps every shortcut.
+            fixture.nests = start > 40 && fixture.random.random_bool(0.6);
+            fixture.forgets_nested_keys = fixture.nests && fixture.random.random_bool(0.1);
             fixture.flush(signal, rows, minutes, IDS).await;
         }
     }
+    fixture.forgets_nested_keys = false;
     let plain = fixture.plain();
     let mut asked: Vec<String> = Vec::new();
     let mut with_rows = 0;

@@ -171,3 +171,78 @@ pub fn record(random: &mut SmallRng, signal: Signal, times: TimeRange, ids: u64)
     };
     Record::Log(origin, log)
 }
+
+/// Gives some records lists, maps and events, also under keys that are plain in other records.
+pub fn nest(random: &mut SmallRng, record: &mut Record, ids: u64) {
+    let pick =
+        |random: &mut SmallRng, texts: &[&'static str]| Value::from(*texts.choose(random).unwrap());
+    let id = text(id_text(random.random_range(0..ids)));
+    let user = Value::Map(vec![(
+        "plan".into(),
+        pick(random, &["gold", "free", "a\n\"b\""]),
+    )]);
+    let (key, value) = match random.random_range(0..8) {
+        0 => ("code", Value::Array(vec![Value::Int(404), "n/a".into()])),
+        1 => ("ref", Value::Array(vec!["a\nb".into(), id.clone()])),
+        2 => ("user", user),
+        3 => (
+            "user.plan",
+            Value::Array(vec![pick(random, &["gold", "free"])]),
+        ),
+        4 => ("rare", Value::Map(vec![("7".into(), Value::Bool(true))])),
+        _ => return,
+    };
+    let (origin, attributes) = match record {
+        Record::Log(origin, log) => (origin, &mut log.attributes),
+        Record::Span(origin, span) => {
+            span.events.push(Event {
+                name: "retry".into(),
+                time: span.start,
+                attributes: vec![("ref".into(), id)],
+                dropped_attributes: 0,
+            });
+            (origin, &mut span.attributes)
+        }
+    };
+    attributes.retain(|it| it.0 != key);
+    attributes.push((key.into(), value));
+    if random.random_bool(0.1) {
+        origin.resource.retain(|it| it.0 != "version");
+        let versions = vec!["1.1".into(), pick(random, &["1.0", "2.0"])];
+        origin
+            .resource
+            .push(("version".into(), Value::Array(versions)));
+    }
+}
+
+/// A test of what [`nest`] adds, as a search writes it.
+pub fn member_test(random: &mut SmallRng, signal: Signal, ids: u64) -> String {
+    let field = |key: &str, value: &str| {
+        let in_map = |map| {
+            format!("{map}['{key}'] = '{value}' OR has_member({map}, '{key}', '=', '{value}')")
+        };
+        format!("({} OR {})", in_map("attributes"), in_map("resource"))
+    };
+    let id = id_text(random.random_range(0..ids));
+    let mut tests = vec![
+        field("user.plan", ["gold", "a\n\"b\""].choose(random).unwrap()),
+        field("code", "404"),
+        field("version", ["1.1", "2.0"].choose(random).unwrap()),
+        field("rare.7", "true"),
+        field("ref", &id),
+        "has_member(attributes, 'code', '>=', '404')".to_owned(),
+        "has_member(attributes, 'user.plan')".to_owned(),
+        "has_member(attributes, 'ref', 'in_subnet', '10.1.0.0/16')".to_owned(),
+        "in_subnet(attributes['ref'], '10.1.0.0/16')".to_owned(),
+        format!("has_member(attributes, '*', 'has_token', '{id}')"),
+        "has_member(attributes, '*', '~', '^(gold|n/a)$')".to_owned(),
+        "has_member(resource, '*', 'like', '%t-1')".to_owned(),
+        "coalesce(member_text(attributes, 'user.plan'), attributes['user.plan']) = 'gold'"
+            .to_owned(),
+    ];
+    if signal == Signal::Spans {
+        tests.push(format!("has_member(events, 'attributes.ref', '=', '{id}')"));
+        tests.push("has_member(events, 'name', '=', 'retry')".to_owned());
+    }
+    tests.choose(random).unwrap().clone()
+}

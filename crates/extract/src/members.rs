@@ -1,0 +1,192 @@
+//! The members of lists and maps, which are stored as JSON text.
+//!
+//! A *path* is keys joined by dots, and a key may have dots of its own. A list on the way, or at the
+//! end, stands for each of its items, unless the next key is the number of one. A last key of `*`
+//! stands for every value below.
+//!
+//! ```text
+//! {"items": [{"sku": "a"}, {"sku": "b"}], "user.roles": ["x", "y"]}
+//!
+//! items.sku     a, b
+//! items.1.sku   b
+//! user.roles    x, y
+//! *             a, b, x, y
+//! ```
+
+use std::borrow::Cow;
+
+use serde_json::{Deserializer, value::RawValue};
+use stratum_model::{NestedKeys, Value};
+
+use crate::{json, quoted::unquote};
+
+/// The key that stands for every value below.
+pub const EVERY_KEY: &str = "*";
+
+/// Each level reads the rest of its text again, so this bounds the work. A span's events wrap the
+/// deepest value that can be sent in three more levels.
+const DEPTH_MAX: usize = Value::DEPTH_MAX + 4;
+
+/// One member, as JSON. It is no list, and not `null`.
+#[derive(Clone, Copy, Debug)]
+pub struct Member<'a>(&'a str);
+
+impl<'a> Member<'a> {
+    /// A string loses its quotes, and anything else stays as it was written.
+    pub fn text(self) -> Cow<'a, str> {
+        match self.0.strip_prefix('"') {
+            None => self.0.into(),
+            Some(rest) if !rest.contains('\\') => rest[..rest.len() - 1].into(),
+            Some(_) => unquote(self.0).unwrap_or_default().into(),
+        }
+    }
+
+    /// What some members are as one value: the only one, or else a list of them.
+    pub fn joined(members: &[Self]) -> Option<Cow<'a, str>> {
+        match members {
+            [] => None,
+            [only] => Some(only.text()),
+            _ => {
+                let items = Vec::from_iter(members.iter().map(|it| it.0));
+                Some(format!("[{}]", items.join(",")).into())
+            }
+        }
+    }
+}
+
+/// Those at `path` in an attribute's value. It has none unless all of it is a list or a map.
+pub fn members_of_value<'a>(value: &'a str, path: &str) -> Vec<Member<'a>> {
+    let mut found = Vec::new();
+    if let Some(json) = as_nested(value) {
+        collect(json, path, 0, &mut found);
+    }
+    found
+}
+
+/// The same in a line, which may have other text around its objects. The first that has any counts.
+pub fn members_of_line<'a>(line: &'a str, path: &str) -> Vec<Member<'a>> {
+    if path.is_empty() || as_nested(line).is_some() {
+        return members_of_value(line, path);
+    }
+    let mut found = Vec::new();
+    json::objects(line).any(|object| {
+        collect(object.get(), path, 0, &mut found);
+        !found.is_empty()
+    });
+    found
+}
+
+/// Shows `visit` every value in a list or a map that is neither, with its path after `name`.
+pub fn for_each_leaf(name: &str, value: &str, visit: &mut impl FnMut(&str, Member)) {
+    fn descend(path: &str, json: &str, depth: usize, visit: &mut impl FnMut(&str, Member)) {
+        match json.as_bytes()[0] {
+            _ if depth > DEPTH_MAX => {}
+            b'n' => {}
+            b'[' => children(json).for_each(|item| descend(path, item, depth + 1, visit)),
+            b'{' => entries(json).for_each(|(key, value)| {
+                descend(&format!("{path}.{key}"), value, depth + 1, visit)
+            }),
+            _ => visit(path, Member(json)),
+        }
+    }
+    if let Some(json) = as_nested(value) {
+        descend(name, json, 0, visit);
+    }
+}
+
+fn as_nested(text: &str) -> Option<&str> {
+    let text = Some(text).filter(|it| NestedKeys::is_nested(it.as_bytes()))?;
+    serde_json::from_str(text).ok().map(RawValue::get)
+}
+
+/// `json` is valid. An empty `path` has been followed to its end.
+fn collect<'a>(json: &'a str, path: &str, depth: usize, found: &mut Vec<Member<'a>>) {
+    let mut descend = |json, path| collect(json, path, depth + 1, found);
+    match json.as_bytes()[0] {
+        _ if depth > DEPTH_MAX => {}
+        b'n' => {}
+        b'[' => {
+            let (key, rest) = path.split_once('.').unwrap_or((path, ""));
+            match key.parse().ok().and_then(|at| children(json).nth(at)) {
+                Some(item) => descend(item, rest),
+                None => children(json).for_each(|item| descend(item, path)),
+            }
+        }
+        b'{' if !path.is_empty() => {
+            for (key, value) in entries(json) {
+                match path.strip_prefix(&*key) {
+                    _ if path == EVERY_KEY => descend(value, path),
+                    Some("") => descend(value, ""),
+                    Some(rest) if rest.starts_with('.') => descend(value, &rest[1..]),
+                    _ => {}
+                }
+            }
+        }
+        _ if path.is_empty() || path == EVERY_KEY => found.push(Member(json)),
+        _ => {}
+    }
+}
+
+/// The items of a valid list, or the keys and values of a valid map in turn.
+fn children(json: &str) -> impl Iterator<Item = &str> {
+    let mut rest = &json[1..json.len() - 1];
+    std::iter::from_fn(move || {
+        rest = rest.trim_start_matches([',', ':', ' ', '\t', '\n', '\r']);
+        let mut values = Deserializer::from_str(rest).into_iter::<&RawValue>();
+        let child = values.next()?.ok()?.get();
+        rest = &rest[child.len()..];
+        Some(child)
+    })
+}
+
+fn entries(map: &str) -> impl Iterator<Item = (Cow<'_, str>, &str)> {
+    let mut children = children(map);
+    std::iter::from_fn(move || Some((Member(children.next()?).text(), children.next()?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[track_caller]
+    fn check(value: &str, path: &str, expected: &[&str]) {
+        let texts = members_of_value(value, path).into_iter().map(Member::text);
+        assert_eq!(Vec::from_iter(texts), expected);
+    }
+
+    #[test]
+    fn dots_lead_into_maps_and_lists_stand_for_their_items() {
+        let order = r#" {"items": [{"sku": "a"}, {"sku": ["b\"", null]}], "user.id": 7, "user": {"id":8}} "#;
+        check(order, "items.sku", &["a", "b\""]);
+        check(order, "items.1.sku.0", &["b\""]);
+        check(order, "user.id", &["7", "8"]);
+        check(order, "user", &[r#"{"id":8}"#]);
+        check(order, "*", &["a", "b\"", "7", "8"]);
+        check(order, "items.*", &["a", "b\""]);
+        for absent in ["item", "items.sku.x", "user.id.x", "items.2"] {
+            check(order, absent, &[]);
+        }
+        check("[1.50, [true], [], {}]", "", &["1.50", "true", "{}"]);
+        check(r#"[{"404": 3}]"#, "404", &["3"]);
+        check(r#"{"\u00e9": "\ud83d"}"#, "é", &["\u{fffd}"]);
+    }
+
+    #[test]
+    fn only_a_whole_list_or_map_has_members() {
+        for text in ["a", "\"a\"", "[main]", "[1] and more", "[1,", ""] {
+            check(text, "", &[]);
+        }
+        let line = r#"[main] {"b": 1} {"a": [2, 3]} {"a": 4}"#;
+        assert_eq!(
+            Member::joined(&members_of_line(line, "a")).unwrap(),
+            "[2,3]"
+        );
+    }
+
+    #[test]
+    fn depth_is_bounded() {
+        let nested = |depth| format!("{}1{}", "[".repeat(depth), "]".repeat(depth));
+        check(&nested(Value::DEPTH_MAX + 3), "", &["1"]);
+        check(&nested(100_000), "", &[]);
+    }
+}

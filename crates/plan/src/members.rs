@@ -1,0 +1,267 @@
+//! The members of lists and maps, as a request names and tests them.
+//!
+//! A list or a map is stored as one JSON text under its own key. So `user.plan` may be in the text of
+//! `user`, and a list under `user.plan` may have it: those keys are its *roots*. A test of members
+//! reads only the roots' columns, and so summaries can judge it wherever they have kept those texts.
+//!
+//! It adds to the tests of the key's own value, and does not replace them. Where no file has a list or
+//! a map under any root, it is dropped again ([`ScanRequest::without_absent_members`]).
+
+use std::sync::Arc;
+
+use stratum_extract::{EVERY_KEY, Number, as_duration};
+use stratum_format::{AttributeMap, Column};
+use stratum_model::{Entry, Nanos};
+
+use crate::{Comparison, Measure, Output, Pattern, Predicate, Scalar, ScanRequest};
+
+/// Each root is a column to read. The key of a list or a map may have one dot fewer than this.
+const ROOTS_MAX: usize = 16;
+
+/// The values at a path within the lists and maps of one row.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Members {
+    within: Box<Scalar>,
+    path: String,
+    roots: Vec<(Scalar, String)>,
+}
+
+stratum_wire::convert!(
+    Members as (Box<Scalar>, String),
+    |members| (members.within.clone(), members.path.clone()),
+    |both| Ok(Members::new(*both.0, &both.1))
+);
+
+/// What [`Predicate::HasMember`] asks of a member's text.
+#[derive(Clone, Debug, PartialEq)]
+pub enum MemberTest {
+    Exists,
+    Equals(String),
+    Matches(Pattern),
+    /// It is a number that compares so with the one that this text spells. Integers do so exactly.
+    Number(Comparison, String),
+    /// It is a length of time with its unit, such as `1.5s`, and compares so.
+    Duration(Comparison, Nanos),
+}
+
+impl Members {
+    /// `within` is a whole attribute map, or a text that holds JSON. In a map, the path `*` stands for
+    /// every value, be it a member or not.
+    pub fn new(within: Scalar, path: &str) -> Self {
+        let roots = match within {
+            Scalar::Column(Column::Whole(map)) if path != EVERY_KEY => {
+                let dots = path.match_indices('.').map(|(at, _)| at).take(ROOTS_MAX);
+                let root = |end: usize| {
+                    let rest = path.get(end + 1..).unwrap_or_default();
+                    (Scalar::attribute(map, &path[..end]), rest.to_owned())
+                };
+                // The host has a column of its own, and is text.
+                let roots = dots.chain([path.len()]).map(root);
+                Vec::from_iter(roots.filter(|(root, _)| key_of(root).is_some()))
+            }
+            _ => vec![(within.clone(), path.to_owned())],
+        };
+        Self {
+            within: within.into(),
+            path: path.to_owned(),
+            roots,
+        }
+    }
+
+    /// Those of an attribute map.
+    pub fn of_map(map: AttributeMap, path: &str) -> Self {
+        Self::new(Scalar::Column(Column::Whole(map)), path)
+    }
+
+    pub fn within(&self) -> &Scalar {
+        &self.within
+    }
+
+    pub fn path(&self) -> &str {
+        &self.path
+    }
+
+    /// The attribute map that they are in, unless they are in a text.
+    pub fn map(&self) -> Option<AttributeMap> {
+        match *self.within {
+            Scalar::Column(Column::Whole(map)) => Some(map),
+            _ => None,
+        }
+    }
+
+    /// Whether they are all the values of an attribute map.
+    pub fn are_all_values(&self) -> bool {
+        self.map().is_some() && self.path == EVERY_KEY
+    }
+
+    /// Each value that may hold some, with the rest of the path.
+    pub fn roots(&self) -> &[(Scalar, String)] {
+        &self.roots
+    }
+
+    pub(crate) fn leaves(&self) -> Vec<&Scalar> {
+        self.roots.iter().flat_map(|it| it.0.leaves()).collect()
+    }
+
+    /// The keys of its roots, if it has no members unless one of those holds a list or a map.
+    fn keys(&self) -> Option<impl Iterator<Item = &str>> {
+        let keys = self.roots.iter().filter_map(|it| key_of(&it.0));
+        (self.map().is_some() && !self.are_all_values()).then_some(keys)
+    }
+}
+
+fn key_of(root: &Scalar) -> Option<&str> {
+    match root {
+        Scalar::Column(Column::Attribute(_, key)) => Some(key),
+        _ => None,
+    }
+}
+
+impl MemberTest {
+    /// From the last two arguments of SQL's `has_member`.
+    pub fn named(operator: &str, operand: &str) -> Option<Self> {
+        use Comparison::*;
+        let text = operand.to_owned();
+        Some(match operator {
+            "=" => Self::Equals(text),
+            "has_token" => Self::Matches(Pattern::Tokens(text)),
+            "like" => Self::Matches(Pattern::Like(text)),
+            "ilike" => Self::Matches(Pattern::LikeInAnyCase(text)),
+            "~" => Self::Matches(Pattern::Regex(text)),
+            "in_subnet" => Self::Matches(Pattern::Subnet(text)),
+            _ => {
+                let mut all = [Equal, NotEqual, Below, AtMost, Above, AtLeast].into_iter();
+                let comparison = all.find(|&it| numeric_symbol(it) == operator)?;
+                // Floats would round a count of nanoseconds.
+                let nanos = operand.strip_suffix("ns").and_then(|it| it.parse().ok());
+                match Number::typed(operand) {
+                    Some(_) => Self::Number(comparison, text),
+                    None => Self::Duration(comparison, nanos.or_else(|| as_duration(operand))?),
+                }
+            }
+        })
+    }
+
+    /// The inverse of [`Self::named`]. `None` if it has no such arguments.
+    pub(crate) fn arguments(&self) -> Option<(&'static str, String)> {
+        Some(match self.clone() {
+            Self::Exists => return None,
+            Self::Equals(text) => ("=", text),
+            Self::Matches(Pattern::Tokens(text)) => ("has_token", text),
+            Self::Matches(Pattern::Like(text)) => ("like", text),
+            Self::Matches(Pattern::LikeInAnyCase(text)) => ("ilike", text),
+            Self::Matches(Pattern::Regex(text)) => ("~", text),
+            Self::Matches(Pattern::Subnet(text)) => ("in_subnet", text),
+            Self::Number(comparison, text) => (numeric_symbol(comparison), text),
+            Self::Duration(comparison, nanos) => (numeric_symbol(comparison), format!("{nanos}ns")),
+        })
+    }
+}
+
+/// `=` compares texts.
+fn numeric_symbol(comparison: Comparison) -> &'static str {
+    match comparison {
+        Comparison::Equal => "==",
+        other => other.symbol(),
+    }
+}
+
+/// Says of some members that no row has any.
+type AreAbsent<'a> = &'a mut dyn FnMut(&Members) -> bool;
+
+impl ScanRequest {
+    /// A request with the same answer, without the members that none of these files can have. They
+    /// must be all that have rows in its range, and are not looked at unless it names members.
+    pub fn without_absent_members(mut self, files: impl IntoIterator<Item = Arc<Entry>>) -> Self {
+        let mut flat = Vec::new();
+        self.drop_members(&mut |members| {
+            flat.extend(members.keys().into_iter().flatten().map(str::to_owned));
+            false
+        });
+        flat.sort_unstable();
+        flat.dedup();
+        let mut files = files.into_iter();
+        while !flat.is_empty()
+            && let Some(file) = files.next()
+        {
+            flat.retain(|key| !file.nested_keys.may_have(key));
+        }
+        let is_flat = |key: &str| flat.binary_search_by(|it| it.as_str().cmp(key)).is_ok();
+        self.drop_members(&mut |members| members.keys().is_some_and(|mut it| it.all(is_flat)));
+        self
+    }
+
+    fn drop_members(&mut self, are_absent: AreAbsent) {
+        self.predicate.drop_members(are_absent);
+        let (scalars, measures) = match &mut self.output {
+            Output::Rows(columns) => (columns, &mut [][..]),
+            Output::Groups { keys, measures } => (keys, &mut measures[..]),
+        };
+        let arguments = measures.iter_mut().filter_map(|measure| match measure {
+            Measure::CountRows => None,
+            Measure::Count(of)
+            | Measure::CountDistinct(of)
+            | Measure::Sum(of)
+            | Measure::Min(of)
+            | Measure::Max(of)
+            | Measure::Average(of)
+            | Measure::Percentile(of, _) => Some(of),
+        });
+        (scalars.iter_mut().chain(arguments)).for_each(|it| it.drop_members(are_absent));
+    }
+}
+
+impl Predicate {
+    fn drop_members(&mut self, are_absent: AreAbsent) {
+        match self {
+            Self::HasMember(members, _) if are_absent(members) => *self = Self::FALSE,
+            Self::HasMember(..) => {}
+            Self::And(parts) => {
+                parts.iter_mut().for_each(|it| it.drop_members(are_absent));
+                *self = Self::all(std::mem::take(parts));
+            }
+            Self::Or(parts) => {
+                parts.iter_mut().for_each(|it| it.drop_members(are_absent));
+                *self = Self::any(std::mem::take(parts));
+            }
+            Self::Not(part) | Self::NotTrue(part) => part.drop_members(are_absent),
+            Self::Exists(value)
+            | Self::Compare(value, ..)
+            | Self::In(value, _)
+            | Self::Matches(value, _) => value.drop_members(are_absent),
+            Self::Sampled { by, .. } => by.iter_mut().for_each(|it| it.drop_members(are_absent)),
+        }
+    }
+}
+
+impl Scalar {
+    fn drop_members(&mut self, are_absent: AreAbsent) {
+        match self {
+            Self::Column(_) | Self::TimeBucket { .. } | Self::Member(_) => {}
+            Self::Coalesce(choices) => {
+                // One must stay, to give the type.
+                let last = choices.pop();
+                choices.retain(|it| !matches!(it, Self::Member(members) if are_absent(members)));
+                choices.extend(last);
+                choices
+                    .iter_mut()
+                    .for_each(|it| it.drop_members(are_absent));
+                if let [only] = &choices[..] {
+                    *self = only.clone();
+                }
+            }
+            Self::Integer(of)
+            | Self::Float(of)
+            | Self::Number(of)
+            | Self::Text(of)
+            | Self::Lower(of)
+            | Self::RoundedDown(of)
+            | Self::Extract(of, _) => of.drop_members(are_absent),
+            Self::Test(predicate) => predicate.drop_members(are_absent),
+            Self::Concat(first, second) => {
+                first.drop_members(are_absent);
+                second.drop_members(are_absent);
+            }
+        }
+    }
+}
