@@ -226,18 +226,18 @@ impl Client {
             Err(Failure::Unavailable(why)) if will_pass && !why.contains(LACKS_ROLE) => {
                 Ok(Err(Failure::Unavailable(why)))
             }
-            // A node of an earlier release does not say.
+            // A proxy may drop the header.
             outcome => outcome.map(|_| Ok(Duration::from_secs(age_max.unwrap_or(86_400)))),
         }
     }
 
     /// `compressed` is OTLP protobuf in zstd. Without a key, its logs are lines of a file. Returns the
-    /// reply, and how many such lines the node already had.
+    /// reply.
     pub async fn export_logs(
         &self,
         compressed: Bytes,
         idempotency_key: Option<&str>,
-    ) -> Result<(Bytes, u64)> {
+    ) -> Result<Bytes> {
         let response = self.start_export(compressed, idempotency_key).await?;
         self.finish_export(response, idempotency_key).await
     }
@@ -252,9 +252,9 @@ impl Client {
         self.start(request.body(compressed)).await
     }
 
-    async fn finish_export(&self, response: Response, key: Option<&str>) -> Result<(Bytes, u64)> {
+    async fn finish_export(&self, response: Response, key: Option<&str>) -> Result<Bytes> {
         if key.is_some() {
-            return Ok((self.read_ack(response).await?, 0));
+            return self.read_ack(response).await;
         }
         if response.status() == StatusCode::NOT_FOUND {
             return Err(Failure::Other(format!(
@@ -266,7 +266,7 @@ impl Client {
         let body = self.read(response, "").await?;
         let reply: LinesReply = prost::Message::decode(&body[..]).unwrap_or_default();
         match reply.known_records {
-            Some(known) => Ok((body, known.into())),
+            Some(_) => Ok(body),
             None => Err(self.not_stratum("it did not confirm that the lines are stored")),
         }
     }

@@ -13,7 +13,7 @@ use serde_json::Value;
 use stratum_logparse::{Calendar, Parser, Record, Sequel};
 
 use super::{
-    identity::{Uid, Uids},
+    file_identity::{Uid, Uids},
     parsing,
 };
 
@@ -82,7 +82,7 @@ impl Encoder {
             let (uid, is_timed) = (record.tag.take(), record.time.is_some());
             let mut log = log_of(record);
             if let Some(uid) = uid {
-                uid.attach(&mut log, origin.0.as_ref().unwrap_or(&self.service));
+                uid.attach(&mut log);
             }
             match untimed.last_mut() {
                 _ if is_timed => timed.entry(origin).or_default().push(log),

@@ -30,8 +30,8 @@ use super::{
 };
 
 const LINES_AHEAD_MAX: usize = 256;
-/// After each read, so much of the file's start and of the read before must be as they were.
-const WITNESS_BYTES: usize = 4096;
+/// After each read, so much of the file's start and of its end must be as they were.
+const WITNESS_BYTES: u64 = 4096;
 /// gzip ends with the length of its text, which has no more zeros unless that is empty.
 const TRAILER_ZEROS: u64 = 3;
 /// Longer than a tick of the clock that dates files.
@@ -45,8 +45,9 @@ pub struct Source {
     pub path: PathBuf,
     pub metadata: Metadata,
     /// Without the zeros that a program has allocated ahead, and will write over.
-    length: u64,
+    pub length: u64,
     start: Arc<[u8]>,
+    end: Arc<[u8]>,
 }
 
 /// Each with its line break, if it has one. They come from a thread, so that whoever takes them can
@@ -59,10 +60,23 @@ pub struct Lines {
 impl Source {
     pub fn open(path: &Path) -> io::Result<Self> {
         let path = path.canonicalize().unwrap_or_else(|_| path.to_owned());
-        let file = File::open(&path)?;
-        // A write sets the time before the length, and must not pass for a rewrite of equal text.
+        Self::once_settled(Arc::new(File::open(&path)?), path)
+    }
+
+    /// The same inode, as it is now.
+    pub fn reopen(self) -> io::Result<Self> {
+        Self::once_settled(self.file, self.path)
+    }
+
+    /// A write sets the time before the length, and must not pass for a rewrite of equal text. So this
+    /// waits for a tick to pass since the last.
+    pub fn once_settled(file: Arc<File>, path: PathBuf) -> io::Result<Self> {
         let age = file.metadata()?.modified()?.elapsed();
         thread::sleep(age.map_or(Duration::ZERO, |it| TICK.saturating_sub(it)));
+        Self::of(file, path)
+    }
+
+    fn of(file: Arc<File>, path: PathBuf) -> io::Result<Self> {
         let metadata = file.metadata()?;
         let hides_length = || -> io::Result<bool> {
             Ok(file.read_at(&mut [0], 0)? > 0 && file.metadata()?.len() == 0)
@@ -71,22 +85,48 @@ impl Source {
             return Err(io::Error::other("this is no regular file; pipe it"));
         }
         let length = metadata.len();
-        let start = read_at(&file, 0, length.min(WITNESS_BYTES as u64))?;
         let written = length_without_zeros(&file, length)?;
-        let mut this = Self {
-            file: Arc::new(file),
+        let this = Self {
+            file,
             path,
             metadata,
             length,
-            start: start.into(),
+            start: Arc::default(),
+            end: Arc::default(),
         };
+        let this = this.cut_to(length)?;
         // In an archive that is unfinished, they would unpack to lines that nobody wrote.
         let is_unfinished = || this.unpack().is_err_and(|it| unpack::is_cut_short(&it));
-        if !this.is_packed() || (length - written > TRAILER_ZEROS && is_unfinished()) {
-            this.length = written;
-            this.start = this.start[..written.min(WITNESS_BYTES as u64) as usize].into();
+        let has_zeros = match this.is_packed() {
+            true => length - written > TRAILER_ZEROS && is_unfinished(),
+            false => written < length,
+        };
+        if has_zeros {
+            this.cut_to(written)
+        } else {
+            Ok(this)
         }
-        Ok(this)
+    }
+
+    fn cut_to(&self, length: u64) -> io::Result<Self> {
+        let witness = length.min(WITNESS_BYTES);
+        Ok(Self {
+            length,
+            start: read_at(&self.file, 0, witness)?.into(),
+            end: read_at(&self.file, length - witness, witness)?.into(),
+            ..self.clone()
+        })
+    }
+
+    /// Fails if the file no longer begins as it did, or no longer has the bytes with which it ended.
+    fn check_unchanged(&self) -> io::Result<()> {
+        let end = self.length - self.end.len() as u64;
+        for (position, witness) in [(0, &self.start), (end, &self.end)] {
+            if read_at(&self.file, position, witness.len() as u64)? != **witness {
+                return Err(changed());
+            }
+        }
+        Ok(())
     }
 
     pub fn is_packed(&self) -> bool {
@@ -147,12 +187,7 @@ impl Source {
         let Some(length @ 1..) = unpack::last_gzip_header(self.pass())? else {
             return Ok(false);
         };
-        Ok(Self {
-            length,
-            ..self.clone()
-        }
-        .unpack()
-        .is_err())
+        Ok(self.cut_to(length)?.unpack().is_err())
     }
 
     fn unpack(&self) -> io::Result<()> {
@@ -163,7 +198,6 @@ impl Source {
         Pass {
             source: self.clone(),
             position: 0,
-            last: Vec::new(),
         }
     }
 }
@@ -201,29 +235,18 @@ fn length_without_zeros(file: &File, mut length: u64) -> io::Result<u64> {
 struct Pass {
     source: Source,
     position: u64,
-    /// The end of the read before.
-    last: Vec<u8>,
 }
 
 impl Read for Pass {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Source { file, start, .. } = &self.source;
         let length = (self.source.length - self.position).min(buffer.len() as u64);
         if length == 0 {
             return Ok(0);
         }
-        let bytes = read_at(file, self.position, length)?;
-        for (position, witness) in [
-            (0, &start[..]),
-            (self.position - self.last.len() as u64, &self.last),
-        ] {
-            if read_at(file, position, witness.len() as u64)? != witness {
-                return Err(changed());
-            }
-        }
+        let bytes = read_at(&self.source.file, self.position, length)?;
+        self.source.check_unchanged()?;
         buffer[..bytes.len()].copy_from_slice(&bytes);
         self.position += length;
-        self.last = bytes[bytes.len().saturating_sub(WITNESS_BYTES)..].to_vec();
         Ok(bytes.len())
     }
 }

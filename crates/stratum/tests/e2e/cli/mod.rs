@@ -3,7 +3,6 @@
 mod answers;
 mod files;
 mod reading;
-mod reloads;
 
 use std::fs;
 use std::io::Write;
@@ -544,15 +543,18 @@ async fn ingest_stores_each_line_once_though_it_is_killed_and_its_file_grows() {
         shell.piped(&["ingest", "app.log"]).await;
         assert_eq!(shell.bed.rows(CENSUS).await, census_of(count));
     }
-    shell.append("app.log.1.gz", gzipped(&lines_of(0..130_000)));
-    shell.append(
-        "app.log.2.zst",
-        zstd::bulk::compress(lines_of(0..130_000).as_bytes(), 1).unwrap(),
-    );
-    shell
-        .piped(&["ingest", "app.log.1.gz", "app.log.2.zst"])
-        .await;
-    assert_eq!(shell.bed.rows(CENSUS).await, census_of(130_000));
+    let text = lines_of(0..130_000);
+    let in_zstd = zstd::bulk::compress(text.as_bytes(), 1).unwrap();
+    for (old, new, bytes) in [
+        ("app.log", "app.log.1.gz", gzipped(&text)),
+        ("app.log.1.gz", "app.log.2.zst", in_zstd),
+    ] {
+        shell.append(new, bytes);
+        shell.give_time_of(old, new);
+        shell.remove(old);
+        shell.piped(&["ingest", new]).await;
+        assert_eq!(shell.bed.rows(CENSUS).await, census_of(130_000));
+    }
 }
 
 #[tokio::test]

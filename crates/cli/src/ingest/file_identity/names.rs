@@ -2,14 +2,16 @@
 //!
 //! [`original_name`], [`program`] and [`service`] are part of the uids, and must not change.
 
-use std::{net::IpAddr, path::Path, sync::LazyLock};
+use std::{path::Path, sync::LazyLock};
 
 use regex::{Captures, Regex};
 
 /// What packing or a backup adds to a name, any number of times.
-const COPY_SUFFIXES: [&str; 5] = [".gz", ".zst", ".zstd", ".bak", "~"];
+const COPY_SUFFIXES: [&str; 6] = [".gz", ".zst", ".zstd", ".bak", "~", ".tmp"];
 /// Beside numbers, the words that rotation adds to a name.
-const ADDED_WORDS: [&str; 8] = ["gz", "zst", "zstd", "bak", "old", "log", "T", "Z"];
+const ADDED_WORDS: [&str; 9] = ["gz", "zst", "zstd", "bak", "tmp", "old", "log", "T", "Z"];
+/// As in `202701` or `27.01.04`.
+const DATE_DIGITS_MIN: usize = 6;
 
 static LONG_NUMBER: LazyLock<Regex> =
     LazyLock::new(|| Regex::new("[-_.]?([0-9]{6,})").expect("the pattern is valid"));
@@ -68,7 +70,7 @@ pub fn original_name(name: &str) -> String {
 /// `job.1.log.1` from `job.2.log.1`, so it serves only for text that cannot recur.
 pub fn program(name: &str) -> String {
     let mut shorter = original_name(name);
-    if let Some((start, _, end)) = split_at_counter(name)
+    if let Some((start, end)) = split_at_counter(name)
         && shorter == name
         && end.matches('.').count() <= 1
         && !ADDRESS.is_match(name)
@@ -96,125 +98,68 @@ pub fn service(name: &str) -> String {
     prefix.to_string_lossy().into()
 }
 
-/// Its runs of digits, and those of letters.
-pub fn words(name: &str) -> Vec<&str> {
-    let parts = name.split(|it: char| !it.is_alphanumeric());
-    let runs = parts.flat_map(|it| {
-        it.as_bytes()
-            .chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit())
-    });
-    runs.filter_map(|it| str::from_utf8(it).ok()).collect()
+/// What comes before the last counter and its dot, and what follows that counter.
+fn split_at_counter(name: &str) -> Option<(&str, &str)> {
+    name.rmatch_indices('.').find_map(|(at, _)| {
+        let digits = name[at + 1..].split('.').next()?;
+        let is_counter = digits.len() <= 3 && is_number(digits) && digits.parse::<u32>().is_ok();
+        is_counter.then(|| (&name[..at], &name[at + 1 + digits.len()..]))
+    })
 }
 
 fn is_number(word: &str) -> bool {
     word.starts_with(|it: char| it.is_ascii_digit())
 }
 
-/// Whether rotation could make `name` of `shorter`: it only adds numbers, and a few words.
-pub fn adds_to(name: &str, shorter: &str) -> bool {
-    name.len() > shorter.len() && adds_words(&words(name), &words(shorter))
-}
-
-/// Whether it has enough further digits for one.
-pub fn adds_date(name: &str, shorter: &str) -> bool {
-    let digits = |name: &str| name.bytes().filter(u8::is_ascii_digit).count();
-    digits(name) >= digits(shorter) + 6
-}
-
-pub fn adds_words(words: &[&str], fewer: &[&str]) -> bool {
-    let mut missing = fewer.iter().peekable();
-    let is_explained = |word: &&str| {
-        missing.next_if(|it| *it == word).is_some() || is_number(word) || ADDED_WORDS.contains(word)
-    };
-    words.iter().all(is_explained) && missing.next().is_none()
-}
-
-/// As `worker-1` and `worker-2` do.
-pub fn differ_in_numbers(this: &str, other: &str) -> bool {
-    let [these, others] = [this, other].map(|name| {
-        let parts = name.split(|it: char| it.is_ascii_digit());
-        parts.filter(|it| !it.is_empty())
+/// Its runs of digits, and those of letters.
+fn words(name: &str) -> impl Iterator<Item = &str> {
+    let parts = name.split(|it: char| !it.is_alphanumeric());
+    let runs = parts.flat_map(|it| {
+        it.as_bytes()
+            .chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit())
     });
-    let has_number = |name: &str| name.contains(|it: char| it.is_ascii_digit());
-    this != other && has_number(this) && has_number(other) && these.eq(others)
+    runs.filter_map(|it| str::from_utf8(it).ok())
 }
 
-/// As `app.log.1.gz` is of `app.log.1`.
+/// Whether rotation could make `name` of `old` by adding a counter after a dot, a date or a suffix.
+/// It does not make `worker-2.log` of `worker.log`.
+pub fn extends(name: &str, old: &str) -> bool {
+    // Logrotate's `renamecopy` has the file under this name while it copies it.
+    let old = old.strip_suffix(".tmp").unwrap_or(old);
+    let adds_only_such_words = || {
+        let mut missing = words(old).peekable();
+        let is_explained = |word| {
+            missing.next_if_eq(&word).is_some() || is_number(word) || ADDED_WORDS.contains(&word)
+        };
+        words(name).all(is_explained) && missing.next().is_none()
+    };
+    let digits = |name: &str| name.bytes().filter(u8::is_ascii_digit).count();
+    name.len() > old.len()
+        && adds_only_such_words()
+        && (name.starts_with(old)
+            || digits(name) >= digits(old) + DATE_DIGITS_MIN
+            || without_copy_suffixes(name) != name
+            || program(name) == program(old))
+}
+
+/// As `app.log.2.gz` and `app.log.1` are. `worker.2.log` and `worker.1.log` may be two programs.
+pub fn are_generations(name: &str, other: &str) -> bool {
+    let original = original_name(name);
+    [name, other].map(|it| it.len() > original.len() && it.starts_with(&original)) == [true; 2]
+        && original_name(other) == original
+}
+
+/// As `app.log.1.gz` and `app.log.1.bak` are of `app.log.1`, and that is of `app.log.1.gz`.
 pub fn is_copy_of(name: &str, original: &str) -> bool {
-    let mut shorter = COPY_SUFFIXES.iter().filter_map(|it| name.strip_suffix(it));
-    shorter.any(|it| it == original || is_copy_of(it, original))
+    let is_unpacked = || SUFFIXES[0].replace(original, "$1") == name;
+    name != original
+        && without_copy_suffixes(name) == without_copy_suffixes(original)
+        && (name.starts_with(original) || is_unpacked())
 }
 
-pub fn without_backup_suffix(name: &str) -> &str {
-    name.trim_end_matches('~').trim_end_matches(".bak")
-}
-
-pub fn without_copy_suffixes(name: &str) -> &str {
+fn without_copy_suffixes(name: &str) -> &str {
     let shorter = COPY_SUFFIXES.iter().find_map(|it| name.strip_suffix(it));
     shorter.map_or(name, without_copy_suffixes)
-}
-
-/// What comes before the last counter and its dot, that counter, and what follows it.
-fn split_at_counter(name: &str) -> Option<(&str, u32, &str)> {
-    name.rmatch_indices('.').find_map(|(at, _)| {
-        let digits = name[at + 1..]
-            .split('.')
-            .next()
-            .filter(|it| it.len() <= 3 && is_number(it))?;
-        Some((
-            &name[..at],
-            digits.parse().ok()?,
-            &name[at + 1 + digits.len()..],
-        ))
-    })
-}
-
-/// Without the counter, if it has one, and without what packing adds.
-pub fn without_counter(name: &str) -> Option<String> {
-    let plain = SUFFIXES[0].replace(name, "$1");
-    split_at_counter(&plain).map(|(start, _, end)| [start, end].concat())
-}
-
-/// Whether both have a counter, and differ only in that and in being packed.
-pub fn is_renumbered(name: &str, other: &str) -> bool {
-    without_counter(name).is_some_and(|it| Some(it) == without_counter(other))
-}
-
-/// The last one.
-pub fn counter(name: &str) -> Option<u32> {
-    Some(split_at_counter(name)?.1)
-}
-
-/// The one of `worker.2.log`, which is before the extension of a file that is not packed.
-pub fn inner_counter(name: &str) -> Option<u32> {
-    let (_, counter, end) = split_at_counter(name)?;
-    (!end.is_empty() && without_copy_suffixes(name) == name).then_some(counter)
-}
-
-/// All those before the extension: the 2 and the 1 of `worker.2.1.log`.
-pub fn inner_counters(name: &str) -> Vec<u32> {
-    let (Some(last), Some(shorter)) = (inner_counter(name), without_counter(name)) else {
-        return Vec::new();
-    };
-    [inner_counters(&shorter), vec![last]].concat()
-}
-
-/// As `web-1` and `web-2` are, or two addresses. Those of backups have dates, or counters after dots.
-pub fn are_folders_of_replicas(this: &str, other: &str) -> bool {
-    let is_name = |it: &str| it.contains(char::is_alphabetic) || it.parse::<IpAddr>().is_ok();
-    let are_replicas = |(this, other): (&str, &str)| {
-        is_name(this) && differ_in_numbers(&program(this), &program(other))
-    };
-    this.split('/').zip(other.split('/')).any(are_replicas)
-}
-
-/// As in `app.log.0`, which java.util.logging writes to.
-pub fn has_counter_0(name: &str) -> bool {
-    name.ends_with(".0") || name.contains(".0.")
-}
-
-pub fn is_packed(name: &str) -> bool {
-    SUFFIXES[0].is_match(name)
 }
 
 #[cfg(test)]
@@ -283,6 +228,29 @@ mod tests {
             ("app.1.2", "app"),
         ] {
             assert_eq!(program(name), expected);
+        }
+    }
+
+    #[test]
+    fn rotation_extends_a_name_but_makes_no_other_programs() {
+        for (name, old, expected) in [
+            ("app.log.1", "app.log", true),
+            ("app.1.log", "app.log", true),
+            ("app-1.log.gz", "app.log", true),
+            ("app.log.1", "app.log.tmp", true),
+            (
+                "0.log.20270104-040000.gz.tmp",
+                "0.log.20270104-040000",
+                true,
+            ),
+            ("SystemOut_27.01.04_10.00.00.log", "SystemOut.log", true),
+            ("worker-2.log", "worker.log", false),
+            ("worker.2.log", "worker.1.log", false),
+            ("worker.2.log.1", "worker.1.log", false),
+            ("app.err.log", "app.log", false),
+            ("app.log", "app.log.1", false),
+        ] {
+            assert_eq!(extends(name, old), expected, "{name} {old}");
         }
     }
 }

@@ -5,8 +5,8 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::*;
 
-const THREADS: u64 = 12;
-const KINDS: [&str; 7] = [
+const KINDS: [&str; 8] = [
+    "unique",
     "timed",
     "banner",
     "long banner",
@@ -29,7 +29,7 @@ const SCHEMES: [&str; 9] = [
 const WAYS: [&str; 4] = ["in place", "in place", "rsync", "cp -p"];
 const CHORES: [&str; 3] = ["back up", "touch", "restore"];
 
-/// One of a history's programs, which share a service, a banner and the notes.
+/// One of a history's programs, which share a service, a banner and the load state.
 #[derive(Default)]
 struct Host {
     number: u64,
@@ -48,8 +48,8 @@ struct History {
     way: &'static str,
     has_chores: bool,
     written: Vec<String>,
-    /// The lines with times that come before their file is distinctive.
-    early: HashSet<String>,
+    /// For each line with a time, how many such came before it in its file.
+    ranks: HashMap<String, u64>,
 }
 
 impl History {
@@ -95,10 +95,11 @@ impl History {
             let line = match self.kind {
                 "monotone" => ["ok", "failed"].choose(&mut self.dice).unwrap().to_string(),
                 "short" | "untimed" => untimed(n),
+                "unique" => unique(n),
                 _ => timed(n),
             };
-            if host.lines - host.earlier_lines < 64 {
-                self.early.insert(line.clone() + "\n");
+            if line.starts_with("2027") {
+                (self.ranks).insert(line.clone() + "\n", host.lines - host.earlier_lines - 1);
             }
             lines.push(line + "\n");
         }
@@ -155,13 +156,8 @@ impl History {
                 fs::read(self.disk.path(name)).unwrap(),
             )
             .unwrap(),
-            _ => self.replace_with_copy(name, name),
+            _ => self.disk.replace_with_copy(name, name),
         }
-    }
-
-    fn replace_with_copy(&self, old: &str, new: &str) {
-        self.disk.copy(old, "fetched", true);
-        self.disk.rename("fetched", new);
     }
 
     fn load(&mut self, host: &Host) {
@@ -169,7 +165,7 @@ impl History {
         if self.way != "in place" {
             for name in &names {
                 match self.way {
-                    "rsync" => self.replace_with_copy(name, &format!("mirror/{name}")),
+                    "rsync" => self.disk.replace_with_copy(name, &format!("mirror/{name}")),
                     _ => self.disk.copy(name, &format!("mirror/{name}"), true),
                 }
             }
@@ -180,7 +176,7 @@ impl History {
 }
 
 /// Says what is wrong with the stored lines, if anything is.
-fn judge(seed: u64) -> Option<String> {
+fn judge(&seed: &u64) -> Option<String> {
     let mut dice = SmallRng::seed_from_u64(seed);
     let [kind, scheme, way] =
         [&KINDS[..], &SCHEMES, &WAYS].map(|it| *it.choose(&mut dice).unwrap());
@@ -197,7 +193,7 @@ fn judge(seed: u64) -> Option<String> {
         scheme,
         way,
         written: Vec::new(),
-        early: HashSet::new(),
+        ranks: HashMap::new(),
     };
     for _ in 0..it.dice.random_range(6..16) {
         for host in &mut hosts {
@@ -220,13 +216,14 @@ fn judge(seed: u64) -> Option<String> {
     let doubled = stored
         .iter()
         .filter(|(line, count)| written[*line] < **count);
-    // Nothing tells `copy` from `copytruncate`, or a touched file from one that was written again.
-    // A file with times that is not yet distinctive can then look like another worker's.
-    let is_in_doubt = |line: &str| match line.starts_with("2027") {
-        true => {
-            (it.has_chores || (scheme, kind) == ("copy", "long banner")) && it.early.contains(line)
-        }
-        false => it.has_chores || scheme == "copy",
+    // `copy` and the chores leave files that could be a replica's. Until text is timed, only its inode
+    // shows what it is.
+    let has_copies = it.has_chores || scheme == "copy";
+    let keeps_inodes = ["create", "dated"].contains(&scheme) && way == "in place";
+    let is_in_doubt = |line: &str| match it.ranks.get(line) {
+        Some(rank) if has_copies => kind != "unique" || *rank < 8,
+        Some(1..) => false,
+        _ => has_copies || !keeps_inodes,
     };
     let (lost, doubled) = (
         lost.count(),
@@ -243,14 +240,5 @@ fn judge(seed: u64) -> Option<String> {
 #[test]
 fn no_history_loses_a_line_or_doubles_one_that_could_not_recur() {
     let count = std::env::var("STRATUM_TEST_HISTORIES").map_or(120, |it| it.parse().unwrap());
-    let wrong = thread::scope(|scope| {
-        let seeds = |first| (first..count).step_by(THREADS as usize);
-        let spawn = |first| scope.spawn(move || seeds(first).filter_map(judge).collect_vec());
-        let threads = (0..THREADS).map(spawn).collect_vec();
-        threads
-            .into_iter()
-            .flat_map(|it| it.join().unwrap())
-            .collect_vec()
-    });
-    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+    assert_all(&Vec::from_iter(0..count), judge);
 }

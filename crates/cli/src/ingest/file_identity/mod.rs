@@ -1,0 +1,166 @@
+//! Which lines of named files are the same lines. No uid depends on how a line is read.
+//!
+//! A line is known by all the text up to its end, and by its file's label (`uid`). The label keeps apart
+//! files that begin alike, as with a banner or a nightly `backup failed`. [`identify`] takes these steps:
+//!
+//! 1. It takes each file's `fingerprint`, and an `observation` of its inode.
+//! 2. A file gets the label of one in the load `state` if there is `evidence` that it has that one's
+//!    lines: first the same files, then their successors, oldest first, and then copies.
+//! 3. Any other file is new. Its mark is made of its inode and times, so no other file on any machine
+//!    has it. Only unique text (`times`) gets a mark that every machine finds.
+//!
+//! Invariant: where evidence is lacking, lines are kept. journal/file-identity.md has the reasons.
+
+mod evidence;
+mod fingerprint;
+mod import;
+mod matcher;
+mod names;
+mod observation;
+mod state;
+mod times;
+mod uid;
+
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use itertools::Itertools;
+
+use self::{
+    evidence::Candidate,
+    matcher::{Decision, Matcher},
+};
+pub use self::{
+    state::{FileId, KnownFile, LoadState, Transaction, default_folder},
+    uid::{Uid, Uids},
+};
+use super::source::Source;
+use crate::output::counted;
+
+/// The flags that say whose lines these are.
+pub struct Owner {
+    pub service: Option<String>,
+    pub host: Option<String>,
+}
+
+pub enum Verdict {
+    Identified(Box<Identified>),
+    /// It has no text yet.
+    Empty,
+    /// Rotation may be making it, so it must be offered again.
+    Unsettled,
+}
+
+/// A named file whose lines can be sent, once the transaction is committed.
+pub struct Identified {
+    pub source: Source,
+    pub known: KnownFile,
+    /// It is new, though a known file begins with so many of the same lines.
+    repeated_lines: Option<u64>,
+}
+
+/// What the caller knows beside the files.
+#[derive(Default)]
+pub struct Context {
+    /// A file that rotation may be making is judged once it has stood still for so long.
+    pub settling: Duration,
+    /// The files that the caller has open, and will see leave.
+    pub watched: HashSet<FileId>,
+}
+
+impl Owner {
+    /// Of the lines in a file of this name that name none.
+    pub fn service_of_lines(&self, name: &str) -> String {
+        self.service_of(&names::without_leading_date(name))
+    }
+
+    /// The one that their uids cover.
+    fn service_of(&self, name: &str) -> String {
+        self.service.clone().unwrap_or_else(|| names::service(name))
+    }
+
+    fn host(&self) -> &str {
+        self.host.as_deref().unwrap_or_default()
+    }
+}
+
+impl Identified {
+    pub fn tell_if_repeated(&self, given: &Path) {
+        if let Some(lines) = self.repeated_lines {
+            say!(
+                "{} is stored as a new file, though another begins with the same {}. Such text can \
+                 recur, and nothing shows that this is that file. If it is a copy, they are now stored again",
+                given.display(),
+                counted(lines, "line")
+            );
+        }
+    }
+}
+
+pub fn machine_name() -> Option<String> {
+    let system = nix::sys::utsname::uname().ok()?;
+    Some(system.nodename().to_string_lossy().into())
+}
+
+/// The name of a file, without what rotation adds.
+pub fn original_name_of(path: &Path) -> String {
+    names::original_name(&observation::name_of(path))
+}
+
+type Rule = fn(&mut Matcher, &Candidate) -> Option<Decision>;
+
+/// Gives a verdict on each of `files`, which are different inodes, each with the path by which it was
+/// given. They must have been opened within the transaction, so that processes see a file grow in order.
+pub fn identify(
+    state: &mut Transaction,
+    files: Vec<(Source, PathBuf)>,
+    context: &Context,
+) -> Vec<io::Result<Verdict>> {
+    let mut matcher = Matcher::new(state, context);
+    let candidates = (files.into_iter()).map(|(source, given)| matcher.candidate(source, &given));
+    let candidates = candidates.collect_vec();
+    let mut open = Vec::from_iter(
+        (candidates.iter().enumerate()).filter_map(|(at, it)| Some((at, it.as_ref().ok()?))),
+    );
+    let mut decisions = HashMap::new();
+    let mut decide = |open: &mut Vec<(usize, &Candidate)>, rule: Rule| {
+        open.retain(|(at, file)| {
+            let decision = rule(&mut matcher, file);
+            decision.map(|it| decisions.insert(*at, it)).is_none()
+        });
+    };
+    decide(&mut open, |matcher, file| matcher.by_inode(file));
+    open.sort_by_key(|(_, it)| (it.seen.written, it.seen.name.len()));
+    decide(&mut open, |matcher, file| matcher.by_succession(file));
+    // Rotation and copying add to a name, so an original comes before what is made of it.
+    open.sort_by_key(|(_, it)| it.seen.name.len());
+    decide(&mut open, |matcher, file| Some(matcher.by_any_rule(file)));
+
+    let verdict = |(at, file): (usize, io::Result<Candidate>)| {
+        let file = file?;
+        if let Some(error) = file.error.take() {
+            return Err(error);
+        }
+        Ok(
+            match decisions.remove(&at).expect("the last rule decides") {
+                Decision::Empty => Verdict::Empty,
+                Decision::Unsettled => Verdict::Unsettled,
+                Decision::Known(known, repeated_lines) => {
+                    Verdict::Identified(Box::new(Identified {
+                        source: file.source,
+                        known: *known,
+                        repeated_lines,
+                    }))
+                }
+            },
+        )
+    };
+    candidates.into_iter().enumerate().map(verdict).collect()
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,77 @@
+//! Lines keep the uids that they got under the first format of the load state.
+
+use serde_json::{Value, json};
+
+use super::*;
+
+fn digest_of(text: &str) -> String {
+    blake3::hash(text.as_bytes()).to_hex()[..32].into()
+}
+
+impl Disk {
+    /// As that format knew a file by its `opening`.
+    fn note_of(&self, name: &str, opening: &str, mark: &str) -> Value {
+        let seen = FileObservation::of(&Source::open(&self.path(name)).unwrap());
+        let mut file = serde_json::to_value(&seen).unwrap();
+        file["opening"] = json!({
+            "lines": opening.lines().count(), "bytes": opening.len(), "digest": digest_of(opening),
+            "is_distinctive": false, "long": null,
+        });
+        let label = json!({ "name": seen.name, "mark": mark, "lines": 0, "former": null });
+        json!({ "file": file, "label": label, "until": null, "is_taken": false })
+    }
+
+    fn write_shard(&self, notes: &[Value], claims: Value) {
+        let folder = uid::hash_of(["", ""]).to_hex();
+        let shard = json!({ "notes": notes, "claims": claims, "paths": {} });
+        self.append(
+            &format!("state/files/{}/17", &folder[..32]),
+            shard.to_string(),
+        );
+    }
+}
+
+/// Two files whose lines had no mark from the 65th and from the 257th on.
+fn loaded() -> Disk {
+    let disk = Disk::new();
+    disk.append("timed.log", text(0..2000, timed));
+    disk.append("untimed.log", text(0..300, untimed));
+    let (opening, long) = (text(0..64, timed), digest_of(&text(0..256, untimed)));
+    let claim = format!("{long} long untimed.log");
+    let mut notes = [
+        disk.note_of(
+            "timed.log",
+            &opening,
+            &format!("{} timed", digest_of(&opening)),
+        ),
+        disk.note_of("untimed.log", &text(0..300, untimed), &claim),
+    ];
+    notes[0]["file"]["opening"]["is_distinctive"] = true.into();
+    notes[1]["file"]["opening"]["long"] = json!([256, long]);
+    disk.write_shard(&notes, json!({ &claim: claim }));
+    disk
+}
+
+#[test]
+fn loaded_lines_keep_their_uids_through_growth_and_rotation() {
+    let mut disk = loaded();
+    disk.pack("timed.log", "timed.log.1.gz", false);
+    disk.load(&["timed.log.1.gz", "untimed.log"]);
+    assert_eq!(disk.digest_of_uids(), "871e5b74fb49abbf");
+    disk.append("untimed.log", text(300..310, untimed));
+    disk.rename("untimed.log", "untimed.log.1");
+    assert_eq!(disk.load(&["timed.log.1.gz", "untimed.log.1"]), 2310);
+}
+
+#[test]
+fn two_machines_that_shared_uids_keep_their_later_lines() {
+    let (mut here, mut there) = (loaded(), loaded());
+    for disk in [&mut here, &mut there] {
+        disk.load(&["timed.log", "untimed.log"]);
+        disk.append("timed.log", text(2000..2010, timed));
+        disk.append("untimed.log", text(300..310, untimed));
+        disk.load(&["timed.log", "untimed.log"]);
+    }
+    here.stored.extend(there.stored);
+    assert_eq!(here.stored.len(), 2300 + 2 * 20);
+}

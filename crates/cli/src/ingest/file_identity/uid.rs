@@ -1,0 +1,160 @@
+//! The `log.record.uid` of each line of a named file, by which alone the node knows the line.
+//!
+//! It is a hash of all the file's text up to the line's end, and of a *scope*. So a line keeps it
+//! while the file grows, is rotated or is compressed, however the line is read, and equal lines of
+//! one file have different ones. Beside the service and the host, the scope is the mark of the
+//! file's [`Label`]. Once the text is unique it is the program's name, so that every copy on any
+//! machine has the same.
+//!
+//! Neighbouring lines' uids begin alike. The node sorts their ids by the first 8 bytes, so a request
+//! is then looked up in a few places of its index, not in all of it.
+//!
+//! Invariant: none of this changes, or every file is stored again.
+
+use blake3::Hasher;
+use opentelemetry_proto::tonic::{
+    common::v1::{AnyValue, ArrayValue, KeyValue, any_value::Value},
+    logs::v1::LogRecord,
+};
+use serde::{Deserialize, Serialize};
+use stratum_logparse::LINE_BYTES_MAX;
+
+use super::{Owner, fingerprint::FingerprintBuilder, names};
+use crate::ingest::source::without_break;
+
+const UID_KEY: &str = "log.record.uid";
+/// The node takes it off. See "Lines of files" in docs/interface.md.
+const LINE_KEY: &str = "stratum.line";
+/// So many lines in a row have the same prefix.
+const LINES_PER_PREFIX: u64 = 1 << 15;
+/// The first prefix ends early, since all files with one banner have it.
+const LINES_OF_FIRST_PREFIX: u64 = 1 << 10;
+
+/// What tells a file's lines from equal ones of other files. Its copies and archives have the same.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Label {
+    /// Of the first file that had it, before rotation.
+    pub name: String,
+    pub mark: String,
+    /// Every line has the mark, since another file has the same unique text and then parts from it.
+    pub is_twin: bool,
+    pub imported: Option<ImportedScopes>,
+}
+
+/// The scopes of the lines that were loaded under the first format of the load state.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct ImportedScopes {
+    pub mark: String,
+    /// So many lines have that mark. Then lines have the file's name up to the second number, and
+    /// after that the program's.
+    pub marked_lines: u64,
+    pub named_lines: u64,
+    /// How many lines these scopes hold for. `None` until the file is next seen: then for all that it has.
+    pub lines: Option<u64>,
+}
+
+type Scope = [u8; 32];
+
+#[derive(Clone)]
+pub struct Uids {
+    text: Hasher,
+    /// Of the lines so far.
+    pub fingerprint: FingerprintBuilder,
+    prefix: String,
+    /// Each holds for the lines before its number, and outranks what follows.
+    fixed_scopes: Vec<(u64, Scope)>,
+    mark: Scope,
+    program: Scope,
+}
+
+/// The identity of one line.
+pub struct Uid(String);
+
+/// With the length of each part, so that no two lists give the same bytes.
+pub fn hash_of<const N: usize>(parts: [&str; N]) -> blake3::Hash {
+    let mut hasher = Hasher::new();
+    for part in parts {
+        hasher.update(&(part.len() as u64).to_le_bytes());
+        hasher.update(part.as_bytes());
+    }
+    hasher.finalize()
+}
+
+impl Uids {
+    pub fn new(label: &Label, owner: &Owner) -> Self {
+        let program = names::program(&label.name);
+        let service = owner.service_of(&program);
+        let scope = |kind, name: &str| hash_of([&service, owner.host(), kind, name]).into();
+        let (mark, program) = (scope("mark", &label.mark), scope("program", &program));
+        let mut fixed_scopes = Vec::new();
+        if let Some(imported) = &label.imported {
+            let lines = imported.lines.unwrap_or(u64::MAX);
+            fixed_scopes.extend([
+                (
+                    imported.marked_lines.min(lines),
+                    scope("mark", &imported.mark),
+                ),
+                (imported.named_lines.min(lines), scope("name", &label.name)),
+                (lines, program),
+            ]);
+        }
+        fixed_scopes.extend(label.is_twin.then_some((u64::MAX, mark)));
+        Self {
+            text: Hasher::new(),
+            fingerprint: FingerprintBuilder::default(),
+            prefix: String::new(),
+            fixed_scopes,
+            mark,
+            program,
+        }
+    }
+
+    /// Must be given every piece of the file in turn, blank ones too.
+    pub fn next(&mut self, piece: &[u8]) -> Uid {
+        let number = self.fingerprint.lines();
+        let scope = match self.fixed_scopes.iter().find(|it| number < it.0) {
+            Some(fixed) => fixed.1,
+            None if self.fingerprint.is_unique() => self.program,
+            None => self.mark,
+        };
+        // A writer may add the line break only later.
+        let digest = self.text.update(without_break(piece)).finalize();
+        let hash = |scope: &Scope| blake3::keyed_hash(scope, digest.as_bytes()).to_hex();
+        if begins_prefix(number) {
+            self.prefix = hash(&self.program)[56..].to_owned();
+        }
+        self.end_line(piece);
+        Uid(format!("{}-{}", self.prefix, &hash(&scope)[..24]))
+    }
+
+    fn end_line(&mut self, piece: &[u8]) {
+        self.text.update(b"\n");
+        // A long line is divided before its last character.
+        let is_whole = piece.ends_with(b"\n") || piece.len() + char::MAX_LEN_UTF8 >= LINE_BYTES_MAX;
+        self.fingerprint.push(piece, is_whole);
+    }
+}
+
+fn begins_prefix(line: u64) -> bool {
+    line.is_multiple_of(LINES_PER_PREFIX) || line == LINES_OF_FIRST_PREFIX
+}
+
+impl Uid {
+    /// To be called last, on the finished `log`.
+    pub fn attach(self, log: &mut LogRecord) {
+        let attribute = |key: &str, value| KeyValue {
+            key: key.into(),
+            value: Some(AnyValue { value }),
+            ..KeyValue::default()
+        };
+        let blank = attribute(UID_KEY, Some(Value::StringValue(String::new())));
+        log.attributes.retain(|it| *it != blank);
+        let mut name = Some(Value::StringValue(self.0));
+        if !log.attributes.iter().any(|it| it.key == UID_KEY) {
+            log.attributes.push(attribute(UID_KEY, name.take()));
+        }
+        let values = vec![AnyValue { value: name }];
+        let line = Value::ArrayValue(ArrayValue { values });
+        log.attributes.push(attribute(LINE_KEY, Some(line)));
+    }
+}
