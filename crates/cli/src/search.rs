@@ -30,7 +30,7 @@ pub struct Args {
     /// Goes on to print each match as it is stored, late ones too
     #[arg(short, long, conflicts_with = "until")]
     follow: bool,
-    /// Also prints each row's host, trace id and attributes
+    /// Also prints each row's host, trace id, scope and attributes, and a span's events and links
     #[arg(short, long)]
     verbose: bool,
 
@@ -232,6 +232,14 @@ async fn table(client: &Client, args: &Args, mut request: Value, limit: usize) -
             "more rows match than these {count}: a larger --limit gives more, and 0 gives all"
         ));
     }
+    for (column, skipped) in answer.columns.iter().zip(&answer.skipped) {
+        if let Some(values @ 1..) = *skipped {
+            let (column, values) = (inert(column), output::counted(values, "value"));
+            output::warn(format!(
+                "{column} skipped {values} that it could not measure"
+            ));
+        }
+    }
     sql::print(&answer, args.scope.json)
 }
 
@@ -357,11 +365,25 @@ impl Args {
         );
         let pair =
             |(key, value): (&str, &Value)| Some(inert(&format!("{key}={}", value.as_str()?)));
-        let unprinted: &[_] = match self.scope.spans {
-            true => &["span_id", "parent_span_id", "kind"],
-            false => &["span_id"],
+        let (unprinted, if_verbose): (&[_], &[_]) = match self.scope.spans {
+            true => (
+                &["span_id", "parent_span_id", "kind"],
+                &[
+                    "scope_name",
+                    "scope_version",
+                    "trace_state",
+                    "events",
+                    "links",
+                ],
+            ),
+            false => (
+                &["span_id", "severity_text", "observed_time"],
+                &["scope_name", "scope_version"],
+            ),
         };
-        let parsed = by_key(&row).filter(|(key, _)| !unprinted.contains(key));
+        // A log's event name and a span's status message are printed as parsed fields are.
+        let parsed =
+            by_key(&row).filter(|(key, _)| !unprinted.contains(key) && !if_verbose.contains(key));
         words.extend(
             parsed
                 .filter_map(pair)
@@ -372,6 +394,11 @@ impl Args {
             details.push(("host", &host));
             let attributes = row.get("attributes").and_then(Value::as_object);
             details.extend(attributes.into_iter().flat_map(by_key));
+            details.extend(
+                if_verbose
+                    .iter()
+                    .filter_map(|&key| Some((key, row.get(key)?))),
+            );
         }
         // A span is of little use without its trace.
         if self.verbose || self.scope.spans {

@@ -36,16 +36,18 @@ pub struct Args {
 
 #[derive(Deserialize)]
 pub struct Answer {
-    columns: Vec<String>,
+    pub columns: Vec<String>,
     types: Vec<String>,
     /// As the node wrote them, so that no digit is lost.
     pub rows: Vec<Vec<Box<RawValue>>>,
     stats: Stats,
-    /// These two only of a search's table.
+    /// These three only of a search's table.
     #[serde(default)]
     pub sql: String,
     #[serde(default)]
     pub more: bool,
+    #[serde(default)]
+    pub skipped: Vec<Option<u64>>,
 }
 
 pub async fn run(args: Args) -> Result<()> {

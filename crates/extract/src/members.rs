@@ -65,6 +65,11 @@ pub fn members_of_value<'a>(value: &'a str, path: &str) -> Vec<Member<'a>> {
 
 /// The same in a line, which may have other text around its objects. The first that has any counts.
 pub fn members_of_line<'a>(line: &'a str, path: &str) -> Vec<Member<'a>> {
+    // Without escapes, a line has its keys as they are. That spares parsing most that lack one.
+    let key = path.rsplit('.').next().unwrap_or(path);
+    if key.starts_with(char::is_alphabetic) && !line.contains(key) && !line.contains('\\') {
+        return Vec::new();
+    }
     if path.is_empty() || as_nested(line).is_some() {
         return members_of_value(line, path);
     }

@@ -197,16 +197,7 @@ impl ScanRequest {
             Output::Rows(columns) => (columns, &mut [][..]),
             Output::Groups { keys, measures } => (keys, &mut measures[..]),
         };
-        let arguments = measures.iter_mut().filter_map(|measure| match measure {
-            Measure::CountRows => None,
-            Measure::Count(of)
-            | Measure::CountDistinct(of)
-            | Measure::Sum(of)
-            | Measure::Min(of)
-            | Measure::Max(of)
-            | Measure::Average(of)
-            | Measure::Percentile(of, _) => Some(of),
-        });
+        let arguments = measures.iter_mut().filter_map(Measure::argument_mut);
         (scalars.iter_mut().chain(arguments)).for_each(|it| it.drop_members(are_absent));
     }
 }
@@ -215,7 +206,11 @@ impl Predicate {
     fn drop_members(&mut self, are_absent: AreAbsent) {
         match self {
             Self::HasMember(members, _) if are_absent(members) => *self = Self::FALSE,
-            Self::HasMember(..) => {}
+            Self::HasMember(members, _) => {
+                let mut within = members.within().clone();
+                within.drop_members(are_absent);
+                *members = Members::new(within, members.path());
+            }
             Self::And(parts) => {
                 parts.iter_mut().for_each(|it| it.drop_members(are_absent));
                 *self = Self::all(std::mem::take(parts));

@@ -218,6 +218,20 @@ impl Measure {
         }
     }
 
+    /// The same, to be replaced by another of its type.
+    pub fn argument_mut(&mut self) -> Option<&mut Scalar> {
+        match self {
+            Self::CountRows => None,
+            Self::Count(of)
+            | Self::CountDistinct(of)
+            | Self::Sum(of)
+            | Self::Min(of)
+            | Self::Max(of)
+            | Self::Average(of)
+            | Self::Percentile(of, _) => Some(of),
+        }
+    }
+
     /// The type that it has in an answer.
     pub fn data_type(&self) -> DataType {
         match self {

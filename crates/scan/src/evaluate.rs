@@ -61,6 +61,11 @@ pub(crate) trait Columns {
         Ok(None)
     }
 
+    /// The values that have been parsed out of these rows so far, if those are kept.
+    fn parsed(&mut self) -> Option<&mut Vec<(Scalar, ArrayRef)>> {
+        None
+    }
+
     /// Keeps the rows for which `verdicts` is true, and not those for which it is NULL.
     fn keep(&mut self, verdicts: &BooleanArray) -> Result<()>;
 }
@@ -84,6 +89,8 @@ enum Node {
     HasPhrase(Arc<Phrase>, Box<Node>),
     /// `has_token(values_text(…), …)`, and the same by way of the whole map.
     AnyValueHas(AttributeMap, Box<Needle>, Box<Node>),
+    /// A value that takes parsing, which several of a request's columns may need.
+    Parsed(Scalar, Box<Node>),
     /// A test of all the values of a map.
     AnyValue(AttributeMap, Arc<MemberMatcher>),
     Exists(Box<Node>),
@@ -143,6 +150,18 @@ impl Compiler {
     }
 
     fn value(&mut self, scalar: &Scalar) -> Result<Node> {
+        let node = self.unshared(scalar)?;
+        Ok(match scalar {
+            Scalar::Extract(
+                _,
+                Extraction::Json(_) | Extraction::Logfmt(_) | Extraction::Regex(_),
+            )
+            | Scalar::Member(_) => Node::Parsed(scalar.clone(), node.into()),
+            _ => node,
+        })
+    }
+
+    fn unshared(&mut self, scalar: &Scalar) -> Result<Node> {
         Ok(match scalar {
             Scalar::Column(column) => Node::Column(column.clone()),
             Scalar::Coalesce(choices) => Node::Coalesce(self.values(choices)?),
@@ -384,6 +403,18 @@ impl Node {
         let mut evaluate = |node: &Self| node.evaluate(rows, interrupt);
         Ok(match self {
             Self::Column(column) => rows.column(column)?,
+            Self::Parsed(scalar, node) => {
+                let known = rows
+                    .parsed()
+                    .and_then(|all| all.iter().find(|it| it.0 == *scalar));
+                if let Some((_, values)) = known {
+                    return Ok(values.clone());
+                }
+                let values = node.evaluate(rows, interrupt)?;
+                (rows.parsed().into_iter())
+                    .for_each(|all| all.push((scalar.clone(), values.clone())));
+                values
+            }
             Self::HasPhrase(_, search) | Self::AnyValueHas(_, _, search) => evaluate(search)?,
             Self::Map(of, function) => {
                 let values = evaluate(of)?;

@@ -12,6 +12,7 @@ use arrow::{
 use bytes::Bytes;
 use stratum_format::{AttributeMap, Column, Fixed, Group, GroupReader, Storage};
 use stratum_model::{Extent, TimeRange};
+use stratum_plan::Scalar;
 use stratum_summary::{Phrase, Truth};
 
 use crate::error::Result;
@@ -26,6 +27,8 @@ pub(crate) struct Selected {
     decoded: Vec<(Column, ArrayRef)>,
     /// What templates have said of phrases, until rows are next dropped.
     judged: Vec<(Arc<Phrase>, BooleanArray)>,
+    /// Likewise, what has been parsed out of the rows.
+    parsed: Vec<(Scalar, ArrayRef)>,
 }
 
 impl Selected {
@@ -36,6 +39,7 @@ impl Selected {
             untold: None,
             decoded: Vec::new(),
             judged: Vec::new(),
+            parsed: Vec::new(),
         }
     }
 
@@ -54,6 +58,7 @@ impl Selected {
     /// Frees the decoded columns, before a wait.
     pub(crate) fn forget_columns(&mut self) {
         self.decoded.clear();
+        self.parsed.clear();
     }
 
     /// What must still be fetched before `columns` can be read.
@@ -187,8 +192,13 @@ impl Columns for Selected {
         Ok(Some(self.reader().any_value(map, test)?.into()))
     }
 
+    fn parsed(&mut self) -> Option<&mut Vec<(Scalar, ArrayRef)>> {
+        Some(&mut self.parsed)
+    }
+
     fn keep(&mut self, verdicts: &BooleanArray) -> Result<()> {
         self.judged.clear();
+        self.parsed.clear();
         let verdicts = if verdicts.null_count() > 0 {
             &prep_null_mask_filter(verdicts)
         } else {

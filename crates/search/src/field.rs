@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::{Nanos, Signal};
-use stratum_plan::{AttributeMap, Extraction, Fixed, Scalar};
+use stratum_plan::{AttributeMap, EVERY_KEY, Extraction, Fixed, Members, Scalar};
 
 use crate::{parser::is_plain_name, quantity, spell::quote};
 
@@ -21,16 +21,47 @@ pub(crate) enum Field<'a> {
     Column(Fixed),
     Attribute(&'a str),
     Resource(&'a str),
-    /// Whoever searches seldom knows which of the two holds a key.
-    Either(&'a str),
+    /// Whoever searches seldom knows which of the two holds a key. The name may also be that of a
+    /// [`minor_column`], or lead into a column of JSON.
+    Either(Signal, &'a str),
     /// The masked text of this column.
     Pattern(Fixed),
     /// After `stats`, a key that is a masked text already. This column stands for it.
     Masked(Fixed),
     /// One that a `parse` step has named.
     Parsed(&'a str, &'a Scalar),
+    /// After `stats`, a key that may be a list. This value stands for it.
+    Grouped(&'a str, &'a Scalar),
     /// After `parse json` or `parse logfmt`, a key may also be in the text, in these formats.
-    Anywhere(Prefix, &'a str, Fixed, &'a [Extraction]),
+    Anywhere(Prefix, &'a str, Formats<'a>),
+    /// There, the name of a column. It stands for the column only where the text lacks that key.
+    Shadowed(Fixed, &'a str, Formats<'a>),
+}
+
+/// The formats whose every key is a field of a row's text. Each has an empty key.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Formats<'a> {
+    pub signal: Signal,
+    all: &'a [Extraction],
+}
+
+impl Formats<'_> {
+    /// What each has under a key.
+    fn places(self, key: &str) -> Vec<Scalar> {
+        let of_key = |format: &Extraction| Extraction::named(format.name(), &[key]);
+        let in_text = |it| Scalar::from(text_column(self.signal)).extract(it);
+        self.all.iter().filter_map(of_key).map(in_text).collect()
+    }
+
+    /// The first of those.
+    pub fn value(self, key: &str) -> Scalar {
+        first_of(self.places(key))
+    }
+
+    fn members(self, key: &str) -> Option<Members> {
+        let has_json = self.all.iter().any(|it| matches!(it, Extraction::Json(_)));
+        has_json.then(|| Members::new(text_column(self.signal).into(), key))
+    }
 }
 
 /// What is typed before a key to pick a map. In a text it is the start of the key's path.
@@ -39,6 +70,18 @@ pub(crate) enum Prefix {
     None,
     Attributes,
     Resource,
+}
+
+impl Prefix {
+    /// The key as a path in a text, and as a stored field.
+    fn readings(self, signal: Signal, key: &str) -> (String, Field<'_>) {
+        match self {
+            Self::None if key == "pattern" => (key.to_owned(), Field::Pattern(text_column(signal))),
+            Self::None => (key.to_owned(), Field::Either(signal, key)),
+            Self::Attributes => (format!("attributes.{key}"), Field::Attribute(key)),
+            Self::Resource => (format!("resource.{key}"), Field::Resource(key)),
+        }
+    }
 }
 
 /// The fields that a step can name: the stored ones, and those that earlier steps have parsed.
@@ -89,28 +132,45 @@ impl Names {
 
     pub fn field<'a>(&'a self, name: &'a str) -> Field<'a> {
         let parsed = self.parsed.iter().find(|(parsed, _)| parsed == name);
+        let formats = Formats {
+            signal: self.signal,
+            all: &self.formats,
+        };
         let (prefix, key) = match (parsed, Field::named(self.signal, name)) {
             (Some((_, value)), _) => return Field::Parsed(name, value),
             (None, field) if self.formats.is_empty() => return field,
-            (None, Field::Either(_) | Field::Pattern(_)) => (Prefix::None, name),
+            (None, Field::Either(..) | Field::Pattern(_)) => (Prefix::None, name),
             (None, Field::Attribute(key)) => (Prefix::Attributes, key),
             (None, Field::Resource(key)) => (Prefix::Resource, key),
+            // A span's duration is an integer, and what is parsed is text.
+            (None, Field::Column(column)) if column != Fixed::Duration => {
+                return Field::Shadowed(column, name, formats);
+            }
             (None, column) => return column,
         };
-        Field::Anywhere(prefix, key, text_column(self.signal), &self.formats)
+        Field::Anywhere(prefix, key, formats)
     }
 
     /// From the first place that has it. Here `time` is a name too.
     pub fn value(&self, name: &str) -> Scalar {
-        let field = self.field(name);
-        let places = field.places().into_iter();
-        let places = Vec::from_iter(places.flat_map(|it| field.stored_in(it)));
-        match &places[..] {
-            _ if name == "time" && !matches!(field, Field::Parsed(..)) => Fixed::Time.into(),
-            [only] => only.clone(),
-            places => Scalar::Coalesce(places.to_vec()),
+        match self.field(name) {
+            field if name == "time" && !matches!(field, Field::Parsed(..)) => Fixed::Time.into(),
+            field => field.value(),
         }
     }
+}
+
+fn first_of(mut choices: Vec<Scalar>) -> Scalar {
+    match choices.len() {
+        1 => choices.remove(0),
+        _ => Scalar::Coalesce(choices),
+    }
+}
+
+/// Whether it is a log's level: as it is stored, or as it was parsed.
+pub(crate) fn is_level(value: &Scalar) -> bool {
+    value.is(Fixed::Level)
+        || matches!(value, Scalar::Coalesce(choices) if choices.iter().any(is_level))
 }
 
 pub(crate) fn whole_service_name() -> Scalar {
@@ -133,7 +193,7 @@ pub(crate) fn is_column(name: &str) -> bool {
         .any(|signal| matches!(Field::named(signal, name), Field::Column(_)))
 }
 
-/// The columns of a search's rows, between `time` and the two maps.
+/// The main columns of a search's rows, between `time` and the two maps.
 pub(crate) fn columns(signal: Signal) -> &'static [Fixed] {
     use Fixed::*;
     match signal {
@@ -149,6 +209,37 @@ pub(crate) fn columns(signal: Signal) -> &'static [Fixed] {
             SpanId,
             ParentSpanId,
         ],
+    }
+}
+
+/// Those that follow the two maps. An attribute may well have the name of one.
+pub(crate) fn minor_columns(signal: Signal) -> impl Iterator<Item = Fixed> {
+    let all = Fixed::of(signal).iter().copied();
+    all.filter(move |it| *it != Fixed::Time && !it.is_internal() && !columns(signal).contains(it))
+}
+
+pub(crate) fn minor_column(signal: Signal, name: &str) -> Option<Fixed> {
+    minor_columns(signal).find(|it| it.name() == name)
+}
+
+/// Where a name leads into a log's body, or into a span's events or links.
+fn members_of_columns(signal: Signal, name: &str) -> Vec<Members> {
+    let within = |column: Fixed, path: &str| Members::new(column.into(), path);
+    let with_attributes = |column, path| {
+        vec![
+            within(column, path),
+            within(column, &format!("attributes.{path}")),
+        ]
+    };
+    match (signal, name.split_once('.')) {
+        (Signal::Logs, Some(("body", path))) => vec![within(Fixed::Body, path)],
+        (Signal::Spans, Some(("events", path))) => with_attributes(Fixed::Events, path),
+        (Signal::Spans, Some(("links", path))) => with_attributes(Fixed::Links, path),
+        // OpenTelemetry records an exception as an event.
+        (Signal::Spans, Some(("exception", _))) => {
+            vec![within(Fixed::Events, &format!("attributes.{name}"))]
+        }
+        _ => Vec::new(),
     }
 }
 
@@ -168,7 +259,7 @@ impl<'a> Field<'a> {
         column
             .or_else(|| name.strip_prefix("attributes.").map(Self::Attribute))
             .or_else(|| name.strip_prefix("resource.").map(Self::Resource))
-            .unwrap_or(Self::Either(name))
+            .unwrap_or(Self::Either(signal, name))
     }
 
     /// Each place where its value may be.
@@ -178,23 +269,94 @@ impl<'a> Field<'a> {
             Self::Attribute(key) => vec![Scalar::attribute(AttributeMap::Attributes, key)],
             Self::Resource("service.name") => vec![Fixed::Service.into()],
             Self::Resource(key) => vec![Scalar::attribute(AttributeMap::Resource, key)],
-            Self::Either(key) => [Self::Attribute(key), Self::Resource(key)]
-                .map(Self::places)
-                .concat(),
+            Self::Either(signal, key) => {
+                let column = minor_column(signal, key).map(|it| match Scalar::from(it) {
+                    text if text.data_type().is_string() => text,
+                    other => Scalar::Text(other.into()),
+                });
+                let maps = [Self::Attribute(key), Self::Resource(key)].map(Self::places);
+                column.into_iter().chain(maps.concat()).collect()
+            }
             Self::Pattern(column) => vec![Scalar::from(column).extract(Extraction::Pattern)],
-            Self::Parsed(_, value) => vec![value.clone()],
-            Self::Anywhere(prefix, key, column, formats) => {
-                let (path, stored) = match prefix {
-                    Prefix::None if key == "pattern" => (key.to_owned(), Self::Pattern(column)),
-                    Prefix::None => (key.to_owned(), Self::Either(key)),
-                    Prefix::Attributes => (format!("attributes.{key}"), Self::Attribute(key)),
-                    Prefix::Resource => (format!("resource.{key}"), Self::Resource(key)),
-                };
-                let in_text = formats
-                    .iter()
-                    .filter_map(|format| Extraction::named(format.name(), &[&path]));
-                let in_text = in_text.map(|it| Scalar::from(column).extract(it));
-                in_text.chain(stored.places()).collect()
+            Self::Parsed(_, value) | Self::Grouped(_, value) => vec![value.clone()],
+            Self::Anywhere(prefix, key, formats) => {
+                let (path, stored) = prefix.readings(formats.signal, key);
+                [formats.places(&path), stored.places()].concat()
+            }
+            Self::Shadowed(..) => vec![self.value()],
+        }
+    }
+
+    /// Each place within a list or a map where it may have values.
+    pub fn members(self) -> Vec<Members> {
+        match self {
+            // As a path, that key would stand for all.
+            _ if self.key() == EVERY_KEY => Vec::new(),
+            Self::Resource("service.name" | "host.name") => Vec::new(),
+            Self::Attribute(key) => vec![Members::of_map(AttributeMap::Attributes, key)],
+            Self::Resource(key) => vec![Members::of_map(AttributeMap::Resource, key)],
+            Self::Either(signal, key) => {
+                let maps = [Self::Attribute(key), Self::Resource(key)].map(Self::members);
+                [maps.concat(), members_of_columns(signal, key)].concat()
+            }
+            Self::Grouped(_, value) => vec![Members::new(value.clone(), "")],
+            Self::Anywhere(prefix, key, formats) => {
+                let (path, stored) = prefix.readings(formats.signal, key);
+                formats
+                    .members(&path)
+                    .into_iter()
+                    .chain(stored.members())
+                    .collect()
+            }
+            Self::Column(_)
+            | Self::Pattern(_)
+            | Self::Masked(_)
+            | Self::Parsed(..)
+            | Self::Shadowed(..) => Vec::new(),
+        }
+    }
+
+    /// Its one value, from the first place that has any. A list of one is its member.
+    pub fn value(self) -> Scalar {
+        first_of(self.choices())
+    }
+
+    fn choices(self) -> Vec<Scalar> {
+        let members = |all: Vec<Members>| Vec::from_iter(all.into_iter().map(Scalar::Member));
+        match self {
+            Self::Either(signal, key) => {
+                let column = self
+                    .places()
+                    .into_iter()
+                    .take(minor_column(signal, key).iter().len());
+                let maps = [Self::Attribute(key), Self::Resource(key)].map(Self::choices);
+                [
+                    column.collect(),
+                    maps.concat(),
+                    members(members_of_columns(signal, key)),
+                ]
+                .concat()
+            }
+            Self::Anywhere(prefix, key, formats) => {
+                let (path, stored) = prefix.readings(formats.signal, key);
+                let in_lists = members(Vec::from_iter(formats.members(&path)));
+                [formats.places(&path), in_lists, stored.choices()].concat()
+            }
+            // A text that spells no level, such as pino's `50`, may have been understood as it was stored.
+            Self::Shadowed(Fixed::Level, key, formats) => {
+                let parsed = formats.value(key);
+                vec![
+                    parsed.clone().extract(Extraction::Level),
+                    Fixed::Level.into(),
+                    parsed,
+                ]
+            }
+            Self::Shadowed(column, key, formats) => {
+                [formats.places(key), vec![column.into()]].concat()
+            }
+            _ => {
+                let own = self.places().into_iter().flat_map(|it| self.stored_in(it));
+                members(self.members()).into_iter().chain(own).collect()
             }
         }
     }
@@ -214,21 +376,20 @@ impl<'a> Field<'a> {
         'a: 'k,
     {
         match self {
-            Self::Column(_) | Self::Pattern(_) | Self::Masked(_) | Self::Parsed(..) => None,
             Self::Attribute(_) => Some(Field::Attribute(key)),
             Self::Resource(_) => Some(Field::Resource(key)),
-            Self::Either(_) => Some(Field::Either(key)),
-            Self::Anywhere(prefix, _, column, formats) => {
-                Some(Field::Anywhere(prefix, key, column, formats))
-            }
+            Self::Either(signal, _) => Some(Field::Either(signal, key)),
+            Self::Anywhere(prefix, _, formats) => Some(Field::Anywhere(prefix, key, formats)),
+            _ => None,
         }
     }
 
     pub fn key(self) -> &'a str {
         match self {
             Self::Column(column) | Self::Pattern(column) | Self::Masked(column) => column.name(),
-            Self::Parsed(key, _) | Self::Anywhere(_, key, ..) => key,
-            Self::Attribute(key) | Self::Resource(key) | Self::Either(key) => key,
+            Self::Parsed(key, _) | Self::Grouped(key, _) => key,
+            Self::Anywhere(_, key, _) | Self::Shadowed(_, key, _) => key,
+            Self::Attribute(key) | Self::Resource(key) | Self::Either(_, key) => key,
         }
     }
 }
@@ -237,8 +398,9 @@ impl<'a> Field<'a> {
 /// it.
 pub(crate) fn spell(signal: Signal, source: Source, key: &str, is_in_both: bool) -> String {
     let is_ambiguous = is_in_both
-        || ["in_trace", "under"].contains(&key)
-        || Field::named(signal, key) != Field::Either(key);
+        || ["in_trace", "under", EVERY_KEY].contains(&key)
+        || minor_column(signal, key).is_some()
+        || Field::named(signal, key) != Field::Either(signal, key);
     let name = match source {
         Source::Attributes if is_ambiguous => format!("attributes.{key}"),
         Source::Resource if is_ambiguous => format!("resource.{key}"),

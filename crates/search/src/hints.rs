@@ -5,14 +5,20 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
+use stratum_model::Signal;
+use stratum_plan::EVERY_KEY;
+
 use crate::{
+    compile::items_of,
     field::{Field, Names},
+    parser::is_plain_name,
     spell::{quote, spell_value},
     syntax::{Comparison, Form, Query, Statement, Term},
 };
 
 /// Each costs a scan.
-const GUESSES_MAX: usize = 12;
+const GUESSES_MAX: usize = 16;
 
 /// A search that might have been meant, and why.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,8 +82,19 @@ pub(crate) fn guesses(
         let (Some(name), Some(name_at)) = (&term.field, &term.name_at) else {
             continue;
         };
+        if name == EVERY_KEY {
+            continue;
+        }
         let field = names.field(name);
-        if matches!(field, Field::Either(_)) && !known.fields.contains(name) {
+        if let Some(items @ [_, _, ..]) = items_of(term).as_deref() {
+            let reason = format!(
+                "`{}` was looked for as one value. Several need an OR.",
+                term.value
+            );
+            let list = format!("{name}:({})", items.join(" OR "));
+            found.push(edit(reason, &[(term.whole(), &list)]));
+        }
+        if matches!(field, Field::Either(..)) && !known.fields.contains(name) {
             let near = nearest(name, known.fields.iter().map(String::as_str));
             found.extend(near.map(|near| {
                 edit(
@@ -145,6 +162,14 @@ pub(crate) fn guesses(
             found.push(edit(reason, &[(word.at.clone(), &term)]));
         }
     }
+    found.extend(
+        elsewhere(filter, names)
+            .into_iter()
+            .map(|(reason, prefix, starts)| {
+                let edits = Vec::from_iter(starts.into_iter().map(|at| (at..at, prefix)));
+                edit(reason.to_owned(), &edits)
+            }),
+    );
     let slips = found.len();
     for term in words {
         let reason = format!(
@@ -178,6 +203,55 @@ pub(crate) fn guesses(
     found[slips..].iter_mut().for_each(|it| it.loosens = true);
     found.truncate(GUESSES_MAX);
     found
+}
+
+/// The parts of a row that the filter did not look in. Each comes with a reason, the prefix that leads
+/// there, and the places in the text that lack it.
+fn elsewhere(filter: &Query, names: &Names) -> Vec<(&'static str, &'static str, Vec<usize>)> {
+    let wanted = filter
+        .typed_parts()
+        .into_iter()
+        .filter(|it| !matches!(it, Query::Not(_)));
+    let wanted = Vec::from_iter(wanted.flat_map(Query::terms));
+    let starts = |is_meant: &dyn Fn(&Term) -> bool| {
+        let meant = wanted.iter().filter(|it| is_meant(it));
+        Vec::from_iter(meant.map(|it| it.whole().start).sorted().dedup())
+    };
+    let (in_text, in_json, prefix) = match names.signal {
+        Signal::Logs => (
+            "A word is looked for in a log's body. With `*:` it is found in any attribute too.",
+            "A field is looked for among the attributes. With `body.` it is found in a body of JSON.",
+            "body.",
+        ),
+        Signal::Spans => (
+            "A word is looked for in a span's name and exceptions. With `*:` it is found in any attribute or event too.",
+            "A field is looked for among the attributes. With `events.` it is found in a span's events.",
+            "events.",
+        ),
+    };
+    let mut all = vec![(in_text, "*:", starts(&|term| term.field.is_none()))];
+    let is_key = |term: &Term| {
+        let name = term
+            .field
+            .as_deref()
+            .filter(|it| is_plain_name(it) && term.name_at.is_some());
+        name.is_some_and(|it| matches!(names.field(it), Field::Either(..)))
+    };
+    let keys = starts(&is_key);
+    // Some of them may be attributes indeed.
+    let alone = keys
+        .iter()
+        .take(2)
+        .filter(|_| keys.len() > 1)
+        .map(|&at| vec![at]);
+    all.extend(
+        [keys.clone()]
+            .into_iter()
+            .chain(alone)
+            .map(|it| (in_json, prefix, it)),
+    );
+    all.retain(|it| !it.2.is_empty());
+    all
 }
 
 /// One that is a slip or two away, or else the shortest that has `typed` in it.

@@ -23,8 +23,10 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod time;
+mod values;
 mod whole_line;
 
+pub use compile::PossibleList;
 pub use cursor::{Cursor, LastRow, NotACursor, Order, TailCursor};
 pub use field::Source;
 pub use hints::{Guess, Vocabulary};
@@ -35,4 +37,5 @@ pub use spell::{spell_pattern, spell_pattern_start, spell_value};
 pub use stats::{Cell, GROUPS_MAX, Role, Stats, TIME_STEPS_MAX};
 pub use tally::{ByService, Difference, FieldSummary, Tally, ValueCount};
 pub use time::{Steps, ending_early, format_time, is_round, parse_time, round_outward};
+pub use values::{count_members, leaves_of};
 pub use whole_line::WholeLine;

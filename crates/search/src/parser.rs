@@ -5,6 +5,7 @@
 //! any   = all ("OR" all)*
 //! all   = unary ("AND"? unary)*
 //! unary = ("-" | "NOT") unary | (name operator)? ("(" any ")" | value)
+//! name  = word | "quoted" | "*"
 //! value = word | "quoted" | /regex/
 //! ```
 //!
@@ -222,6 +223,7 @@ impl Parser<'_> {
             Some(first) if starts_name(first) => {
                 self.take_while(continues_name) + &self.take_argument()
             }
+            Some('*') if self.sees("*:") => self.take_while(|it| it == '*'),
             _ => return Ok(None),
         };
         let name_at = start..self.at;
@@ -298,6 +300,9 @@ impl Parser<'_> {
         if is_bracketed {
             foreign::refuse_list(&name, is_assignment, &query)?;
         } else if let Query::Term(term) = &mut query {
+            if !is_assignment && self.text[start] != '"' {
+                self.refuse_quoted_list(&name, term)?;
+            }
             let is_address = is_plain_colon
                 && !name.contains('_')
                 && is_port(&term.value)

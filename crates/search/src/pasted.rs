@@ -14,6 +14,11 @@ const END_CHARACTERS: usize = 100;
 /// Whether `text` has `pair`, in any case.
 pub(crate) fn is_in(text: Scalar, pair: &str) -> Predicate {
     let has = |pattern| Predicate::Matches(text.clone(), pattern);
+    Predicate::all(patterns(pair).into_iter().map(has))
+}
+
+/// A text has `pair` if it matches all of these.
+pub(crate) fn patterns(pair: &str) -> Vec<Pattern> {
     let tokens = Needle::new(pair)
         .ok()
         .map(|_| Pattern::Tokens(pair.to_owned()));
@@ -29,7 +34,7 @@ pub(crate) fn is_in(text: Scalar, pair: &str) -> Predicate {
     ];
     let ends = ends.into_iter().flatten().dedup();
     let regexes = ends.map(|end| Pattern::Regex(regex_of(end, length == whole.len())));
-    Predicate::all(tokens.into_iter().chain(regexes).map(has))
+    tokens.into_iter().chain(regexes).collect()
 }
 
 /// Unless it `is_whole`, the piece may have been cut inside a token.

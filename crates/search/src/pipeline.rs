@@ -9,7 +9,7 @@ use stratum_model::Signal;
 use stratum_plan::{Extraction, Predicate, Scalar};
 
 use crate::{
-    compile::Compiler,
+    compile::{Compiler, PossibleList},
     field::Names,
     mistake::{Mistake, Result},
     parsed,
@@ -27,6 +27,8 @@ pub(crate) struct Pipeline {
     /// The first `in_trace:` or `under:` that has no answer yet.
     pub unresolved: Option<Relation>,
     pub negates_a_relation: bool,
+    /// Those of the text, and then those of the added filters.
+    pub possible_lists: [Vec<PossibleList>; 2],
     /// Of the rows, and whether it descends. If empty, they are by time.
     pub order: Vec<(Scalar, bool)>,
     pub limit: Option<usize>,
@@ -90,6 +92,7 @@ impl Pipeline {
                 }
             }
         }
+        let typed_lists = std::mem::take(&mut compiler.possible_lists);
         for Statement { filter, steps, .. } in added {
             filters.push(compiler.filter(&Names::new(signal), filter)?);
             for step in steps {
@@ -105,6 +108,7 @@ impl Pipeline {
             predicate: Predicate::all(filters),
             unresolved: compiler.unresolved,
             negates_a_relation: compiler.negates_a_relation,
+            possible_lists: [typed_lists, compiler.possible_lists],
             order,
             limit,
             fields,

@@ -4,12 +4,12 @@ use itertools::Itertools;
 use stratum_model::{Level, Signal, TimeRange, TraceId};
 use stratum_patterns::LINE_BREAK;
 use stratum_plan::{
-    AttributeMap, Column, Extraction, Fixed, Literal, Measure, Output, Pattern, Predicate, Scalar,
-    ScanRequest, SortKey,
+    AttributeMap, Column, Extraction, Fixed, Literal, Measure, MemberTest, Members, Output,
+    Pattern, Predicate, Scalar, ScanRequest, SortKey,
 };
 
 use crate::{
-    WholeLine, compile,
+    PossibleList, WholeLine, compile,
     cursor::Order,
     field::{self, Field, text_column},
     hints::{self, Guess, Vocabulary},
@@ -125,6 +125,12 @@ impl Search {
     /// Whether a row can match because no span does. Spans that were not read would then add rows.
     pub fn negates_a_relation(&self) -> bool {
         self.pipeline.negates_a_relation
+    }
+
+    /// Those of its text, and those of the filters that were added. Until the rows have settled each,
+    /// it may find too much.
+    pub fn possible_lists(&self) -> &[Vec<PossibleList>; 2] {
+        &self.pipeline.possible_lists
     }
 
     /// The next relation that needs an answer.
@@ -270,7 +276,7 @@ impl Search {
             .limited_to(1)
     }
 
-    /// For a `stats` step that has learnt its [exact columns](Stats::exact_columns).
+    /// For a `stats` step that has learnt from the rows how to measure them.
     pub fn replace_stats(&mut self, stats: Stats) {
         self.pipeline.stats = Some(stats);
     }
@@ -370,7 +376,7 @@ impl Search {
     /// The newest rows of a `share` of all. A hash picks that share, so that the same search gets
     /// the same sample.
     pub fn sample(&self, times: TimeRange, share: f64, limit: usize) -> ScanRequest {
-        let mut request = self.request(times, Output::Rows(self.columns()));
+        let mut request = self.request(times, Output::Rows(self.sampled_columns()));
         if share < 1.0 {
             let own = if self.signal == Signal::Logs {
                 Fixed::Body
@@ -383,7 +389,7 @@ impl Search {
                 Predicate::all([request.predicate, Predicate::Sampled { by, below }]);
         }
         // Rows may share a time, and which of them the limit keeps must not depend on the files.
-        let ties = (1..self.columns().len()).map(SortKey::ascending);
+        let ties = (1..self.sampled_columns().len()).map(SortKey::ascending);
         request
             .ordered_by([SortKey::descending(0)].into_iter().chain(ties))
             .limited_to(limit)
@@ -422,6 +428,9 @@ impl Search {
     }
 
     /// A value and its count, commonest first. `field` is a name as it is typed in a query.
+    ///
+    /// If the field may be a list, a column between those two says whether the value is one.
+    /// Such values come before all others, whatever the `prefix`: see [`crate::count_members`].
     pub fn values(&self, times: TimeRange, field: &str, prefix: &str, limit: usize) -> ScanRequest {
         let name = match parse(field).map(|statement| statement.filter) {
             Ok(Query::Term(Term {
@@ -443,15 +452,32 @@ impl Search {
             value => value,
         };
         let starts_so = || Pattern::LikeInAnyCase(compile::like([prefix, ""]));
+        let may_be_list = !names.field(&name).members().is_empty();
+        let is_list = may_be_list.then(|| {
+            Predicate::all([
+                Predicate::Matches(value.clone(), Pattern::Like("[%".into())),
+                Predicate::HasMember(Members::new(value.clone(), ""), MemberTest::Exists),
+            ])
+        });
         let wanted = match value.clone() {
             value if prefix.is_empty() => Predicate::Exists(value),
             value if value.is(Fixed::Duration) => {
                 Predicate::Matches(Scalar::Text(value.into()), starts_so())
             }
-            value => Predicate::Matches(value, starts_so()),
+            value => Predicate::any(
+                [Predicate::Matches(value, starts_so())]
+                    .into_iter()
+                    .chain(is_list.clone()),
+            ),
         };
+        let keys = Vec::from_iter(
+            [value]
+                .into_iter()
+                .chain(is_list.map(|it| Scalar::Test(it.into()))),
+        );
+        let order = (1..=keys.len()).map(SortKey::descending);
         let output = Output::Groups {
-            keys: vec![value],
+            keys,
             measures: vec![Measure::CountRows],
         };
         ScanRequest::new(
@@ -460,7 +486,7 @@ impl Search {
             Predicate::all([self.predicate().clone(), wanted]),
             output,
         )
-        .ordered_by([SortKey::descending(1), SortKey::ascending(0)])
+        .ordered_by(order.chain([SortKey::ascending(0)]))
         .limited_to(limit)
     }
 
@@ -479,8 +505,26 @@ impl Search {
         })
     }
 
-    /// Of a row that is shown: `time`, the main columns, and the two maps.
+    /// Of a row that is shown: all that SQL has.
     fn columns(&self) -> Vec<Scalar> {
+        let minor = field::minor_columns(self.signal).map(Scalar::from);
+        self.main_columns().into_iter().chain(minor).collect()
+    }
+
+    /// Those whose values may tell rows apart in a way that interests somebody.
+    fn sampled_columns(&self) -> Vec<Scalar> {
+        use Fixed::*;
+        let is_telling =
+            |it: &Fixed| matches!(it, EventName | StatusMessage | ScopeName | Events | Links);
+        let minor = field::minor_columns(self.signal).filter(is_telling);
+        self.main_columns()
+            .into_iter()
+            .chain(minor.map(Scalar::from))
+            .collect()
+    }
+
+    /// `time`, the main columns, and the two maps.
+    fn main_columns(&self) -> Vec<Scalar> {
         let main = [&[Fixed::Time], field::columns(self.signal)]
             .concat()
             .into_iter()
@@ -497,7 +541,7 @@ fn sort_keys(value: &Scalar, descends: bool) -> Vec<(Scalar, bool)> {
     }
     let is_there = |value: &Scalar| Scalar::Test(Predicate::Exists(value.clone()).into());
     let forms = sorted_forms(value).into_iter();
-    if value.is(Fixed::Level) {
+    if field::is_level(value) {
         let forms = forms.map(|form| (form, descends));
         return [(is_there(value), true)].into_iter().chain(forms).collect();
     }
@@ -511,9 +555,9 @@ fn sort_keys(value: &Scalar, descends: bool) -> Vec<(Scalar, bool)> {
 fn sorted_forms(value: &Scalar) -> Vec<Scalar> {
     let of = || Box::new(value.clone());
     match value.as_column() {
-        Some(Column::Fixed(Fixed::Level)) => {
+        _ if field::is_level(value) => {
             let is =
-                |level: &Level| Scalar::Test(Predicate::equals(Fixed::Level, level.name()).into());
+                |level: &Level| Scalar::Test(Predicate::equals(value.clone(), level.name()).into());
             Level::ALL.iter().rev().map(is).collect()
         }
         Some(Column::Fixed(_)) => vec![value.clone()],

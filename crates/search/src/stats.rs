@@ -5,6 +5,7 @@
 //! and so works however many groups there are.
 
 mod columns;
+mod durations;
 mod filter;
 mod integers;
 mod sql;
@@ -16,9 +17,12 @@ use stratum_model::{Level, Nanos, SECOND, Signal};
 use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
 
 pub use self::columns::Role;
-use self::filter::{Test, TextKey};
+use self::{
+    durations::Measured,
+    filter::{Test, TextKey},
+};
 use crate::{
-    field::Names,
+    field::{Names, is_level},
     mistake::{Mistake, Result},
     quantity::{self, Number},
     syntax::{Call, Name, Step, StepKind},
@@ -55,6 +59,8 @@ pub struct Stats {
     /// Which of those are left to be shown.
     shown: Vec<usize>,
     steps: Vec<GroupStep>,
+    /// The fields of texts that the measures read as numbers.
+    measured: Vec<Measured>,
     /// The columns that are measured as integers too.
     doubled: Vec<usize>,
     /// See [`Self::text_tests`].
@@ -89,8 +95,9 @@ impl Stats {
             (_, Some(of)) => names.unit(&of.text),
             (name, None) => names.unit(name),
         };
-        Ok(Self {
+        let mut stats = Self {
             signal: names.signal,
+            measured: Vec::new(),
             texts: groups.iter().map(|call| TextKey::of(names, call)).collect(),
             doubled: Vec::new(),
             text_tests: Vec::new(),
@@ -103,7 +110,9 @@ impl Stats {
             names: groups.iter().chain(measures).map(name).collect(),
             shown: (0..groups.len() + measures.len()).collect(),
             steps: Vec::new(),
-        })
+        };
+        stats.measured = Measured::of(&stats.measures, &stats.units);
+        Ok(stats)
     }
 
     pub(crate) fn then(&mut self, step: &Step) -> Result<()> {
@@ -169,7 +178,7 @@ impl Stats {
     /// Has the scan drop the groups that the steps would, or else all beyond [`GROUPS_MAX`] + 1.
     pub(crate) fn bounded(&self, mut request: ScanRequest) -> ScanRequest {
         if let Output::Groups { measures, .. } = &mut request.output {
-            measures.extend(self.hidden_measures());
+            measures.extend(self.hidden_counts().chain(self.hidden_measures()));
         }
         let (order, limit) = match &self.steps[..] {
             [GroupStep::Limit(limit), ..] => (self.default_order(), *limit),
@@ -223,7 +232,7 @@ impl Stats {
     }
 
     fn is_level(&self, column: usize) -> bool {
-        matches!(self.keys.get(column), Some(Key::Value(value)) if value.is(Fixed::Level))
+        matches!(self.keys.get(column), Some(Key::Value(value)) if is_level(value))
     }
 
     /// A scan sorts only these as the steps do. It puts NULL first in a descending order, and texts in

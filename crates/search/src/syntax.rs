@@ -2,7 +2,12 @@
 
 use std::ops::Range;
 
+use stratum_plan::{Pattern, Subnet};
+
 use crate::relation::RelationKind;
+
+/// What other languages put between the items of a list.
+pub(crate) const LIST_SEPARATORS: [char; 3] = [',', ';', '|'];
 
 #[derive(Clone, Debug)]
 pub(crate) enum Query {
@@ -137,6 +142,12 @@ impl Term {
                 ..self.clone()
             },
         )
+    }
+
+    /// If it is a word such as `10.0.0.0/8`.
+    pub fn subnet(&self) -> Option<Pattern> {
+        let is_one = self.form == Form::Word && Subnet::new(&self.value).is_some();
+        is_one.then(|| Pattern::Subnet(self.value.clone()))
     }
 
     /// Where it is, with its field.

@@ -161,7 +161,8 @@ impl<'a> Tally<'a> {
             .map(|(&(source, key), values)| FieldSummary {
                 name: self.name(source, key),
                 source,
-                count: values.values().map(|rows| rows.len() as u64).sum(),
+                // A list gives a row several values.
+                count: values.values().flatten().unique().count() as u64,
                 distinct: values.len(),
                 values: short(values)
                     .map(|(value, rows)| (value, rows.len() as u64))

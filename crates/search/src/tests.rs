@@ -9,15 +9,17 @@ use stratum_model::{
 
 use crate::{Order, Search, Vocabulary};
 
+/// As it is run where no attribute is a list or a map.
+fn flat_predicate(signal: Signal, query: &str) -> String {
+    let request = Search::compile(signal, query)
+        .unwrap()
+        .newest_time(TimeRange::ALL);
+    request.without_absent_members([]).predicate.to_string()
+}
+
 #[track_caller]
 fn check(signal: Signal, query: &str, predicate: &str) {
-    assert_eq!(
-        Search::compile(signal, query)
-            .unwrap()
-            .predicate()
-            .to_string(),
-        predicate
-    );
+    assert_eq!(flat_predicate(signal, query), predicate);
 }
 
 /// The place of the mistake is between `«` and `»`.
@@ -213,6 +215,18 @@ fn a_list_of_values_without_or_is_refused() {
         "-service:(«web, pay»)",
         "-service:(«web,pay»)",
         "-service:(«web|pay»)",
+        "-service:(«web;pay»)",
+        "-code:(«500; OR 503»)",
+        "-service:(«web, OR pay»)",
+        "-service:(«web OR ,pay»)",
+        "-service:(«web,cart» OR pay)",
+        "service:«web,pay»",
+        "-service:«web,» pay",
+        "host!=«a;b»",
+        "-service:«[web*|pay*]»",
+        "-service:«'web','pay'»",
+        r#"-code:«"500", "503"»"#,
+        "| parse json | where -service:«web,pay»",
         "-service:(«web* or pay*»)",
         "-service:(«web*, pay*»)",
         "-service:(«cart OR web pay»)",
@@ -227,6 +241,7 @@ fn a_list_of_values_without_or_is_refused() {
     }
     for query in [
         r#"service:(web* *prod -web-1) tags:("a,b") tags:(a,b OR c) tags:a,b host:(web -pay)"#,
+        r#"service:"a,b" host:'a,b' host=db,port=5 service:/a|b/"#,
         "body:(card declined) in_trace:(card declined)",
         "failed error=(12, 'refused') size = (3, 4)",
     ] {
@@ -237,14 +252,7 @@ fn a_list_of_values_without_or_is_refused() {
 #[test]
 fn what_has_two_readings_is_told_by_its_surroundings() {
     let same = |query: &str, plain: &str| {
-        check(
-            Logs,
-            query,
-            &Search::compile(Logs, plain)
-                .unwrap()
-                .predicate()
-                .to_string(),
-        );
+        check(Logs, query, &flat_predicate(Logs, plain));
     };
     same("r:(/login OR /)", r#"r:("/login" OR "/")"#);
     same("r:(/login OR api/)", r#"r:("/login" OR "api/")"#);
@@ -294,7 +302,6 @@ fn what_has_two_readings_is_told_by_its_surroundings() {
     check_mistake(Logs, "code:(«-1»)", "code:-1 for that number");
 
     check_mistake(Logs, "| stats count() | where count>«1m»", "no known unit");
-    check_mistake(Logs, "| stats p99(took) | where p99>«1s»", "no known unit");
 }
 
 #[test]
@@ -368,8 +375,9 @@ fn guesses_at_what_was_meant() {
     check("é servcie:cart", "é service:cart");
     check("route:/pay", "http.route:/pay");
     check("service:checkout", "service:checkout-api");
+    check("http.route:a,b", "http.route:(a OR b)");
     check("retries:3", r#""retries:3""#);
-    check("time", "*time*");
+    check("time /a+/", "*:time *:/a+/");
     check("http.route: /pay", "http.route:/pay");
     check("ls -la | limit 1", r#""ls -la" | limit 1"#);
 }
@@ -409,6 +417,24 @@ fn fields() {
 }
 
 #[test]
+fn a_field_is_looked_for_in_lists_and_maps_too() {
+    let search = Search::compile(Logs, "attributes.user.plan:gold").unwrap();
+    assert_eq!(
+        search.predicate().to_string(),
+        "(attributes['user.plan'] = 'gold' OR has_member(attributes, 'user.plan', '=', 'gold'))"
+    );
+    // Or it could not be counted from summaries.
+    let search = Search::compile(Spans, "| stats count() by http.route").unwrap();
+    let steps = crate::Steps::covering(TimeRange::at(0), 1);
+    let request = search.groups(search.stats().unwrap(), TimeRange::ALL, steps);
+    let flat = request.without_absent_members([]).to_string();
+    assert!(
+        flat.starts_with("SELECT coalesce(attributes['http.route'], resource['http.route']), ")
+    );
+    check_mistake(Logs, "-peer:«10.0.0.0/33»", "a subnet is written");
+}
+
+#[test]
 fn comparisons() {
     check(Logs, "level>=warn", "level IN ('WARN', 'ERROR', 'FATAL')");
     check(Logs, "level>fatal", "false");
@@ -428,13 +454,8 @@ fn comparisons() {
         "duration>200ms duration_ns<=7",
         "duration_ns > 200000000 AND duration_ns <= 7",
     );
-    let on_logs = Search::compile(Logs, "duration>200ms").unwrap();
-    assert!(
-        on_logs
-            .predicate()
-            .to_string()
-            .starts_with("(as_number(attributes['duration_ms']) > 200.0 OR ")
-    );
+    let on_logs = flat_predicate(Logs, "duration>200ms");
+    assert!(on_logs.starts_with("(as_number(attributes['duration_ms']) > 200.0 OR "));
 }
 
 #[test]
@@ -518,7 +539,7 @@ fn mistakes_point_at_their_place() {
 }
 
 fn hostile_text() -> impl Strategy<Value = String> {
-    let names = "(level|host|body|k|duration|trace_id|status|resource\\.evil)(:|>|<=|!=)";
+    let names = "(level|host|body|k|\\*|flags|events\\.a|duration|trace_id|status|resource\\.evil)(:|>|<=|!=)";
     let piece = prop_oneof![
         names,
         "['\"\\\\/()* ;%-]",
@@ -559,6 +580,7 @@ proptest! {
         static LITERAL: std::sync::LazyLock<Regex> = std::sync::LazyLock::new(|| Regex::new("'[^']*'").unwrap());
         const OUR_WORDS: &str = "SELECT FROM WHERE GROUP ORDER BY DESC LIMIT AND OR IS NOT NULL TRUE IN LIKE ILIKE CAST \
             TRY_CAST AS DOUBLE BIGINT VARCHAR true false count coalesce as_number exceptions events values_text nanoseconds_text log_pattern \
+            has_member member_text in_subnet level_name flags event_name status_message links \
             json_field logfmt_field regexp_match has_token regexp_like logs spans attributes resource \
             service host level body name kind status duration_ns trace_id span_id parent_span_id";
         match Search::compile(if is_logs { Logs } else { Spans }, &query) {

@@ -19,13 +19,16 @@ pub fn parse_time(text: &str, now: Nanos) -> Option<Nanos> {
             let age = humantime::parse_duration(offset.strip_prefix('-')?).ok()?;
             now.saturating_sub(nanos(age))
         }
-        None => {
-            let time = DateTime::parse_from_rfc3339(text).ok()?;
-            time.timestamp_nanos_opt()
-                .unwrap_or(time.timestamp().saturating_mul(SECOND))
-        }
+        None => parse_date(text)?,
     };
     Some(time.max(0))
+}
+
+/// In RFC 3339.
+pub(crate) fn parse_date(text: &str) -> Option<Nanos> {
+    let time = DateTime::parse_from_rfc3339(text).ok()?;
+    let nanos = time.timestamp_nanos_opt();
+    Some(nanos.unwrap_or(time.timestamp().saturating_mul(SECOND)))
 }
 
 /// As SQL's answers show a time.

@@ -24,11 +24,11 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use stratum_catalog::Catalog;
 use stratum_memory::Meter;
 use stratum_model::{HOUR, Nanos, Signal, SnapshotNumber, Tenant, TimeRange};
-use stratum_plan::{Condition, ScanRequest};
+use stratum_plan::{Condition, Fixed, Output, Predicate, ScanRequest};
 use stratum_query::{Answer, Pick, QueryError, QueryOptions, Stats, Table, Watch};
 use stratum_search::{
-    Mistake, Search, Steps, TIME_STEPS_MAX, WholeLine, ending_early, format_time, is_round,
-    parse_time, round_outward,
+    Mistake, PossibleList, Search, Steps, TIME_STEPS_MAX, WholeLine, ending_early, format_time,
+    is_round, parse_time, round_outward,
 };
 use tokio::time::Instant;
 
@@ -134,6 +134,8 @@ pub trait Route: Clone + DeserializeOwned + JsonSchema + Send + 'static {
     const DELIVERY: Delivery = Delivery::Progressive;
     /// The route reads other times than the request's own, so it calls [`SearchContext::resolve`].
     const RESOLVES_ITSELF: bool = false;
+    /// If not, it need not know whether a value is a list.
+    const READS_ROWS: bool = true;
 
     fn answer(
         self,
@@ -315,9 +317,17 @@ async fn handle<T: Route>(
         if let Some((line, mistake)) = doubt
             && !request.particulars.carries_on()
             && let times = request.particulars.times_read(&mut context)?
-            && !context.has_match(&line, times).await?
+            && !context.has_match(line.newest_time(times)).await?
         {
             return Ok(point_at(mistake));
+        }
+        if T::READS_ROWS && !request.particulars.carries_on() {
+            let [typed, in_filters] = context.search.possible_lists();
+            if let Some(mistake) = context.first_list(typed).await? {
+                return Ok(point_at(mistake));
+            } else if let Some(mistake) = context.first_list(in_filters).await? {
+                return Err(in_a_filter(mistake));
+            }
         }
         if !T::RESOLVES_ITSELF {
             context.resolve(context.times).await?;
@@ -334,11 +344,14 @@ fn filtered(search: Search, filters: &[String]) -> Result<Search, Failure> {
             "a search may have {FILTERS_MAX} filters, of {FILTERS_BYTES_MAX} bytes in all"
         )));
     }
-    (search.filtered(filters))
-        .map_err(|mistake| Failure::invalid(format!("in one of the filters: {}", mistake.message)))
+    search.filtered(filters).map_err(in_a_filter)
 }
 
-fn point_at(mistake: Mistake) -> Response {
+fn in_a_filter(mistake: Mistake) -> Failure {
+    Failure::invalid(format!("in one of the filters: {}", mistake.message))
+}
+
+pub fn point_at(mistake: Mistake) -> Response {
     let failure = Failure::invalid(mistake.message);
     let mut body = failure.body();
     body.at = Some(mistake.at);
@@ -387,14 +400,29 @@ fn ending_now_unless_told(times: TimeRange, now: Now) -> TimeRange {
 }
 
 impl SearchContext {
+    /// The mistake of the first of these that the rows show to be a list.
+    async fn first_list(&self, possible: &[PossibleList]) -> Result<Option<Mistake>, Failure> {
+        for list in possible {
+            let any_row = |test: &Predicate| {
+                let output = Output::Rows(vec![Fixed::Time.into()]);
+                ScanRequest::new(list.signal, self.times, test.clone(), output).limited_to(1)
+            };
+            if !self.has_match(any_row(&list.as_value)).await?
+                && self.has_match(any_row(&list.as_items)).await?
+            {
+                return Ok(Some(list.mistake.clone()));
+            }
+        }
+        Ok(None)
+    }
+
     /// In the newest snapshot, so that the route is still free to choose its own.
-    async fn has_match(&self, search: &Search, times: TimeRange) -> Result<bool, Failure> {
+    async fn has_match(&self, request: ScanRequest) -> Result<bool, Failure> {
         let options = QueryOptions {
             snapshot: None,
             watch: None,
             ..self.options()
         };
-        let request = search.newest_time(times);
         let answer = self.queries.engine.scan(&self.tenant, request, options);
         let batches = answer.await?.value.batches;
         Ok(batches.iter().any(|it| it.num_rows() > 0))

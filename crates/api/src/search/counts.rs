@@ -10,7 +10,7 @@ use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use stratum_model::{Nanos, TimeRange};
-use stratum_search::{Search, Steps, ValueCount, format_time};
+use stratum_search::{GROUPS_MAX, Search, Steps, ValueCount, count_members, format_time};
 
 use super::context::{Route, SearchContext, cast_to};
 use crate::failure::Failure;
@@ -129,24 +129,38 @@ impl Route for ValuesRequest {
             self.limit.unwrap_or(10).min(VALUES_MAX),
         );
         let times = context.times;
-        let request = move |it: &Search| it.values(times, &self.field, &prefix, limit + 1);
-        let table = context.scan_matches(request).await?;
-        let (texts, counts) = (
-            cast_to(table.column(0), DataType::Utf8View)?,
-            cast_to(table.column(1), DataType::UInt64)?,
-        );
-        let values = texts
-            .as_string_view()
-            .iter()
-            .flatten()
-            .zip(counts.as_primitive::<UInt64Type>().values());
-        let values: Vec<_> = values
-            .take(limit)
-            .map(|(value, &count)| ValueCount { value, count })
-            .collect();
+        let first = |limit| {
+            let (field, prefix) = (self.field.clone(), prefix.clone());
+            move |it: &Search| it.values(times, &field, &prefix, limit)
+        };
+        let mut table = context.scan_matches(first(limit + 1)).await?;
+        // A member is counted in every list that has it, so that takes all the values.
+        let lists = table.column(1).as_boolean_opt();
+        let has_lists = lists.is_some_and(|it| it.true_count() > 0);
+        if has_lists && table.num_rows() > limit && !context.is_preview() {
+            table = context.scan_matches(first(GROUPS_MAX + 1)).await?;
+        }
+        let texts = cast_to(table.column(0), DataType::Utf8View)?;
+        let counts = cast_to(table.column(table.num_columns() - 1), DataType::UInt64)?;
+        let counts = counts.as_primitive::<UInt64Type>().values().iter().copied();
+        let values = texts.as_string_view().iter().flatten().zip(counts);
+        let values = match has_lists {
+            true if table.num_rows() > GROUPS_MAX => {
+                return Err(Failure::invalid(format!(
+                    "this field has lists, whose members are counted only among {GROUPS_MAX} distinct values: narrow the search or its range"
+                )));
+            }
+            true => count_members(values, &prefix),
+            false => Vec::from_iter(values.map(|(value, count)| (value.to_owned(), count))),
+        };
+        let shown = values.iter().take(limit);
         context.respond(ValuesReply {
-            values,
-            more: table.num_rows() > limit,
+            values: (shown.map(|(value, count)| ValueCount {
+                value,
+                count: *count,
+            }))
+            .collect(),
+            more: values.len() > limit,
         })
     }
 }

@@ -71,9 +71,9 @@ impl Route for HintsRequest {
         let tally = sample.tally(signal);
         let summaries = tally.summaries();
         let fields = Vec::from_iter(summaries.iter().map(|it| it.name.clone()));
-        let origins = summaries
-            .iter()
-            .filter(|it| it.source == Source::Resource || it.name == "host");
+        let origins = summaries.iter().filter(|it| {
+            it.source == Source::Resource || ["host", "scope_name"].contains(&&*it.name)
+        });
         let origins = origins
             .sorted_by_key(|it| Reverse(it.distinct))
             .take(ORIGINS_MAX);

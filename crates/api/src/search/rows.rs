@@ -61,7 +61,7 @@ pub(super) struct TailRequest {
 
 #[derive(Serialize, JsonSchema)]
 pub(super) struct RowsReply<'t> {
-    /// Each has the main columns of its table, with `attributes` and `resource` as objects.
+    /// Each has the columns of its table, with `attributes` and `resource` as objects.
     #[schemars(with = "Vec<Map<String, Value>>")]
     rows: Cells<'t>,
     /// The cursor for what follows. Null after the last page.

@@ -1,7 +1,11 @@
 //! The answers that look at every field, and so at only some of the rows: which fields there are,
 //! and what is different about a stretch of time. Both say when they sampled.
 
-use std::{cmp::Reverse, collections::HashMap, ops::Range};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, MapArray, RecordBatch},
@@ -11,10 +15,10 @@ use axum::response::Response;
 use itertools::{Itertools, izip};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use stratum_model::{Nanos, Signal, TimeRange};
+use stratum_model::{Nanos, NestedKeys, Signal, TimeRange};
 use stratum_plan::{Fixed, Predicate, Scalar, lot_of};
 use stratum_search::{
-    ByService, Difference, FieldSummary, GROUPS_MAX, Search, Source, Steps, Tally,
+    ByService, Difference, FieldSummary, GROUPS_MAX, Search, Source, Steps, Tally, leaves_of,
 };
 
 use super::{
@@ -392,6 +396,8 @@ pub(super) struct Sample {
     /// Each with the place of its first row in the sample.
     columns: Vec<(usize, String, ArrayRef)>,
     maps: Vec<(usize, Source, Entries)>,
+    /// What is within lists and maps, by the row and the name of each. It stands in their place.
+    leaves: BTreeMap<(usize, Source, String), Vec<(String, String)>>,
 }
 
 /// The entries of some maps.
@@ -409,6 +415,7 @@ impl Sample {
             times: Vec::new(),
             columns: Vec::new(),
             maps: Vec::new(),
+            leaves: BTreeMap::new(),
         };
         for table in tables {
             let first = sample.rows;
@@ -436,7 +443,20 @@ impl Sample {
                 }
             }
         }
-        Ok(sample)
+        let mut leaves = BTreeMap::new();
+        sample.for_each_value(|row, source, name, value| {
+            let is_json = source != Source::Column || ["events", "links"].contains(&name);
+            let mut found = if is_json {
+                leaves_of(name, value)
+            } else {
+                Vec::new()
+            };
+            if !found.is_empty() {
+                found.retain(|it| it.0 != "events.time_unix_nano");
+                leaves.insert((row, source, name.to_owned()), found);
+            }
+        });
+        Ok(Self { leaves, ..sample })
     }
 
     fn column(&self, wanted: &str) -> impl Iterator<Item = Option<&str>> {
@@ -463,31 +483,38 @@ impl Sample {
     pub(super) fn tally(&self, signal: Signal) -> Tally<'_> {
         let services = self.column("service").map(Option::unwrap_or_default);
         let mut tally = Tally::new(signal, services.zip(self.column("trace_id")).collect());
+        self.for_each_value(|row, source, name, value| {
+            let leaves = Some(name).filter(|_| NestedKeys::is_nested(value.as_bytes()));
+            match leaves.and_then(|name| self.leaves.get(&(row, source, name.to_owned()))) {
+                Some(leaves) => {
+                    (leaves.iter()).for_each(|(path, value)| tally.add(row, source, path, value))
+                }
+                None => tally.add(row, source, name, value),
+            }
+        });
+        tally
+    }
+
+    /// With its row, and its source and name.
+    fn for_each_value<'a>(&'a self, mut visit: impl FnMut(usize, Source, &'a str, &'a str)) {
         for (first, name, values) in &self.columns {
             for (row, value) in (*first..).zip(values.as_string_view()) {
                 value
                     .into_iter()
-                    .for_each(|value| tally.add(row, Source::Column, name, value));
+                    .for_each(|value| visit(row, Source::Column, name, value));
             }
         }
-        for (
-            first,
-            source,
-            Entries {
-                offsets,
-                keys,
-                values,
-            },
-        ) in &self.maps
-        {
-            let (keys, values) = (keys.as_string_view(), values.as_string_view());
-            for (row, bounds) in (*first..).zip(offsets.windows(2)) {
+        for (first, source, entries) in &self.maps {
+            let (keys, values) = (
+                entries.keys.as_string_view(),
+                entries.values.as_string_view(),
+            );
+            for (row, bounds) in (*first..).zip(entries.offsets.windows(2)) {
                 for entry in (bounds[0]..bounds[1]).filter(|&entry| values.is_valid(entry)) {
-                    tally.add(row, *source, keys.value(entry), values.value(entry));
+                    visit(row, *source, keys.value(entry), values.value(entry));
                 }
             }
         }
-        tally
     }
 }
 

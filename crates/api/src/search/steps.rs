@@ -25,6 +25,7 @@ impl Route for StepsRequest {
     const SUMMARY: &str = "Whether a query's steps choose its columns or its order";
     const EXAMPLE: &str = r#"{"query": "timeout | limit 3"}"#;
     const RESOLVES_ITSELF: bool = true;
+    const READS_ROWS: bool = false;
 
     async fn answer(self, context: SearchContext) -> Result<Response, Failure> {
         context.respond(StepsReply {

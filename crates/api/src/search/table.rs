@@ -14,10 +14,10 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use stratum_query::{Interrupt, QueryError, SCAN_ADVICE, SUM_OVERFLOW, passing};
-use stratum_search::{Cell, GROUPS_MAX, Order, Role, Stats, TIME_STEPS_MAX};
+use stratum_search::{Cell, GROUPS_MAX, Mistake, Order, Role, Stats, TIME_STEPS_MAX};
 
 use super::{
-    context::{Route, SearchContext, cast_to, on_own_thread, unreadable},
+    context::{Route, SearchContext, cast_to, on_own_thread, point_at, unreadable},
     rows::{read_page, shown},
 };
 use crate::{
@@ -46,6 +46,9 @@ pub(super) struct TableReply<'t> {
     /// What each column is. Null without `stats`.
     roles: Option<Vec<Role>>,
     units: Vec<Option<Unit>>,
+    /// For each measure of a field's numbers or durations: how many of these groups' values it left
+    /// out, since they are neither, or of the rarer of the two kinds. Null for any other column.
+    skipped: Vec<Option<i64>>,
     /// Of the column whose role is `time`. Steps start at its multiples.
     step_ms: Option<f64>,
     /// No step has dropped a group, so one that is not listed has no rows.
@@ -61,15 +64,19 @@ impl Route for TableRequest {
     const EXAMPLE: &str = r#"{"query": "| stats count() by service | sort -count | limit 10"}"#;
 
     async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
-        let stats = context.search.stats().cloned();
-        let (table, more) = match &stats {
-            Some(stats) => (groups(&mut context, stats).await?, false),
+        let (table, mut skipped, more) = match context.search.stats().cloned() {
+            Some(stats) => match groups(&mut context, stats).await? {
+                Ok((table, skipped)) => (table, skipped, false),
+                Err(mistake) => return Ok(point_at(mistake)),
+            },
             None => {
                 let (rows, next) =
                     read_page(&mut context, None, Order::Newest, self.limit, 1000).await?;
-                (rows, next.is_some())
+                (rows, Vec::new(), next.is_some())
             }
         };
+        skipped.resize(table.num_columns(), None);
+        let stats = context.search.stats().cloned();
         let fields = table.schema_ref().fields();
         let units = match &stats {
             Some(stats) => (stats.durations())
@@ -91,6 +98,7 @@ impl Route for TableRequest {
             groups: stats.as_ref().map(Stats::group_columns),
             roles: stats.as_ref().map(Stats::roles),
             units,
+            skipped,
             step_ms: step.map(|nanos| nanos as f64 / 1e6),
             all_groups: stats.is_some_and(|it| it.keeps_every_group(table.num_rows())),
             more,
@@ -98,9 +106,21 @@ impl Route for TableRequest {
     }
 }
 
-async fn groups(context: &mut SearchContext, stats: &Stats) -> Result<RecordBatch, Failure> {
-    let mut stats = stats.clone();
+/// With what each column skipped.
+async fn groups(
+    context: &mut SearchContext,
+    mut stats: Stats,
+) -> Result<Result<(RecordBatch, Vec<Option<i64>>), Mistake>, Failure> {
     let (mut table, mut columns) = scan_groups(context, &stats).await?;
+    if !context.is_preview() {
+        match stats.with_durations(&Vec::from_iter(columns.iter().map(cells))) {
+            Err(mistake) => return Ok(Err(mistake)),
+            Ok(None) => {}
+            Ok(Some(again)) => {
+                (stats, (table, columns)) = (again.clone(), scan_groups(context, &again).await?)
+            }
+        }
+    }
     // Few measures are too large for a float, so only those cost a second scan.
     let again = stats.with_integers(&Vec::from_iter(columns.iter().map(cells)));
     if let Some(mut again) = again.filter(|_| !context.is_preview()) {
@@ -114,22 +134,22 @@ async fn groups(context: &mut SearchContext, stats: &Stats) -> Result<RecordBatc
         let named = shown.into_iter().enumerate();
         let named = named.map(|(place, column)| (place.to_string(), column, true));
         table = RecordBatch::try_from_iter_with_nullable(named).map_err(unreadable)?;
-        context.search.replace_stats(stats.clone());
     }
+    context.search.replace_stats(stats.clone());
     // Its filters may search long texts with slow patterns.
     let (steps, until) = (stats.clone(), Interrupt::at(context.deadline));
     let finish = move || -> Result<_, QueryError> {
         let tests = steps.text_tests().iter();
         let verdicts = tests.map(|(column, test)| passing(test, &columns[*column], &until));
         let verdicts = verdicts.collect::<Result<Vec<_>, _>>()?;
-        Ok(steps.finish(&Vec::from_iter(columns.iter().map(cells)), &verdicts))
+        let columns = Vec::from_iter(columns.iter().map(cells));
+        let rows = steps.finish(&columns, &verdicts);
+        Ok((steps.skipped(&columns, &rows), rows))
     };
-    let rows = on_own_thread(finish).await??;
+    let (skipped, rows) = on_own_thread(finish).await??;
     let rows = UInt64Array::from_iter_values(rows.into_iter().map(|row| row as u64));
-    shown(
-        &take_record_batch(&table, &rows).map_err(unreadable)?,
-        stats.columns(),
-    )
+    let table = take_record_batch(&table, &rows).map_err(unreadable)?;
+    Ok(Ok((shown(&table, stats.columns())?, skipped)))
 }
 
 /// As [`scan_groups`], but a sum whose integers overflow is left to floats. The first scan cannot tell

@@ -4,12 +4,14 @@
 //! `service!='cart'` would match every row, and `!timeout` the timeouts. Each is either understood
 //! here, or refused with the way to write it.
 
+use std::ops::Range;
+
 use super::{Parser, Scope, ends_word, spaced::OPERATORS};
 use crate::{
     field::is_column,
     mistake::{Mistake, Result},
     quantity,
-    syntax::{Comparison, Form, Query, Term, closing_quote},
+    syntax::{Comparison, Form, LIST_SEPARATORS, Query, Term, closing_quote},
 };
 
 impl Parser<'_> {
@@ -41,6 +43,17 @@ impl Parser<'_> {
             ..scope
         };
         self.operand(scope).map(Some)
+    }
+
+    /// As in `service:"web","pay"`. `first` has just been read.
+    pub(super) fn refuse_quoted_list(&self, name: &str, first: &Term) -> Result<()> {
+        let mut rest = Parser { ..*self };
+        let is_followed = (rest.take(",") || rest.take(";")) && rest.skip_spaces() == Some('"');
+        match first.form == Form::Quoted && is_followed && rest.quoted().is_ok() && !rest.sees(":")
+        {
+            true => Err(needs_or(name, first.at.start..rest.at)),
+            false => Ok(()),
+        }
     }
 
     /// Lucene's `[500 TO 599]`, where the value of a field should be.
@@ -84,22 +97,30 @@ pub(super) fn refuse_list(name: &str, is_assigned: bool, values: &Query) -> Resu
     let terms = values.terms();
     let is_text = is_assigned && !is_column(name) && !terms.iter().any(is_or);
     // A body is searched for words, and may have many.
-    if name == "body" || is_text {
+    if name == "body" || name == "*" || is_text {
         return Ok(());
     }
     let is_list = match values {
-        Query::Term(only) => only.form == Form::Word && only.value.contains([',', '|']),
-        _ => has_values_side_by_side(values),
+        Query::Term(only) => only.form == Form::Word && only.value.contains(LIST_SEPARATORS),
+        // As in `(web, OR pay)`.
+        _ => {
+            has_values_side_by_side(values)
+                || terms.iter().any(|it| {
+                    it.form == Form::Word && it.value.trim_matches(LIST_SEPARATORS) != it.value
+                })
+        }
     };
     match (terms.first(), terms.last()) {
-        (Some(first), Some(last)) if is_list => Err(Mistake::new(
-            first.at.start..last.at.end,
-            format!(
-                "{name} has one value: for any of several write {name}:(a OR b), with OR in capitals; put a value with spaces or commas in quotes"
-            ),
-        )),
+        (Some(first), Some(last)) if is_list => Err(needs_or(name, first.at.start..last.at.end)),
         _ => Ok(()),
     }
+}
+
+fn needs_or(name: &str, at: Range<usize>) -> Mistake {
+    let message = format!(
+        "for any of several values write {name}:(a OR b), with OR in capitals, and for a list that has both, {name}:a {name}:b; put a value with spaces or commas in quotes"
+    );
+    Mistake::new(at, message)
 }
 
 /// Patterns, bounds and negations may all hold of one value, as in `(web* *prod -web-1)`.

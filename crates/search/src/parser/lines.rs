@@ -183,7 +183,9 @@ impl Parser<'_> {
     /// As `retries:3`, `(in:0 out:1)` and `-Dmode=fast` do. Quotes and wildcards ask for only the field.
     fn may_end_a_line(&self, query: &Query, with_columns: bool) -> bool {
         let is_pair = |term: &Term, separators: &str, with_columns: bool| {
-            let may_be_key = |name: &str| !is_column(name) || with_columns && name != "service";
+            let may_be_key = |name: &str| {
+                !["*", "service"].contains(&name) && (with_columns || !is_column(name))
+            };
             self.separator(term)
                 .is_some_and(|it| separators.contains(it))
                 && term.field.as_deref().is_some_and(may_be_key)
@@ -264,7 +266,7 @@ impl Parser<'_> {
             Some('=') => ends_clause || LOGGED_KEYS.contains(&name.as_str()),
             Some(':') if ends_clause => true,
             // Quotes ask for only the field. And a column's filter must go on ruling out files.
-            Some(':') if word.is_empty() || word == "*" || is_column(name) => false,
+            Some(':') if word.is_empty() || word == "*" || name == "*" || is_column(name) => false,
             // As in `SHA256:Kl8k`, `ERROR:root:failed` and `C:\Users`.
             Some(':') => {
                 !name.contains(char::is_lowercase)

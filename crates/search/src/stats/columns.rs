@@ -39,7 +39,7 @@ impl Stats {
         Some(length.unwrap_or(steps.length))
     }
 
-    /// For each column that is shown, whether it measures or buckets the durations of spans.
+    /// For each column that is shown, whether it measures or buckets durations, in nanoseconds.
     pub fn durations(&self) -> impl Iterator<Item = bool> {
         let is_duration = |value: &Scalar| match value {
             Scalar::Float(value) => value.is(Fixed::Duration),
@@ -54,7 +54,7 @@ impl Stats {
                 | Measure::Sum(of)
                 | Measure::Average(of)
                 | Measure::Percentile(of, _),
-            ) => is_duration(of),
+            ) => is_duration(of) || self.is_in_nanoseconds(column),
             Some(_) => false,
         })
     }

@@ -10,7 +10,7 @@ use stratum_plan::{Fixed, Predicate, Scalar};
 use super::{Cell, Stats};
 use crate::{
     compile,
-    field::{Field, Names, Prefix},
+    field::{Field, Names, Prefix, text_column},
     mistake::{Mistake, Result},
     quantity::{self, Number},
     syntax::{Call, Comparison, Form, Name, Query, Step, Term},
@@ -36,6 +36,8 @@ pub(super) enum TextKey {
     Pattern(Fixed),
     /// An attribute or a parsed field, with the key that may name its unit.
     Keyed(String),
+    /// Likewise, of one that may be a list.
+    Listed(String),
 }
 
 impl TextKey {
@@ -45,11 +47,14 @@ impl TextKey {
             return None;
         }
         Some(match names.field(name) {
-            Field::Column(column) => Self::Column(column),
-            Field::Pattern(column) | Field::Anywhere(Prefix::None, "pattern", column, _) => {
-                Self::Pattern(column)
+            Field::Column(column) | Field::Shadowed(column @ (Fixed::Level | Fixed::Body), ..) => {
+                Self::Column(column)
             }
-            field => Self::Keyed(field.key().to_owned()),
+            Field::Pattern(_) | Field::Anywhere(Prefix::None, "pattern", _) => {
+                Self::Pattern(text_column(names.signal))
+            }
+            field if field.members().is_empty() => Self::Keyed(field.key().to_owned()),
+            field => Self::Listed(field.key().to_owned()),
         })
     }
 
@@ -57,7 +62,7 @@ impl TextKey {
     pub fn stand_in(&self) -> Fixed {
         match self {
             Self::Column(column) | Self::Pattern(column) => *column,
-            Self::Keyed(_) => Fixed::Host,
+            Self::Keyed(_) | Self::Listed(_) => Fixed::Host,
         }
     }
 }
@@ -86,6 +91,7 @@ impl Stats {
                     TextKey::Column(column) => Field::Column(*column),
                     TextKey::Pattern(column) => Field::Masked(*column),
                     TextKey::Keyed(key) => Field::Parsed(key, &stand_in),
+                    TextKey::Listed(key) => Field::Grouped(key, &stand_in),
                 };
                 let predicate = compile::of_field(self.signal, field, term)?;
                 self.text_tests.push((column, predicate));
@@ -98,7 +104,7 @@ impl Stats {
         })
     }
 
-    fn number_test(&self, column: usize, term: &Term) -> Result<Test> {
+    fn number_test(&mut self, column: usize, term: &Term) -> Result<Test> {
         if (term.comparison, term.form, &*term.value) == (Comparison::Is, Form::Word, "*") {
             return Ok(Test::Exists(column));
         }
@@ -106,16 +112,19 @@ impl Stats {
         let in_unit = length.zip(self.units[column]);
         let in_unit = in_unit.map(|(nanos, unit)| Number::of_units(nanos, unit));
         let number = Number::typed(&term.value).or(in_unit);
-        let number = number.filter(|_| term.form != Form::Regex).ok_or_else(|| {
-            let message = match length {
-                Some(_) => format!(
+        let wrong = |message| Mistake::new(term.at.clone(), message);
+        let number = match (number, length) {
+            (Some(number), _) if term.form != Form::Regex => number,
+            (None, Some(nanos)) if term.form != Form::Regex => {
+                let mistake = wrong(format!(
                     "{} has no known unit of time: compare it with a number, or use a field whose name ends in a unit such as _ms",
                     self.names[column]
-                ),
-                None => "expected a number or a duration".to_owned(),
-            };
-            Mistake::new(term.at.clone(), message)
-        })?;
+                ));
+                self.expect_durations(column, mistake)?;
+                nanos.into()
+            }
+            _ => return Err(wrong("expected a number or a duration".to_owned())),
+        };
         Ok(Test::Number(column, term.comparison, number))
     }
 }

@@ -40,7 +40,7 @@ impl Stats {
     pub fn with_integers(&self, columns: &[Vec<Cell>]) -> Option<Self> {
         let size = |cell: &Cell| cell.number().map_or(0.0, |it| it.float.abs());
         let largest = |column: &Vec<Cell>| column.iter().map(size).fold(0.0, f64::max);
-        let mut bounds = columns[self.names.len()..].iter().map(largest);
+        let mut bounds = columns[self.end_of_counts()..].iter().map(largest);
         let mut doubled = Vec::new();
         for (measure, column) in self.measures.iter().zip(self.keys.len()..) {
             let (result, is_sum) = (largest(&columns[column]), summed(measure).is_some());
@@ -84,7 +84,7 @@ impl Stats {
     /// Of the second scan's `columns`, the place and the exact values of each that was in doubt.
     /// One that has only integers is shown so in SQL from now on.
     pub fn exact_columns(&mut self, columns: &[Vec<Cell>]) -> Vec<(usize, Vec<Cell<'static>>)> {
-        let hidden = columns[self.names.len()..].as_chunks::<HIDDEN_EACH>().0;
+        let hidden = columns[self.end_of_counts()..].as_chunks::<HIDDEN_EACH>().0;
         let mut exact = Vec::new();
         for (&column, [integers, all, some]) in self.doubled.iter().zip(hidden) {
             let measure = &mut self.measures[column - self.keys.len()];

@@ -54,7 +54,11 @@ def as_otlp(table, rows):
     pairs = lambda fields: [{"key": key, "value": {"stringValue": value}} for key, value in fields.items() if value is not None]
     by_stream = collections.defaultdict(list)
     for row in rows:
-        record = {"attributes": pairs({key: row[key] for key in everyday_rows.ATTRIBUTES})}
+        record = {"attributes": pairs({key: row[key] for key in [*everyday_rows.ATTRIBUTES, "peer"]})}
+        if row["plan"]:
+            record["attributes"].append({"key": "account", "value": {"kvlistValue": {"values": pairs({"plan": row["plan"]})}}})
+        if row["roles"]:
+            record["attributes"].append({"key": "roles", "value": {"arrayValue": {"values": [{"stringValue": it} for it in row["roles"]]}}})
         if table == "logs":
             record |= {"timeUnixNano": str(row["time"]), "severityNumber": LEVELS.get(row["level"], 0)}
             record |= {} if row["body"] is None else {"body": {"stringValue": row["body"]}}

@@ -17,6 +17,8 @@ column = lambda name: Written(name, name, name)
 attribute = lambda key: Written(f"attributes.{key}", f"attributes['{key}']", f'"{key}"')
 POD, RESOURCE_ZONE = Written("resource.pod", "resource['pod']", "pod"), Written("resource.zone", "resource['zone']", "resource_zone")
 
+PLAN = Written("account.plan", "member_text(attributes, 'account.plan')", "plan")
+
 in_sql = lambda text: "'" + text.replace("'", "''") + "'"
 in_search = lambda text: '"' + text.replace("\\", "\\\\").replace('"', '\\"') + '"'
 
@@ -35,6 +37,23 @@ def equals(field, value):
     return Written(f"{field.search}:{in_search(value)}", f"{field.sql} = {in_sql(value)}", f"{field.reference} = {in_sql(value)}")
 
 
+def has_role(role: str) -> Written:
+    return Written(f"roles:{role}", f"has_member(attributes, 'roles', '=', '{role}')", f"list_contains(roles, '{role}')")
+
+
+def in_subnet(second: int) -> Written:
+    subnet = f"10.{second}.0.0/16"
+    return Written(f"peer:{subnet}", f"in_subnet(attributes['peer'], '{subnet}')", f"peer LIKE '10.{second}.%'")
+
+
+def anywhere(table: str, value: str) -> Written:
+    """The rows whose text, or one of whose values, is just this word."""
+    text, regex = "body" if table == "logs" else "name", f"^{value}$"
+    tests = [f"regexp_like({text}, '{regex}')", *(f"has_member({map}, '*', '~', '{regex}')" for map in ["attributes", "resource"])]
+    texts = ", ".join(f'"{name}"' for name in [text, *everyday_rows.ATTRIBUTES, "plan", "resource_zone"])
+    return Written(f"*:/{regex}/", f"({' OR '.join(tests)})", f"list_contains(list_concat([{texts}], roles), '{value}')")
+
+
 def joined(operator, parts):
     return Written(*(f"({f' {operator} '.join(texts)})" for texts in zip(*parts)))
 
@@ -49,7 +68,7 @@ class Filters:
 
     def fields(self, table):
         own = [column("level")] * 2 if table == "logs" else [column("name"), column("status")]
-        return [*own, column("service"), column("service"), column("host"), POD, RESOURCE_ZONE, *map(attribute, ["route", "code", "zone"])]
+        return [*own, column("service"), column("service"), column("host"), POD, RESOURCE_ZONE, PLAN, *map(attribute, ["route", "code", "zone"])]
 
     def window(self):
         """Most bounds are whole periods, so that no rows are read at the edges."""
@@ -78,7 +97,7 @@ class Filters:
         if table == "spans" and rng.random() < 0.2:
             least = rng.choice([row["duration_ns"], 10**6, 10**8, 25 * 10**7])
             return Written(f"duration>={least}ns", f"duration_ns >= {least}", f"duration_ns >= {least}")
-        match rng.randrange(10):
+        match rng.randrange(13):
             case 0:
                 # As the web UI tests a field that may be in either map.
                 zone = rng.choice(["east", "west", "north"])
@@ -89,6 +108,12 @@ class Filters:
             case 2:
                 field = attribute(rng.choice(everyday_rows.ATTRIBUTES))
                 return Written(f"{field.search}:*", f"{field.sql} IS NOT NULL", f"{field.reference} IS NOT NULL")
+            case 3:
+                return has_role(rng.choice(row["roles"] or ["admin"]))
+            case 4:
+                return in_subnet(rng.randrange(4))
+            case 5:
+                return anywhere(table, rng.choice(["gold", "east", "admin", "none"]))
         value = lambda field: row[field.reference.strip('"')]
         field = rng.choice([field for field in [*self.fields(table), attribute("user")] if value(field)])
         return equals(field, value(field))

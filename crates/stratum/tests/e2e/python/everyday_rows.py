@@ -15,7 +15,9 @@ import pyarrow
 
 SECOND = 10**9
 ATTRIBUTES = ["route", "code", "user", "zone"]
-TEXTS = [(name, pyarrow.string()) for name in ["service", "host", "pod", "resource_zone", *ATTRIBUTES]]
+# `plan` is sent as a member of the map `account`, and `roles` as a list.
+TEXTS = [(name, pyarrow.string()) for name in ["service", "host", "pod", "resource_zone", *ATTRIBUTES, "plan", "peer"]]
+TEXTS += [("roles", pyarrow.list_(pyarrow.string()))]
 SCHEMAS = {
     # `searched` is the body as the reference searches it.
     "logs": pyarrow.schema([("time", pyarrow.int64()), *TEXTS, *((name, pyarrow.string()) for name in ["level", "body", "searched"])]),
@@ -76,6 +78,9 @@ def labels(rng, service):
         "code": maybe(0.5, rng.choice(["200", "200", "200", "404", "500", "503", "none"])),
         "user": maybe(0.3, f"u{rng.randrange(50_000)}"),
         "zone": maybe(0.1, rng.choice(["east", "north"])),
+        "plan": maybe(0.2, rng.choice(["gold", "free", 'a "b"'])),
+        "roles": maybe(0.1, rng.sample(["admin", "member", "gold"], rng.randrange(1, 4))),
+        "peer": maybe(0.05, f"10.{rng.randrange(4)}.0.{rng.randrange(200)}"),
     }
 
 
