@@ -28,24 +28,30 @@
 //! | `freezes` | notices that this machine's clocks have all stood still |
 //! | `running_time` | a stopwatch in the lease, which no step of a clock moves |
 //! | `world` | all that the catalog needs from outside, as traits |
+//! | `checksummed` | control objects that can tell that they are damaged |
 //! | `identity` | tells one store from two in the same place |
 //! | `provenance` | tells the objects of this history from those of another |
 //! | `rebuild` | checkpoints, and which files are live if the ledger is lost |
 //! | `leader` | decides, writes, feeds and collects |
 //! | `election` | who may lead |
+//! | `image` | the catalog at one version, as a new ledger begins with it |
+//! | `backup` | copies one snapshot to another place, and makes a store of that |
 //! | `node` | finds the leader, follows it, stands in when it is gone, and judges its own health |
 //! | `system` | the real world: SlateDB, the store, HTTP |
 //! | `recover` | writes a lost catalog anew |
 //! | `catalog` | the public handle |
 //! | `simulation` | a world of faults drawn from a seed, which checks the invariants |
 
+mod backup;
 mod catalog;
+mod checksummed;
 mod config;
 mod election;
 mod error;
 mod freezes;
 mod gaps;
 mod identity;
+mod image;
 mod leader;
 mod node;
 mod protocol;
@@ -61,6 +67,7 @@ mod system;
 mod watched;
 mod world;
 
+pub use backup::{Backup, BackupProgress, FileCopier, back_up};
 pub use catalog::{
     Catalog, Claim, Clock, CommitOutcome, Committed, Holder, Now, Status, SwapOutcome,
 };

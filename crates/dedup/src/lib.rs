@@ -34,8 +34,8 @@ pub use holds::{HOLD_LIFETIME_MAX, Holds};
 pub use id::{Id, IdKind};
 pub use identity::{Identity, IdentityBuilder, Part, Shape, TooManyIds, line::strip_line};
 pub use index::{
-    Archiver, IdIndex, Lookup, Manifest, NextPack, Now, Pack, SegmentName, SegmentStore,
-    Unavailable, Update,
+    Archiver, IdExport, IdIndex, IdObject, Lookup, Manifest, NextPack, Now, Pack, SegmentName,
+    SegmentStore, Unavailable, Update,
 };
 pub use matches::Match;
 pub use receipt::{Notes, Receipt};

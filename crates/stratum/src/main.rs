@@ -23,7 +23,7 @@ use tracing_subscriber::{
     util::SubscriberInitExt,
 };
 
-use self::commands::{key, recover, retention, upgrade, verify};
+use self::commands::{backup, key, recover, retention, upgrade, verify};
 
 /// A store for logs and traces that lives in an object-storage bucket.
 #[derive(Parser)]
@@ -36,6 +36,9 @@ enum Command {
     Retention(retention::Args),
     /// Checks every live file of a store against the catalog and its checksums.
     Verify(verify::Args),
+    /// Copies one snapshot of a store, which may be running, to a place that `serve` can open. Run
+    /// again, it copies only what has changed.
+    Backup(backup::Args),
     /// Rebuilds a lost, damaged or outdated catalog from the rest of the store.
     Recover(recover::Args),
     /// Once every node is of this release, lets the store use what earlier ones cannot read.
@@ -84,6 +87,10 @@ fn main() -> ExitCode {
         Command::Upgrade(args) => {
             log_errors();
             upgrade::run(args)
+        }
+        Command::Backup(args) => {
+            log_errors();
+            backup::run(args)
         }
         Command::Recover(args) => {
             log_errors();

@@ -13,9 +13,10 @@ use super::{
     writing::{ATTEMPT_TIMEOUT, DEADLINE},
 };
 use crate::{
+    backup,
     config::Config,
     error::{CatalogError, Result},
-    leader::{self, Surroundings},
+    leader::Surroundings,
     node::{self, Contact, Heard, Link, Wanted},
     settings::Settings,
     state::{Level, Revision, Snapshot},
@@ -96,7 +97,7 @@ impl Catalog {
         let mut attempts = 1;
         loop {
             // A leader's compactor may replace a table while it is read.
-            match leader::inspect(&bucket).await {
+            match backup::inspect(&bucket).await {
                 Err(error) if error.is_retryable() && attempts < INSPECTIONS_MAX => attempts += 1,
                 state => return Ok(state?.snapshot()),
             }

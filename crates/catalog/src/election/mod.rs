@@ -6,6 +6,7 @@
 mod complaint;
 mod conditions;
 mod elector;
+mod exclusive;
 mod lease;
 mod lock;
 mod renewal;
@@ -13,6 +14,7 @@ mod renewal;
 pub use complaint::{PERIOD as COMPLAINT_PERIOD, complain, hear_complaint};
 pub use conditions::until_ignored as until_conditions_are_ignored;
 pub use elector::{Claim, Elector, Found};
+pub use exclusive::exclusively;
 pub use lease::{look_for_freeze, read_date, was_written_between};
 
 use crate::{leader::Surroundings, world::Bucket};

@@ -32,12 +32,13 @@ use std::{
 
 use futures::future::{Either, join_all, select_ok};
 use parking_lot::Mutex;
-use stratum_model::{Entry, Kind, Nanos, ObjectName, Version, checksum};
+use stratum_model::{Entry, Kind, Nanos, ObjectName, Version};
 use stratum_wire::message;
 use tokio::time::{sleep, timeout};
 
 use super::{epochs::Epochs, surroundings::Surroundings};
 use crate::{
+    checksummed,
     error::{CatalogError, Result},
     protocol::Operation,
     provenance::{Epoch, Loss},
@@ -52,8 +53,6 @@ const FOLDER: &str = "commits";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const ATTEMPTS_MAX: u32 = 6;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// Bytes can be damaged on their way, too.
-const READS_MAX: usize = 3;
 /// Half a minute of flushes, or 16 kB of a copy. Compaction takes them within ten seconds.
 const FILES_MAX: usize = if cfg!(test) { 8 } else { 512 };
 /// Of a copy. A checkpoint comes every few minutes, and has all.
@@ -137,6 +136,11 @@ pub struct CopyName {
 message!(CopyName { 1 version, 2 epoch });
 
 impl CopyName {
+    pub fn of(head: &Head) -> Self {
+        let Head { version, epoch, .. } = *head;
+        Self { version, epoch }
+    }
+
     /// Lowest first.
     pub async fn list(bucket: &dyn Bucket) -> Result<Vec<Self>> {
         let paths = bucket.list(FOLDER).await?;
@@ -165,9 +169,7 @@ impl CopyName {
     }
 
     pub async fn write(self, bucket: &dyn Bucket, copy: &CommitCopy) -> Result<()> {
-        let (path, mut bytes) = (self.path(), stratum_wire::encode(copy));
-        bytes.extend(checksum(&bytes).to_le_bytes());
-        let bytes = bytes::Bytes::from(bytes);
+        let (path, bytes) = (self.path(), checksummed::seal(stratum_wire::encode(copy)));
         let write = || bucket.write(&path, bytes.clone(), Condition::Always);
         with_retries("copying a commit", bytes.len(), write)
             .await
@@ -176,19 +178,7 @@ impl CopyName {
 
     /// `None` if it is damaged.
     pub async fn read(self, bucket: &dyn Bucket) -> Result<Option<CommitCopy>> {
-        let path = self.path();
-        for _ in 0..READS_MAX {
-            let gone = || CatalogError::unavailable(format!("{path} was replaced meanwhile"));
-            let (bytes, _) = bucket.read(&path).await?.ok_or_else(gone)?;
-            let parts = bytes.split_last_chunk();
-            if let Some((rest, _)) = parts.filter(|it| checksum(it.0).to_le_bytes() == *it.1) {
-                let copy = stratum_wire::decode(rest);
-                return copy
-                    .map_err(|it| CatalogError::undecodable(&path, it))
-                    .map(Some);
-            }
-        }
-        Ok(None)
+        checksummed::read(bucket, &self.path()).await
     }
 }
 

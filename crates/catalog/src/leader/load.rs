@@ -24,6 +24,7 @@ use super::{
 use crate::{
     error::{CatalogError, Result},
     identity,
+    provenance::Provenance,
     rebuild::{Checkpoint, Saved},
     state::{ClusterClock, DISAGREEMENT_MIN, Head, Position, State},
     world::{Bucket, Ledger},
@@ -86,25 +87,36 @@ pub async fn load(
     Ok((state, epochs, witnesses.copies, witnesses.checkpoint))
 }
 
-/// The same, for a process that writes nothing, whether or not a node leads.
-pub async fn inspect(bucket: &dyn Bucket) -> Result<State> {
+/// One view of the ledger, and what has been read from it.
+pub struct Inspection {
+    pub ledger: Arc<dyn Ledger>,
+    pub state: State,
+    pub history: Provenance,
+}
+
+/// As [`load`], for a process that writes nothing, whether or not a node leads.
+pub async fn inspect(bucket: &dyn Bucket, known: Known) -> Result<Inspection> {
     // First, since a leader may go on meanwhile.
-    let witnesses = Witnesses::find(bucket, Version(0), false).await?;
+    let witnesses = Witnesses::find(bucket, Version(0), known.is_recent).await?;
     let unled = || CatalogError::Unusable("no node has led it yet".into());
     check_not_lost(bucket, Version(0)).await?;
     if !bucket.has_ledger().await? {
         return Err(unled());
     }
-    let ledger = &*bucket.read_ledger().await?;
+    let ledger = bucket.read_ledger().await?;
     let Some(head) = ledger.get(&rows::HEAD_KEY).await? else {
         check_new(bucket, Version(0)).await?;
         return Err(unled());
     };
     let head: Arc<Head> = Arc::new(rows::decode(&head)?);
-    let epochs = Epochs::read(ledger, head.version, 0).await?;
-    let state = read(ledger, None, head).await?;
-    check(&state, state.head(), &epochs, &Known::default(), &witnesses)?;
-    Ok(state)
+    let epochs = Epochs::read(&*ledger, head.version, 0).await?;
+    let state = read(&*ledger, known.state.clone(), head.clone()).await?;
+    check(&state, &head, &epochs, &known, &witnesses)?;
+    Ok(Inspection {
+        ledger,
+        state,
+        history: epochs.provenance(head.version),
+    })
 }
 
 /// What the bucket says of the catalog, outside `catalog/`.

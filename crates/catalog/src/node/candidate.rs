@@ -21,9 +21,10 @@ use super::{
     link::{Link, PING_TIMEOUT, Target},
 };
 use crate::{
+    backup::{self, Restorer},
     election::{self, Claim, Elector, Found},
     error::Result,
-    leader::{self, Leadership, room},
+    leader::{self, Leadership, Surroundings, room},
     protocol::{Node, Reply, Request},
 };
 
@@ -311,11 +312,26 @@ async fn run_term(link: Arc<Link>, leadership: Arc<Leadership>) -> Result<()> {
         metrics::gauge!("stratum_catalog_leader").set(1);
         metrics::counter!("stratum_catalog_terms_total").increment(1);
     };
-    match leader::lead(link.around.clone(), leadership, was_following, announce).await {
+    let term = async {
+        restore_if_cold(&link.around, &leadership).await?;
+        leader::lead(link.around.clone(), leadership, was_following, announce).await
+    };
+    match term.await {
         Err(error) if error.is_retryable() => {
             tracing::warn!(%error, "cannot go on leading");
             Ok(())
         }
         result => result,
     }
+}
+
+/// Only a node that has seen no catalog can have been started on a backup. A failure ends the leadership.
+async fn restore_if_cold(around: &Surroundings, leadership: &Arc<Leadership>) -> Result<()> {
+    if around.is_new_store || around.replica.get().is_some() {
+        return Ok(());
+    }
+    let restore = backup::restore(around, leadership, Restorer::Node);
+    let restored = leadership.ended.run_until_cancelled(restore).await;
+    let restored = restored.unwrap_or(Ok(()));
+    restored.inspect_err(|_| leadership.ended.cancel())
 }

@@ -15,10 +15,11 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use stratum_dedup::{Ids, Manifest};
-use stratum_model::{Entry, Kind, Nanos, ObjectName, Version, checksum};
+use stratum_model::{Entry, Kind, Nanos, ObjectName, Version};
 use stratum_wire::{Message, message};
 
 use crate::{
+    checksummed,
     error::{CatalogError, Result},
     provenance::{Epoch, Provenance},
     settings::Settings,
@@ -89,10 +90,7 @@ message!(Checkpoint {
 
 impl Checkpoint {
     pub fn decode(bytes: &[u8]) -> stratum_wire::Result<Self> {
-        let sound = bytes
-            .split_last_chunk()
-            .filter(|(rest, sum)| checksum(rest).to_le_bytes() == **sum);
-        match sound.and_then(|(rest, _)| rest.split_first()) {
+        match checksummed::unseal(bytes).and_then(<[u8]>::split_first) {
             Some((&FORMAT, message)) => stratum_wire::decode(message),
             Some(_) => Err(stratum_wire::Error::TooNew("format")),
             None => Err(stratum_wire::Error::Malformed(
@@ -108,7 +106,7 @@ impl Checkpoint {
         (segments, ids): (&Manifest, Vec<Ids>),
         settings: Settings,
         history: Provenance,
-    ) -> Vec<u8> {
+    ) -> Bytes {
         let head = state.head();
         let commit_floor = head.timeline.commit_floor;
         let mut bytes = vec![FORMAT];
@@ -143,8 +141,7 @@ impl Checkpoint {
             ..Self::default()
         };
         rest.put_fields(&mut bytes);
-        bytes.extend(checksum(&bytes).to_le_bytes());
-        bytes
+        checksummed::seal(bytes)
     }
 
     /// `None` for a path that is not a checkpoint's.
@@ -215,7 +212,7 @@ impl Checkpoint {
         settings: Settings,
         history: Provenance,
     ) -> Result<()> {
-        let bytes = Bytes::from(Self::encode(state, ids, settings, history).await);
+        let bytes = Self::encode(state, ids, settings, history).await;
         let paths = FOLDERS.map(|folder| path(folder, state.version()));
         for path in &paths {
             bucket.write(path, bytes.clone(), Condition::Always).await?;

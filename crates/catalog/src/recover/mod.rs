@@ -1,7 +1,7 @@
 //! Writes a new catalog in place of one that is lost, damaged or out of date. It reads nothing of
 //! the old one.
 //!
-//! 1. Take the lead, as a node would, and hold it to the end.
+//! 1. Take the lead, as a node would, and hold it to the end. If the store is a backup, restore that.
 //! 2. Work out the live files and the stored ids, from the newest checkpoint and the uploads since
 //!    (`rebuild`). If that leaves a doubt, stop, unless told to go on. Nothing has changed so far.
 //! 3. Files that repeat some rows of another are written again without them.
@@ -32,10 +32,8 @@ mod valid_ids;
 use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
-use itertools::Itertools;
 use stratum_dedup::{Ids, Manifest, Pack};
 use stratum_model::{Nanos, Version};
-use stratum_net::Peers;
 use stratum_store::Store;
 use tokio::time::sleep;
 
@@ -49,26 +47,22 @@ use self::{
     surviving::SurvivingObjects,
 };
 use crate::{
-    config::Config,
-    election::{self, Claim, Elector, Found},
+    backup::{self, Restorer},
+    election,
     error::{CatalogError, Result},
-    leader::{CommitCopy, CopyName, Leadership, Surroundings, UNKNOWN_PATH, rows},
-    provenance::{Baseline, Provenance},
+    image::Image,
+    leader::{CommitCopy, CopyName, Leadership, Surroundings, UNKNOWN_PATH},
+    provenance::Provenance,
     rebuild::{Checkpoint, Markers},
-    settings::Settings,
-    state::{Position, Record, State, microseconds},
-    system::{ClusterManifest, Process, StoreBucket},
-    world::{Batch, Bucket, Ledger},
+    state::{State, microseconds},
+    system::{self, ClusterManifest},
+    world::Bucket,
 };
 
-/// A lease that is still held after this long is being renewed.
-const LEASE_WAIT: Duration = Duration::from_secs(8);
-const LOOK_PERIOD: Duration = Duration::from_millis(200);
 /// How long it waits for the bucket's clock to pass the versions of an earlier recovery.
 const CLOCK_WAIT_MAX: Duration = Duration::from_secs(3);
 /// How far versions must be ahead of the time to skip by chance, and how far they then skip at most.
 const SKIPS: Range<u64> = 60_000_000..1 << 40;
-const RECORDS_PER_WRITE: usize = 50_000;
 
 /// Fails if a node leads the store.
 pub async fn recover(
@@ -77,15 +71,7 @@ pub async fn recover(
     in_doubt: InDoubt,
     progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<Recovery> {
-    let around = Surroundings {
-        host: Arc::new(Process::new(Peers::new(""))),
-        bucket: Arc::new(StoreBucket::new(store)),
-        replica: Arc::default(),
-        config: Arc::new(Config::default()),
-        settings: Settings::default(),
-        is_new_store: false,
-    };
-    recover_in(around, files, in_doubt, progress).await
+    recover_in(system::command_on(store), files, in_doubt, progress).await
 }
 
 pub(crate) async fn recover_in(
@@ -100,15 +86,14 @@ pub(crate) async fn recover_in(
     if manifest.is_none() && around.bucket.objects().try_next().await?.is_none() {
         return Err(CatalogError::no_store());
     }
-    let mut elector = election::elector(&around);
-    let leadership = Arc::new(take_the_lead(&around, &mut *elector).await?);
-    let work = async {
+    let around = &around;
+    let work = |leadership: Arc<Leadership>| async move {
         let bucket = &*around.bucket;
-        leadership.until_valid().await?;
+        backup::restore(around, &leadership, Restorer::Recovery).await?;
         progress(Progress::Listing);
         let mut surviving = SurvivingObjects::find(bucket, leadership.version_min).await?;
         surviving.open_files(files, in_doubt, progress).await?;
-        let mut rebuilt = Rebuilt::from(&surviving, &around, files, in_doubt).await?;
+        let mut rebuilt = Rebuilt::from(&surviving, around, files, in_doubt).await?;
         let settings = known_settings.or(surviving.settings());
         rebuilt.recovery.has_new_settings = settings.is_none();
         let settings = settings.unwrap_or_default();
@@ -118,7 +103,7 @@ pub(crate) async fn recover_in(
         let epoch = around.host.random();
         rebuilt.recovery.version = set_apart(first, now, epoch);
         let level = surviving.level(manifest.as_ref().map(ClusterManifest::level));
-        let state = rebuilt.state(&surviving, &around, settings, level, now);
+        let state = rebuilt.state(&surviving, around, settings, level, now);
         let version = state.version();
         leadership.until_valid().await?;
         // It fails if the two copies are of different stores, so the old catalog must still work.
@@ -148,7 +133,7 @@ pub(crate) async fn recover_in(
             progress(Progress::Hashing { files });
         }
         let (kept, dropped_before) = (sources.kept.clone(), surviving.dropped_before());
-        let ids = RecoveredIds::new(&around, kept, (surviving.newest, epoch), dropped_before);
+        let ids = RecoveredIds::new(around, kept, (surviving.newest, epoch), dropped_before);
         let (segments, ids) = ids.add_all(&sources, &rebuilt.flushed, files).await?;
         let mut segments = Arc::unwrap_or_clone(segments);
         let folded = segments.fold(bucket.id_segments(), version, around.host.random());
@@ -160,9 +145,16 @@ pub(crate) async fn recover_in(
         let baseline = Arc::new(rebuilt.baseline(&surviving, epoch, &sources.to_hash));
         let history = Provenance {
             epochs: Vec::new(),
-            baseline: baseline.clone(),
+            baseline,
         };
-        Checkpoint::save(bucket, &state, (&segments, ids.clone()), settings, history).await?;
+        Checkpoint::save(
+            bucket,
+            &state,
+            (&segments, ids.clone()),
+            settings,
+            history.clone(),
+        )
+        .await?;
         let listed: HashSet<_> = live.iter().map(|it| &it.object).collect();
         let left_out = surviving
             .present
@@ -175,7 +167,9 @@ pub(crate) async fn recover_in(
         // Its times are in the lost catalog's uptime.
         bucket.remove(UNKNOWN_PATH).await?;
         let ledger = bucket.open_ledger(now, leadership.clone()).await?;
-        write(&*ledger, &state, &baseline, (&segments, ids)).await?;
+        let image = image_of(&state, history, segments, ids);
+        image.write(&*ledger).await?;
+        ledger.close().await;
         // A recovery without checkpoints could not tell them from sound ones. A leader would sweep them.
         for segments in [&sources.forgotten, &sources.cut] {
             segments.delete(&*bucket.id_segments()).await.ok();
@@ -186,16 +180,7 @@ pub(crate) async fn recover_in(
         recovery.copying_error = copied.await.err().map(|it| it.to_string());
         Ok(recovery)
     };
-    let outcome = tokio::select! {
-        biased;
-        kept = elector.keep(&leadership) => kept.and(Err(CatalogError::unavailable(
-            "a node has taken the lead: stop every node, and run this again"
-        ))),
-        outcome = work => outcome,
-    };
-    leadership.ended.cancel();
-    elector.leave().await.ok();
-    outcome
+    election::exclusively(around, election::elector(around), work).await
 }
 
 /// Returns it, and the bucket's time. No catalog has a million versions in a second, so none that was
@@ -219,48 +204,16 @@ fn set_apart(first: Version, now: Nanos, random: u64) -> Version {
     }
 }
 
-async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Result<Leadership> {
-    let began = around.host.now();
-    loop {
-        let is_last = around.host.since(began) > LEASE_WAIT;
-        match elector.look(Claim::Free).await {
-            Ok(Found::Won(leadership)) => return Ok(*leadership),
-            Ok(Found::Holder { address, .. }) if is_last || around.bucket.folder().is_some() => {
-                return Err(CatalogError::Unusable(format!(
-                    "the node at {address} is running on it: stop every node first"
-                )));
-            }
-            Err(error) if is_last || !error.is_retryable() => return Err(error),
-            _ => sleep(LOOK_PERIOD).await,
-        }
-    }
-}
-
-async fn write(
-    ledger: &dyn Ledger,
-    state: &State,
-    baseline: &Baseline,
-    (segments, ids): (&Manifest, Vec<Ids>),
-) -> Result<()> {
-    let records = state.records_from(Position::FIRST).collect_vec();
-    for records in records.chunks(RECORDS_PER_WRITE) {
-        let row = |it: &&Record| (rows::record_key(it.position()), Some(rows::encode(*it)));
-        ledger.write(records.iter().map(row).collect()).await?;
-    }
+/// The `ids` are in no segment.
+fn image_of(state: &State, history: Provenance, segments: Manifest, ids: Vec<Ids>) -> Image {
     // As if the last versions of the gap had added them.
-    let first = state.version().0 - ids.len() as u64;
-    let packs = ids.into_iter().zip(first..).map(|(ids, version)| {
-        let pack = Pack {
-            version: Version(version),
-            ids,
-        };
-        (rows::id_pack_key(pack.version), Some(rows::encode(&pack)))
-    });
-    let mut last = Batch::from_iter(packs);
-    last.insert(rows::ID_MANIFEST_KEY, Some(rows::encode(segments)));
-    last.insert(rows::BASELINE_KEY, Some(rows::encode(baseline)));
-    last.insert(rows::HEAD_KEY, Some(rows::encode_head(state.head())));
-    ledger.write(last).await?;
-    ledger.close().await;
-    Ok(())
+    let versions = (state.version().0 - ids.len() as u64..).map(Version);
+    let packs = versions
+        .zip(ids)
+        .map(|(version, ids)| Pack { version, ids });
+    Image {
+        segments,
+        packs: packs.collect(),
+        ..Image::of(state, history)
+    }
 }

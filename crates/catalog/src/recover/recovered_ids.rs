@@ -262,27 +262,22 @@ impl RecoveredIds {
 #[cfg(test)]
 mod tests {
     use itertools::Itertools;
-    use stratum_net::Peers;
     use stratum_store::Store;
 
     use super::*;
     use crate::{
         Config,
         rebuild::{InInventory, tests::flush_with_key},
-        system::{Process, StoreBucket},
+        system::command_on,
     };
 
     fn with_little_memory() -> Surroundings {
         Surroundings {
-            host: Arc::new(Process::new(Peers::new(""))),
-            bucket: Arc::new(StoreBucket::new(Store::in_memory())),
-            replica: Arc::default(),
             config: Arc::new(Config {
                 id_memory_bytes: 64 << 10,
                 ..Config::default()
             }),
-            settings: Default::default(),
-            is_new_store: false,
+            ..command_on(Store::in_memory())
         }
     }
 

@@ -1,14 +1,17 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use itertools::Itertools;
 use stratum_dedup::IdIndex;
 use stratum_model::{DAY, Entry, ObjectName};
 
 use super::*;
 use crate::{
+    Config, Settings,
     leader::Mark,
     rebuild::{Lineages, Upload, ids_of, tests::flush_with_key},
     state::Head,
+    system::StoreBucket,
     world::Condition,
 };
 
@@ -150,17 +153,13 @@ async fn a_replaced_flush_that_is_gone_may_have_taken_ids_with_it() {
 }
 
 /// Each id goes to a segment at once.
-fn without_memory(bucket: Arc<StoreBucket>) -> Surroundings {
+fn without_memory(store: &Store) -> Surroundings {
     Surroundings {
-        host: Arc::new(Process::new(Peers::new(""))),
-        bucket,
-        replica: Arc::default(),
         config: Arc::new(Config {
             id_memory_bytes: 8,
             ..Config::default()
         }),
-        settings: Settings::default(),
-        is_new_store: false,
+        ..system::command_on(store.clone())
     }
 }
 
@@ -180,7 +179,7 @@ async fn the_segments_of_killed_attempts_raise_no_alarm() {
     (CopyName { version, epoch }.write(&*bucket, &copy).await).unwrap();
     let mut left = Vec::new();
     for attempt in 0..3 {
-        let around = without_memory(bucket.clone());
+        let around = without_memory(&store);
         let recovery = recover_in(around, &files, InDoubt::Stop, &drop).await;
         assert!(!recovery.unwrap().has_forgotten_ids, "attempt {attempt}");
         // As if it had been killed just before its checkpoint.
@@ -201,7 +200,7 @@ async fn lose_in_turn(losses: &[&[&str]]) -> (bool, Recovery) {
     let files = Flushes(vec![flush_with_key("1:a", b"key", 1)]);
     let file = &files.0[0].entry.object;
     store.put(file, Bytes::from_static(b"rows")).await.unwrap();
-    let around = without_memory(bucket.clone());
+    let around = without_memory(&store);
     let recover = async || {
         let recovery = recover_in(around.clone(), &files, InDoubt::KeepAll, &drop).await;
         recovery.unwrap()

@@ -292,7 +292,9 @@ impl SegmentStore for SimulatedBucket {
     async fn put(&self, name: SegmentName, bytes: Bytes) -> Result<(), Unavailable> {
         let put = move |universe: &Universe| {
             let earlier = universe.stored.lock().id_segments.insert(name, bytes);
-            assert!(earlier.is_none(), "{name} was used twice");
+            // A backup repeats a PUT whose reply it did not get.
+            let is_allowed = earlier.is_none() || !universe.is_judged();
+            assert!(is_allowed, "{name} was used twice");
             saw_segments(universe, &universe.stored.lock().id_segments);
         };
         self.put(None, put).await.map_err(unavailable)

@@ -25,7 +25,7 @@ const ON_COPY: usize = 10;
 const REPOINTED: usize = 15;
 
 /// Replaces all that is stored. No oracle judges what is done to it from then on.
-fn copy_store(from: &Universe, to: &Universe) {
+pub fn copy_store(from: &Universe, to: &Universe) {
     to.garbling.get_or_init(|| 0.0);
     for universe in [from, to] {
         universe.oracle.lock().has_copies = true;

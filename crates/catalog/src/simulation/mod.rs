@@ -12,6 +12,7 @@
 )]
 
 mod accidents;
+mod backups;
 mod bucket;
 mod cluster;
 mod contract;

@@ -592,6 +592,15 @@ impl Oracle {
         );
     }
 
+    pub fn live_at(&self, version: Version) -> OrdMap<ObjectName, Arc<Entry>> {
+        self.versions[&version].live.clone()
+    }
+
+    /// The newest version that is known to have been acknowledged.
+    pub fn last_acknowledged(&self) -> Version {
+        self.acknowledged.last().map(|it| it.1).unwrap_or_default()
+    }
+
     pub fn live(&self) -> OrdMap<ObjectName, Arc<Entry>> {
         self.versions
             .values()

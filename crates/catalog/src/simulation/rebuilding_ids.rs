@@ -174,18 +174,25 @@ pub fn lists(stored: &Stored) -> Vec<SegmentName> {
     listed
 }
 
+/// The ledger's head, and the ids that a new leader would have.
+pub fn load_ids(stored: &Stored) -> Option<(Head, IdIndex)> {
+    let head: Head = rows::decode(stored.ledger.get(&rows::HEAD_KEY)?).unwrap();
+    let index = index_of(stored);
+    let first = Version(index.manifest().archived_through.0 + 1);
+    let packs = rows::id_pack_key(first)..=rows::id_pack_key(head.version.max(first));
+    for (_, pack) in stored.ledger.range(packs) {
+        index.replay(rows::decode(pack).unwrap());
+    }
+    Some((head, index))
+}
+
 /// A new leader must find every id that was committed and has not expired. Returns false if it could
 /// not look them all up, since a list is lost.
 pub fn check_ledger(universe: &Universe) -> bool {
     let stored = &*universe.stored.lock();
-    let Some(head) = stored.ledger.get(&rows::HEAD_KEY) else {
+    let Some((head, index)) = load_ids(stored) else {
         return true;
     };
-    let (head, index): (Head, _) = (rows::decode(head).unwrap(), index_of(stored));
-    let versions = (index.manifest().archived_through.0 + 1..=head.version.0).map(Version);
-    for pack in versions.filter_map(|version| stored.ledger.get(&rows::id_pack_key(version))) {
-        index.replay(rows::decode(pack).unwrap());
-    }
     let evidence = &universe.oracle.lock().evidence.ids;
     let dropped_before = head.timeline.dropped_before();
     let Ok(found) = at_once(index.find(&evidence.all_committed(), dropped_before)) else {

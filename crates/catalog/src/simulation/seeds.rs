@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use tokio::time::sleep;
 
 use super::{
-    accidents,
+    accidents, backups,
     cluster::{Run, simulate},
     copies,
     faults::{self, story},
@@ -160,10 +160,23 @@ fn without_faults_ids_are_archived_before_their_files_are_deleted() {
 
 #[test]
 fn the_invariants_hold_across_recoveries_whatever_else_is_lost() {
-    let play = |seed| (seed, simulate(seed, salvage::story));
+    check_few(salvage::story, &salvage::EVENTS);
+}
+
+#[test]
+fn a_backup_is_one_snapshot_whatever_the_faults() {
+    check_few(backups::story, &backups::EVENTS);
+}
+
+/// Of a long story. Each of the `events` must happen in some run.
+fn check_few<F: Future<Output = ()> + Send + 'static>(
+    story: fn(Arc<Universe>) -> F,
+    events: &[&str],
+) {
+    let play = |seed| (seed, simulate(seed, story));
     let runs: Vec<_> = seeds_or(0..40).into_par_iter().map(play).collect();
     assert_all_passed(&runs);
-    for event in salvage::EVENTS {
+    for &event in events {
         let count = runs.iter().filter(|it| it.1.seen.contains(&event)).count();
         println!("{count} runs of {} had a {event}", runs.len());
         assert!(count > 0 || runs.len() < 40, "no run had a {event}");

@@ -48,6 +48,11 @@ impl Timeline {
         }
     }
 
+    /// For a copy of the catalog at `version`, which has nothing that was removed by then.
+    pub fn forget_before(&mut self, version: Version) {
+        (self.read_floor, self.commit_floor, self.collected) = (version, version, version);
+    }
+
     pub fn last_tick(&self) -> Option<Duration> {
         self.marks.last().map(|mark| mark.uptime)
     }

@@ -22,13 +22,15 @@ use super::{
     slate::Slate, slate_reader::SlateReader,
 };
 use crate::{
+    backup,
     error::{CatalogError, Result},
     leader::{CopyName, Mark, UNKNOWN_PATH},
     rebuild::{Checkpoint, LIVE_PATH, Markers},
     world::{Bucket, Condition, Ledger, Permit, Tag},
 };
 
-const CONTROL_FOLDERS: [&str; 9] = [
+const CONTROL_FOLDERS: [&str; 10] = [
+    backup::FOLDER,
     "catalog",
     "checkpoints",
     "cluster",
@@ -189,6 +191,7 @@ impl Bucket for StoreBucket {
                 || Markers::is_marker(path)
                 || path == LIVE_PATH
                 || CopyName::parse(path).is_some()
+                || backup::Name::parse(path).is_some()
                 || Mark::parse(path).is_some()
                 || generation::is_of_ledger(path)
                 || FIXED_PATHS.contains(&path)

@@ -231,6 +231,19 @@ impl ClusterManifest {
         Ok(())
     }
 
+    pub fn is_of_same_store(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+
+    /// Writes both copies to a backup, over any that are there.
+    pub async fn copy_to(&self, backup: &dyn Bucket) -> Result<()> {
+        for path in [&self.copy_path(), PATH] {
+            let bytes = serde_json::to_vec_pretty(self).expect("plain data always encodes");
+            backup.write(path, bytes.into(), Condition::Always).await?;
+        }
+        Ok(())
+    }
+
     fn copy_path(&self) -> String {
         format!("{}/{}.json", identity::FOLDER, self.id)
     }

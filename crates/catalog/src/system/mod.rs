@@ -28,3 +28,17 @@ pub use bucket::StoreBucket;
 pub use host::Process;
 pub use manifest::ClusterManifest;
 pub use peers::routes;
+
+use crate::leader::Surroundings;
+
+/// For a command that works on a store by itself, and calls no node.
+pub fn command_on(store: stratum_store::Store) -> Surroundings {
+    Surroundings {
+        host: std::sync::Arc::new(Process::new(stratum_net::Peers::new(""))),
+        bucket: std::sync::Arc::new(StoreBucket::new(store)),
+        replica: Default::default(),
+        config: Default::default(),
+        settings: Default::default(),
+        is_new_store: false,
+    }
+}

@@ -21,6 +21,7 @@
 
 mod archiver;
 mod cache;
+mod export;
 mod filter;
 mod listing;
 mod lists;
@@ -50,6 +51,7 @@ use tokio::sync::{Notify, oneshot};
 
 pub use self::{
     archiver::Archiver,
+    export::{IdExport, IdObject},
     manifest::{Manifest, Now},
     objects::{SegmentName, SegmentStore, Unavailable},
     validation::{Lookup, NextPack},

@@ -11,23 +11,21 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use stratum_catalog::{Catalog, Snapshot};
-use stratum_compact::check_object;
-use stratum_format::FormatError;
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Signal, TimeRange, nanos};
 use stratum_search::{format_time, parse_time};
 use stratum_store::{Store, StoreError};
-use tokio::sync::Semaphore;
 
-use super::direct;
+use super::{
+    direct,
+    sound_files::{Fetched, SoundFiles},
+};
 use crate::flags::STORE_DEFAULT;
 
 const FILES_AT_ONCE_MAX: usize = 32;
-const BYTES_AT_ONCE_MAX: u32 = 512 << 20;
-const SPOILT_REPLIES_MAX: usize = 3;
 const ROUND: Duration = Duration::from_secs(300);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(10);
 
@@ -202,22 +200,8 @@ async fn check_round(
     patience: Duration,
     progress: &mut Progress,
 ) -> (usize, Vec<Damage>, anyhow::Result<()>) {
-    let memory = Semaphore::new(BYTES_AT_ONCE_MAX as usize);
-    let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from));
-    let check = async |file: &Arc<Entry>| {
-        let _held = memory
-            .acquire_many(file.bytes.min(BYTES_AT_ONCE_MAX.into()) as u32)
-            .await?;
-        match problem_of(store, file, &cores).await {
-            Err(error) => match error.downcast_ref() {
-                Some(StoreError::Missing(_) | StoreError::Damaged(_)) => {
-                    Ok(Some(error.to_string()))
-                }
-                _ => Err(error),
-            },
-            problem => problem,
-        }
-    };
+    let sound_files = SoundFiles::new(store.clone());
+    let check = async |file: &Arc<Entry>| problem_of(store, file, &sound_files).await;
     let mut outcomes = stream::iter(files).map(check).buffered(FILES_AT_ONCE_MAX);
     let (started, mut checked, mut damages) = (Instant::now(), 0, Vec::new());
     while let Some(outcome) = outcomes.next().await {
@@ -238,37 +222,24 @@ async fn check_round(
     (checked, damages, Ok(()))
 }
 
-/// What is wrong with the bytes that the bucket holds, whatever happens to them on their way here.
 async fn problem_of(
     store: &Store,
     file: &Arc<Entry>,
-    cores: &Semaphore,
+    sound_files: &SoundFiles,
 ) -> anyhow::Result<Option<String>> {
-    for _ in 0..SPOILT_REPLIES_MAX {
-        let whole = store.get(&file.object, file.bytes).await?;
-        let (entry, reply, core) = (file.clone(), whole.clone(), cores.acquire().await?);
-        let checked = tokio::task::spawn_blocking(move || check_object(&entry, &whole)).await?;
-        drop(core);
-        match checked {
-            Ok(()) => return surplus_of(store, file).await,
-            Err(FormatError::Damaged { object, reason }) => {
-                if store.confirms_damage(&file.object, reply).await? {
-                    return Ok(Some(format!("{object} is damaged: {reason}")));
-                }
-            }
-            Err(error) => return Err(error.into()),
-        }
+    match sound_files.fetch(file).await? {
+        Fetched::Sound(..) => surplus_of(store, file).await,
+        Fetched::Unsound(problem) => Ok(Some(problem)),
     }
-    bail!(
-        "replies for {} keep being damaged on their way",
-        file.object
-    )
 }
 
 /// Queries read no further than the catalog says. Other readers of Parquet begin at the end.
 async fn surplus_of(store: &Store, file: &Entry) -> anyhow::Result<Option<String>> {
     let Entry { object, bytes, .. } = file;
-    let surplus = store.head(object).await?.bytes.saturating_sub(*bytes);
+    let surplus = match store.head(object).await {
+        Err(error @ StoreError::Missing(_)) => return Ok(Some(error.to_string())),
+        found => found?.bytes.saturating_sub(*bytes),
+    };
     Ok((surplus > 0).then(|| {
         format!(
             "{object} is damaged: its first {bytes} bytes are sound, but {surplus} more follow them"
@@ -289,7 +260,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn replies_that_were_spoilt_on_their_way_are_not_damage() {
         let bucket = Arc::new(FaultyStore::default());
-        let (store, cores) = (Store::from_object_store(bucket.clone()), Semaphore::new(1));
+        let store = Store::from_object_store(bucket.clone());
+        let sound_files = SoundFiles::new(store.clone());
         let mut rows = RowsBuilder::new(Signal::Logs);
         rows.set_origin(&Origin::default());
         rows.push_log(&Log::default());
@@ -303,7 +275,7 @@ mod tests {
         store.put(&entry.object, file.bytes).await.unwrap();
         for (spoilt, is_damaged) in [(1, false), (2, false), (3, true)] {
             bucket.inject(repeat_n(Fault::Blank, spoilt));
-            let problem = problem_of(&store, &entry, &cores).await.unwrap();
+            let problem = problem_of(&store, &entry, &sound_files).await.unwrap();
             assert_eq!(problem.is_some(), is_damaged, "{problem:?}");
         }
     }

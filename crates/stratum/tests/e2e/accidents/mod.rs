@@ -1,5 +1,6 @@
 //! Mistakes of people, clocks and buckets. None may destroy a record, or turn one away for good.
 
+mod backups;
 mod clock;
 mod conditions;
 mod copies;

@@ -1,0 +1,198 @@
+//! Copies one snapshot of a store, which may be running, to another place.
+//!
+//! Every object that a snapshot lists is immutable, and the ledger can be read at one version without
+//! disturbing its leader. So the store need not know of a backup, and is only read:
+//!
+//! 1. Take the lead of the target, which keeps out nodes and other backups.
+//! 2. Read the catalog's [`Image`]: its head, its live entries and its ids, all of one version.
+//! 3. Copy each object that it lists and the target lacks. If the store has deleted one meanwhile, go
+//!    back to step 2. What has been copied stays, so each round has less to do.
+//! 4. Write the image. That one PUT finishes the backup.
+//! 5. Delete what only earlier images listed.
+//!
+//! Invariant: the target has every data file and every id that its newest image lists. So a run can be
+//! killed at any point, and the last finished backup stays whole. It has no ledger: `restore` writes
+//! one when a node first leads there.
+
+mod contents;
+mod copying;
+mod folder;
+mod report;
+mod restore;
+mod source;
+
+use std::{sync::Arc, time::Duration};
+
+use futures::TryStreamExt;
+use stratum_dedup::{IdExport, IdObject};
+use stratum_store::Store;
+use tokio::time::sleep;
+
+use self::{contents::Contents, copying::Copying, folder::Folder};
+pub use self::{
+    folder::{FOLDER, Name},
+    report::{Backup, BackupProgress, FileCopier},
+    restore::{Restorer, restore},
+    source::inspect,
+};
+use crate::{
+    election,
+    error::{CatalogError, Result},
+    image::Image,
+    leader::{Leadership, Surroundings},
+    state::State,
+    system::{self, ClusterManifest, StoreBucket},
+    world::Bucket,
+};
+
+/// A backup that is faster than the store's writes needs a few. One that is slower never ends.
+const ROUNDS_MAX: usize = 50;
+/// In a row, without an object copied in between. The pauses add up to half a minute.
+const FAILURES_MAX: u32 = 8;
+const RETRY_PAUSE: Duration = Duration::from_millis(125);
+
+/// Backs up the `store` to `target`, which must be empty or an earlier backup of it.
+pub async fn back_up(
+    store: Store,
+    target: Store,
+    files: &dyn FileCopier,
+    progress: &(dyn Fn(BackupProgress) + Sync),
+) -> Result<Backup> {
+    let store = StoreBucket::new(store);
+    back_up_in(&store, system::command_on(target), files, progress).await
+}
+
+pub(crate) async fn back_up_in(
+    store: &dyn Bucket,
+    target: Surroundings,
+    files: &dyn FileCopier,
+    progress: &(dyn Fn(BackupProgress) + Sync),
+) -> Result<Backup> {
+    let (target, bucket) = (&target, &*target.bucket);
+    let manifest = ClusterManifest::find(store).await?;
+    let manifest = &manifest.ok_or_else(CatalogError::no_store)?;
+    // Before the lease too, since that may be a running store's.
+    check_target(bucket, manifest).await?;
+    election::exclusively(target, election::elector(target), |leadership| async move {
+        let folder = check_target(bucket, manifest).await?;
+        let mut copying = Copying {
+            files,
+            source_ids: IdExport::new(store.id_segments()),
+            target_ids: bucket.id_segments(),
+            progress,
+            contents: Contents::list(bucket).await?,
+            backup: Backup::default(),
+            missed: Default::default(),
+        };
+        let (mut state, mut failures) = (None, 0);
+        for _ in 0..ROUNDS_MAX {
+            let copied_before = copying.backup.copied_objects;
+            let round = async {
+                let image = next_image(store, bucket, &folder, &mut state).await?;
+                match copying.copy(&image).await? {
+                    Some(ids) => finish(&image, &ids, &copying, bucket, &leadership)
+                        .await
+                        .map(Some),
+                    None => Ok(None),
+                }
+            };
+            match round.await {
+                Ok(Some(backup)) => return Ok(backup),
+                Ok(None) => failures = 0,
+                Err(error) if error.is_retryable() && failures < FAILURES_MAX => {
+                    tracing::warn!(%error, "the backup is trying again");
+                    sleep(RETRY_PAUSE * (1 << failures)).await;
+                    let has_advanced = copying.backup.copied_objects > copied_before;
+                    failures = if has_advanced { 0 } else { failures + 1 };
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Err(CatalogError::unavailable(
+            "the store changes faster than it can be copied from here. The last finished backup is \
+             as it was, and the next run goes on from what this one has copied",
+        ))
+    })
+    .await
+}
+
+/// Fails unless the `target` holds nothing of Stratum's, or a backup of the store of this `manifest`.
+async fn check_target(target: &dyn Bucket, manifest: &ClusterManifest) -> Result<Folder> {
+    let refuse = |what: &str| {
+        Err(CatalogError::Unusable(format!(
+            "--to holds {what}. Nothing has been changed: back up to an empty folder or prefix"
+        )))
+    };
+    let (folder, found) = (
+        Folder::of_backup(target).await?,
+        ClusterManifest::find(target).await?,
+    );
+    let is_empty = found.is_none() && target.objects().try_next().await?.is_none();
+    if target.has_ledger().await? || folder.is_none() && !is_empty {
+        return refuse("a store, or a backup on which a node has run");
+    }
+    if found.is_some_and(|it| !it.is_of_same_store(manifest)) {
+        return refuse("the backup of another store");
+    }
+    Ok(folder.unwrap_or(Folder { names: Vec::new() }))
+}
+
+/// Reads the store's current image, and readies the `target` for its objects. `before` is what that held
+/// as the run began.
+async fn next_image(
+    store: &dyn Bucket,
+    target: &dyn Bucket,
+    before: &Folder,
+    state: &mut Option<State>,
+) -> Result<Image> {
+    let image = source::read_image(store, state).await?;
+    let number = image.head.number();
+    if let Some(newer) = before.snapshot().filter(|it| *it > number) {
+        return Err(CatalogError::Unusable(format!(
+            "--to holds snapshot {newer}, and --store ends at {number}, so it may be an old copy. \
+             Nothing has been changed: back it up to an empty folder or prefix"
+        )));
+    }
+    // The manifest is read after the image, so that its format covers that. It is written after the
+    // marker, since alone it would pass for an empty store.
+    let (manifest, _) = futures::try_join!(
+        ClusterManifest::find(store),
+        folder::write_begun(target, &image)
+    )?;
+    let manifest = manifest.ok_or_else(CatalogError::no_store)?;
+    manifest.copy_to(target).await?;
+    Ok(image)
+}
+
+/// Once the `target` has all that the `image` lists, of which `ids` are a part.
+async fn finish(
+    image: &Image,
+    ids: &[IdObject],
+    Copying {
+        contents, backup, ..
+    }: &Copying<'_>,
+    target: &dyn Bucket,
+    leadership: &Arc<Leadership>,
+) -> Result<Backup> {
+    leadership.until_seen_afresh().await;
+    let own = [
+        Name::Begun(image.head.version),
+        folder::write_snapshot(target, image).await?,
+    ];
+    let deleted_files = contents
+        .delete_files_outside(image, target, leadership)
+        .await?;
+    contents.delete_ids_outside(ids, target, leadership).await?;
+    // Last, since a restore deletes only files that some marker accounts for.
+    for name in Folder::list(target).await?.names {
+        if !own.contains(&name) {
+            leadership.until_seen_afresh().await;
+            target.remove(&name.path()).await?;
+        }
+    }
+    target.remove_unfinished(Duration::ZERO).await?;
+    Ok(Backup {
+        deleted_files,
+        ..backup.clone()
+    })
+}

@@ -1,0 +1,126 @@
+//! Makes a store of a backup, in its place. The first node to lead there does so, or `stratum recover`.
+//!
+//! 1. Delete what a run that was killed has left. A newer file would make the catalog look old.
+//! 2. Write the checkpoint and the commit's copy that a recovery would need.
+//! 3. Write the ledger, its head last.
+//! 4. Delete `backup/`.
+//!
+//! It can be killed at any step, and the next leader begins again. The outcome is what a copy of the
+//! stopped store would have been at that version, so all that is said of such copies holds for it.
+
+use std::sync::Arc;
+
+use stratum_dedup::IdExport;
+use stratum_model::{Kind, Nanos};
+
+use super::{contents::Contents, folder::Folder};
+use crate::{
+    error::{CatalogError, Result},
+    image::Image,
+    leader::{CommitCopy, CopyName, Leadership, Surroundings, rows},
+    rebuild::Checkpoint,
+    world::Bucket,
+};
+
+/// Who finds the backup.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Restorer {
+    /// It refuses a backup that is not whole.
+    Node,
+    /// It takes what there is, and then judges that like any damaged store.
+    Recovery,
+}
+
+/// Does nothing unless the store is a backup.
+pub async fn restore(
+    around: &Surroundings,
+    leadership: &Arc<Leadership>,
+    restorer: Restorer,
+) -> Result<()> {
+    let bucket = &*around.bucket;
+    let Some(folder) = Folder::of_backup(bucket).await? else {
+        return Ok(());
+    };
+    if around.config.is_visitor {
+        return Err(CatalogError::Unusable(
+            "it is a backup, which only `stratum backup` changes. To use it, start a node on it"
+                .into(),
+        ));
+    }
+    if restorer == Restorer::Recovery && folder.snapshot().is_none() {
+        return Ok(());
+    }
+    let (image, contents) = (
+        folder.read_image(bucket).await?,
+        Contents::list(bucket).await?,
+    );
+    // Such a file is of a store that has lost all else, and over which the backup was copied.
+    if !(contents.files.keys()).all(|it| folder.may_have_copied(it.began)) {
+        return Ok(());
+    }
+    let ids = IdExport::new(bucket.id_segments());
+    let ids = ids.objects(&image.segments).await;
+    let (ids, lost_list) = ids.map_err(CatalogError::unavailable)?;
+    let lost_file =
+        (image.entries()).find(|it| it.object.kind == Kind::Data && !contents.has_file(it));
+    let lost_ids = ids.iter().find(|it| !contents.copies_of(it).any(|has| has));
+    let lost_ids = lost_ids.map(|it| it.name()).or(lost_list);
+    let lost = (lost_file.map(|it| it.object.to_string())).or(lost_ids.map(|it| it.to_string()));
+    if let Some(lost) = lost.filter(|_| restorer == Restorer::Node) {
+        return Err(CatalogError::Unusable(format!(
+            "it is a backup that lacks {lost}. If it is being copied, wait until that is done. \
+             Otherwise run `stratum backup` again, or if the original is lost, `stratum recover --keep-all`"
+        )));
+    }
+
+    let now = bucket.now().await?;
+    leadership.until_ledger_may_open().await;
+    let ledger = bucket.open_ledger(now, leadership.clone()).await?;
+    let write = async {
+        // An earlier attempt has come this far, or this node has slept through another's.
+        if ledger.get(&rows::HEAD_KEY).await?.is_some() {
+            return Ok(());
+        }
+        (contents.delete_files_outside(&image, bucket, leadership)).await?;
+        if lost_list.is_none() {
+            contents
+                .delete_ids_outside(&ids, bucket, leadership)
+                .await?;
+        }
+        write_evidence(bucket, &image, around, now).await?;
+        image.write(&*ledger).await?;
+        tracing::warn!(
+            snapshot = image.head.number().0,
+            "restored a backup: this is now a store of its own, and a backup no longer"
+        );
+        Ok(())
+    };
+    let written: Result<()> = write.await;
+    ledger.close().await;
+    written?;
+    // The snapshot goes last, or the rest would pass for a backup that was never finished.
+    for name in &folder.names {
+        bucket.remove(&name.path()).await?;
+    }
+    Ok(())
+}
+
+/// What `stratum recover` works from.
+async fn write_evidence(
+    bucket: &dyn Bucket,
+    image: &Image,
+    around: &Surroundings,
+    now: Nanos,
+) -> Result<()> {
+    let Image { head, history, .. } = image;
+    let ids = image.packs.iter().map(|it| it.ids.clone()).collect();
+    let (state, ids) = (image.state(), (&image.segments, ids));
+    Checkpoint::save(bucket, &state, ids, around.settings, history.clone()).await?;
+    let copy = CommitCopy {
+        checkpoint: Some(head.version),
+        names_all_files: true,
+        epochs: history.epochs.last().copied().into_iter().collect(),
+        ..CommitCopy::of(head, around.settings, now)
+    };
+    CopyName::of(head).write(bucket, &copy).await
+}

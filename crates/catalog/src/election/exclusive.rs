@@ -1,0 +1,62 @@
+//! For a command that needs a store to itself. It takes the lead as a node would, and serves nobody.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::sleep;
+
+use super::elector::{Claim, Elector, Found};
+use crate::{
+    error::{CatalogError, Result},
+    leader::{Leadership, Surroundings},
+};
+
+/// A lease that is still held after this long is being renewed.
+const LEASE_WAIT: Duration = Duration::from_secs(8);
+const LOOK_PERIOD: Duration = Duration::from_millis(200);
+
+/// Does the `work` as the leader. Fails if another process leads, or takes over meanwhile.
+pub async fn exclusively<T, F: Future<Output = Result<T>>>(
+    around: &Surroundings,
+    mut elector: Box<dyn Elector>,
+    work: impl FnOnce(Arc<Leadership>) -> F,
+) -> Result<T> {
+    let leadership = Arc::new(take_the_lead(around, &mut *elector).await?);
+    let work = async {
+        leadership.until_valid().await?;
+        work(leadership.clone()).await
+    };
+    let outcome = tokio::select! {
+        biased;
+        kept = elector.keep(&leadership) => kept.and(Err(CatalogError::unavailable(
+            "a node has taken the lead: stop every node, and run this again"
+        ))),
+        outcome = work => outcome,
+    };
+    leadership.ended.cancel();
+    elector.leave().await.ok();
+    outcome
+}
+
+async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Result<Leadership> {
+    let began = around.host.now();
+    loop {
+        let is_last = around.host.since(began) > LEASE_WAIT;
+        match elector.look(Claim::Free).await {
+            Ok(Found::Won(leadership)) => return Ok(*leadership),
+            Ok(Found::Holder { address, .. }) if is_last || around.bucket.folder().is_some() => {
+                return Err(CatalogError::Unusable(
+                    match address == around.config.advertise {
+                        true => {
+                            "another command is writing to it: wait until that has ended".into()
+                        }
+                        false => {
+                            format!("the node at {address} is running on it: stop every node first")
+                        }
+                    },
+                ));
+            }
+            Err(error) if is_last || !error.is_retryable() => return Err(error),
+            _ => sleep(LOOK_PERIOD).await,
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! The catalog at one version, without its past: what a backup holds, and what a recovery or a
+//! restore begins a new ledger with.
+//!
+//! A new kind of row in the ledger needs a field here, and a line in [`Image::read`] and in
+//! [`Image::write`]. Backups then have it.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use stratum_dedup::{Manifest, Pack};
+use stratum_model::{Entry, Version};
+use stratum_wire::message;
+
+use crate::{
+    error::Result,
+    leader::rows,
+    provenance::Provenance,
+    state::{Head, Position, Record, State},
+    world::{Batch, Ledger},
+};
+
+const RECORDS_PER_WRITE: usize = 50_000;
+
+#[derive(Clone, Debug, Default)]
+pub struct Image {
+    /// Its floors are at its own version, since no earlier snapshot can be read from it.
+    pub head: Arc<Head>,
+    /// Only the live ones.
+    pub records: Vec<Record>,
+    pub history: Provenance,
+    /// The ids that have been archived.
+    pub segments: Manifest,
+    /// The other ids.
+    pub packs: Vec<Pack>,
+}
+message!(Image { 1 head, 2 records, 3 history, 4 segments, 5 packs });
+
+impl Image {
+    /// With no ids.
+    pub fn of(state: &State, history: Provenance) -> Self {
+        let mut head = Head::clone(state.head());
+        head.timeline.forget_before(head.version);
+        let records = state.records_from(Position::FIRST);
+        Self {
+            head: Arc::new(head),
+            records: records.filter(|it| it.removed.is_none()).cloned().collect(),
+            history,
+            ..Self::default()
+        }
+    }
+
+    /// `state` and `history` must have been read from this same view of the `ledger`.
+    pub async fn read(ledger: &dyn Ledger, state: &State, history: Provenance) -> Result<Self> {
+        let segments = ledger.get(&rows::ID_MANIFEST_KEY).await?;
+        let segments: Manifest = rows::decode(&segments.unwrap_or_default())?;
+        let first = Version(segments.archived_through.0.saturating_add(1));
+        let packs = ledger.scan(rows::id_pack_key(first)).await?;
+        let packs = packs.and_then(async |row| rows::decode::<Pack>(&row));
+        Ok(Self {
+            segments,
+            packs: packs.try_collect().await?,
+            ..Self::of(state, history)
+        })
+    }
+
+    /// The head comes last, and nodes refuse a ledger without one. So this can be cut short.
+    pub async fn write(&self, ledger: &dyn Ledger) -> Result<()> {
+        for records in self.records.chunks(RECORDS_PER_WRITE) {
+            let row = |it: &Record| (rows::record_key(it.position()), Some(rows::encode(it)));
+            ledger.write(records.iter().map(row).collect()).await?;
+        }
+        let Provenance { epochs, baseline } = &self.history;
+        let packs = (self.packs.iter()).map(|it| (rows::id_pack_key(it.version), rows::encode(it)));
+        let epochs = (epochs.iter()).map(|it| (rows::epoch_key(it.first, it.id), rows::encode(it)));
+        let single_rows = [
+            (rows::ID_MANIFEST_KEY, rows::encode(&self.segments)),
+            (rows::BASELINE_KEY, rows::encode(&**baseline)),
+            (rows::HEAD_KEY, rows::encode_head(&self.head)),
+        ];
+        let last = packs.chain(epochs).chain(single_rows);
+        let last: Batch = last.map(|(key, value)| (key, Some(value))).collect();
+        ledger.write(last).await
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &Arc<Entry>> {
+        self.records.iter().map(|it| &it.entry)
+    }
+
+    pub fn state(&self) -> State {
+        let mut state = State::default();
+        for record in &self.records {
+            state.apply(record.clone());
+        }
+        state.seal(self.head.clone());
+        state
+    }
+}

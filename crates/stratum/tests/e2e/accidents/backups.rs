@@ -1,0 +1,343 @@
+//! `stratum backup`: the copy is one snapshot, which is served as it is, whatever happened meanwhile.
+
+use std::{
+    cell::{Cell, RefCell},
+    path::Path,
+    process::Stdio,
+};
+
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
+use serde_json::json;
+use stratum_lab::{
+    client::{Export, Fleet},
+    cluster::{Cluster, Store},
+    s3::{self, Faults},
+};
+use tokio::process::Command;
+
+use super::{
+    Objects, copy_of, data_files, lose_all, put_all,
+    salvage::{census, holding, recover, run, without},
+    stop, store_batch,
+};
+use crate::bed::{BINARY, Bed, eventually, forgetful_node, node};
+use crate::operation::starting::check_refusal;
+use crate::records::{CENSUS, attributes, census_of, log, logs_of, now};
+
+const UNMERGING: &str = "ingest,query,catalog";
+const WRITERS: usize = 3;
+const BATCH_LOGS: u64 = 10;
+
+/// `stratum backup` from the store of the `source`, where any `s3://` is in the bucket of `bed`.
+fn backup_command(source: &Cluster, to: &str, bed: &Bed) -> Command {
+    let mut command = Command::from(source.nodes[0].command("backup"));
+    command.envs(s3::client_env(&bed.endpoint()));
+    command.args(["--to", to]).kill_on_drop(true);
+    command
+}
+
+async fn try_to_back_up(source: &Cluster, to: &str, bed: &Bed) -> (i32, String) {
+    let output = backup_command(source, to, bed).output().await.unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat());
+    (output.status.code().unwrap(), said.unwrap())
+}
+
+async fn back_up(source: &Cluster, to: &str, bed: &Bed) -> String {
+    let (code, said) = try_to_back_up(source, to, bed).await;
+    assert_eq!(code, 0, "{said}");
+    said
+}
+
+fn url_of(bed: &Bed) -> String {
+    Store::s3(bed.endpoint()).url
+}
+
+async fn folder_cluster(folder: &Path, roles: &str, nodes: usize) -> Cluster {
+    let nodes = (0..nodes).map(|_| forgetful_node(roles));
+    let cluster = Cluster::start(BINARY, Store::folder(folder), nodes).await;
+    cluster.unwrap()
+}
+
+/// Each writer sends its batches one after another, so a snapshot has a prefix of each's.
+#[derive(Default)]
+struct Load {
+    sent: RefCell<Vec<Export>>,
+    acknowledged: [Cell<u64>; WRITERS],
+    is_over: Cell<bool>,
+}
+
+impl Load {
+    /// The first writer's logs state no time, so only their stored ids tell a retry.
+    async fn write(&self, writer: usize, fleet: &Fleet) {
+        let acknowledged = &self.acknowledged[writer];
+        while !self.is_over.get() {
+            let numbers = acknowledged.get()..acknowledged.get() + BATCH_LOGS;
+            let record = |number: u64| LogRecord {
+                attributes: attributes(&[("log.record.uid", &format!("{writer}-{number}"))]),
+                ..log(if writer == 0 { 0 } else { now() }, &number.to_string())
+            };
+            let export = logs_of(&writer.to_string(), numbers.clone().map(record));
+            self.sent.borrow_mut().push(export.clone());
+            fleet.send(&export).await.unwrap();
+            acknowledged.set(numbers.end);
+        }
+    }
+
+    fn counts(&self) -> [u64; WRITERS] {
+        self.acknowledged.each_ref().map(Cell::get)
+    }
+
+    async fn until_more_is_stored(&self) {
+        let before = self.counts();
+        let has_grown =
+            |now: &[u64; WRITERS]| now.iter().zip(before).all(|(now, it)| *now > it + 50);
+        eventually("more is stored", async || self.counts(), has_grown).await;
+    }
+}
+
+/// How many logs of each writer it has, which must be that writer's first batches, once each.
+async fn prefixes(cluster: &Cluster) -> [u64; WRITERS] {
+    let mut counts = [0; WRITERS];
+    for (writer, count) in counts.iter_mut().enumerate() {
+        let sql = format!("{CENSUS} WHERE service = '{writer}'");
+        let rows = json!(cluster.fleet("query").sql(&sql).await.unwrap().rows);
+        *count = rows[0][0].as_u64().unwrap();
+        assert_eq!((&rows, *count % BATCH_LOGS), (&census_of(*count), 0));
+    }
+    counts
+}
+
+/// It has what the `report` of a backup says, and all that was `promised`. Sent again, nothing is doubled.
+async fn check_is_snapshot(cluster: &Cluster, report: &str, promised: [u64; WRITERS], load: &Load) {
+    let found = prefixes(cluster).await;
+    let records = format!(": {} records", found.iter().sum::<u64>());
+    assert!(report.contains(&records), "{found:?} {report}");
+    assert!(found.iter().zip(promised).all(|(found, it)| *found >= it));
+    let (sent, fleet) = (load.sent.borrow().clone(), cluster.fleet("ingest"));
+    for exports in sent.chunks(64) {
+        let sends = exports
+            .iter()
+            .map(|it| fleet.retry(|client| client.send(it)));
+        futures::future::try_join_all(sends).await.unwrap();
+    }
+    assert_eq!(prefixes(cluster).await, load.counts());
+}
+
+/// Starts a backup that cannot finish, and kills it once it has copied a data file.
+async fn kill_a_backup(source: &Cluster, target: &Bed) {
+    let unfinishable = Faults {
+        errors: 1.0,
+        path_contains: ".snapshot".into(),
+        ..Faults::default()
+    };
+    target.bucket.set_faults(&unfinishable).await.unwrap();
+    let before = data_files(target).await;
+    let mut command = backup_command(source, &url_of(target), target);
+    let mut backup = command.stderr(Stdio::null()).spawn().unwrap();
+    let has_more = |files: &Vec<_>| files.iter().any(|it| !before.contains(it));
+    eventually("it copies", async || data_files(target).await, has_more).await;
+    backup.kill().await.unwrap();
+    target.bucket.set_faults(&Faults::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_backup_under_load_and_faults_is_one_snapshot_and_knows_its_retries() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut source = folder_cluster(&dir.path().join("store"), "all", 2).await;
+    let mut target = Bed::stopped([forgetful_node("all"), forgetful_node("all")]);
+    let (load, fleet, to) = (Load::default(), source.fleet("ingest"), url_of(&target));
+    let story = async {
+        load.until_more_is_stored().await;
+        kill_a_backup(&source, &target).await;
+        // Until the store has merged and deleted files that an earlier run copied, and archived ids.
+        let (promised, report) = loop {
+            let leader = eventually(
+                "a node leads",
+                async || source.leader().await,
+                Option::is_some,
+            );
+            let leader = leader.await.unwrap();
+            let promised = load.counts();
+            let mut command = backup_command(&source, &to, &target);
+            let restart = async {
+                source.nodes[leader].kill();
+                source.start_stopped().await.unwrap();
+            };
+            let (output, ()) = tokio::join!(command.output(), restart);
+            let output = output.unwrap();
+            assert!(output.status.success(), "{output:?}");
+            let report = String::from_utf8(output.stdout).unwrap();
+            let has_ids = !copy_of(&target, "ids/").await.is_empty();
+            if has_ids && !report.contains("deleted 0 files") {
+                break (promised, report);
+            }
+            // A leader first collects some seconds into its term.
+            let checkpoints = async || std::fs::read_dir(dir.path().join("store/ids")).is_ok();
+            eventually("ids are archived", checkpoints, |it| *it).await;
+            load.until_more_is_stored().await;
+        };
+        load.until_more_is_stored().await;
+        kill_a_backup(&source, &target).await;
+        load.is_over.set(true);
+        (promised, report)
+    };
+    let writers = futures::future::join_all((0..WRITERS).map(|it| load.write(it, &fleet)));
+    let ((promised, report), _) = tokio::join!(story, writers);
+    drop(source);
+
+    let back = dir.path().join("back");
+    let again = back_up(&target.cluster, back.to_str().unwrap(), &target).await;
+    let snapshot = report.split(':').next().unwrap();
+    assert!(again.contains(snapshot), "{report} {again}");
+    target.cluster.start_stopped().await.unwrap();
+    let back = folder_cluster(&back, "all", 1).await;
+    tokio::join!(
+        check_is_snapshot(&target.cluster, &report, promised, &load),
+        check_is_snapshot(&back, &report, promised, &load)
+    );
+}
+
+/// A running store of two batches, and the URL and the objects of its backup.
+async fn store_and_backup() -> (Bed, &'static str, Objects) {
+    let (bed, to) = (
+        Bed::start([node(UNMERGING)]).await,
+        "s3://stratum/store/copy",
+    );
+    store_batch(&bed, 0).await;
+    store_batch(&bed, 1).await;
+    let said = back_up(&bed.cluster, to, &bed).await;
+    assert!(
+        said.contains("20 records") && said.contains("Copied 2 objects"),
+        "{said}"
+    );
+    let backup = backup_in(&bed).await;
+    (bed, to, backup)
+}
+
+async fn backup_in(bed: &Bed) -> Objects {
+    let objects = copy_of(bed, "copy/").await.into_iter();
+    (objects.map(|(path, bytes)| (path["copy/".len()..].to_owned(), bytes))).collect()
+}
+
+fn first_file(objects: &Objects) -> String {
+    let mut paths = objects.keys();
+    paths.find(|it| it.starts_with("data/")).unwrap().clone()
+}
+
+#[tokio::test]
+async fn a_second_run_copies_only_what_is_new_and_every_command_understands_the_backup() {
+    let (bed, to, _) = store_and_backup().await;
+    store_batch(&bed, 2).await;
+    let said = back_up(&bed.cluster, to, &bed).await;
+    assert!(
+        said.contains("30 records") && said.contains("Copied 1 objects"),
+        "{said}"
+    );
+
+    let copy = holding(&backup_in(&bed).await).await;
+    let (code, said) = run(&copy, "verify", &[]).await;
+    assert!(code == 0 && said.contains("3 data files"), "{said}");
+    let (code, said) = run(&copy, "retention", &["99d"]).await;
+    assert!(code != 0 && said.contains("it is a backup"), "{said}");
+    assert!(!recover(&copy).await.contains("forgotten"));
+    assert_eq!(census(copy).await, census_of(30));
+}
+
+#[tokio::test]
+async fn a_target_that_is_not_this_stores_backup_is_left_alone() {
+    let (bed, _, backup) = store_and_backup().await;
+    let dir = tempfile::tempdir().unwrap();
+    let check = async |source: &Cluster, target: &Bed, words: &str| {
+        let contents = async || without(&copy_of(target, "").await, &["cluster/lease", "probe/"]);
+        let before = contents().await;
+        let (code, said) = try_to_back_up(source, &url_of(target), target).await;
+        assert!(code == 1 && said.contains(words), "{said}");
+        assert!(before == contents().await);
+    };
+    let other = folder_cluster(&dir.path().join("other"), UNMERGING, 1).await;
+    check(
+        &other,
+        &holding(&backup).await,
+        "the backup of another store",
+    )
+    .await;
+
+    let path = dir.path().join("old");
+    back_up(&bed.cluster, path.to_str().unwrap(), &bed).await;
+    let mut old = Cluster::new(BINARY, Store::folder(path)).unwrap();
+    old.add(node(UNMERGING)).unwrap();
+    let mut served = holding(&backup).await;
+    served.cluster.start_stopped().await.unwrap();
+    stop(&mut served).await;
+    check(&old, &served, "a backup on which a node has run").await;
+    lose_all(&served, "catalog/").await;
+    check(&old, &served, "a backup on which a node has run").await;
+
+    store_batch(&bed, 2).await;
+    back_up(&bed.cluster, "s3://stratum/store/copy", &bed).await;
+    check(
+        &old,
+        &holding(&backup_in(&bed).await).await,
+        "it may be an old copy",
+    )
+    .await;
+    let (code, said) = try_to_back_up(&bed.cluster, &url_of(&bed), &bed).await;
+    assert!(code == 1 && said.contains("--to holds a store"), "{said}");
+}
+
+#[tokio::test]
+async fn a_file_that_the_store_has_damaged_fails_the_run_and_spares_the_last_backup() {
+    let (bed, to, backup) = store_and_backup().await;
+    store_batch(&bed, 2).await;
+    let mut files = copy_of(&bed, "data/").await;
+    files.retain(|path, _| !backup.contains_key(path));
+    files.values_mut().for_each(|bytes| bytes[10] ^= 1);
+    put_all(&bed, &files).await;
+    let (code, said) = try_to_back_up(&bed.cluster, to, &bed).await;
+    assert!(code == 1 && said.contains(&first_file(&files)), "{said}");
+    assert_eq!(
+        census(holding(&backup_in(&bed).await).await).await,
+        census_of(20)
+    );
+}
+
+#[tokio::test]
+async fn a_backup_that_is_not_whole_is_refused_until_it_is_salvaged() {
+    let (_, _, backup) = store_and_backup().await;
+    let check = async |lost: &str, words: &str, records| {
+        let mut objects = backup.clone();
+        objects.retain(|path, _| !path.ends_with(lost));
+        let mut bed = holding(&objects).await;
+        check_refusal(&mut bed, &[words]).await;
+        let (code, said) = run(&bed, "recover", &["--keep-all"]).await;
+        assert_eq!(code, 3, "{said}");
+        bed.cluster.start_stopped().await.unwrap();
+        assert_eq!(bed.count("logs").await, records);
+    };
+    let file = first_file(&backup);
+    tokio::join!(
+        check(".snapshot", "has not been finished", 20),
+        check(&file, &file, 10)
+    );
+}
+
+/// As by somebody who wants a lost file back. It must not pass for a backup with files to spare.
+#[tokio::test]
+async fn a_backup_that_is_copied_over_a_newer_store_deletes_nothing() {
+    let (mut bed, _, backup) = store_and_backup().await;
+    store_batch(&bed, 2).await;
+    store_batch(&bed, 3).await;
+    stop(&mut bed).await;
+    let store = without(&copy_of(&bed, "").await, &["copy/"]);
+    let check = async |lost: &[&str], flags: &[&str]| {
+        let mut bed = holding(&without(&store, lost)).await;
+        put_all(&bed, &without(&backup, &["cluster/lease"])).await;
+        check_refusal(&mut bed, &["no catalog"]).await;
+        run(&bed, "recover", flags).await;
+        assert_eq!(census(bed).await, census_of(40));
+    };
+    tokio::join!(
+        check(&["catalog/"], &[]),
+        check(&["catalog/", "commits/", "watermark/"], &["--keep-all"])
+    );
+}
