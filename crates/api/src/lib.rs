@@ -28,7 +28,7 @@ mod search;
 mod sql;
 mod trace_sample;
 
-pub use access::{Gate, InvalidKeys, Key, Keys, Scope};
+pub use access::{Gate, InvalidKeys, Key, Keys, Scope, key_routes};
 pub use forwarding::peer_routes;
 pub use node::{Node, Parts, Queries};
 pub use otlp::protobuf::{Decoded, decode as decode_otlp};

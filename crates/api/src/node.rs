@@ -126,6 +126,7 @@ impl Node {
         if self.0.leaving.load(Relaxed) {
             return Err(Failure::unavailable("this node is shutting down"));
         }
+        self.0.gate.check_usable()?;
         self.check_ready()?;
         self.check_healthy()?;
         let mut said_ready = self.0.said_ready.lock();

@@ -77,7 +77,7 @@ fn http_layers(routes: Router<Node>, node: Node) -> Router {
             body_budget::charge,
         ))
         .route_layer(middleware::from_fn(trace))
-        .route_layer(middleware::from_fn_with_state(node.gate(), guard::check))
+        .route_layer(middleware::from_fn_with_state(node.clone(), guard::check))
         .route_layer(CatchPanicLayer::custom(|_| panicked().into_response()))
         .with_state(node)
 }
@@ -89,7 +89,7 @@ fn grpc_layers(routes: Router<Node>, node: Node) -> Router {
             body_budget::charge,
         ))
         .route_layer(middleware::from_fn(trace))
-        .route_layer(middleware::from_fn_with_state(node.gate(), guard::check))
+        .route_layer(middleware::from_fn_with_state(node.clone(), guard::check))
         .route_layer(CatchPanicLayer::custom(|_| otlp::grpc::refuse(panicked())))
         .route_layer(middleware::from_fn(only_grpc))
         .with_state(node)

@@ -1,10 +1,17 @@
 //! The slow-query log.
+//!
+//! Operators read it, and every tenant's queries are in it. So it has a query's shape and cost, and
+//! none of the values that were sought.
 
 use std::{
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
+use datafusion::sql::sqlparser::{
+    dialect::GenericDialect,
+    tokenizer::{Token, Tokenizer, Whitespace},
+};
 use stratum_model::Tenant;
 use stratum_scan::{Execution, QueryError};
 use tokio::time::Instant;
@@ -17,7 +24,7 @@ pub(crate) struct Stopwatch<'a> {
     started: Instant,
     tenant: &'a Tenant,
     kind: &'static str,
-    text: &'a str,
+    sql: Option<&'a str>,
     query: OnceLock<Arc<Execution>>,
     outcome: Option<Result<(), QueryError>>,
 }
@@ -27,14 +34,14 @@ impl<'a> Stopwatch<'a> {
         threshold: Duration,
         tenant: &'a Tenant,
         kind: &'static str,
-        text: &'a str,
+        sql: Option<&'a str>,
     ) -> Self {
         Self {
             threshold,
             started: Instant::now(),
             tenant,
             kind,
-            text,
+            sql,
             query: OnceLock::new(),
             outcome: None,
         }
@@ -58,6 +65,10 @@ impl Drop for Stopwatch<'_> {
         }
         let outcome = match &self.outcome {
             Some(Ok(())) => "answered".to_owned(),
+            // Their messages may quote a value.
+            Some(Err(QueryError::Invalid(_))) => "invalid".to_owned(),
+            Some(Err(QueryError::TooLarge(_))) => "too large".to_owned(),
+            Some(Err(QueryError::Internal(_))) => "stopped by a bug".to_owned(),
             Some(Err(error)) => error.to_string(),
             None => "abandoned".to_owned(),
         };
@@ -79,7 +90,7 @@ impl Drop for Stopwatch<'_> {
             network_queue_ms = millis(|query| query.reads.throttled().elapsed()),
             bucket_ms = millis(|query| query.reads.fetching().elapsed()),
             steps = query.map(|query| query.steps().to_string()),
-            text = shortened(self.text),
+            text = self.sql.map(|sql| without_literals(shortened(sql))),
             "slow query"
         );
     }
@@ -87,4 +98,48 @@ impl Drop for Stopwatch<'_> {
 
 fn shortened(text: &str) -> &str {
     &text[..text.floor_char_boundary(TEXT_BYTES_MAX)]
+}
+
+/// Keeps bare words, operators and spaces, and has a `?` for each other token. It ends where the
+/// text cannot be read, as in a string that is not closed.
+fn without_literals(sql: &str) -> String {
+    let mut tokens = Vec::new();
+    (Tokenizer::new(&GenericDialect, sql).tokenize_with_location_into_buf(&mut tokens)).ok();
+    let is_operator = |letter: char| letter.is_ascii_punctuation() && !"'\"`$".contains(letter);
+    let masked = tokens.into_iter().map(|it| {
+        let text = it.token.to_string();
+        let is_kept = match it.token {
+            Token::Word(word) => word.quote_style.is_none(),
+            Token::Whitespace(space) => matches!(
+                space,
+                Whitespace::Space | Whitespace::Newline | Whitespace::Tab
+            ),
+            _ => text.chars().all(is_operator),
+        };
+        if is_kept { text } else { "?".to_owned() }
+    });
+    masked.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_literal_or_comment_is_logged() {
+        for (sql, logged) in [
+            (
+                "SELECT max(body) FROM logs WHERE a >= 4111 OR b = 'it''s'",
+                "SELECT max(body) FROM logs WHERE a >= ? OR b = ?",
+            ),
+            (
+                r#"f(E'a\'b', $$c$$, $d$e$d$, X'ff', "g", '***', 1.5e3)"#,
+                "f(?, ?, ?, ?, ?, ?, ?)",
+            ),
+            ("a /* it's /* b */ c */ d -- e", "a ? d ?"),
+            ("body LIKE '%4111 cut", "body LIKE "),
+        ] {
+            assert_eq!(without_literals(sql), logged);
+        }
+    }
 }

@@ -195,7 +195,7 @@ impl Root {
 impl Folder {
     /// Creates it if need be.
     pub fn open(path: &str) -> Result<Self, Box<dyn std::error::Error>> {
-        fs::create_dir_all(path)?;
+        crate::folder_owner::create_root(path.as_ref())?;
         let path = fs::canonicalize(path)?;
         folder_links::check(&path)?;
         // Any of them may be new. One that may not be read, or cannot be written, is not.

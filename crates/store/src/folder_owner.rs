@@ -1,3 +1,6 @@
+//! Whose the files of a folder are. Nothing in it is open to other users, who could otherwise read the
+//! rows and the cluster's secret without a key.
+//!
 //! What root makes in a folder belongs to the owner of the directory that it is in. Otherwise a command
 //! that is run with `sudo` would leave files and directories that the store's nodes may not write.
 //! If that directory is root's, and its group may write it, that group gets the same rights.
@@ -5,7 +8,7 @@
 use std::{
     fs::{self, File, Permissions},
     io,
-    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::Path,
 };
 
@@ -18,9 +21,28 @@ const GROUP: u32 = 0o070;
 const GROUP_WRITE: u32 = 0o020;
 const EXECUTE: u32 = 0o111;
 
+/// The group's bits stay, for a store that its operator shares with a group.
+const DIRECTORY_MODE: u32 = 0o770;
+const FILE_MODE: u32 = 0o660;
+
+/// Makes the store's own directory, for its owner alone, unless it exists.
+pub fn create_root(path: &Path) -> io::Result<()> {
+    if let Some(parent) = path.parent() {
+        fs::create_dir_all(parent)?;
+    }
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
+}
+
 /// Makes a file that must not exist, and opens it for appending.
 pub fn create_file(path: &Path) -> io::Result<File> {
-    let file = File::options().append(true).create_new(true).open(path)?;
+    let file = File::options()
+        .append(true)
+        .create_new(true)
+        .mode(FILE_MODE)
+        .open(path)?;
     if file.metadata()?.uid() == ROOT
         && let Some(Ok(parent)) = path.parent().map(fs::metadata)
     {
@@ -30,7 +52,7 @@ pub fn create_file(path: &Path) -> io::Result<File> {
 }
 
 pub fn create_directory(path: &Path) -> io::Result<()> {
-    fs::create_dir(path)?;
+    fs::DirBuilder::new().mode(DIRECTORY_MODE).create(path)?;
     // Not by its path, which that owner could lead elsewhere meanwhile.
     let flags = libc::O_DIRECTORY | libc::O_NOFOLLOW;
     let directory = File::options().read(true).custom_flags(flags).open(path)?;
@@ -62,6 +84,21 @@ fn hand_over(made: &File, user: u32, group: u32, mode: u32) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn nothing_is_open_to_other_users() {
+        let dir = tempfile::tempdir().unwrap();
+        let paths =
+            ["new/store", "new/store/data", "new/store/data/file"].map(|it| dir.path().join(it));
+        create_root(&paths[0]).unwrap();
+        create_directory(&paths[1]).unwrap();
+        create_file(&paths[2]).unwrap();
+        let [root, directory, file] = paths.map(|it| fs::metadata(it).unwrap().mode());
+        assert_eq!(
+            [root & 0o777, directory & 0o007, file & 0o007],
+            [0o700, 0, 0]
+        );
+    }
 
     #[test]
     fn what_root_makes_in_a_users_directory_is_that_users() {

@@ -1,6 +1,6 @@
 //! From the flags to who is let in, and over what.
 
-use std::{num::NonZero, sync::Arc};
+use std::{fs, num::NonZero, sync::Arc};
 
 use anyhow::anyhow;
 use stratum_api::{Gate, Keys};
@@ -26,29 +26,34 @@ pub fn gate(flags: &Flags) -> anyhow::Result<Gate> {
             Gate::for_this_machine()
         });
     };
-    let (gate, set_keys) = Gate::for_keys();
-    reload::follow("--keys", [path.clone()], move |[bytes]| {
-        let keys: Keys = str::from_utf8(bytes)?.parse()?;
-        if keys.count() == 0 {
-            tracing::warn!(
-                "--keys lists no key, so nobody is let in; add one with `stratum key new`"
-            );
-        }
-        set_keys(keys);
-        Ok(())
-    })
+    let file = path.clone();
+    // A pipe is read only once.
+    let read_now = move || {
+        fs::read_to_string(file.is_file().then_some(&file)?)
+            .ok()?
+            .parse()
+            .ok()
+    };
+    let (gate, set_keys) = Gate::for_keys(read_now);
+    let on_failure = set_keys.clone();
+    reload::follow(
+        "--keys",
+        [path.clone()],
+        move || on_failure(None),
+        move |[bytes]| {
+            let keys: Keys = str::from_utf8(bytes)?.parse()?;
+            if keys.count() == 0 {
+                tracing::warn!(
+                    "--keys lists no key, so nobody is let in; add one with `stratum key new`"
+                );
+            }
+            set_keys(Some(keys));
+            Ok(())
+        },
+    )
     .map_err(|error| {
         anyhow!("{error:#}. Correct the file, or make one with `stratum key new --keys FILE`")
     })?;
-    if flags.tls_cert.is_none()
-        && [flags.http, flags.grpc]
-            .iter()
-            .any(|address| !address.ip().is_loopback())
-    {
-        tracing::warn!(
-            "keys travel in the clear: pass --tls-cert and --tls-key, unless a proxy in front does TLS"
-        );
-    }
     Ok(gate)
 }
 
@@ -58,9 +63,12 @@ pub fn listening(flags: &Flags, gate: Gate, memory_bytes: u64) -> anyhow::Result
         let certificate = Arc::new(Certificate::default());
         tls = Some(certificate.clone().tls());
         let paths = [chain.clone(), key.clone()];
-        reload::follow("--tls-cert and --tls-key", paths, move |[chain, key]| {
-            Ok(certificate.load(chain, key)?)
-        })?;
+        reload::follow(
+            "--tls-cert and --tls-key",
+            paths,
+            || (),
+            move |[chain, key]| Ok(certificate.load(chain, key)?),
+        )?;
     }
     // The two ports leave half of the descriptors to the bucket and the peers.
     let affordable =

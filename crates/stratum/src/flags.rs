@@ -103,7 +103,7 @@ pub struct Flags {
     /// writes [default: 400ms, or 80ms on a folder]
     #[arg(long, env = "STRATUM_FLUSH_INTERVAL", value_parser = parse_duration)]
     pub flush_interval: Option<Duration>,
-    /// Queries that take this long are logged, with their SQL
+    /// Queries that take this long are logged, with their SQL but not its literals
     #[arg(long, env = "STRATUM_SLOW_QUERY", value_parser = parse_duration, default_value = "5s")]
     pub slow_query: Duration,
     /// Traces this node's own work, and sends the spans to this OTLP/HTTP address, which may be its own
@@ -157,6 +157,9 @@ pub struct Flags {
         requires = "tls_cert"
     )]
     pub tls_key: Option<PathBuf>,
+    /// Lets keys come from other machines without TLS, as when a proxy in front does it
+    #[arg(long, env = "STRATUM_NO_TLS", value_parser = BoolishValueParser::new())]
+    pub no_tls: bool,
     /// How long a client may stay silent. Keep it above that of your load balancer, so that it
     /// closes first
     #[arg(long, env = "STRATUM_IDLE_TIMEOUT", value_parser = some_time, default_value = "2m")]
@@ -177,13 +180,26 @@ impl Flags {
             !(self.no_auth && self.keys.is_some()),
             "--keys and --no-auth contradict each other: drop one"
         );
+        ensure!(
+            !(self.no_tls && self.tls_cert.is_some()),
+            "--tls-cert and --no-tls contradict each other: drop one"
+        );
+        let is_local = |address: SocketAddr| address.ip().to_canonical().is_loopback();
+        let hides_keys = self.keys.is_none() || self.tls_cert.is_some();
+        for (flag, address) in [("--http", self.http), ("--grpc", self.grpc)] {
+            ensure!(
+                hides_keys || self.no_tls || is_local(address),
+                "keys would reach {flag} {address} in the clear: pass --tls-cert and --tls-key, or \
+                 --no-tls if a proxy in front does TLS"
+            );
+        }
         for (flag, address) in [
             ("--http", self.http),
             ("--grpc", self.grpc),
             ("--peer", self.peer),
         ] {
             ensure!(
-                self.no_auth || self.keys.is_some() || address.ip().to_canonical().is_loopback(),
+                self.no_auth || self.keys.is_some() || is_local(address),
                 "{flag} {address} can be reached from other machines, and this node has no keys: listen on a loopback \
                  address such as 127.0.0.1, pass --keys with a file from `stratum key new`, or pass --no-auth to let \
                  anyone in"
@@ -290,7 +306,7 @@ mod tests {
     }
 
     #[test]
-    fn without_keys_a_node_stays_on_loopback() {
+    fn a_node_leaves_loopback_only_with_keys_and_tls_or_if_told() {
         let check = |flags: &str, allowed| {
             let parsed = Flags::parse_from(["serve"].into_iter().chain(flags.split_whitespace()));
             assert_eq!(parsed.check_exposure().is_ok(), allowed, "{flags}");
@@ -301,7 +317,15 @@ mod tests {
         check("--grpc [::]:1", false);
         check("--peer 10.0.0.1:1", false);
         check("--http 0.0.0.0:1 --no-auth", true);
-        check("--http 0.0.0.0:1 --keys file", true);
+        check("--peer 0.0.0.0:1 --keys file", true);
+        check("--http 0.0.0.0:1 --keys file", false);
+        check("--grpc 0.0.0.0:1 --keys file", false);
+        check("--http 0.0.0.0:1 --keys file --no-tls", true);
+        check(
+            "--http 0.0.0.0:1 --keys file --tls-cert a --tls-key b",
+            true,
+        );
+        check("--no-tls --tls-cert a --tls-key b", false);
         check("--no-auth --keys file", false);
     }
 }

@@ -17,10 +17,11 @@ const UNSETTLED_POLLS_MAX: u32 = 6;
 const REWRITE_PAUSE: Duration = Duration::from_millis(10);
 
 /// Applies the files now, and again after each change. Only the first failure is returned: after a
-/// later one, what was applied last stays in force.
+/// later one, what was applied last stays, and `on_failure` is called.
 pub fn follow<const N: usize>(
     flag: &'static str,
     paths: [PathBuf; N],
+    on_failure: impl Fn() + Send + 'static,
     apply: impl Fn(&[Vec<u8>; N]) -> anyhow::Result<()> + Send + 'static,
 ) -> anyhow::Result<()> {
     let files = paths.map(Source::open);
@@ -53,9 +54,12 @@ pub fn follow<const N: usize>(
                 is_failing.set(u8::from(outcome.is_err()));
                 match outcome {
                     Ok(()) => tracing::info!("reloaded {flag}"),
-                    Err(error) => tracing::error!(
-                        "cannot reload {flag}, so the last good one stays: {error:#}"
-                    ),
+                    Err(error) => {
+                        tracing::error!(
+                            "cannot reload {flag}, so the last good one stays for now: {error:#}"
+                        );
+                        on_failure();
+                    }
                 }
                 (tried, unsettled) = (seen.clone(), 0);
             }
@@ -111,9 +115,12 @@ mod tests {
 
     fn applied(path: PathBuf) -> mpsc::Receiver<Vec<u8>> {
         let (sender, applied) = mpsc::channel();
-        follow("--keys", [path], move |[bytes]| {
-            Ok(sender.send(bytes.clone())?)
-        })
+        follow(
+            "--keys",
+            [path],
+            || (),
+            move |[bytes]| Ok(sender.send(bytes.clone())?),
+        )
         .unwrap();
         applied
     }

@@ -187,7 +187,9 @@ impl Server {
             own.ready().await;
             stratum_ingest::adopt_uploads(own, to_adopt).await;
         });
-        let mut peer_routes = catalog.peer_routes();
+        let mut peer_routes = catalog
+            .peer_routes()
+            .merge(stratum_api::key_routes(node.clone()));
         let mut queries = None;
         if flags.has(Role::Query) {
             let engine = self.engine(&catalog, &background_store, shares).await?;

@@ -1,17 +1,28 @@
 //! Decides on a request by its headers.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use http::{HeaderMap, StatusCode, header::AUTHORIZATION};
 use parking_lot::Mutex;
+use stratum_catalog::Catalog;
 use stratum_model::Tenant;
+use tokio::time::Instant;
 
 use super::{
     browser,
-    keys::{Keys, Scope},
+    keys::{KeyHash, Keys, Scope, hash_of},
     limits::{Allowance, Usage},
+    pending::PendingKeys,
 };
 use crate::failure::Failure;
+
+/// How long the last good keys stay in force while their file is missing or invalid. It may be meant
+/// to revoke one, so after that nobody is let in.
+const UNUSABLE_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// Who is let in. Clones are the same gate.
 #[derive(Clone)]
@@ -21,12 +32,16 @@ pub struct Gate(Mode);
 enum Mode {
     ThisMachine,
     Anyone,
-    Keys(Arc<Mutex<Keyed>>),
+    Keys(Arc<Mutex<Keyed>>, Arc<PendingKeys>),
 }
 
 #[derive(Default)]
 struct Keyed {
     keys: Keys,
+    /// Since when their file has been missing or invalid.
+    unusable_since: Option<Instant>,
+    /// A key that was here and has gone is revoked, whatever a peer says.
+    ever_listed: HashSet<KeyHash>,
     /// Only of tenants that have had a key.
     usage: HashMap<Tenant, Arc<Usage>>,
 }
@@ -50,23 +65,51 @@ impl Gate {
         Self(Mode::Anyone)
     }
 
-    /// The gate, which lets nobody in so far, and the function that sets its keys.
-    pub fn for_keys() -> (Self, impl Fn(Keys) + Send + Sync + 'static) {
+    /// The gate, which lets nobody in so far, and the function that sets its keys, or with `None` says
+    /// that their file is unusable. `read_file` gives what that file holds at the moment.
+    pub fn for_keys(
+        read_file: impl Fn() -> Option<Keys> + Send + Sync + 'static,
+    ) -> (Self, impl Fn(Option<Keys>) + Clone + Send + Sync + 'static) {
         let keyed = Arc::<Mutex<Keyed>>::default();
-        (Self(Mode::Keys(keyed.clone())), move |keys| {
-            let mut keyed = keyed.lock();
-            keyed.keys = keys;
-            keyed
-                .usage
-                .values()
-                .for_each(|usage| usage.forgive_writes());
-        })
+        let gate = Self(Mode::Keys(
+            keyed.clone(),
+            PendingKeys::new(read_file).into(),
+        ));
+        (gate, move |keys| keyed.lock().set(keys))
+    }
+
+    /// Fails while nobody can be let in, for want of a usable file of keys.
+    pub(crate) fn check_usable(&self) -> Result<(), Failure> {
+        match &self.0 {
+            Mode::Keys(keyed, _) => keyed.lock().check_usable(),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn writers(&self) -> Vec<KeyHash> {
+        match &self.0 {
+            Mode::Keys(keyed, _) => keyed.lock().keys.writers().collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether this request has a key for writing that has yet to reach this node.
+    pub(super) async fn awaits_key(&self, headers: &HeaderMap, catalog: Option<&Catalog>) -> bool {
+        let (Mode::Keys(keyed, pending), Ok(secret)) = (&self.0, bearer(headers)) else {
+            return false;
+        };
+        let key = hash_of(secret);
+        let is_revoked = {
+            let keyed = keyed.lock();
+            keyed.ever_listed.contains(&key) && keyed.keys.find(secret).is_none()
+        };
+        !is_revoked && pending.has(&key, catalog).await
     }
 
     /// Whether this value of the header `Authorization` has a key, with whatever scopes.
     pub fn knows_key(&self, authorization: &[u8]) -> bool {
         match (&self.0, secret_of(authorization)) {
-            (Mode::Keys(keyed), Some(secret)) => keyed.lock().keys.find(secret).is_some(),
+            (Mode::Keys(keyed, _), Some(secret)) => keyed.lock().keys.find(secret).is_some(),
             _ => false,
         }
     }
@@ -74,8 +117,11 @@ impl Gate {
     /// One of `scopes` is enough.
     pub(super) fn admit(&self, headers: &HeaderMap, scopes: &[Scope]) -> Result<Grant, Failure> {
         match &self.0 {
-            Mode::Keys(keyed) => return keyed.lock().admit(bearer(headers)?, scopes),
-            Mode::ThisMachine => browser::check_host(headers)?,
+            Mode::Keys(keyed, _) => return keyed.lock().admit(bearer(headers)?, scopes),
+            Mode::ThisMachine => {
+                browser::check_host(headers)?;
+                check_not_proxied(headers)?;
+            }
             Mode::Anyone => {}
         }
         browser::check_origin(headers)?;
@@ -89,7 +135,27 @@ impl Gate {
 }
 
 impl Keyed {
+    fn set(&mut self, keys: Option<Keys>) {
+        let Some(keys) = keys else {
+            self.unusable_since.get_or_insert_with(Instant::now);
+            return;
+        };
+        self.ever_listed.extend(keys.listed());
+        (self.keys, self.unusable_since) = (keys, None);
+        self.usage.values().for_each(|usage| usage.forgive_writes());
+    }
+
+    fn check_usable(&self) -> Result<(), Failure> {
+        match self.unusable_since {
+            Some(since) if since.elapsed() >= UNUSABLE_TIME_MAX => Err(Failure::unavailable(
+                "this node's --keys has been missing or invalid for over a minute: its log says why",
+            )),
+            _ => Ok(()),
+        }
+    }
+
     fn admit(&mut self, secret: &[u8], scopes: &[Scope]) -> Result<Grant, Failure> {
+        self.check_usable()?;
         // OTLP clients drop their data on a 401, and a file is mostly empty because its writer is slow or
         // has failed.
         if self.keys.count() == 0 && scopes == [Scope::Write] {
@@ -127,6 +193,30 @@ impl Keyed {
     }
 }
 
+/// A node without keys trusts whoever is on its machine, and a proxy there speaks for others.
+fn check_not_proxied(headers: &HeaderMap) -> Result<(), Failure> {
+    const ADDED_BY_PROXIES: [&str; 6] = [
+        "forwarded",
+        "via",
+        "x-forwarded-for",
+        "x-forwarded-host",
+        "x-forwarded-proto",
+        "x-real-ip",
+    ];
+    match ADDED_BY_PROXIES
+        .iter()
+        .find(|it| headers.contains_key(**it))
+    {
+        Some(name) => Err(Failure::new(
+            StatusCode::FORBIDDEN,
+            format!(
+                "this request has the header {name}, and a node without keys answers none that a proxy passes on: pass --keys or --no-auth"
+            ),
+        )),
+        None => Ok(()),
+    }
+}
+
 fn bearer(headers: &HeaderMap) -> Result<&[u8], Failure> {
     let secret = (headers.get(AUTHORIZATION)).and_then(|value| secret_of(value.as_bytes()));
     secret.ok_or_else(|| {
@@ -143,4 +233,36 @@ fn secret_of(authorization: &[u8]) -> Option<&[u8]> {
 
 fn unauthorized(message: &str) -> Failure {
     Failure::new(StatusCode::UNAUTHORIZED, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Key;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_last_good_keys_outlast_their_file_by_a_minute() {
+        let (secret, key) = Key::generate(Tenant::default(), vec![Scope::Read]);
+        let headers =
+            HeaderMap::from_iter([(AUTHORIZATION, format!("Bearer {secret}").parse().unwrap())]);
+        let (gate, set_keys) = Gate::for_keys(|| None);
+        let refusal = || {
+            gate.admit(&headers, &[Scope::Read])
+                .err()
+                .map(|it| it.status.as_u16())
+        };
+        let pass = async |seconds| tokio::time::advance(Duration::from_secs(seconds)).await;
+
+        set_keys(key.to_toml().parse().ok());
+        set_keys(None);
+        pass(59).await;
+        assert_eq!(refusal(), None);
+        // Another bad file does not start the minute again.
+        set_keys(None);
+        pass(1).await;
+        assert_eq!(refusal(), Some(503));
+        assert!(gate.check_usable().is_err());
+        set_keys(key.to_toml().parse().ok());
+        assert_eq!(refusal(), None);
+    }
 }

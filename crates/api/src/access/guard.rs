@@ -22,6 +22,7 @@ use super::{
     policy::{Kind, Policy},
 };
 use crate::{
+    Node,
     body::{EXPORT_TIME_MAX, REQUEST_TIME_MAX},
     failure::Failure,
     forwarding::Forwarded,
@@ -32,19 +33,29 @@ use crate::{
 pub struct AdminNeedsKey;
 
 pub async fn check(
-    State(gate): State<Gate>,
+    State(node): State<Node>,
     Extension(policy): Extension<Policy>,
     mut request: Request,
     next: Next,
 ) -> Response {
-    let person = person_of(&request);
+    let (gate, person) = (node.gate(), person_of(&request));
     match admit(&gate, policy.kind, &mut request) {
         Ok(None) => next.run(request).await,
         Ok(Some(query)) => PERSON
             .scope(person, next.run(request))
             .await
             .map(|body| hold_while_streaming(body, query)),
-        Err(failure) => {
+        Err(mut failure) => {
+            if policy.kind == Kind::Write
+                && failure.status == StatusCode::UNAUTHORIZED
+                && gate
+                    .awaits_key(request.headers(), node.catalog().ok())
+                    .await
+            {
+                failure = Failure::unavailable(
+                    "this key is new, and has yet to reach this node's --keys",
+                );
+            }
             let mut response = (policy.refuse)(failure, request.headers());
             if response.status() == StatusCode::UNAUTHORIZED {
                 response

@@ -35,13 +35,22 @@ impl fmt::Display for Scope {
     }
 }
 
-/// An unknown field is refused: whoever writes `revoked = true` must not think that it worked.
+/// The SHA-256 of a key's secret.
+pub type KeyHash = [u8; 32];
+
+pub(super) fn hash_of(secret: &[u8]) -> KeyHash {
+    Sha256::digest(secret).into()
+}
+
+/// An unknown field is refused: whoever writes `disabled = true` must not think that it worked.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Key {
     sha256: String,
     pub tenant: Tenant,
     pub scopes: Vec<Scope>,
+    #[serde(default)]
+    revoked: bool,
 }
 
 impl Key {
@@ -49,13 +58,14 @@ impl Key {
     pub fn generate(tenant: Tenant, scopes: Vec<Scope>) -> (String, Self) {
         // The prefix lets scanners find a key that has leaked.
         let secret = format!("stratum_{}", hex::encode(rand::random::<[u8; 32]>()));
-        let sha256 = hex::encode(Sha256::digest(&secret));
+        let sha256 = hex::encode(hash_of(secret.as_bytes()));
         (
             secret,
             Self {
                 sha256,
                 tenant,
                 scopes,
+                revoked: false,
             },
         )
     }
@@ -77,7 +87,7 @@ pub struct InvalidKeys(String);
 /// The default lets nobody in.
 #[derive(Default)]
 pub struct Keys {
-    by_hash: HashMap<[u8; 32], Key>,
+    by_hash: HashMap<KeyHash, Key>,
     limits: HashMap<Tenant, Limits>,
 }
 
@@ -88,7 +98,20 @@ impl Keys {
 
     /// The time that this takes can tell only of the hash, which leads to no key.
     pub(super) fn find(&self, secret: &[u8]) -> Option<&Key> {
-        self.by_hash.get(&Sha256::digest(secret)[..])
+        self.by_hash
+            .get(&hash_of(secret))
+            .filter(|key| !key.revoked)
+    }
+
+    /// Revoked ones too.
+    pub(super) fn listed(&self) -> impl Iterator<Item = KeyHash> {
+        self.by_hash.keys().copied()
+    }
+
+    /// Those that may write.
+    pub(super) fn writers(&self) -> impl Iterator<Item = KeyHash> {
+        let may_write = |key: &Key| !key.revoked && key.scopes.contains(&Scope::Write);
+        (self.by_hash.iter()).filter_map(move |(hash, key)| may_write(key).then_some(*hash))
     }
 
     pub(super) fn limits(&self, tenant: &Tenant) -> Limits {
@@ -177,7 +200,7 @@ mod tests {
         check(good.replace("default", &secret), "line 3");
         check(format!("{good}{secret}"), "line 5");
         check(good.replace("[[key]]", "[[keys]]"), "unknown field `keys`");
-        check(format!("{good}revoked = true"), "unknown field `revoked`");
+        check(format!("{good}disabled = true"), "unknown field `disabled`");
         check(good.repeat(2), "number 2: an earlier one");
         check(
             format!("{good}[limits.default]\nqueries = 1"),

@@ -8,6 +8,7 @@ mod gate;
 pub mod guard;
 mod keys;
 mod limits;
+mod pending;
 pub mod person;
 pub mod policy;
 
@@ -19,6 +20,7 @@ pub use self::{
     gate::{Gate, Grant},
     keys::{InvalidKeys, Key, Keys, Scope},
     limits::Allowance,
+    pending::key_routes,
 };
 use crate::failure::Failure;
 

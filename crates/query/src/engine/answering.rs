@@ -64,7 +64,9 @@ impl Engine {
             person: self.1.person.clone(),
         };
         let _admitted = admitted.try_take(owner.clone(), 1).ok_or_else(overloaded)?;
-        let stopwatch = Stopwatch::start(self.0.slow_query, tenant, terms.kind, &terms.text);
+        let is_sql = matches!(terms.kind, "search" | "sql" | "sql_stream");
+        let sql = is_sql.then_some(terms.text.as_str());
+        let stopwatch = Stopwatch::start(self.0.slow_query, tenant, terms.kind, sql);
         let run = async {
             // It waits for the bucket, and may wait out a takeover, so it must not keep a place
             // meanwhile.

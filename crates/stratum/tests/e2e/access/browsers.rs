@@ -40,6 +40,14 @@ async fn only_the_nodes_own_page_is_answered() {
     ] {
         check(0, &[("host", host), ("sec-fetch-site", "same-origin")], 403).await;
     }
+    // A proxy on this machine passes on anyone's requests.
+    for header in [
+        ("x-forwarded-for", "192.0.2.1"),
+        ("forwarded", "for=192.0.2.1"),
+        ("via", "1.1 gateway"),
+    ] {
+        check(0, &[header], 403).await;
+    }
     // A form or a `no-cors` fetch can reach the gRPC port too.
     let export = "opentelemetry.proto.collector.logs.v1.LogsService/Export";
     let call = reqwest::Client::builder()
@@ -73,6 +81,14 @@ async fn only_the_nodes_own_page_is_answered() {
         200,
     )
     .await;
-    check(1, &[("host", "stratum.internal")], 200).await;
+    check(
+        1,
+        &[
+            ("host", "stratum.internal"),
+            ("x-forwarded-for", "192.0.2.1"),
+        ],
+        200,
+    )
+    .await;
     assert_eq!(bed.count("logs").await, 4);
 }

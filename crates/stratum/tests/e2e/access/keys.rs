@@ -7,18 +7,15 @@ use super::{KeyFile, client, status};
 use crate::bed::{Bed, eventually, status_of};
 use crate::records::{now, numbered};
 
-/// Taken from the source, so that a new route is tested without anyone thinking of it.
-fn routes_in(function: &str) -> Vec<String> {
-    let source = include_str!("../../../../api/src/routes.rs");
-    let body = source
-        .split_once(function)
-        .unwrap()
-        .1
-        .split_once("\n}\n")
-        .unwrap()
-        .0;
-    let paths = body.split('"').filter(|text| text.starts_with('/'));
-    paths.map(|path| path.replace(['{', '}'], "")).collect()
+const GRPC_CALLS: [&str; 3] = [
+    "/opentelemetry.proto.collector.logs.v1.LogsService/Export",
+    "/opentelemetry.proto.collector.trace.v1.TraceService/Export",
+    "/arrow.flight.protocol.FlightService/method",
+];
+
+async fn export(bed: &Bed, node: usize, key: &str) -> u16 {
+    let request = bed.client(node).post("/v1/logs");
+    status(request.bearer_auth(key).json(&json!({}))).await
 }
 
 #[tokio::test]
@@ -85,7 +82,7 @@ async fn every_route_needs_a_key_with_its_scope() {
         .http2_prior_knowledge()
         .build()
         .unwrap();
-    for path in routes_in("fn grpc_routes") {
+    for path in GRPC_CALLS {
         let (right, wrong) = if path.ends_with("/Export") {
             (&write, &read)
         } else {
@@ -179,11 +176,7 @@ async fn an_export_is_told_to_retry_while_the_file_of_keys_is_empty() {
     let keys = KeyFile::new();
     let key = keys.add("acme", "write");
     let bed = Bed::start([keys.node("all")]).await;
-    let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    let export = async |key: &str| {
-        let request = http.post(format!("{}/v1/logs", bed.client(0).url()));
-        status(request.bearer_auth(key).json(&json!({}))).await
-    };
+    let export = async |key: &str| export(&bed, 0, key).await;
     let whole = std::fs::read(keys.path()).unwrap();
     std::fs::write(keys.path(), "").unwrap();
     let own = async || export(&key).await;
@@ -191,6 +184,30 @@ async fn an_export_is_told_to_retry_while_the_file_of_keys_is_empty() {
     std::fs::write(keys.path(), whole).unwrap();
     assert_eq!(eventually("it is back", own, |it| *it != 503).await, 200);
     assert_eq!(export("another").await, 401);
+}
+
+#[tokio::test]
+async fn an_export_is_told_to_retry_until_its_key_has_reached_the_node() {
+    let (ahead, behind) = (KeyFile::new(), KeyFile::new());
+    let old = behind.add("acme", "write");
+    std::fs::copy(behind.path(), ahead.path()).unwrap();
+    let new = ahead.add("acme", "write");
+    let bed = Bed::start([ahead.node("all"), behind.node("ingest")]).await;
+    let ask = async || export(&bed, 1, &new).await;
+    assert_eq!(
+        eventually("a peer knows it", ask, |it| *it != 401).await,
+        503
+    );
+    assert_eq!(export(&bed, 1, "another").await, 401);
+
+    // The peer that still has a key does not outvote its revocation.
+    behind.append("revoked = true");
+    let ask = async || export(&bed, 1, &old).await;
+    assert_eq!(eventually("it is revoked", ask, |it| *it != 200).await, 401);
+
+    // A key can be used as soon as it is made.
+    let newest = ahead.add("acme", "write");
+    assert_ne!(export(&bed, 0, &newest).await, 401);
 }
 
 #[tokio::test]

@@ -100,7 +100,7 @@ async fn slow_queries_are_logged_even_if_their_clients_give_up() {
     bed.store(&numbered(now(), 0..2000)).await;
     for node in 0..2 {
         bed.client(node)
-            .sql("SELECT max(body)\nFROM logs")
+            .sql("SELECT max(body)\nFROM logs WHERE body <> 'card 4111'")
             .await
             .unwrap();
     }
@@ -121,6 +121,18 @@ async fn slow_queries_are_logged_even_if_their_clients_give_up() {
         bed.log(0)
     );
     assert!(!bed.log(1).contains("slow query"));
+    let search = bed.client(0).post("/api/v1/search");
+    search
+        .json(&serde_json::json!({ "query": "\"card 4111\"" }))
+        .send()
+        .await
+        .unwrap();
+    bed.client(0)
+        .sql("SELECT CAST('card 4111' AS INT)")
+        .await
+        .unwrap_err();
+    assert!(has_line(&["slow query", "search"]) && has_line(&["slow query", "invalid"]));
+    assert!(!bed.log(0).contains("card 4111"), "{}", bed.log(0));
 
     let endless = "SELECT max(a.body || b.body || c.body) FROM logs a, logs b, logs c";
     let impatient = bed.client(0).clone().with_timeout(Duration::from_secs(1));
