@@ -122,6 +122,9 @@ fixed_columns! {
     28 Origin "_origin" Label;
     /// The body's [template](crate::template), in the row groups where those repeat.
     29 Template "_template" Label;
+    /// With [`Self::Place`], the order of logs of one time. See `rows::arrival`.
+    30 Arrival "_arrival" Integer;
+    31 Place "_place" Integer;
 }
 
 stratum_wire::convert!(Fixed as String, |column| column.name().to_owned(), |name| {
@@ -156,6 +159,8 @@ impl Fixed {
                 Types,
                 Origin,
                 Template,
+                Arrival,
+                Place,
             ],
             Signal::Spans => &[
                 Time,

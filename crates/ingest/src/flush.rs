@@ -24,13 +24,16 @@
 //! uploaded before the leader has answered, and a file is named by a version from before that
 //! answer: whatever it repeats is then newer than its name.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
-use stratum_catalog::{Catalog, CommitOutcome, Holder, Revision};
+use stratum_catalog::{Catalog, CommitOutcome, Holder, Level, Revision};
 use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Known, Selection};
 use stratum_format::{EncodedFile, Rows, encode_flush};
 use stratum_memory::job::Pool;
-use stratum_model::{Entry, Kind, Lineage, ObjectName, Tenant, TimeRange};
+use stratum_model::{Entry, Kind, Lineage, Nanos, ObjectName, Tenant, TimeRange};
 use stratum_store::Store;
 use stratum_telemetry::span;
 use tokio::time::{Instant, sleep, timeout};
@@ -338,6 +341,9 @@ impl Flusher {
             .collect();
         let is_degraded = self.pressure.calls_for_degraded_flush(Instant::now());
         metrics::counter!("stratum_ingest_degraded_files_total").increment(is_degraded.into());
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as Nanos;
+        // An earlier release would refuse to merge a file with the columns that this fills.
+        let began = (self.catalog.level() >= Level::ARRIVAL_ORDER).then_some(now);
         let job = move || {
             let rows: Vec<_> = requests
                 .into_iter()
@@ -349,7 +355,7 @@ impl Flusher {
                 ..Lineage::default()
             };
             (!rows.is_empty())
-                .then(|| encode_metered(&rows, &lineage, is_degraded))
+                .then(|| encode_metered(&rows, &lineage, is_degraded, began))
                 .transpose()
         };
         self.encoding
@@ -407,12 +413,13 @@ fn encode_metered(
     rows: &[Rows],
     lineage: &Lineage,
     is_degraded: bool,
+    began: Option<Nanos>,
 ) -> Result<EncodedFile, WriteError> {
     let row_bytes: usize = rows.iter().map(Rows::memory_bytes).sum();
     let memory = Pool::new(ENCODER_BYTES + ENCODER_BYTES_PER_ROW_BYTE * row_bytes as u64);
     let encoded = memory
         .open(0)
-        .run(|| encode_flush(rows, lineage, is_degraded));
+        .run(|| encode_flush(rows, lineage, is_degraded, began));
     let too_large = |exceeded| {
         WriteError::TooLarge(format!(
             "with its resources and attribute keys repeated in each row group, {exceeded}"

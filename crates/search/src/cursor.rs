@@ -1,9 +1,9 @@
 //! Where a reader has got to. A cursor holds all that is needed to go on, so any node can.
 //!
 //! Rows have no ids, and any number may share a time. But within one snapshot they have one order,
-//! by time and then by every column shown, in which only rows that look the same can change places.
-//! So a place is a time, and how many of that time's rows were given already. Where those are many,
-//! it also names the last of them, so that the next page need not hold them all to count them off.
+//! by time, then for logs as they arrived, and then by every column shown. In it only
+//! rows that look the same can change places. So a place is a time, and how many of that time's rows
+//! were given already. Where those are many, it also names the last of them, so that the next page need not hold them all to count them off.
 
 use std::{fmt, str::FromStr};
 

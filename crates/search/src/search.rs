@@ -320,10 +320,14 @@ impl Search {
                 descending,
             })
             .collect();
-        keys.push(SortKey {
-            column: 0,
+        let as_written: &[Fixed] = match self.signal {
+            Signal::Logs => &[Fixed::Time, Fixed::Arrival, Fixed::Place],
+            Signal::Spans => &[Fixed::Time],
+        };
+        keys.extend(as_written.iter().map(|&column| SortKey {
+            column: place_of(column.into()),
             descending: order == Order::Newest,
-        });
+        }));
         keys.extend((1..columns.len()).map(SortKey::ascending));
         let keys = keys.into_iter().unique_by(|key| key.column);
         (

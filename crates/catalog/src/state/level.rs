@@ -26,6 +26,8 @@ impl Level {
     pub const BASE: Self = Self(0);
     /// The last commit is copied to `data/commits/`, and no longer to `commits/`.
     pub const COMMITS_WITH_DATA: Self = Self(1);
+    /// Data files keep the order of logs of one time, in columns of their own.
+    pub const ARRIVAL_ORDER: Self = Self(1);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self::COMMITS_WITH_DATA;
 

@@ -355,7 +355,7 @@ fn ids_of_any_size_are_read_back_or_never_written() {
             ids: vec![0; mib << 20].into(),
             ..Lineage::default()
         };
-        let file = encode_flush(&[builder.finish()], &lineage, false);
+        let file = encode_flush(&[builder.finish()], &lineage, false, None);
         file.map(|it| checked(&it, false)).is_ok()
     });
     assert_eq!(is_written, [true, false]);

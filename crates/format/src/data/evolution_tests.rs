@@ -56,8 +56,16 @@ fn a_column_that_an_older_file_lacks_is_null() {
     let (sent, batches) = random_batches(1, 500);
     let mut columns = Fixed::of(Signal::Spans).to_vec();
     columns.retain(|&column| column != Fixed::ScopeName);
-    let older =
-        stored(&flush::encode(&batches, &columns, &Lineage::default(), Purpose::Flush).unwrap());
+    let older = stored(
+        &flush::encode(
+            &batches,
+            &columns,
+            &Lineage::default(),
+            Purpose::Flush,
+            None,
+        )
+        .unwrap(),
+    );
     let sent = without_scope_names(sent);
     assert_same(read_spans(&older), sent.clone());
 

@@ -1,6 +1,6 @@
 //! Makes a data file from the rows of requests.
 
-use stratum_model::Lineage;
+use stratum_model::{Lineage, Nanos, Signal};
 
 use super::{
     key_counts::KeyCounts,
@@ -10,29 +10,38 @@ use super::{
 };
 use crate::{
     EncodedFile, Fixed, FormatError, Rows,
-    rows::{Source, sorted},
+    rows::{Source, arrival_keys, sorted},
 };
 
 /// One sorted file of all of `batches`, which must be of one signal and hold at least one row.
 ///
 /// A flush that `is_degraded` does less work, and leaves out the bloom filters. The file's first
 /// merge makes up for that.
+///
+/// Logs of equal times keep their order if the flush says when it `began`.
 pub fn encode_flush(
     batches: &[Rows],
     lineage: &Lineage,
     is_degraded: bool,
+    began: Option<Nanos>,
 ) -> Result<EncodedFile, FormatError> {
     let purpose = if is_degraded {
         Purpose::DegradedFlush
     } else {
         Purpose::Flush
     };
-    encode(batches, Fixed::of(batches[0].signal()), lineage, purpose)
+    encode(
+        batches,
+        Fixed::of(batches[0].signal()),
+        lineage,
+        purpose,
+        began,
+    )
 }
 
 /// The same for rows that came in no request.
 pub fn encode_file(batches: &[Rows]) -> Result<EncodedFile, FormatError> {
-    encode_flush(batches, &Lineage::default(), false)
+    encode_flush(batches, &Lineage::default(), false, None)
 }
 
 pub(super) fn encode(
@@ -40,6 +49,7 @@ pub(super) fn encode(
     columns: &[Fixed],
     lineage: &Lineage,
     purpose: Purpose,
+    began: Option<Nanos>,
 ) -> Result<EncodedFile, FormatError> {
     let mut counts = KeyCounts::default();
     for rows in batches {
@@ -47,7 +57,7 @@ pub(super) fn encode(
         counts.add_nested_of(rows.table());
     }
     let schema = Schema::new(batches[0].signal(), columns, &counts)?;
-    let sources: Vec<_> = batches
+    let mut sources: Vec<_> = batches
         .iter()
         .map(|rows| {
             Source::new(rows.clone(), |attribute_map, key| {
@@ -55,13 +65,18 @@ pub(super) fn encode(
             })
         })
         .collect();
-    let sources: Vec<_> = sources.iter().collect();
     let places = sorted(
         &batches
             .iter()
             .map(|rows| (rows.table(), 0..rows.len()))
             .collect::<Vec<_>>(),
     );
+    if let (Some(began), Signal::Logs) = (began, batches[0].signal()) {
+        for (source, keys) in sources.iter_mut().zip(arrival_keys(began, batches)) {
+            source.arrival_keys = keys;
+        }
+    }
+    let sources: Vec<_> = sources.iter().collect();
 
     let mut writer = FileWriter::new(schema, purpose);
     let mut rest = &places[..];

@@ -1,7 +1,7 @@
 //! Collects one row group: copies rows from several tables, in a given order, into the leaves of a
 //! file's layout.
 
-use ahash::AHashMap;
+use ahash::{AHashMap, AHashSet};
 use parquet::{basic::Encoding, bloom_filter::Sbbf, errors::Result, schema::types::ColumnDescPtr};
 
 use super::{
@@ -78,11 +78,7 @@ impl GroupBuilder {
     }
 
     pub fn append(&mut self, sources: &[&Source], places: &[RowRef]) {
-        let is_used = |column| {
-            sources
-                .iter()
-                .any(|source| source.table().fixed[column as usize].len() > 0)
-        };
+        let is_used = |column| sources.iter().any(|source| source.may_have(column));
         let mut used: Vec<_> = self
             .fixed
             .iter_mut()
@@ -219,7 +215,6 @@ impl FixedBuilder {
             FixedValues::Integers(integers) => presence.extend(rows.map(|(source, row)| {
                 u8::from(
                     source
-                        .table()
                         .integer(column, row)
                         .inspect(|&integer| integers.push(integer))
                         .is_some(),
@@ -261,6 +256,12 @@ impl FixedBuilder {
             // Byte planes would be smaller, but Trino and DuckDB read none of integers.
             FixedValues::Integers(durations) if column == Fixed::Duration => {
                 write_deltas(durations, leaf, presence, chunks)?;
+            }
+            // Where a service is quiet nearly every row has its own, and a dictionary would not pay.
+            FixedValues::Integers(arrivals)
+                if column == Fixed::Arrival && seldom_repeat(arrivals) =>
+            {
+                chunks.write(leaf, presence, |chunk| chunk.write_deltas(arrivals))?;
             }
             FixedValues::Integers(integers) => {
                 chunks.write(leaf, presence, |chunk| write_coded(integers, chunk))?;
@@ -305,6 +306,10 @@ pub(super) fn bounds(integers: &[i64]) -> (i64, i64) {
         .fold((i64::MAX, i64::MIN), |(min, max), &integer| {
             (min.min(integer), max.max(integer))
         })
+}
+
+fn seldom_repeat(integers: &[i64]) -> bool {
+    AHashSet::from_iter(integers).len() > integers.len() / 16
 }
 
 fn write_coded(integers: &[i64], chunk: &mut ChunkWriter) -> Result<()> {

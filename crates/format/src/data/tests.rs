@@ -195,7 +195,7 @@ fn spans_come_back_as_they_were_sent() {
 fn a_merge_leaves_no_trace_of_a_degraded_flush() {
     let (sent, batches) = random_batches(4, 20_000);
     let [usual, degraded] = [false, true].map(|is_degraded| {
-        stored(&encode_flush(&batches, &Lineage::default(), is_degraded).unwrap())
+        stored(&encode_flush(&batches, &Lineage::default(), is_degraded, None).unwrap())
     });
     assert_ne!(usual.1, degraded.1);
     assert_same(read_spans(&degraded), sent);
@@ -432,7 +432,7 @@ fn a_file_describes_itself_without_the_catalog() {
         ids: "ids".into(),
         ..Lineage::default()
     };
-    let flushed = stored(&encode_flush(&batches, &lineage, false).unwrap());
+    let flushed = stored(&encode_flush(&batches, &lineage, false, None).unwrap());
     let described = describe(&flushed.0.object, &flushed.1).unwrap();
     assert_eq!(
         (&described.entry, described.lineage),
@@ -464,7 +464,7 @@ fn an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it() {
         ..Lineage::default()
     };
     for lineage in [with_ids, Lineage::default()] {
-        let input = stored(&encode_flush(&batches, &lineage, false).unwrap());
+        let input = stored(&encode_flush(&batches, &lineage, false, None).unwrap());
         let inputs = [input.clone(), random_file(8, 5000).1];
         let outputs = data_of(merge_files(&inputs, &hourly(0, u64::MAX)).unwrap());
         let (entry, bytes) = &outputs[1];

@@ -104,7 +104,7 @@ impl Table {
         write(Some(if counts { delivery } else { "" }), bytes);
         let columns = Fixed::of(self.signal).iter().copied();
         let is_written = |column: &Fixed| match column {
-            Fixed::Template | Fixed::Types => true,
+            Fixed::Template | Fixed::Types | Fixed::Arrival | Fixed::Place => true,
             Fixed::Body | Fixed::Events | Fixed::Links | Fixed::Origin => sorted.is_some(),
             _ => false,
         };

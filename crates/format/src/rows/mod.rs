@@ -1,6 +1,7 @@
 //! Rows in memory, column by column: what a request becomes, and what a row group is read into for
 //! a merge.
 
+mod arrival;
 mod builder;
 mod details;
 mod likeness;
@@ -11,6 +12,7 @@ mod select;
 mod source;
 mod table;
 
+pub(crate) use arrival::{ArrivalKey, arrival_keys};
 pub use builder::{RowsBuilder, SERVICE_BYTES_MAX};
 pub use likeness::Likeness;
 pub(crate) use order::{RowRef, SortKey, sorted};

@@ -2,8 +2,8 @@
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use super::{Rows, Table};
-use crate::AttributeMap;
+use super::{ArrivalKey, Rows, Table};
+use crate::{AttributeMap, Fixed};
 
 pub(crate) struct Source {
     rows: Rows,
@@ -12,6 +12,8 @@ pub(crate) struct Source {
     /// By attribute map and key number: which of the file's promoted columns the key has, if any.
     pub slots: [Vec<Option<u16>>; 2],
     weights: Vec<u32>,
+    /// By row, if a flush has given them. They are beside the rows, which its requests share.
+    pub arrival_keys: Vec<ArrivalKey>,
 }
 
 impl Source {
@@ -30,12 +32,28 @@ impl Source {
             serial,
             slots,
             weights: table.row_weights(),
+            arrival_keys: Vec::new(),
             rows,
         }
     }
 
     pub fn table(&self) -> &Table {
         self.rows.table()
+    }
+
+    /// If not, the column is NULL in every row.
+    pub fn may_have(&self, column: Fixed) -> bool {
+        matches!(column, Fixed::Arrival | Fixed::Place) && !self.arrival_keys.is_empty()
+            || self.table().fixed[column as usize].len() > 0
+    }
+
+    #[inline]
+    pub fn integer(&self, column: Fixed, row: usize) -> Option<i64> {
+        match (column, self.arrival_keys.get(row)) {
+            (Fixed::Arrival, Some(key)) => key.arrival,
+            (Fixed::Place, Some(key)) => key.place,
+            _ => self.table().integer(column, row),
+        }
     }
 
     pub fn weight(&self, row: u32) -> usize {

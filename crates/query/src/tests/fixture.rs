@@ -157,8 +157,13 @@ impl Fixture {
             }
         }
         self.records.extend(records);
-        let file =
-            encode_flush(&[builder.finish()], &Default::default(), self.is_degraded).unwrap();
+        let file = encode_flush(
+            &[builder.finish()],
+            &Default::default(),
+            self.is_degraded,
+            None,
+        )
+        .unwrap();
         let object = self.catalog.new_object(&Tenant::default(), Kind::Data);
         let entry = self.entry(&file, object.unwrap());
         self.store.put(&entry.object, file.bytes).await.unwrap();

@@ -15,6 +15,7 @@ mod compaction;
 mod demo;
 mod deployment;
 mod durability;
+mod equal_times;
 mod evidence;
 mod fan_out;
 mod faults;
