@@ -1,72 +1,146 @@
-//! Puts a month of Kestrel Pay's past behind the `wide` benchmark's real minutes.
+//! The main benchmark: 200 people and 200 dashboards query Kestrel Pay's 3,000 services, while 1.9M
+//! records a second arrive in front of a month of them.
 //!
-//! A month is 250 TB, but a query's cost follows the objects that it touches, so few need exist:
+//! Writing that takes more cores than the machine has, and the month is 250 TB. So both are made
+//! beforehand, by the server's own writers, and `kept`:
 //!
-//! 1. `sample` generates a *burst* of a second at the true rate for each hour of one day. The
-//!    server's own code indexes, rolls up and summarizes the bursts, and merges the results into a
-//!    day's objects. Their rows are thrown away, but for a few *planted* bursts on other days.
-//! 2. `layout` lists what the catalog of a full month holds. Each day has as many parts of indexes
-//!    and summaries as the true rate needs, and as many data files.
-//! 3. `install` commits those entries. The S3 stand-in serves the sample's objects under the names
-//!    of all the parts of all the days, since times inside them are relative to their entry's day.
-//!    The data files do not exist, so a query that opens one fails.
-//! 4. The benchmark runs as usual. Its oracle counts each burst once for each day.
+//! 1. `month` makes a thin past, and a catalog of the true size for it.
+//! 2. `replay` records what real ingesters and compactors make of the live records.
+//! 3. `measure` installs the month in a new store, plays the recording into it at its true pace, and
+//!    has the lab's crowd ask query nodes that start empty. The lab's oracle checks the answers.
+//! 4. `report` holds the waits against their targets, and ends with the main number.
 //!
-//! So the catalog, the number of objects that a query reads and its round trips are those of day
-//! thirty. A key has a count for every hour, but not for every minute, and a service has only the
-//! templates of the bursts: see journal/synthesised-past.md for what that makes too cheap.
+//! The steps that run nodes are *stages*: this program again, under a `clock` of its own. They reach
+//! the catalog as a `visitor`. journal/true-rate.md has the reasons, and what is still too kind.
 
-mod install;
-mod layout;
-mod sample;
-mod writers;
+mod args;
+mod clock;
+mod kept;
+mod measure;
+mod month;
+mod replay;
+mod report;
+mod visitor;
 
-use std::path::PathBuf;
-use std::time::Duration;
+use std::fs;
 
-use anyhow::{Context, Result};
-use stratum_lab::{bench, kestrel, load};
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args as _, FromArgMatches};
+use itertools::Itertools;
+use stratum_lab::bench;
 
-use layout::Layout;
-use sample::Sample;
+pub use args::Args;
+use args::Stage;
+use replay::{Lags, Tape};
+use report::Report;
 
-/// Runs `stratum-lab bench --benchmark wide` with a synthesised past.
-#[derive(clap::Parser)]
-#[command(name = "stratum-past", version)]
-pub struct Args {
-    /// Where the past's objects are kept. They are made if they are not there, which takes minutes.
-    /// Delete it after changing how objects are written.
-    #[arg(long)]
-    past: PathBuf,
-    /// How much of each hour is generated, for a new --past.
-    #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
-    burst: Duration,
-    /// Records a second, for a new --past.
-    #[arg(long, default_value = "1.9M", value_parser = load::parse_count)]
-    past_rate: u64,
-    /// How many days the store holds, today included. No more than its retention.
-    #[arg(long, default_value_t = 30)]
-    days: i64,
-    /// Only make the past's objects.
-    #[arg(long)]
-    prepare: bool,
-    #[command(flatten)]
-    bench: bench::Args,
+/// In seconds. Writers that have the cores for it summarize dense rows within this.
+const SUMMARY_LAG_USUAL_MAX: f64 = 60.0;
+
+/// Fails if an answer is wrong.
+pub fn run(args: &Args) -> Result<()> {
+    args.check()?;
+    let Some(stage) = args.stage else {
+        return direct(args);
+    };
+    let staged = async {
+        match stage {
+            Stage::Record => {
+                replay::record(args.recording(), args.writer(), &args.tape_folder()).await
+            }
+            Stage::Measure => measure_all(args).await,
+            Stage::Storm => storm(args).await,
+        }
+    };
+    tokio::runtime::Runtime::new()?.block_on(async {
+        // Dropping a stage ends its nodes.
+        tokio::select! {
+            outcome = staged => outcome,
+            _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+        }
+    })
 }
 
-/// Fails if an answer is wrong, as the benchmark does.
-pub async fn run(args: Args) -> Result<()> {
-    let sample =
-        tokio::task::block_in_place(|| Sample::open(&args.past, args.burst, args.past_rate))?;
+/// Makes what is not kept, and runs the stages.
+fn direct(args: &Args) -> Result<()> {
+    let writer = fs::read(args.writer())
+        .with_context(|| format!("reading {} (try `make build`)", args.writer().display()))?;
+    let writer = format!("{:08x}", stratum_model::checksum(&writer));
+    let (month, folder) = (args.month(), args.month_folder());
+    let make_month = || {
+        let recipe = format!("{month:?} beside {writer}");
+        kept::make_unless_kept(&folder, &recipe, || month.make(&folder))
+    };
+    if args.storm {
+        storm_args(args)?;
+        make_month()?;
+        return clock::run_stage("storm", 1.0);
+    }
+    let recording = args.recording();
+    let slowdown = match args.slowdown {
+        Some(slowdown) => slowdown,
+        None => replay::slowdown_for(recording.profile)?,
+    };
+    let recipe = format!("{recording:?} by {writer}, slowed {:?}", args.slowdown);
+    kept::make_unless_kept(&args.tape_folder(), &recipe, || {
+        let time = recording.length.mul_f64(slowdown);
+        eprintln!("recording for {time:.0?}, {slowdown} times slower than life");
+        clock::run_stage("record", slowdown)
+    })?;
+    let tape = Tape::read(&args.tape_folder())?;
+    let (p50, p99) = (tape.traffic.ack_p50_ms, tape.traffic.ack_p99_ms);
+    eprintln!(
+        "recorded: {}; ack p50 {p50:.0} ms, p99 {p99:.0} ms",
+        lags_of(&tape)
+    );
+    if lags_of(&tape).unsummarized_seconds > SUMMARY_LAG_USUAL_MAX {
+        eprintln!(
+            "THE WRITERS FELL BEHIND: record on a quiet machine, or with a larger --slowdown"
+        );
+    }
+    make_month()?;
     if args.prepare {
         return Ok(());
     }
-    let add_past = async |endpoint: Option<String>, until| {
-        let endpoint = endpoint.context("a past needs the benchmark's own bucket: drop --url")?;
-        let layout = Layout::of(&sample, args.days, kestrel::now(), until)?;
-        eprint!("{layout}");
-        install::install(&layout, &endpoint).await?;
-        Ok(Some(layout.past))
+    clock::run_stage("measure", 1.0)
+}
+
+fn lags_of(tape: &Tape) -> Lags {
+    Lags::of(&tape.steps, tape.traffic.stream.end())
+}
+
+async fn measure_all(args: &Args) -> Result<()> {
+    let tape = Tape::read(&args.tape_folder())?;
+    let mut report = Report {
+        command: std::env::args().skip(3).join(" "),
+        services: args.month().profile.services().count(),
+        recorded: lags_of(&tape),
+        runs: Vec::new(),
     };
-    bench::run_after(args.bench, add_past).await
+    for bounds in &args.bounds {
+        (report.runs).push(measure::measure(args, &tape, *bounds).await?);
+    }
+    if let Some(path) = &args.json {
+        fs::write(path, serde_json::to_vec_pretty(&report)?)?;
+    }
+    println!("{report}");
+    let wrong: usize = report.runs.iter().map(|run| run.answers.wrong).sum();
+    ensure!(wrong == 0, "{wrong} answers were wrong");
+    Ok(())
+}
+
+fn storm_args(args: &Args) -> Result<bench::Args> {
+    let binary = format!("--binary={}", args.binary.display());
+    let line = ["storm", "--preset=storm", &binary].into_iter();
+    let line = line.chain(args.storm_flags.iter().map(String::as_str));
+    let command = bench::Args::augment_args(clap::Command::new("storm"));
+    let matches = command.try_get_matches_from(line)?;
+    Ok(bench::Args::from_arg_matches(&matches)?)
+}
+
+async fn storm(args: &Args) -> Result<()> {
+    clock::set(month::END)?;
+    let (month, folder) = (args.month(), args.month_folder());
+    let add_past = async |bucket: &_| month.install(&folder, bucket).await.map(Some);
+    bench::storm::run(&storm_args(args)?, add_past).await
 }

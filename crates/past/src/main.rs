@@ -1,11 +1,10 @@
-//! `stratum-past`: the `wide` benchmark, with a month behind it.
+//! `stratum-past`: the main benchmark.
 
 use clap::Parser;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-#[tokio::main]
-async fn main() -> anyhow::Result<()> {
-    stratum_past::run(stratum_past::Args::parse()).await
+fn main() -> anyhow::Result<()> {
+    stratum_past::run(&stratum_past::Args::parse())
 }

@@ -55,7 +55,7 @@ fn if_lifelike(value: &'static str) -> [(&'static str, ArgPredicate, &'static st
 }
 
 /// Each sets other defaults for some flags; flags that are given still win.
-#[derive(Clone, Copy, Debug, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Preset {
     /// Ten engineers, everyday kinds, no cache, a trickle of ingest: what each kind costs.
     TenUsers,
@@ -69,6 +69,11 @@ pub enum Preset {
     Failure,
     /// 400,000 gzipped records a second and no queries.
     Ingest,
+    /// An old backlog, then three times the ingest while a third of the nodes die, with 200
+    /// engineers and 200 dashboards asking throughout. --nodes counts the writers, which have two
+    /// thirds of --cores, and there are as many query nodes. --rate should be half of what the
+    /// writers can merge and summarize.
+    Storm,
 }
 
 /// `(preset, value)` pairs as clap takes them.
@@ -88,7 +93,7 @@ fn for_crowds(value: &'static str) -> [(&'static str, ArgPredicate, &'static str
 #[derive(clap::Args)]
 pub struct Args {
     #[arg(long)]
-    preset: Option<Preset>,
+    pub preset: Option<Preset>,
     /// Also write the report to this file, as JSON.
     #[arg(long)]
     pub json: Option<PathBuf>,
@@ -133,6 +138,7 @@ impl Args {
 pub struct DataArgs {
     /// Each sets other defaults for some flags.
     #[arg(long, value_enum, default_value = "thin")]
+    #[arg(default_value_ifs = by_preset([("storm", "wide")]))]
     pub benchmark: Benchmark,
     /// Multiplies --records, over the same span of time. Live records are not scaled.
     #[arg(long, default_value_t = 1.0)]
@@ -153,6 +159,7 @@ pub struct DataArgs {
     pub keep: Option<PathBuf>,
     /// Live records a second.
     #[arg(long, default_value = "50k", value_parser = parse_count)]
+    #[arg(default_value_ifs = by_preset([("storm", "150k")]))]
     #[arg(default_value_ifs = by_benchmark(["25k", "170k", "25k", "25k"]))]
     #[arg(default_value_ifs = by_preset([("ten-users", "1k"), ("dashboards", "150k"), ("ingest", "400k")]))]
     pub rate: u64,
@@ -191,7 +198,7 @@ pub struct CrowdArgs {
     /// Dashboards of nine panels, opened within 5 s. In a lifelike benchmark, 20 different ones are
     /// shared among them.
     #[arg(long, default_value_t = 20)]
-    #[arg(default_value_ifs = by_preset([("dashboards", "200"), ("ten-users", "0")]), default_value_ifs = for_crowds("0"))]
+    #[arg(default_value_ifs = by_preset([("dashboards", "200"), ("storm", "200"), ("ten-users", "0")]), default_value_ifs = for_crowds("0"))]
     #[arg(default_value_ifs = if_lifelike("0"))]
     pub dashboards: usize,
     /// People who run only the heavy kinds, over the whole company and one to three days.
@@ -206,6 +213,7 @@ pub struct CrowdArgs {
     pub refresh: Duration,
     /// How long to measure. 200 engineers take 6 minutes to ask each everyday kind 1,000 times.
     #[arg(long, default_value = "2m", value_parser = parse_duration)]
+    #[arg(default_value_ifs = by_preset([("storm", "10m")]))]
     pub duration: Duration,
     /// Ask for this long before measuring. With none, the nodes are measured from a cold start.
     #[arg(long, default_value = "0s", value_parser = parse_duration)]
@@ -219,14 +227,16 @@ pub struct CrowdArgs {
     pub check_one_in: NonZero<usize>,
     /// Instead, check this many such answers of each kind. Traces, ids and short pages of rows are
     /// always checked.
-    #[arg(long, default_value_ifs = if_lifelike("10"))]
+    #[arg(long, default_value_ifs = by_preset([("storm", "10")]), default_value_ifs = if_lifelike("10"))]
     pub check_each: Option<usize>,
     /// Allow a p50 to be 2% of the ranks off and a p95 1%, as a t-digest may be, instead of 0.5%.
     #[arg(long, num_args = 0..=1, default_missing_value = "true", action = ArgAction::Set)]
-    #[arg(default_value_t = true, default_value_ifs = if_lifelike("false"))]
+    #[arg(default_value_t = true, default_value_ifs = by_preset([("storm", "false")]))]
+    #[arg(default_value_ifs = if_lifelike("false"))]
     pub loose_percentiles: bool,
     /// Let the server round a search's bounds, as the web UI does.
     #[arg(long, action = ArgAction::Set, default_value_t = false)]
+    #[arg(default_value_ifs = by_preset([("storm", "true")]))]
     #[arg(default_value_ifs = by_benchmark(["false", "true", "true", "true"]))]
     pub round: bool,
     /// After the crowd, ask up to this many queries of each class alone, for their CPU time; an
@@ -270,12 +280,12 @@ pub struct RigArgs {
     #[arg(default_value_if("system", "clickhouse", "crates/lab/src/bench/clickhouse/server/run"))]
     pub binary: PathBuf,
     #[arg(long, default_value_t = 3)]
-    #[arg(default_value_ifs = by_preset([("failure", "4"), ("ten-users", "2")]), default_value_ifs = for_crowds("2"))]
+    #[arg(default_value_ifs = by_preset([("failure", "4"), ("storm", "3"), ("ten-users", "2")]), default_value_ifs = for_crowds("2"))]
     #[arg(default_value_ifs = if_lifelike("2"))]
     pub nodes: usize,
     /// The cores that the nodes share while measured; 0 for all. The benchmark and S3 keep to the
     /// others.
-    #[arg(long, default_value_t = 8)]
+    #[arg(long, default_value_t = 8, default_value_ifs = by_preset([("storm", "9")]))]
     pub cores: usize,
     /// The first of those cores, so that two benchmarks can run side by side.
     #[arg(long, default_value_t = 0)]
@@ -284,7 +294,7 @@ pub struct RigArgs {
     #[arg(long)]
     pub split_cores: bool,
     /// For each node.
-    #[arg(long, default_value = "8GiB")]
+    #[arg(long, default_value = "8GiB", default_value_ifs = by_preset([("storm", "4GiB")]))]
     pub memory: ByteSize,
     /// A size for each node, or a share of the stored bytes, like 2%, for all nodes together.
     #[arg(long, default_value = "2%", value_parser = parse_cache_size)]
@@ -367,6 +377,7 @@ mod tests {
             "--benchmark dense --preset dashboards",
             (0, 200, 2, 25_000, false),
         );
+        check("--preset storm", (200, 200, 3, 150_000, false));
         check("--preset ingest --rate 1.5M", (0, 0, 2, 1_500_000, true));
     }
 }

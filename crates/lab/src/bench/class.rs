@@ -84,6 +84,7 @@ impl Class {
                 (ScanIdGroups, 1),
                 (ScanTerms, 1),
                 (ScanAccessLog, 1),
+                (ScanMedianDay, 0),
             ],
         }
     }

@@ -1,8 +1,8 @@
 //! The people and dashboards who ask, and the record of how long they waited.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -37,6 +37,8 @@ const DISTINCT_DASHBOARDS: usize = 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Asker {
     Person,
+    /// A person who asks about the last minute only.
+    LastMinute,
     Dashboard,
     /// The benchmark, when the crowd had gone.
     Alone,
@@ -62,11 +64,11 @@ pub struct Crowd {
     system: System,
     fleet: Fleet,
     turn: AtomicUsize,
-    victim: OnceLock<usize>,
-    struck: CancellationToken,
+    /// For each node.
+    struck: Vec<CancellationToken>,
     /// The history first.
     stored: Vec<Stream>,
-    past: Option<Past>,
+    past: Option<Arc<Past>>,
     live: (Stream, Ledger),
     samples: Mutex<Vec<Sample>>,
 }
@@ -85,10 +87,9 @@ impl Crowd {
             system,
             fleet: fleet.with_timeout(args.timeout),
             turn: AtomicUsize::new(0),
-            victim: OnceLock::new(),
-            struck: CancellationToken::new(),
+            struck: Vec::from_iter(fleet.clients().iter().map(|_| CancellationToken::new())),
             stored: stored.into(),
-            past,
+            past: past.map(Arc::new),
             live,
             samples: Mutex::default(),
         })
@@ -156,8 +157,11 @@ impl Crowd {
 
     /// Does what a load balancer would: sends `node` nothing more, and moves its queries elsewhere.
     pub fn avoid(&self, node: usize) {
-        self.victim.get_or_init(|| node);
-        self.struck.cancel();
+        assert!(
+            self.struck.iter().filter(|it| !it.is_cancelled()).count() > 1,
+            "one node must be left"
+        );
+        self.struck[node].cancel();
     }
 
     /// A query is tried once: a refusal is a failure. Only one that was sent to a struck or silent
@@ -166,20 +170,13 @@ impl Crowd {
         let (asked, nodes) = (Instant::now(), self.fleet.clients());
         let reply = loop {
             let node = self.turn.fetch_add(1, Ordering::Relaxed) % nodes.len();
-            let is_victim = || self.victim.get() == Some(&node) && nodes.len() > 1;
-            let lost = async {
-                self.struck.cancelled().await;
-                if !is_victim() {
-                    std::future::pending().await
-                }
-            };
             let asking = self.fleet.unless_lost(
                 node,
                 self.system.ask(&nodes[node], &question, self.args.timeout),
             );
             tokio::select! {
                 biased;
-                () = lost => {}
+                () = self.struck[node].cancelled() => {}
                 reply = asking => if let Some(reply) = reply { break reply },
             }
         };
@@ -285,9 +282,13 @@ impl Crowd {
         let classes = Class::ALL
             .into_iter()
             .filter(|class| !(self.args.everyday && *class == Class::Scans));
-        let kinds: Vec<Kind> = classes
+        let mut kinds: Vec<Kind> = classes
             .flat_map(|class| class.mix(&self.args.kinds))
             .collect();
+        let chosen = &self.args.kinds;
+        if self.past.is_some() && (chosen.is_empty() || chosen.contains(&Kind::ScanMedianDay)) {
+            kinds.extend([Kind::ScanMedianDay; 2]);
+        }
         anyhow::ensure!(!kinds.is_empty(), "--everyday leaves none of --kinds");
         let mut under_way = None;
         while self.think(&mut dice, end).await {
@@ -296,8 +297,11 @@ impl Crowd {
                 .clone()
                 .step(under_way, kind, Dice::new(dice.bits(), 0))
                 .await?;
-            self.query(kind, Asker::Person, questions, Instant::now())
-                .await;
+            let asker = match investigation.is_of_last_minute(kind) {
+                true => Asker::LastMinute,
+                false => Asker::Person,
+            };
+            self.query(kind, asker, questions, Instant::now()).await;
             under_way = investigation.narrowed();
         }
         Ok(())
@@ -331,7 +335,8 @@ impl Crowd {
         mut dice: Dice,
     ) -> Result<(Investigation, Vec<Question>)> {
         let making_up = tokio::task::spawn_blocking(move || {
-            let investigation = under_way.unwrap_or_else(|| self.begin(&mut dice));
+            let investigation = under_way
+                .unwrap_or_else(|| self.begin(&mut dice).perhaps_of_last_minute(&mut dice));
             let questions = investigation.ask(kind, &self.sources(), kestrel::now(), &mut dice);
             (investigation, questions)
         });
@@ -377,10 +382,10 @@ impl Crowd {
         let newest = ledger
             .newest_acked_slice()
             .map_or((history, history.slices() - 1), |slice| (live, slice));
-        let planted = self.past.as_ref().map_or(&[][..], |past| &past.planted);
+        let old = self.past.as_ref().map_or(&[][..], |past| &past.two_weeks);
         Sources {
             history,
-            planted,
+            old,
             newest,
         }
     }

@@ -22,7 +22,7 @@ pub enum Group {
     Operation,
     /// Bins counted from 1970, named by their start in nanoseconds.
     Time {
-        seconds: i64,
+        millis: i64,
     },
     Attribute(Attribute),
 }
@@ -63,7 +63,7 @@ impl Group {
                 pack(namesake, operation.into(), 0, 0)
             }
             (Self::Level | Self::Status | Self::Operation, _) => NULL,
-            (Self::Time { seconds }, _) => Self::bin(seconds, record.time),
+            (Self::Time { millis }, _) => (record.time - record.time % (millis * 1_000_000)) as u64,
             (Self::Attribute(Attribute::Route), _) => (Attribute::Route.of(record))
                 .map_or(NULL, |route| {
                     route & !0xffff | u64::from(service.first_of_domain().0)
@@ -72,9 +72,11 @@ impl Group {
         }
     }
 
-    /// The key of the bin that holds `time`.
-    pub fn bin(seconds: i64, time: i64) -> u64 {
-        (time - time % (seconds * 1_000_000_000)) as u64
+    /// Bins of so many seconds.
+    pub fn every(seconds: i64) -> Self {
+        Self::Time {
+            millis: seconds * 1_000,
+        }
     }
 
     /// The value as a store shows it, or `None` for NULL.

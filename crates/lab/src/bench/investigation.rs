@@ -5,6 +5,7 @@
 //! something. A negated term is cut from another of the service's records. After a few steps they
 //! begin anew. Which view each step asks for is the [`Kind`], which the crowd draws.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -13,7 +14,7 @@ use regex::Regex;
 use super::group::Group;
 use super::kind::{self, Focus, Kind, Sources};
 use super::past::Past;
-use super::question::{Condition, Place, Question, Window};
+use super::question::{Condition, Filter, Measure, Place, Question, Window};
 use super::search::{Search, View};
 use super::terms::{ROUTE, STATUS, Sort};
 use crate::kestrel::{Attribute, Detail, Dice, Level, Profile, Record, Signal, Stream, Template};
@@ -34,6 +35,8 @@ const RANGES: [i64; 9] = [
     i64::MAX,
 ];
 const SHARE_ENDING_NOW: f64 = 0.75;
+/// Of the investigations in a store with a [`Past`].
+const SHARE_OF_LAST_MINUTE: f64 = 0.1;
 const SHARE_NEGATED: f64 = 0.15;
 const STEPS_MAX: u64 = 4;
 /// How long a person in a crowd waits for a search that must scan.
@@ -57,9 +60,7 @@ pub struct Investigation {
     seed: u64,
     steps_taken: u64,
     steps: u64,
-    /// Where there is a [`Past`], the same person's inquiry into the real minutes, which alone have
-    /// rows.
-    of_rows: Option<Box<Self>>,
+    past: Option<Arc<Past>>,
 }
 
 impl Investigation {
@@ -67,7 +68,7 @@ impl Investigation {
     /// milliseconds.
     pub fn begin(
         stored: &[Stream],
-        past: Option<&Past>,
+        past: Option<&Arc<Past>>,
         round: bool,
         now: i64,
         dice: &mut Dice,
@@ -78,14 +79,17 @@ impl Investigation {
         let end = length
             .filter(|_| !dice.chance(SHARE_ENDING_NOW))
             .map(|length| now - dice.skewed((now - start - length).max(0) as u64) as i64);
-        let seen_at = end.unwrap_or(now) - dice.below(15 * MINUTE as u64) as i64;
-        let stream = stored
-            .iter()
-            .rfind(|it| it.records > 1_000 && it.start <= seen_at)
-            .unwrap_or(history);
-        let (stream, slice) = match past {
-            Some(past) if seen_at < history.start - HOUR => past.seen_at(seen_at, dice),
-            _ => (stream, stream.slice_at(seen_at)),
+        let (end, (stream, slice)) = match past {
+            Some(past) => {
+                let end = end.map(|end| past.dense_end_near(end));
+                (end, past.seen_before(end.unwrap_or(now), history, dice))
+            }
+            None => {
+                let seen_at = end.unwrap_or(now) - dice.below(15 * MINUTE as u64) as i64;
+                let is_before = |it: &&Stream| it.records > 1_000 && it.start <= seen_at;
+                let stream = stored.iter().rfind(is_before).unwrap_or(history);
+                (end, (stream, stream.slice_at(seen_at)))
+            }
         };
         let mut records = stream.slice(slice).records;
         let turn = dice.below(records.len() as u64) as usize;
@@ -132,8 +136,26 @@ impl Investigation {
             seed: dice.bits(),
             steps_taken: 0,
             steps: 1 + dice.below(STEPS_MAX),
-            of_rows: past.map(|_| Self::begin(stored, None, round, now, dice).into()),
+            past: past.cloned(),
         }
+    }
+
+    /// Where there is a [`Past`], some people look at the last minute only, and want exact bounds.
+    pub fn perhaps_of_last_minute(self, dice: &mut Dice) -> Self {
+        let may_be = self.past.is_some() && self.end.is_none();
+        if !(may_be && dice.chance(SHARE_OF_LAST_MINUTE / SHARE_ENDING_NOW)) {
+            return self;
+        }
+        Self {
+            length: MINUTE,
+            round: false,
+            ..self
+        }
+    }
+
+    /// Whether a query of this kind would be about the last minute only.
+    pub fn is_of_last_minute(&self, kind: Kind) -> bool {
+        self.length == MINUTE && kind.is_everyday() && kind != Kind::TraceOld
     }
 
     /// The next step, with one term more, unless the person is done.
@@ -155,14 +177,6 @@ impl Investigation {
 
     pub fn ask(&self, kind: Kind, sources: &Sources, now: i64, dice: &mut Dice) -> Vec<Question> {
         use Signal::{Logs, Spans};
-        if let Some(of_rows) = self.of_rows.as_ref().filter(|_| kind.reads_rows()) {
-            let in_step = Self {
-                end: of_rows.end.filter(|_| self.end.is_some()),
-                steps_taken: self.steps_taken,
-                ..*of_rows.clone()
-            };
-            return in_step.ask(kind, sources, now, dice);
-        }
         let any_range = self.window(i64::MAX, now);
         let day = self.window(DAY, now);
         // A day of a service with over 500M records in it is no everyday range.
@@ -223,7 +237,7 @@ impl Investigation {
                     Group::Host,
                     Group::Version,
                     ROUTE,
-                    Group::Time { seconds },
+                    Group::every(seconds),
                 ]);
                 (
                     Spans,
@@ -254,17 +268,41 @@ impl Investigation {
                 View::Percentiles { by: Group::Service },
             ),
             Kind::IdSearch | Kind::Email | Kind::AbsentWord => {
-                let needle = needle(kind, sources, dice);
-                let start = match needle {
-                    Condition::Id(id, ..) if id.recurs() => sources.history.start,
-                    _ => self.history_start,
+                let (needle, all) = if self.is_of_last_minute(kind) {
+                    (needle(kind, sources, true, dice), any_range)
+                } else {
+                    let all = self.history_start..any_range.end.max(now);
+                    (needle(kind, sources, dice.chance(0.25), dice), all)
                 };
-                let all = start..any_range.end.max(now);
                 let search = self.search(Logs, vec![needle], all, View::Newest { limit: 300 });
                 return vec![Question::Search(Search {
                     ends_now: true,
                     ..search
                 })];
+            }
+            Kind::ErrorsByService if self.past.is_some() => {
+                return vec![Question::Totals {
+                    filter: Filter::logs(Some(self.whole_day(now)), [Condition::Error]),
+                    by: vec![Group::Service],
+                    measure: Measure::Count,
+                    top: None,
+                }];
+            }
+            // It is waited for to its end.
+            Kind::ScanMedianDay => {
+                let past = self.past.as_ref().expect("only a past has that day");
+                let text = match dice.chance(0.5) {
+                    true => regex(dice),
+                    false => substring_of(&self.sentence, dice),
+                };
+                let whole_day = Self {
+                    length: DAY,
+                    end: None,
+                    ..self.clone()
+                };
+                let (service, day) = (Condition::Service(past.median), whole_day.window(DAY, now));
+                let search = whole_day.search(Logs, vec![service, text], day, scan);
+                return vec![Question::Search(search)];
             }
             Kind::ScanRegex => (
                 Logs,
@@ -345,10 +383,22 @@ impl Investigation {
         let start = end
             .saturating_sub(self.length.min(length_max))
             .max(self.history_start);
+        let start = match &self.past {
+            Some(past) if end - start > MINUTE => past.dense_start_near(start, end),
+            _ => start,
+        };
         start / 1_000 * 1_000..end / 1_000 * 1_000
     }
 
     fn whole_day(&self, now: i64) -> Window {
+        if self.past.is_some() {
+            let length = if self.length == MINUTE { MINUTE } else { DAY };
+            let over_length = Self {
+                length,
+                ..self.clone()
+            };
+            return over_length.window(length, now);
+        }
         let end = self.window(DAY, now).end;
         end - DAY..end
     }
@@ -458,8 +508,7 @@ fn has_rare_template(record: &Record) -> bool {
 }
 
 /// Something that few rows have, or none.
-fn needle(kind: Kind, sources: &Sources, dice: &mut Dice) -> Condition {
-    let is_recent = dice.chance(0.25);
+fn needle(kind: Kind, sources: &Sources, is_recent: bool, dice: &mut Dice) -> Condition {
     match kind {
         Kind::IdSearch => {
             let (id, place) = (
@@ -475,6 +524,15 @@ fn needle(kind: Kind, sources: &Sources, dice: &mut Dice) -> Condition {
             Condition::Phrase(format!("zq{}", String::from_iter(letters)))
         }
     }
+}
+
+/// Eight characters of the line, cut without regard to its words.
+fn substring_of(line: &Record, dice: &mut Dice) -> Condition {
+    let body = line.body();
+    let plain = body.chars().filter(|it| !it.is_control() && *it != '/');
+    let start = dice.below(body.chars().count().saturating_sub(8).max(1) as u64);
+    let text = String::from_iter(plain.cycle().skip(start as usize).take(8));
+    Condition::Substring(text)
 }
 
 fn regex(dice: &mut Dice) -> Condition {
@@ -499,7 +557,7 @@ mod tests {
         let history =
             [Stream::history(1, 4_000, Duration::from_secs(86_400), now).of(Profile::Dense)];
         let sources = Sources {
-            planted: &[],
+            old: &[],
             history: &history[0],
             newest: (&history[0], 0),
         };

@@ -61,6 +61,8 @@ pub enum Kind {
     ScanIdGroups,
     ScanTerms,
     ScanAccessLog,
+    /// Only where there is a past.
+    ScanMedianDay,
 }
 
 impl Kind {
@@ -99,11 +101,6 @@ impl Kind {
 
     pub fn is_everyday(self) -> bool {
         !Self::HEAVY.contains(&self) && Class::of(self) != Some(Class::Scans)
-    }
-
-    /// Whether no count and no look-up of an id can answer it.
-    pub fn reads_rows(self) -> bool {
-        matches!(Class::of(self), Some(Class::Rows | Class::Scans)) && self != Self::ServicesP95
     }
 
     pub fn name(self) -> String {
@@ -168,7 +165,7 @@ impl Focus {
 pub struct Sources<'a> {
     pub history: &'a Stream,
     /// If there are any, old ids come from these instead.
-    pub planted: &'a [Stream],
+    pub old: &'a [Stream],
     /// The slice that was acked last.
     pub newest: (&'a Stream, u64),
 }
@@ -180,9 +177,9 @@ impl Sources<'_> {
         let (stream, slice) = if newest {
             self.newest
         } else {
-            let stream = match self.planted {
+            let stream = match self.old {
                 [] => self.history,
-                planted => &planted[dice.below(planted.len() as u64) as usize],
+                old => &old[dice.below(old.len() as u64) as usize],
             };
             (stream, dice.below(stream.slices()))
         };
@@ -198,9 +195,7 @@ impl Sources<'_> {
 
     /// A value of `id` that some line has in that `place`.
     pub fn id(&self, id: Attribute, place: Place, is_recent: bool, dice: &mut Dice) -> Condition {
-        // A past has no rows for an id that comes again and again.
-        let planted = if id.recurs() { &[] } else { self.planted };
-        let record = Self { planted, ..*self }.record(is_recent, dice, |record| match place {
+        let record = self.record(is_recent, dice, |record| match place {
             Place::Attribute => record.signal() == Signal::Logs && id.of(record).is_some(),
             Place::Body | Place::Either => record.body().contains(&id.text(id.about(record))),
         });
@@ -260,7 +255,7 @@ pub fn compose(kind: Kind, focus: &Focus, sources: &Sources, dice: &mut Dice) ->
                 .unwrap_or(seconds);
             count(
                 of_service(None),
-                &[Group::Time { seconds }, Group::Level],
+                &[Group::every(seconds), Group::Level],
                 None,
             )
         }

@@ -12,10 +12,10 @@ use tokio_util::sync::CancellationToken;
 
 use super::args::Args;
 use super::class::Alone;
-use super::crowd::{Call, Crowd, Sample};
-use super::past::Past;
+use super::crowd::Crowd;
 use super::rig::{Meters, Rig, Starts};
 use super::snapshots::Snapshots;
+use super::verdict::Answers;
 use super::{alone, kind, report, verdict};
 use crate::client::{Client, Fleet, Status};
 use crate::kestrel::{self, Dice, PARTS, Stream};
@@ -33,11 +33,8 @@ pub struct Run {
     /// Queries that were due in this time count.
     pub period: Range<Instant>,
     pub fault_at: Option<Instant>,
-    pub samples: Vec<Sample>,
-    pub census: Vec<Call>,
+    pub answers: Answers,
     pub alone: Vec<Alone>,
-    /// Watched only if answers may be rounded.
-    pub snapshots: Snapshots,
     pub live: Stream,
     pub receipts: Vec<[Option<Receipt>; PARTS]>,
     pub retries: u64,
@@ -52,12 +49,7 @@ pub struct Run {
     pub statuses: Vec<Option<Status>>,
 }
 
-pub async fn measure(
-    args: &Args,
-    rig: &mut Rig,
-    stored: &[Stream],
-    past: Option<Past>,
-) -> Result<Run> {
+pub async fn measure(args: &Args, rig: &mut Rig, stored: &[Stream]) -> Result<Run> {
     // Runs on copies of one store ask alike, and so can be compared. A second run on the same nodes
     // asks anew.
     let (history, seeds) = (&stored[0], Dice::new(args.data.seed, stored.len() as u64));
@@ -82,7 +74,7 @@ pub async fn measure(
         rig.system,
         &rig.fleet,
         stored,
-        past,
+        None,
         (stream.clone(), ledger.clone()),
     );
     let (before, started) = (rig.meters().await?, Instant::now());
@@ -148,10 +140,12 @@ pub async fn measure(
     Ok(Run {
         period,
         fault_at,
-        samples,
-        census,
+        answers: Answers {
+            samples,
+            census,
+            snapshots,
+        },
         alone: costs_alone,
-        snapshots,
         live,
         receipts,
         retries,

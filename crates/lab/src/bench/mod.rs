@@ -8,8 +8,10 @@
 //! The thin benchmark asks a fixed list of questions in SQL. In the lifelike ones each person
 //! follows an [`investigation`], cutting [`terms`] from records to make a [`search`], which goes to
 //! the search [`routes`] as the web UI would send it. Their results are held against a target for
-//! each [`class`] of query. [`corpus`] asks the first class of real logs instead, and a
-//! [`Past`] puts weeks behind the history.
+//! each [`class`] of query. [`corpus`] asks the first class of real logs instead.
+//!
+//! A [`Trial`] is that crowd and its checks alone, for a store that is fed in another way: by the
+//! [`storm`], or by `stratum-past`, which also puts a [`Past`] behind it.
 
 mod alone;
 mod answer;
@@ -31,11 +33,13 @@ mod rig;
 mod routes;
 mod search;
 mod snapshots;
+pub mod storm;
 mod stratum;
 mod summary;
 mod system;
 mod table;
 mod terms;
+mod trial;
 mod verdict;
 
 use std::time::Instant;
@@ -43,29 +47,27 @@ use std::time::Instant;
 use anyhow::{Result, bail, ensure};
 use itertools::Itertools;
 
-pub use args::Args;
-pub use past::{Past, Repeated};
+pub use args::{Args, CrowdArgs};
+pub use kind::Kind;
+pub use oracle::Sent;
+pub use past::Past;
+pub use report::{KindReport, Wait, p50_and_p99};
+pub use rig::{listed, move_to, own_cores, set_cores_aside};
+pub use trial::{Judged, Row, Tally, Trial};
 
 use measure::measure;
-use oracle::Sent;
 use report::Report;
 
 /// Checking more live records than this takes minutes, so the waits are shown first.
 const SLOW_TO_CHECK_RECORDS: u64 = 100_000_000;
 
 pub async fn run(args: Args) -> Result<()> {
-    run_after(args, async |_, _| Ok(None)).await
-}
-
-/// Once the history is loaded, `add_past` may put a past into the store. It gets the S3 stand-in's
-/// endpoint, and the earliest time that a real record can have.
-pub async fn run_after(
-    args: Args,
-    add_past: impl AsyncFnOnce(Option<String>, i64) -> Result<Option<Past>>,
-) -> Result<()> {
+    if args.preset == Some(args::Preset::Storm) {
+        return storm::run(&args, async |_| Ok(None)).await;
+    }
     // Dropping the run ends its nodes and deletes its copy of the store.
     let report = tokio::select! {
-        report = benchmark(&args, add_past) => report?,
+        report = benchmark(&args) => report?,
         _ = tokio::signal::ctrl_c() => bail!("interrupted"),
     };
     if let Some(path) = &args.json {
@@ -81,39 +83,22 @@ pub async fn run_after(
     Ok(())
 }
 
-async fn benchmark(
-    args: &Args,
-    add_past: impl AsyncFnOnce(Option<String>, i64) -> Result<Option<Past>>,
-) -> Result<Report> {
+async fn benchmark(args: &Args) -> Result<Report> {
     args.check()?;
     let all_cores = rig::own_cores()?;
     let mut loaded = history::prepare(&args.data, &args.rig).await?;
     let (rig, manifest) = (&mut loaded.rig, &mut loaded.manifest);
     let found = rig.settle(args.data.settle_max).await?;
-    let past = add_past(rig.s3_endpoint(), manifest.streams[0].reach(0).start).await?;
-    let whole = match past {
-        Some(_) => rig.settle(args.data.settle_max).await?,
-        None => found.clone(),
-    };
-    rig.restart_for_measuring(&args.rig, whole.bytes).await?;
-    let run = measure(args, rig, &manifest.streams, past.clone()).await;
+    rig.restart_for_measuring(&args.rig, found.bytes).await?;
+    let run = measure(args, rig, &manifest.streams).await;
     rig.crashes().iter().for_each(|crash| eprintln!("{crash}"));
-    let mut run = run?;
-    // The report's figures for the store are of what was really sent.
-    run.left.bytes -= whole.bytes - found.bytes;
+    let run = run?;
     // The nodes are idle now, and the oracle can use their cores.
     rig::move_to(&all_cores)?;
 
-    let (sample, planted) = past.map_or_else(Default::default, |it| (it.sample, it.planted));
-    let whole_streams = manifest.streams.iter().cloned().chain(planted);
-    let mut sent = (whole_streams.map(Repeated::once).chain(sample))
-        .map(|records| Sent {
-            records,
-            receipts: None,
-        })
-        .collect_vec();
+    let mut sent = manifest.streams.iter().map(Sent::before).collect_vec();
     sent.push(Sent {
-        records: Repeated::once(run.live.clone()),
+        stream: run.live.clone(),
         receipts: Some(run.receipts.clone()),
     });
     if let Some(folder) = args
@@ -127,18 +112,19 @@ async fn benchmark(
     }
     if run.live.records > SLOW_TO_CHECK_RECORDS {
         let report = run.report(
-            &verdict::take_on_trust(args.rig.system, &run.samples),
+            &verdict::take_on_trust(args.rig.system, &run.answers.samples),
             manifest,
             &found,
         );
         eprintln!("NOT CHECKED YET:\n{report}\nchecking");
     }
     let started = Instant::now();
-    let verdict =
-        tokio::task::block_in_place(|| verdict::judge(args.rig.system, &sent, &run, &args.crowd));
+    let verdict = tokio::task::block_in_place(|| {
+        verdict::judge(args.rig.system, &sent, &run.answers, &args.crowd)
+    });
     eprintln!(
         "checked {} queries in {:.1?}",
-        run.samples.len(),
+        run.answers.samples.len(),
         started.elapsed()
     );
     Ok(run.report(&verdict, manifest, &found))

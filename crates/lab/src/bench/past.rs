@@ -1,51 +1,100 @@
-//! A past that is in the store without having been sent to it, as `stratum-past` makes one.
+//! Weeks of records that are in the store without having been sent to it, as `stratum-past` makes
+//! them.
 //!
-//! Its indexes, rollups and summaries are real, but nearly all of its data files exist only in the
-//! catalog. So the crowd counts over all of it, looks for old traces in its few planted files, and
-//! asks for other rows only of the real minutes. A query that opens any other file fails.
+//! Nearly all of that time is far thinner than the real company's. That would make a range's edges
+//! cheap, since they are read row by row. So a few *dense stretches* have the true rate, and each
+//! bound of a range is moved into the nearest.
 
-use crate::kestrel::{Dice, Stream};
+use std::ops::Range;
 
-/// What the crowd and the oracle must know of it.
+use crate::kestrel::{Dice, Service, Stream};
+
+const DAY: i64 = 86_400_000_000_000;
+
+/// What the crowd and the oracle must know of it. Times are nanoseconds since 1970.
 #[derive(Clone, Debug)]
 pub struct Past {
-    /// Nanoseconds since 1970.
     pub start: i64,
-    /// Traffic that is counted many times, and whose rows are nowhere.
-    pub sample: Vec<Repeated>,
-    /// Traffic whose rows are stored too.
-    pub planted: Vec<Stream>,
-}
-
-/// A stream that is in the store once for each shift, so many nanoseconds later.
-#[derive(Clone, Debug)]
-pub struct Repeated {
-    pub stream: Stream,
-    /// Its records from before this time, unshifted, are left out.
-    pub since: i64,
-    pub shifts: Vec<i64>,
-}
-
-impl Repeated {
-    /// As it was sent.
-    pub fn once(stream: Stream) -> Self {
-        Self {
-            stream,
-            since: i64::MIN,
-            shifts: vec![0],
-        }
-    }
+    /// Live records, which have the true rate, begin here.
+    pub end: i64,
+    /// All of its records.
+    pub streams: Vec<Stream>,
+    /// Those in which old ids are looked for.
+    pub two_weeks: Vec<Stream>,
+    /// The newest first, each with one of its streams.
+    pub dense: Vec<(Range<i64>, Stream)>,
+    /// Its last day has all of this service's records.
+    pub median: Service,
 }
 
 impl Past {
-    /// The stream that is last repeated before `time`, and one of its slices.
-    pub(super) fn seen_at(&self, time: i64, dice: &mut Dice) -> (&Stream, u64) {
-        let latest_start = |it: &&Repeated| {
-            let starts = it.shifts.iter().map(|shift| it.stream.start + shift);
-            starts.filter(|start| *start <= time).max()
-        };
-        let latest = self.sample.iter().max_by_key(latest_start);
-        let stream = &latest.expect("a past has a sample").stream;
+    /// A range ends within the last day, so that another dense stretch lies less than a day before.
+    pub(super) fn dense_end_near(&self, time: i64) -> i64 {
+        self.nearest(time, |stretch| stretch.start > self.end - DAY / 2)
+    }
+
+    /// All that is stored begins where the past does.
+    pub(super) fn dense_start_near(&self, time: i64, end: i64) -> i64 {
+        if time <= self.start {
+            return time;
+        }
+        self.nearest(time, |stretch| stretch.end <= end)
+    }
+
+    /// Nearest by the ratio of their ages. As `time` moves on, so does the result.
+    fn nearest(&self, time: i64, is_allowed: impl Fn(&Range<i64>) -> bool) -> i64 {
+        let age = |time: i64| ((self.end - time) as f64).ln();
+        let distance = |stretch: &Range<i64>| (age(stretch.start) - age(time)).abs();
+        let stretches = self.dense.iter().map(|(stretch, _)| stretch);
+        stretches
+            .filter(|stretch| time < self.end && is_allowed(stretch))
+            .min_by(|a, b| distance(a).total_cmp(&distance(b)))
+            .map_or(time, |it| it.start + time.rem_euclid(it.end - it.start))
+    }
+
+    /// A slice that someone could have seen in a range that ends at `end`. `recent` has the first
+    /// live records.
+    pub(super) fn seen_before<'a>(
+        &'a self,
+        end: i64,
+        recent: &'a Stream,
+        dice: &mut Dice,
+    ) -> (&'a Stream, u64) {
+        let dense = (self.dense.iter()).find(|(stretch, _)| stretch.contains(&end));
+        let stream = dense.map_or(recent, |(_, stream)| stream);
         (stream, dice.below(stream.slices()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bounds_move_into_the_nearest_dense_stretch_and_stay_in_order() {
+        let (end, second) = (100 * DAY, 1_000_000_000);
+        let ago = |seconds: i64| end - seconds * second;
+        let stretch = |age| (ago(age)..ago(age - 10), Stream::live(1, 1, 0));
+        let past = Past {
+            start: end - 30 * DAY,
+            end,
+            streams: Vec::new(),
+            two_weeks: Vec::new(),
+            dense: [900, 3_600, 86_400].map(stretch).into(),
+            median: Service(0),
+        };
+        // Seconds ago: the start and the end that are asked for, and the start that they get.
+        for (start, end, moved) in [
+            (857, 0, 897),
+            (856, 0, 896),
+            (3_000, 0, 3_600),
+            (1_795, 895, 3_595),
+            (600_000, 0, 86_400),
+            (30 * 86_400, 0, 30 * 86_400),
+            (-5, -100, -5),
+        ] {
+            assert_eq!(past.dense_start_near(ago(start), ago(end)), ago(moved));
+        }
+        assert_eq!(past.dense_end_near(ago(90_000)), ago(3_600));
     }
 }

@@ -59,7 +59,7 @@ pub struct Report {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Wait(pub f64);
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct KindReport {
     pub kind: Kind,
     pub queries: usize,

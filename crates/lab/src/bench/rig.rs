@@ -26,7 +26,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A replaced file is deleted after the sum of these. By default a fast load would leave two or
 /// three times its size behind.
-const SHORT_LIFETIMES: [(&str, &str); 3] = [
+pub const SHORT_LIFETIMES: [(&str, &str); 3] = [
     ("snapshot-lifetime", "75s"),
     ("query-timeout-max", "60s"),
     ("stale-limit", "15s"),
@@ -261,11 +261,6 @@ impl Rig {
         Ok(())
     }
 
-    /// Of the stand-in, if it was started here.
-    pub fn s3_endpoint(&self) -> Option<String> {
-        self.own.as_ref().map(|(_, server)| server.endpoint())
-    }
-
     pub async fn status(&self) -> Result<Status> {
         Ok(self.fleet.retry(Client::status).await?)
     }
@@ -404,11 +399,9 @@ fn fleet_of<'a>(urls: impl IntoIterator<Item = &'a String>) -> Fleet {
 }
 
 /// Chooses `count` cores for the nodes, and moves this process off them if the machine has others.
-fn set_cores_aside(first: usize, count: usize) -> Result<Vec<usize>> {
+pub fn set_cores_aside(first: usize, count: usize) -> Result<Vec<usize>> {
     let mut others = own_cores()?;
-    let allowed: Vec<usize> = (0..CpuSet::count())
-        .filter(|core| others.is_set(*core) == Ok(true))
-        .collect();
+    let allowed = listed(&others);
     ensure!(
         first < allowed.len(),
         "--first-core must be below {}",
@@ -425,6 +418,10 @@ fn set_cores_aside(first: usize, count: usize) -> Result<Vec<usize>> {
         move_to(&others)?;
     }
     Ok(cores)
+}
+
+pub fn listed(cores: &CpuSet) -> Vec<usize> {
+    Vec::from_iter((0..CpuSet::count()).filter(|core| cores.is_set(*core) == Ok(true)))
 }
 
 /// The cores that this process may use.

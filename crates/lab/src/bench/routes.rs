@@ -237,7 +237,7 @@ impl Line {
             View::Histogram => {
                 let mut totals = Vec::new();
                 for Bucket { time, counts } in self.buckets.as_ref()? {
-                    let start = Group::Time { seconds: 1 }.name(parse_time(time)? as u64);
+                    let start = Group::every(1).name(parse_time(time)? as u64);
                     let label =
                         |series: &String| Label::new(&[start.clone(), Some(series.clone())]);
                     totals.extend(

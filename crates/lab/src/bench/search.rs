@@ -97,8 +97,8 @@ impl Search {
         }
     }
 
-    /// The same in no store's terms, over `window` and in steps of `step_seconds`.
-    pub fn question(&self, window: Window, step_seconds: i64) -> Question {
+    /// The same in no store's terms, over `window` and in steps of `step_ms`.
+    pub fn question(&self, window: Window, step_ms: i64) -> Question {
         let mut filter = Filter {
             signal: self.signal,
             window: Some(window),
@@ -122,16 +122,7 @@ impl Search {
                 } else {
                     Group::Status
                 };
-                count(
-                    filter,
-                    vec![
-                        Group::Time {
-                            seconds: step_seconds,
-                        },
-                        series,
-                    ],
-                    None,
-                )
+                count(filter, vec![Group::Time { millis: step_ms }, series], None)
             }
             View::Values { of, limit } => {
                 if let Group::Attribute(attribute) = of {
@@ -182,14 +173,14 @@ impl Search {
             let step = basis.step_ms * 1_000_000;
             let has_enough =
                 step <= grain(asked.start) || (given.end - given.start) / step + 2 >= bars_min;
-            if step == 0 || step % SECOND != 0 || !has_enough {
+            if step == 0 || !has_enough {
                 return Err(format!(
                     "steps of {} ms do not suit the range",
                     basis.step_ms
                 ));
             }
         }
-        Ok(self.question(given.clone(), basis.step_ms / 1_000))
+        Ok(self.question(given.clone(), basis.step_ms))
     }
 }
 

@@ -306,7 +306,7 @@ fn group(group: Group) -> String {
         Group::Pod => "resource['k8s.pod.name']".to_owned(),
         Group::Version => "resource['service.version']".to_owned(),
         Group::Level | Group::Status | Group::Operation => group.field().to_owned(),
-        Group::Time { seconds } => format!("date_bin(INTERVAL '{seconds} seconds', time)"),
+        Group::Time { millis } => format!("date_bin(INTERVAL '{} seconds', time)", millis / 1_000),
         Group::Attribute(grouped) => attribute(grouped),
     }
 }

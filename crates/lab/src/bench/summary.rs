@@ -19,7 +19,7 @@ use crate::s3::Operation;
 impl Run {
     pub fn report(&self, verdict: &Verdict, manifest: &Manifest, found: &Status) -> Report {
         let due = |is_wanted: &dyn Fn(&Instant) -> bool| {
-            let judged = self.samples.iter().zip(&verdict.outcomes);
+            let judged = self.answers.samples.iter().zip(&verdict.outcomes);
             report::by_kind(
                 judged
                     .filter(|(sample, _)| is_wanted(&sample.due))
@@ -28,6 +28,7 @@ impl Run {
         };
         let kinds = due(&|due| self.period.contains(due));
         let timed = self
+            .answers
             .samples
             .iter()
             .zip(&verdict.outcomes)

@@ -9,7 +9,6 @@ use super::answer::{Answer, QueryReply};
 use super::args::CrowdArgs;
 use super::crowd::{Call, Sample};
 use super::kind::Kind;
-use super::measure::Run;
 use super::oracle::{self, Exchange, Sent};
 use super::question::{Condition, Question};
 use super::report::Measurements;
@@ -34,8 +33,17 @@ pub struct Verdict {
     pub unchecked: usize,
 }
 
-pub fn judge(system: System, sent: &[Sent], run: &Run, args: &CrowdArgs) -> Verdict {
-    let samples = &run.samples;
+/// All that a crowd was told.
+pub struct Answers {
+    pub samples: Vec<Sample>,
+    /// Counts of the whole store, when nothing more was being written.
+    pub census: Vec<Call>,
+    /// Watched only if answers may be rounded.
+    pub snapshots: Snapshots,
+}
+
+pub fn judge(system: System, sent: &[Sent], answers: &Answers, args: &CrowdArgs) -> Verdict {
+    let samples = &answers.samples;
     let of_samples = samples
         .iter()
         .flat_map(|sample| sample.calls.iter().map(|call| (sample.kind, call)));
@@ -45,7 +53,7 @@ pub fn judge(system: System, sent: &[Sent], run: &Run, args: &CrowdArgs) -> Verd
         None => spare_all_but_one_in(args.check_one_in.get(), &calls),
     };
     let unchecked = is_spared.iter().filter(|is_spared| **is_spared).count();
-    calls.extend(&run.census);
+    calls.extend(&answers.census);
     is_spared.resize(calls.len(), false);
 
     let mut faults = vec![None; calls.len()];
@@ -65,7 +73,7 @@ pub fn judge(system: System, sent: &[Sent], run: &Run, args: &CrowdArgs) -> Verd
             let Range {
                 start: asked,
                 end: answered,
-            } = time_of_snapshot(calls[*at], reply, &run.snapshots);
+            } = time_of_snapshot(calls[*at], reply, &answers.snapshots);
             Exchange {
                 question,
                 answer: &reply.answer,
@@ -190,7 +198,7 @@ fn is_costly(call: &Call) -> bool {
     }
 }
 
-fn exact_reply(call: &Call) -> Option<&QueryReply> {
+pub fn exact_reply(call: &Call) -> Option<&QueryReply> {
     call.reply
         .as_ref()
         .ok()

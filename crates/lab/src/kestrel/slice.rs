@@ -227,12 +227,9 @@ impl Traffic {
     }
 
     fn pod(&mut self, time: i64) -> Pod {
-        // Retries bring the services in trouble more than their usual traffic.
-        let (profile, troubled) = (self.profile, self.profile.troubled());
-        let is_retry =
-            time >= self.incident_start && !troubled.is_empty() && self.dice.chance(0.04);
-        let service = if is_retry {
-            self.dice.pick(troubled)
+        let profile = self.profile;
+        let service = if time >= self.incident_start {
+            profile.service_in_incident(&mut self.dice)
         } else {
             profile.service(&mut self.dice)
         };

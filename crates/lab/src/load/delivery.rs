@@ -60,13 +60,15 @@ struct Request {
     export: Export,
 }
 
-/// Generates the slice now, and sends it when it is `due`, or else at once.
+/// Generates the slice now, and sends it when it is `due`, or else at once. Attempts that
+/// are refused for overload are added to `overloads` as they happen.
 pub(super) async fn deliver(
     fleet: &Fleet,
     encode: Encode,
     stream: &Stream,
     slice: u64,
     due: Option<Instant>,
+    overloads: &AtomicU64,
 ) -> Result<Delivery> {
     // Large and small requests alternate, so strict turns would give one of two nodes all the large
     // ones.
@@ -79,7 +81,7 @@ pub(super) async fn deliver(
     let receipts = try_join_all(
         requests
             .iter()
-            .map(|request| send(fleet, request, due, &attempts)),
+            .map(|request| send(fleet, request, due, &attempts, overloads)),
     )
     .await?;
     let raw_bytes = requests.iter().map(|request| request.raw_bytes).sum();
@@ -121,6 +123,7 @@ async fn send(
     request: &Request,
     slice_due: Option<Instant>,
     attempts: &AtomicU64,
+    overloads: &AtomicU64,
 ) -> Result<(usize, Receipt)> {
     let due = Receipt::due(slice_due, request.part);
     if let Some(due) = due {
@@ -131,7 +134,10 @@ async fn send(
     let sending = fleet.retry(|client| {
         own_attempts.fetch_add(1, Relaxed);
         attempts.fetch_add(1, Relaxed);
-        client.send(&request.export).inspect_err(show_some)
+        client.send(&request.export).inspect_err(|failure| {
+            overloads.fetch_add(u64::from(is_overload(failure)), Relaxed);
+            show_some(failure)
+        })
     });
     let ack = sending.await.context("sending records")?;
     let ack = ack.after(own_attempts.into_inner());
@@ -150,6 +156,11 @@ async fn send(
             acked: Instant::now(),
         },
     ))
+}
+
+/// OTLP has one status for this and for a leader that is being replaced, so the message must tell.
+fn is_overload(failure: &Failure) -> bool {
+    matches!(failure, Failure::Refused { message, .. } if message.contains("overloaded"))
 }
 
 /// The first few, and then ever fewer, so that a lone one is explained and a flood is no trouble.

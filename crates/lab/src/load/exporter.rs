@@ -24,12 +24,13 @@ pub struct Exporter {
     senders: Arc<[Client]>,
     records_in_flight_max: u64,
     retries: Arc<AtomicU64>,
+    overloads: Arc<AtomicU64>,
     raw_bytes: Arc<AtomicU64>,
 }
 
 impl Exporter {
     pub fn new(nodes: &Fleet, gzip: bool) -> Self {
-        let (retries, raw_bytes) = Default::default();
+        let (retries, overloads, raw_bytes) = Default::default();
         Self {
             fleet: nodes.with_timeout(ATTEMPT_TIMEOUT),
             gzip,
@@ -37,6 +38,7 @@ impl Exporter {
             senders: Arc::default(),
             records_in_flight_max: RECORDS_IN_FLIGHT_MAX,
             retries,
+            overloads,
             raw_bytes,
         }
     }
@@ -76,6 +78,11 @@ impl Exporter {
         self.retries.load(Relaxed)
     }
 
+    /// How many of this process's own attempts were refused for overload.
+    pub fn overloads(&self) -> u64 {
+        self.overloads.load(Relaxed)
+    }
+
     /// The protobuf bytes acked so far, before compression.
     pub fn raw_bytes(&self) -> u64 {
         self.raw_bytes.load(Relaxed)
@@ -101,7 +108,17 @@ impl Exporter {
             Some(sender) => {
                 sender::order(sender, &self.fleet, self.gzip, stream, slice, due).await?
             }
-            None => deliver(&self.fleet, self.encode, stream, slice, due).await?,
+            None => {
+                deliver(
+                    &self.fleet,
+                    self.encode,
+                    stream,
+                    slice,
+                    due,
+                    &self.overloads,
+                )
+                .await?
+            }
         };
         self.retries.fetch_add(delivery.retries, Relaxed);
         self.raw_bytes.fetch_add(delivery.raw_bytes, Relaxed);

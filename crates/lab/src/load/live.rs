@@ -27,7 +27,8 @@ impl Ledger {
         self.0.lock().len().checked_sub(1).map(|slice| slice as u64)
     }
 
-    fn note(&self, slice: usize, receipts: Vec<(usize, Receipt)>) {
+    /// `receipts` are by part.
+    pub fn note(&self, slice: usize, receipts: Vec<(usize, Receipt)>) {
         let mut slices = self.0.lock();
         let length = slices.len().max(slice + 1);
         slices.resize(length, [None; PARTS]);

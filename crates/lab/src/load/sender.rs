@@ -8,6 +8,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -87,12 +88,14 @@ async fn carry_out(
         };
         known.get_or_insert_with(connect).1.clone()
     };
+    let unreported_overloads = AtomicU64::new(0);
     let delivery = deliver(
         &fleet,
         otlp(order.gzip),
         &order.stream,
         order.slice,
         order.due_in.map(|wait| ordered + wait),
+        &unreported_overloads,
     );
     let Delivery {
         receipts,

@@ -10,7 +10,6 @@
 //! | `GET cpu` | the CPU seconds that the process has used |
 //! | `GET objects?path=PREFIX` | paths and sizes |
 //! | `GET`, `DELETE object?path=PATH` | read or lose an object |
-//! | `POST aliases?path=PATH` | serve an object under each path of a JSON list too, until the stand-in stops |
 //! | `POST flip?path=PATH&start=A&end=B` | invert those bytes and keep the ETag; doing it again repairs them |
 
 use std::ops::Range;
@@ -62,7 +61,6 @@ pub(super) fn routes(gate: Arc<Gate>, objects: Arc<Objects>) -> Router {
     let of_objects = Router::new()
         .route("/_lab/objects", get(list))
         .route("/_lab/object", get(read).delete(lose))
-        .route("/_lab/aliases", post(alias))
         .route("/_lab/flip", post(flip))
         .route("/_lab/clock", put(shift_clock));
     of_gate
@@ -140,16 +138,6 @@ async fn lose(objects: State<Arc<Objects>>, target: Query<Target>) -> StatusCode
     } else {
         StatusCode::NOT_FOUND
     }
-}
-
-async fn alias(
-    objects: State<Arc<Objects>>,
-    target: Query<Target>,
-    Json(paths): Json<Vec<String>>,
-) -> Result<(), StatusCode> {
-    let original = objects.get(&target.path).ok_or(StatusCode::NOT_FOUND)?;
-    objects.alias(&original, paths);
-    Ok(())
 }
 
 async fn flip(objects: State<Arc<Objects>>, flip: Query<Flip>) -> Result<(), StatusCode> {
@@ -257,14 +245,6 @@ impl Control {
         )
         .await
         .map(drop)
-    }
-
-    /// Serves the object at `path` under each of `aliases` too.
-    pub async fn alias(&self, path: &str, aliases: &[String]) -> anyhow::Result<()> {
-        let request = self.http.post(self.url("aliases"));
-        send(request.query(&[("path", path)]).json(aliases))
-            .await
-            .map(drop)
     }
 
     /// Inverts `bytes` of an object, unnoticed by its ETag. Doing it again repairs them.

@@ -18,10 +18,11 @@ pub mod router;
 mod tests;
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
+use bytes::Bytes;
 use hyper::service::{Service, service_fn};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
@@ -123,6 +124,7 @@ impl Default for Config {
 /// not slow it.
 pub struct Server {
     address: SocketAddr,
+    objects: Arc<Objects>,
     runtime: Option<Runtime>,
 }
 
@@ -142,6 +144,7 @@ impl Server {
             .build()?;
         let server = Self {
             address: socket.local_addr()?,
+            objects: objects.clone(),
             runtime: Some(runtime),
         };
         let entered = server.runtime.as_ref().map(Runtime::enter);
@@ -166,6 +169,19 @@ impl Server {
 
     pub fn control(&self) -> Control {
         Control::new(&self.endpoint())
+    }
+
+    /// Serves the file under each of `paths`, which are `bucket/key`, until it stops. That takes no
+    /// room, and deleting the objects leaves the file.
+    pub fn serve_file(&self, file: &Path, paths: Vec<String>) -> std::io::Result<()> {
+        self.objects.borrow(file, paths)
+    }
+
+    /// The bytes of the object at `bucket/key`, in pieces, without a request.
+    pub fn read(&self, path: &str) -> anyhow::Result<Vec<Bytes>> {
+        let object = self.objects.get(path);
+        let object = object.with_context(|| format!("the bucket has no {path}"))?;
+        Ok(object.read(0..object.description.size)?)
     }
 }
 

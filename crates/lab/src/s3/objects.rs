@@ -63,8 +63,8 @@ enum Content {
         path: PathBuf,
         listed: AtomicBool,
     },
-    /// The bytes of another. It is not written to the folder.
-    Alias(Arc<Object>),
+    /// All of somebody else's file, which is never deleted.
+    Borrowed(Arc<Path>),
 }
 
 impl Object {
@@ -73,8 +73,8 @@ impl Object {
         const INLINE_BYTES_MAX: u64 = 1 << 20;
         let path = match &self.content {
             Content::Memory(chunks) => return Ok(slice(chunks, range)),
-            Content::File { path, .. } => path,
-            Content::Alias(original) => return original.read(range),
+            Content::File { path, .. } => path.as_path(),
+            Content::Borrowed(path) => path,
         };
         let length = range.end - range.start;
         let read = || {
@@ -242,23 +242,24 @@ impl Objects {
         Ok(Ok(()))
     }
 
-    /// Serves `original` under other paths too, which take no room.
-    pub fn alias(&self, original: &Arc<Object>, paths: Vec<String>) {
+    /// Serves the file under each of `paths`, without reading or copying it.
+    pub fn borrow(&self, file: &Path, paths: Vec<String>) -> io::Result<()> {
+        let (size, file) = (fs::metadata(file)?.len(), Arc::<Path>::from(file));
+        let name = Bytes::copy_from_slice(file.as_os_str().as_encoded_bytes());
+        let alike = Description::new(String::new(), &[name], Metadata::new(), self.now());
         let mut by_path = self.by_path.write();
         for path in paths {
-            let description = Description {
-                path,
-                ..original.description.clone()
-            };
-            let content = Content::Alias(original.clone());
-            install(
-                &mut by_path,
-                Object {
-                    description,
-                    content,
+            let object = Object {
+                description: Description {
+                    path,
+                    size,
+                    ..alike.clone()
                 },
-            );
+                content: Content::Borrowed(file.clone()),
+            };
+            install(&mut by_path, object);
         }
+        Ok(())
     }
 
     fn write_file(

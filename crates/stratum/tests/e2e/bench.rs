@@ -52,36 +52,6 @@ async fn the_web_uis_searches_of_lifelike_logs_get_no_wrong_or_failed_answer() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_synthesised_past_is_counted_exactly_and_its_planted_traces_are_found() {
-    let folder = tempfile::tempdir().unwrap();
-    let [past, report] = ["past", "report.json"].map(|name| folder.path().join(name));
-    let flags = "past --burst=1s --past-rate=5k --days=4 --benchmark=wide --records=50k --rate=1k --cores=0 \
-                 --engineers=4 --think=50ms --duration=5s --settle-max=5s --alone=6 \
-                 --kinds=overview,term-by-level,trace-old,errors-by-service";
-    let paths = [
-        "--past",
-        past.to_str().unwrap(),
-        "--json",
-        report.to_str().unwrap(),
-    ];
-    let line = flags
-        .split_whitespace()
-        .chain(["--binary", BINARY])
-        .chain(paths);
-    stratum_past::run(parse(line)).await.unwrap();
-
-    let report: Value = serde_json::from_slice(&std::fs::read(report).unwrap()).unwrap();
-    assert_eq!(report["wrong"], 0, "{report:#}");
-    // Only a term may have to be looked for in rows, which a past lacks.
-    for kind in report["kinds"].as_array().unwrap() {
-        assert!(
-            kind["failed"] == 0 || kind["kind"] == "term-by-level",
-            "{kind:#}"
-        );
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn any_file_can_be_measured_as_a_log() {
     let log = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/guarantees.md");
     let line = [

@@ -106,7 +106,7 @@ fn question_of(search: &Search) -> (Question, i64) {
     if search.ends_now {
         window.end = (window.end / slot + 2) * slot;
     }
-    (search.question(window, step), step)
+    (search.question(window, step * 1_000), step)
 }
 
 async fn answer(node: &Client, question: &Question, timeout: Duration) -> Result<Answer> {
@@ -179,7 +179,7 @@ fn counts_by_slot(question: &Question) -> Option<String> {
     else {
         return None;
     };
-    let by = [Group::Time { seconds: GRAINS[1] }];
+    let by = [Group::every(GRAINS[1])];
     let parts = rollups::partials(filter, &by, Partial::Count)?;
     Some(format!(
         "SELECT toUnixTimestamp(g0), sum(part) AS n FROM {parts} GROUP BY ALL HAVING n > 0 ORDER BY 1 DESC"

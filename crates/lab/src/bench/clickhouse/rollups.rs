@@ -102,7 +102,7 @@ pub fn partials(filter: &Filter, by: &[Group], partial: Partial) -> Option<Strin
 fn tile(window: &Window, by: &[Group]) -> Option<(String, Option<String>)> {
     let divides = |grain: &i64| {
         by.iter()
-            .all(|group| !matches!(group, Group::Time { seconds } if seconds % grain != 0))
+            .all(|group| !matches!(group, Group::Time { millis } if millis % (grain * 1_000) != 0))
     };
     let (mut slots, mut rest) = (Vec::new(), vec![window.clone()]);
     for grain in GRAINS.into_iter().rev().filter(divides) {

@@ -305,7 +305,8 @@ fn column(signal: Signal, group: Group) -> String {
         Group::Level => "SeverityText".to_owned(),
         Group::Status => "upper(StatusCode)".to_owned(),
         Group::Operation => "SpanName".to_owned(),
-        Group::Time { seconds } => {
+        Group::Time { millis } => {
+            let seconds = millis / 1_000;
             format!("toDateTime(intDiv(toUnixTimestamp(Timestamp), {seconds}) * {seconds})")
         }
         Group::Attribute(grouped) => attribute(signal, grouped),

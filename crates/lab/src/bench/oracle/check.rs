@@ -3,7 +3,6 @@
 use std::hash::Hash;
 
 use ahash::HashMap;
-use itertools::iproduct;
 
 use super::witness::{Presence, Witness};
 use crate::bench::question::Filter;
@@ -13,13 +12,6 @@ use crate::bench::question::Filter;
 pub trait Check: Send {
     fn see(&mut self, witness: &Witness);
     fn verdict(&self) -> Result<(), String>;
-
-    /// Sees each witness once for each shift, so many nanoseconds later.
-    fn see_repeated(&mut self, witnesses: &[Witness], shifts: &[i64]) {
-        for (shift, witness) in iproduct!(shifts, witnesses) {
-            self.see(&witness.shifted(*shift));
-        }
-    }
 }
 
 /// A check, and the filter for the records that it must see.

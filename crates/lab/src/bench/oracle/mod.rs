@@ -19,14 +19,12 @@ mod witness;
 use std::time::Instant;
 
 use ahash::HashMap;
-use itertools::Itertools;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::answer::Answer;
-use super::past::Repeated;
 use super::question::{Condition, Filter, Question};
-use crate::kestrel::{Attribute, PARTS, Record, Service, Signal};
+use crate::kestrel::{Attribute, PARTS, Record, Service, Signal, Stream};
 use crate::load::Receipt;
 use check::{Check, Filtered};
 pub use witness::has_token;
@@ -34,9 +32,19 @@ use witness::{Presence, Replay, Witness};
 
 /// A stream that was sent to the store.
 pub struct Sent {
-    pub records: Repeated,
+    pub stream: Stream,
     /// `None` if all of it was acked before the first question.
     pub receipts: Option<Vec<[Option<Receipt>; PARTS]>>,
+}
+
+impl Sent {
+    /// All of it was acked before the first question.
+    pub fn before(stream: &Stream) -> Self {
+        Self {
+            stream: stream.clone(),
+            receipts: None,
+        }
+    }
 }
 
 pub struct Exchange<'a> {
@@ -72,7 +80,7 @@ pub fn judge(sent: &[Sent], exchanges: &[Exchange]) -> Vec<Option<String>> {
         }
     }
     for sent in sent {
-        (0..sent.records.stream.slices())
+        (0..sent.stream.slices())
             .into_par_iter()
             .for_each(|slice| replay(sent, slice, &cases));
     }
@@ -206,12 +214,7 @@ impl Scope {
 }
 
 fn replay(sent: &Sent, slice: u64, cases: &HashMap<Scope, Vec<Case>>) {
-    let Repeated {
-        stream,
-        since,
-        shifts,
-    } = &sent.records;
-    let replay = Replay::new(stream.slice(slice));
+    let replay = Replay::new(sent.stream.slice(slice));
     let mut in_scope: HashMap<Scope, Vec<(i64, usize)>> = HashMap::default();
     for (position, record) in replay.records().iter().enumerate() {
         for scope in Scope::of_record(record).filter(|scope| cases.contains_key(scope)) {
@@ -225,27 +228,24 @@ fn replay(sent: &Sent, slice: u64, cases: &HashMap<Scope, Vec<Case>>) {
         by_time.sort_unstable();
         for case in &cases[&scope] {
             let window = case.filter.window.clone().unwrap_or(0..i64::MAX);
-            let from = |start: i64| by_time.partition_point(|(time, _)| *time < start.max(*since));
-            let within =
-                |shift: &i64| from(window.start - shift)..from(window.end.saturating_sub(*shift));
+            let from = |start: i64| by_time.partition_point(|(time, _)| *time < start);
             let presence = match &sent.receipts {
                 None => [Presence::Certain; PARTS],
                 Some(receipts) => {
                     receipts[slice as usize].map(|receipt| presence(receipt, case.exchange))
                 }
             };
-            for (within, shifts) in shifts.iter().copied().into_group_map_by(within) {
-                // Matching is the slow part, so it is done before the lock is taken.
-                let matches: Vec<Witness> = (by_time[within].iter())
-                    .map(|(_, position)| Witness::new(&replay, *position, &presence))
-                    .filter(|witness| {
-                        witness.presence() != Presence::Impossible
-                            && witness.meets(&case.filter.conditions)
-                    })
-                    .collect();
-                if !matches.is_empty() {
-                    case.check.lock().see_repeated(&matches, &shifts);
-                }
+            // Matching is the slow part, so it is done before the lock is taken.
+            let matches: Vec<Witness> = (by_time[from(window.start)..from(window.end)].iter())
+                .map(|(_, position)| Witness::new(&replay, *position, &presence))
+                .filter(|witness| {
+                    witness.presence() != Presence::Impossible
+                        && witness.meets(&case.filter.conditions)
+                })
+                .collect();
+            if !matches.is_empty() {
+                let mut check = case.check.lock();
+                matches.iter().for_each(|witness| check.see(witness));
             }
         }
     }

@@ -9,7 +9,6 @@ use itertools::Itertools;
 
 use super::witness::{Presence, Replay, Witness, has_token};
 use super::{Exchange, Sent, judge};
-use crate::bench::Repeated;
 use crate::bench::answer::{Answer, Label, Trace};
 use crate::bench::class::Class;
 use crate::bench::group::Group;
@@ -179,9 +178,9 @@ fn name(group: Group, record: &Record) -> Option<String> {
             Some(operation.name(record.pod.service))
         }
         (Group::Level | Group::Status | Group::Operation, _) => None,
-        (Group::Time { seconds }, _) => Some(format!(
-            "{}000000000",
-            record.time / 1_000_000_000 / seconds * seconds
+        (Group::Time { millis }, _) => Some(format!(
+            "{}000000",
+            record.time / 1_000_000 / millis * millis
         )),
         (Group::Attribute(attribute), _) => attribute.of(record).map(|value| attribute.text(value)),
     }
@@ -287,17 +286,14 @@ fn faults(sent: &[Sent], cases: &[(&Question, Answer)], asked: Instant) -> Vec<O
 }
 
 fn history() -> Sent {
-    Sent {
-        records: Repeated::once(HISTORY.clone()),
-        receipts: None,
-    }
+    Sent::before(&HISTORY)
 }
 
 #[test]
 fn right_answers_of_every_kind_pass_and_spoiled_ones_fail() {
     let mut dice = Dice::new(1, 1);
     let sources = Sources {
-        planted: &[],
+        old: &[],
         history: &HISTORY,
         newest: (&HISTORY, HISTORY.slices() - 1),
     };
@@ -326,7 +322,7 @@ fn right_answers_to_every_search_pass_and_spoiled_ones_fail() {
     for profile in [Profile::Dense, Profile::Wide] {
         let (history, mut dice) = (HISTORY.clone().of(profile), Dice::new(1, 1));
         let sources = Sources {
-            planted: &[],
+            old: &[],
             history: &history,
             newest: (&history, 0),
         };
@@ -347,7 +343,7 @@ fn right_answers_to_every_search_pass_and_spoiled_ones_fail() {
                         .into_iter()
                         .map(|it| match it {
                             Question::Search(search) => {
-                                (*kind, search.question(search.window.clone(), 60))
+                                (*kind, search.question(search.window.clone(), 60_000))
                             }
                             other => (*kind, other),
                         }),
@@ -365,13 +361,7 @@ fn right_answers_to_every_search_pass_and_spoiled_ones_fail() {
 
 /// Checks that the oracle passes the right answers and no others.
 fn kinds_with_answers_spoiled(history: &Stream, questions: &[(Kind, Question)]) -> usize {
-    let (store, sent) = (
-        NaiveStore::of(&[history]),
-        Sent {
-            records: Repeated::once(history.clone()),
-            receipts: None,
-        },
-    );
+    let (store, sent) = (NaiveStore::of(&[history]), Sent::before(history));
     let (mut cases, mut expected, mut kinds_spoiled) = (Vec::new(), Vec::new(), BTreeSet::new());
     for (kind, question) in questions {
         let answer = store.answer(question);
@@ -414,7 +404,7 @@ fn an_answer_holds_all_that_was_acked_and_nothing_unsent() {
     let sent = [
         history(),
         Sent {
-            records: Repeated::once(live.cut(3)),
+            stream: live.cut(3),
             receipts: Some(receipts.into()),
         },
     ];
@@ -425,7 +415,7 @@ fn an_answer_holds_all_that_was_acked_and_nothing_unsent() {
         company_wide: false,
     };
     let sources = Sources {
-        planted: &[],
+        old: &[],
         history: &HISTORY,
         newest: (&live, 0),
     };

@@ -2,7 +2,6 @@
 //! each lies between its value over the certain records and its value over the possible ones.
 
 use ahash::HashMap;
-use itertools::iproduct;
 
 use super::check::{Bounds, Check, require, without_repeats};
 use super::witness::Witness;
@@ -111,28 +110,6 @@ impl Check for Totals {
         if let Some((distinct_value, amount)) = addend {
             self.sum(witness, distinct_value)
                 .add(amount, witness.presence());
-        }
-    }
-
-    /// Counts a month as quickly as a day: records of one group and second stay alike however they
-    /// are shifted.
-    fn see_repeated(&mut self, witnesses: &[Witness], shifts: &[i64]) {
-        if shifts == [0] {
-            return witnesses.iter().for_each(|witness| self.see(witness));
-        }
-        assert!(
-            matches!(self.measure, Measure::Count),
-            "a past is only counted"
-        );
-        let mut alike = HashMap::default();
-        for witness in witnesses {
-            let second = witness.key(Group::Time { seconds: 1 });
-            let entry = alike.entry((second, self.keys(witness)));
-            entry.or_insert((witness, 0)).1 += 1;
-        }
-        for (shift, (witness, count)) in iproduct!(shifts, alike.values()) {
-            self.sum(&witness.shifted(*shift), 0)
-                .add(*count, witness.presence());
         }
     }
 

@@ -40,8 +40,6 @@ impl Replay {
 #[derive(Clone, Copy)]
 pub struct Witness<'a> {
     pub record: &'a Record,
-    /// Moves its bin of time, and nothing else.
-    shift: i64,
     body: &'a OnceCell<String>,
     replay: &'a Replay,
     presence_by_part: &'a [Presence; PARTS],
@@ -55,23 +53,15 @@ impl<'a> Witness<'a> {
     ) -> Self {
         Self {
             record: &replay.records()[position],
-            shift: 0,
             body: &replay.bodies[position],
             replay,
             presence_by_part,
         }
     }
 
-    pub fn shifted(self, shift: i64) -> Self {
-        Self { shift, ..self }
-    }
-
     /// The key of its group.
     pub fn key(&self, group: Group) -> u64 {
-        match group {
-            Group::Time { seconds } => Group::bin(seconds, self.record.time + self.shift),
-            _ => group.key(self.record),
-        }
+        group.key(self.record)
     }
 
     pub fn presence(&self) -> Presence {

@@ -1,5 +1,8 @@
 //! All that is asked of the server's writers: from OTLP to data files and derived objects, and
 //! merges of those.
+//!
+//! It must make whatever a compactor would have: a kind of object that is missing here is missing from
+//! the whole month.
 
 use std::sync::Arc;
 
@@ -12,7 +15,7 @@ use stratum_format::{
     merge_rollups,
 };
 use stratum_lab::kestrel::{self, Stream};
-use stratum_model::{Entry, Kind, Nanos, ObjectName, Signal, Tenant, Version};
+use stratum_model::{Entry, HOUR, Kind, Nanos, ObjectName, Signal, Tenant, TimeRange, Version};
 use stratum_summary::{Summarizer, merge_summaries};
 
 /// About what one ingester flushes at once.
@@ -21,9 +24,8 @@ const SLICES_IN_FLUSH: usize = 8;
 /// A whole object, under a name that means nothing.
 pub type Object = (Arc<Entry>, Bytes);
 
-/// The stream's data files, index, rollup and summary, for each signal. Older rows than
-/// `keep_since` are left out.
-pub fn write(stream: &Stream, keep_since: Nanos, records_per_second: f64) -> Result<Vec<Object>> {
+/// For each signal, the stream's data files, cut by the hour, with their indexes and rollups.
+pub fn merged(stream: &Stream) -> Result<Vec<Vec<Object>>> {
     let mut flushed = Vec::new();
     for slices in &(0..stream.slices()).chunks(SLICES_IN_FLUSH) {
         let requests = slices.flat_map(|slice| kestrel::batches(&stream.slice(slice)));
@@ -33,27 +35,31 @@ pub fn write(stream: &Stream, keep_since: Nanos, records_per_second: f64) -> Res
         }
     }
     let options = MergeOptions {
-        keep_since,
+        window_of: &|time| TimeRange::window(time, HOUR),
         ..MergeOptions::BY_DAY
     };
-    let mut objects = Vec::new();
-    for files in flushed
-        .into_iter()
-        .into_group_map_by(|it| it.0.signal)
-        .values()
-    {
-        let share = rows(files) as f64 / stream.records as f64;
-        let mut summarizer = Summarizer::new(files[0].0.signal, keep_since);
-        for (entry, bytes) in merge_files(files, &options)?.into_iter().map(named) {
-            if entry.object.kind == Kind::Data {
-                summarizer.add_file(&entry, &bytes)?;
-            }
-            objects.push((entry, bytes));
+    let by_signal = flushed.into_iter().into_group_map_by(|it| it.0.signal);
+    let merge = |files: Vec<Object>| {
+        let outputs = merge_files(&files, &options)?;
+        Ok(outputs.into_iter().map(named).collect())
+    };
+    by_signal.into_values().map(merge).collect()
+}
+
+/// The same and their summaries, as in a store that takes `records_per_second`.
+pub fn summarized(stream: &Stream, records_per_second: f64) -> Result<Vec<Object>> {
+    let mut all = Vec::new();
+    for objects in merged(stream)? {
+        let (mut summarizer, mut rows) = (Summarizer::new(objects[0].0.signal, Nanos::MIN), 0);
+        for (entry, bytes) in objects.iter().filter(|it| it.0.object.kind == Kind::Data) {
+            summarizer.add_file(entry, bytes)?;
+            rows += entry.rows;
         }
+        let share = rows as f64 / stream.records as f64;
         let summaries = summarizer.finish(records_per_second * share);
-        objects.extend(summaries.into_iter().map(named));
+        all.extend(objects.into_iter().chain(summaries.into_iter().map(named)));
     }
-    Ok(objects)
+    Ok(all)
 }
 
 /// The inputs are derived objects of one kind, signal and day.
@@ -62,7 +68,7 @@ pub fn merge(inputs: &[Object], should_cut: bool) -> Result<Vec<Object>> {
         Kind::Index => merge_indexes(inputs, should_cut),
         Kind::Rollup => merge_rollups(inputs, should_cut),
         Kind::Summary => merge_summaries(inputs, should_cut),
-        Kind::Data => unreachable!("the sample's data files are thrown away"),
+        Kind::Data => unreachable!("only derived objects are merged again"),
     };
     Ok(outputs?.into_iter().map(named).collect())
 }

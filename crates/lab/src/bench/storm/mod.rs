@@ -1,0 +1,261 @@
+//! The worst ten minutes: what overload and dead nodes do to people's queries and to quiet senders.
+//!
+//! The company's logs come at `--rate` throughout, which should be half of what the writers can
+//! merge and summarize. Beside them a quiet service sends small requests, and the crowd asks.
+//!
+//! | phase | of `--duration` | |
+//! |---|--:|---|
+//! | calm | 10% | shows what a record costs, and so the writers' capacity |
+//! | backlog | 20% | hour-old records come too, in 2,048 requests at once |
+//! | storm | 40% | the rate triples, mostly from one service, and a third of the writers and of the query nodes are killed, the leader among them |
+//! | after | 30% | the rate is as at first. The dead stay dead |
+//!
+//! Then compaction may catch up, the whole store is counted, and the answers are checked.
+
+mod report;
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use tokio::time::sleep_until;
+use tokio_util::sync::CancellationToken;
+
+use super::args::{Args, RigArgs};
+use super::oracle::Sent;
+use super::past::Past;
+use super::rig;
+use super::trial::Trial;
+use crate::cluster::{Cluster, NodeSpec, Store};
+use crate::kestrel::{self, Profile, Stream, nanos};
+use crate::load::{self, Exporter, Ledger};
+use crate::s3;
+use report::{Report, Seen};
+
+/// At `--rate`, before the crowd comes.
+const HISTORY: Duration = Duration::from_secs(10);
+/// It is one of those in trouble.
+const SURGING: Profile = Profile::Only(4);
+/// Of `--rate`: what that service adds in the storm, and what all the others do.
+const SURGES: [(Profile, f64); 2] = [(SURGING, 1.6), (Profile::Wide, 0.4)];
+/// About 21 requests a second, of 20 records each.
+const QUIET: (Profile, u64, u64) = (Profile::Only(600), 420, 160);
+/// So many times what `--rate` brings during its phase.
+const BACKLOG_SIZE: f64 = 2.0;
+const BACKLOG_AGE: Duration = Duration::from_secs(3_600);
+/// Of eight requests each.
+const BACKLOG_SLICES_IN_FLIGHT: u64 = 256;
+
+struct Phases {
+    calm: Range<Instant>,
+    backlog: Range<Instant>,
+    storm: Range<Instant>,
+    after: Range<Instant>,
+}
+
+impl Phases {
+    fn from(start: Instant, duration: Duration) -> Self {
+        let at = |share: f64| start + duration.mul_f64(share);
+        Self {
+            calm: at(0.0)..at(0.1),
+            backlog: at(0.1)..at(0.3),
+            storm: at(0.3)..at(0.7),
+            after: at(0.7)..at(1.0),
+        }
+    }
+}
+
+/// Somebody's records, and what became of each request.
+struct Sender {
+    exporter: Exporter,
+    stream: Stream,
+    ledger: Ledger,
+    /// What it has not begun to send by the end is never sent.
+    period: Range<Instant>,
+}
+
+impl Sender {
+    async fn send(&self) -> Result<Sent> {
+        sleep_until(self.period.start.into()).await;
+        let stop = CancellationToken::new();
+        let stopping = async {
+            sleep_until(self.period.end.into()).await;
+            stop.cancel();
+            Ok(())
+        };
+        let sending = load::live(&self.exporter, &self.stream, &self.ledger, &stop);
+        let (stream, ()) = tokio::try_join!(sending, stopping)?;
+        let receipts = Some(self.ledger.receipts());
+        Ok(Sent { stream, receipts })
+    }
+}
+
+/// `add_past` may put a past into the new store. Fails if an answer was wrong.
+pub async fn run(
+    args: &Args,
+    add_past: impl AsyncFnOnce(&s3::Server) -> Result<Option<Past>>,
+) -> Result<()> {
+    ensure!(
+        args.rig.urls.is_empty() && args.rig.nodes >= 2,
+        "the storm starts its own nodes, at least two of each kind"
+    );
+    let report = tokio::select! {
+        report = storm(args, add_past) => report?,
+        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+    };
+    if let Some(path) = &args.json {
+        std::fs::write(path, serde_json::to_vec_pretty(&report)?)?;
+    }
+    println!("{report}");
+    let answers = report.answers;
+    ensure!(answers.wrong == 0, "{} answers were wrong", answers.wrong);
+    ensure!(answers.has_census, "the store could not be counted");
+    Ok(())
+}
+
+async fn storm(
+    args: &Args,
+    add_past: impl AsyncFnOnce(&s3::Server) -> Result<Option<Past>>,
+) -> Result<Report> {
+    let (all_cores, writers) = (rig::own_cores()?, args.rig.nodes);
+    let bucket = s3::Server::start(s3::Config::default())?;
+    let mut cluster = start_nodes(&args.rig, &bucket).await?;
+    let past = add_past(&bucket).await?;
+    let (ingesters, queriers) = (cluster.fleet("ingest"), cluster.fleet("query"));
+    let (seed, rate) = (args.data.seed, args.data.rate);
+    let records = rate * HISTORY.as_secs();
+    let history = Stream::history(seed, records, HISTORY, kestrel::now()).of(Profile::Wide);
+    load::load(&Exporter::new(&ingesters, false), &history).await?;
+    rig::settle(&queriers, args.data.settle_max).await?;
+
+    let (start, start_time) = (Instant::now(), kestrel::now());
+    let phases = Phases::from(start, args.crowd.duration);
+    let whole = start..phases.after.end;
+    let sender = |stream: Stream, period: &Range<Instant>| Sender {
+        exporter: Exporter::new(&ingesters, args.data.gzip),
+        stream,
+        ledger: Ledger::default(),
+        period: period.clone(),
+    };
+    // Streams that differ in their seeds share no ids.
+    let live = sender(
+        Stream::live(seed, rate, start_time).of(Profile::Wide),
+        &whole,
+    );
+    let quiet = Stream::live_in_slices(seed + 1, QUIET.1, start_time, QUIET.2);
+    let quiet = sender(quiet.of(QUIET.0), &whole);
+    let span = (phases.backlog.end - phases.backlog.start).mul_f64(BACKLOG_SIZE);
+    let records = (rate as f64 * span.as_secs_f64()) as u64;
+    let backlog = Stream::history(seed + 2, records, span, start_time - nanos(BACKLOG_AGE));
+    let mut backlog = sender(backlog.of(Profile::Wide), &phases.backlog);
+    let in_flight = BACKLOG_SLICES_IN_FLIGHT * backlog.stream.slice_records();
+    backlog.exporter = backlog.exporter.holding(Some(in_flight));
+    let storm_time = start_time + nanos(phases.storm.start - start);
+    let surges = Vec::from_iter(SURGES.iter().zip(3..).map(|((profile, share), number)| {
+        let stream = Stream::live(seed + number, (rate as f64 * share) as u64, storm_time);
+        sender(stream.of(*profile), &phases.storm)
+    }));
+    let senders = Vec::from_iter([&live, &quiet, &backlog].into_iter().chain(&surges));
+
+    let of_live = (live.stream.clone(), live.ledger.clone());
+    let trial = Trial::new(&args.crowd, &queriers, &history, past.clone(), of_live);
+    let directing = async {
+        let cpu_seconds = |cluster: &Cluster| -> f64 {
+            let usages = cluster.nodes[..writers].iter().map(|it| it.usage());
+            usages.map(|usage| usage.cpu_seconds).sum()
+        };
+        // Summaries begin some 30 s after their rows, so the first half costs too little.
+        let half = (phases.calm.end - start) / 2;
+        sleep_until((start + half).into()).await;
+        let before = cpu_seconds(&cluster);
+        sleep_until(phases.calm.end.into()).await;
+        let calm_cores = (cpu_seconds(&cluster) - before) / half.as_secs_f64();
+        sleep_until(phases.storm.start.into()).await;
+        let killed = kill_a_third(&mut cluster, &trial).await?;
+        anyhow::Ok((calm_cores, killed))
+    };
+    eprintln!(
+        "measuring for {}",
+        humantime::format_duration(args.crowd.duration)
+    );
+    let (mut sent, samples, (calm_cores, killed)) = tokio::try_join!(
+        try_join_all(senders.iter().map(|sender| sender.send())),
+        trial.ask_until(seed, whole.end),
+        directing
+    )?;
+    let left = rig::settle(&queriers, args.data.settle_max).await?;
+    let drained_in = (left.compaction_backlog == 0).then(|| whole.end.elapsed());
+    let judge = trial.finish(samples).await?;
+    for node in &mut cluster.nodes {
+        if let Some(status) = node.exit_status() {
+            eprintln!("a node ended ({status}):\n{}", node.log_tail());
+        }
+    }
+    let survivors = cluster.nodes[..writers].iter().map(|it| it.spec.cpus.len());
+    let surviving_cores = survivors.sum::<usize>() * (writers - killed) / writers;
+    drop((cluster, bucket));
+
+    rig::move_to(&all_cores)?;
+    let stored = past.iter().flat_map(|past| &past.streams);
+    sent.extend(stored.chain([&history]).map(Sent::before));
+    let judged = tokio::task::block_in_place(|| judge(&sent));
+    Ok(Report::of(&Seen {
+        phases: &phases,
+        judged: &judged,
+        senders: &senders,
+        live: &live,
+        quiet: &quiet,
+        survivors_capacity: rate as f64 / calm_cores * surviving_cores as f64,
+        drained_in,
+    }))
+}
+
+/// The writers come first, and then as many query nodes.
+async fn start_nodes(args: &RigArgs, bucket: &s3::Server) -> Result<Cluster> {
+    let mut cluster = Cluster::new(&args.binary, Store::s3(bucket.endpoint()))?;
+    if let Some(logs) = &args.logs {
+        cluster = cluster.keep_logs_in(logs)?;
+    }
+    let cores = match args.cores {
+        0 => Vec::new(),
+        count => rig::set_cores_aside(args.first_core, count)?,
+    };
+    let (of_writers, of_queriers) = cores.split_at(cores.len() * 2 / 3);
+    for (roles, cores) in [
+        ("ingest,compact,catalog", of_writers),
+        ("query", of_queriers),
+    ] {
+        ensure!(
+            args.cores == 0 || cores.len() >= args.nodes,
+            "--cores must be 0, or at least three times --nodes"
+        );
+        for node in 0..args.nodes {
+            let mut spec = NodeSpec::new(roles)
+                .flag("memory", args.memory.as_u64())
+                .flag("cache-size", "512MiB");
+            for (name, value) in rig::SHORT_LIFETIMES {
+                spec = spec.flag(name, value);
+            }
+            (spec.flags).extend(args.flags.iter().map(|flag| format!("--{flag}")));
+            let share = |node: usize| node * cores.len() / args.nodes;
+            spec.cpus = cores[share(node)..share(node + 1)].into();
+            cluster.add(spec)?;
+        }
+    }
+    cluster.start_stopped().await?;
+    Ok(cluster)
+}
+
+/// Returns how many writers died. As many query nodes did.
+async fn kill_a_third(cluster: &mut Cluster, trial: &Trial) -> Result<usize> {
+    let writers = cluster.nodes.len() / 2;
+    let leader = cluster.leader().await.context("no node leads")?;
+    let victims = writers.div_ceil(3);
+    for victim in 0..victims {
+        trial.avoid(victim);
+        cluster.nodes[(leader + victim) % writers].kill();
+        cluster.nodes[writers + victim].kill();
+    }
+    Ok(victims)
+}

@@ -1,0 +1,174 @@
+//! A crowd, and the checking of its answers, for a caller that runs and feeds the store itself.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Result;
+use futures::future::{OptionFuture, join_all};
+use itertools::Itertools;
+use serde::Serialize;
+use tokio::task::JoinHandle;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::args::CrowdArgs;
+use super::class::Class;
+use super::crowd::{Asker, Crowd, Sample};
+use super::kind::{self, Kind};
+use super::oracle::Sent;
+use super::past::Past;
+use super::report::{self, KindReport, Measurements};
+use super::snapshots::Snapshots;
+use super::system::System;
+use super::verdict::{self, Answers};
+use crate::client::Fleet;
+use crate::kestrel::{Dice, Stream};
+use crate::load::Ledger;
+
+pub struct Trial {
+    args: CrowdArgs,
+    crowd: Arc<Crowd>,
+    snapshots: Option<JoinHandle<Snapshots>>,
+    watching: DropGuard,
+}
+
+/// A row of the table of targets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Row {
+    OneTerm,
+    OneService,
+    Rows,
+    Needles,
+    /// Any of those four, over the last minute only. They do not count in their own rows.
+    LastMinute,
+    Panels,
+    MedianDay,
+    /// The other scans, until their first answer.
+    Scans,
+}
+
+/// Every query of a trial, with when it was due.
+pub struct Judged {
+    outcomes: Vec<(Instant, Measurements)>,
+    pub tally: Tally,
+}
+
+/// Of all requests, whenever they were made.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Tally {
+    pub wrong: usize,
+    pub failed: usize,
+    pub checked: usize,
+    /// Whether the final count of the whole store was answered. If it was, it was checked.
+    pub has_census: bool,
+}
+
+impl Trial {
+    /// `history` is stored already, and `live` is noted in its ledger as it is acked.
+    pub fn new(
+        args: &CrowdArgs,
+        fleet: &Fleet,
+        history: &Stream,
+        past: Option<Past>,
+        live: (Stream, Ledger),
+    ) -> Self {
+        let (stop, stored) = (CancellationToken::new(), std::slice::from_ref(history));
+        let watch = || tokio::spawn(Snapshots::watch(fleet.clone(), stop.clone()));
+        Self {
+            args: args.clone(),
+            crowd: Crowd::new(args, System::Stratum, fleet, stored, past, live),
+            snapshots: args.round.then(watch),
+            watching: stop.drop_guard(),
+        }
+    }
+
+    /// Asks until `end`, and waits for the last answers. The same seed makes the same people.
+    pub async fn ask_until(&self, seed: u64, end: Instant) -> Result<Vec<Sample>> {
+        self.crowd.run(Dice::new(seed, 1), end).await
+    }
+
+    /// Call it before striking the node at this place in the fleet. Its queries move to the others.
+    pub fn avoid(&self, node: usize) {
+        self.crowd.avoid(node);
+    }
+
+    /// Counts the whole store, which must take no more records, and returns what checks all the
+    /// answers. That takes every core for a while, so the nodes can be stopped first.
+    pub async fn finish(
+        self,
+        samples: Vec<Sample>,
+    ) -> Result<impl FnOnce(&[Sent]) -> Judged + use<>> {
+        drop(self.watching);
+        let snapshots = OptionFuture::from(self.snapshots).await.transpose()?;
+        let census = join_all(kind::census().map(|question| self.crowd.call(question))).await;
+        let answers = Answers {
+            samples,
+            census,
+            snapshots: snapshots.unwrap_or_default(),
+        };
+        let args = self.args;
+        Ok(move |sent: &[Sent]| {
+            let verdict = verdict::judge(System::Stratum, sent, &answers, &args);
+            let calls = answers.samples.iter().flat_map(|sample| &sample.calls);
+            let calls = calls.chain(&answers.census);
+            let exact = calls.filter(|call| verdict::exact_reply(call).is_some());
+            let tally = Tally {
+                wrong: verdict.wrong,
+                failed: verdict.failed,
+                checked: exact.count() - verdict.unchecked,
+                has_census: answers.census.iter().all(|call| call.reply.is_ok()),
+            };
+            let dues = answers.samples.iter().map(|sample| sample.due);
+            let outcomes = dues.zip(verdict.outcomes).collect();
+            Judged { outcomes, tally }
+        })
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (wrong, checked, failed) = (self.wrong, self.checked, self.failed);
+        write!(f, "{wrong} wrong of {checked} checked, {failed} failed")?;
+        match self.has_census {
+            true => write!(f, "; the whole store was counted"),
+            false => write!(f, "; COUNTING THE WHOLE STORE FAILED"),
+        }
+    }
+}
+
+impl Row {
+    pub const EVERYDAY: [Self; 4] = [Self::OneTerm, Self::OneService, Self::Rows, Self::Needles];
+
+    fn of(query: &Measurements) -> Self {
+        match (query.asker, Class::of(query.kind)) {
+            (Asker::Dashboard, _) => Self::Panels,
+            (Asker::LastMinute, _) => Self::LastMinute,
+            (_, Some(Class::OneTerm)) => Self::OneTerm,
+            (_, Some(Class::OneService)) => Self::OneService,
+            (_, Some(Class::Rows)) => Self::Rows,
+            (_, Some(Class::Needles)) => Self::Needles,
+            _ if query.kind == Kind::ScanMedianDay => Self::MedianDay,
+            _ => Self::Scans,
+        }
+    }
+}
+
+impl Judged {
+    /// Of the queries of these rows that were due in the period, if there were any.
+    pub fn of(&self, rows: &[Row], period: &Range<Instant>) -> Option<KindReport> {
+        let own = self.due_in(period).filter(|it| rows.contains(&Row::of(it)));
+        report::summarise(&own.collect_vec())
+    }
+
+    /// People's only.
+    pub fn by_kind(&self, period: &Range<Instant>) -> Vec<KindReport> {
+        report::by_kind(self.due_in(period).filter(|it| it.asker == Asker::Person))
+    }
+
+    fn due_in(&self, period: &Range<Instant>) -> impl Iterator<Item = &Measurements> {
+        let due = self.outcomes.iter().filter(|(due, _)| period.contains(due));
+        due.map(|(_, outcome)| outcome)
+    }
+}
