@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/benchmarks.svg from results.csv, where each line is a bar. `inf` is a run in which over 1% of a kind failed."""
+"""Draws journal/benchmarks.svg from results.csv, where each line is a bar. `inf` is a run in which over 1% of a kind failed."""
 
 import csv
 import math
@@ -66,4 +66,4 @@ def draw(panels):
 
 
 if __name__ == "__main__":
-    (HERE.parent / "docs/benchmarks.svg").write_text(draw(read()))
+    (HERE.parent / "journal/benchmarks.svg").write_text(draw(read()))

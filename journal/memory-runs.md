@@ -29,7 +29,7 @@ on those of 8 GiB and 5M on those of 1 GiB. A node's size is its resident memory
 **No node passed its memory, and no query was refused.** Every everyday query that failed ran out of its 30 s, and every scan had shown nothing in 10 s.
 **But more ran out of time than at e3ae1b8** in five of the six pairs. With so little processor, dearer writes leave less for merges: `dense` on 1 GiB ended with 544 and 904 files, against 234 and 739.
 
-Day thirty was `stratum-past` on two nodes, with its full catalog of 1.25M data files, but with `--burst 100ms` and 3M real records, where [the documented run](../docs/benchmarks.md#day-thirty) has 1 s and 38M.
+Day thirty was `stratum-past` on two nodes, with its full catalog of 1.25M data files, but with `--burst 100ms` and 3M real records, where [the documented run](benchmark-runs.md#day-thirty) has 1 s and 38M.
 So its summaries are smaller than those with which a node once reached 9.3 GB.
 
 ## Large queries

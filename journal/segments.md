@@ -44,4 +44,4 @@ says how it works. The lists that lost are in commit 7686fac.
 - I took the cost of a percentile to be in reading cells. For p95 of 3,000 services, 2.6 MB were read, and a second went on judging 1.6M rows, one for each service and bucket.
   Buckets now lie beside a shape, unless the query groups by them.
 - A store of many services kept no periods under a minute, because they repeat too little to be small. Every 15-minute chart was then a scan of all its rows. A resolution
-  is now also kept above 1,000 rows a second, whatever it costs. My first bound, 5,500, failed on `wide`: rows that were an hour late made five minutes seem an hour. On `wide` that is paid in bytes ([docs/benchmarks.md](../docs/benchmarks.md)).
+  is now also kept above 1,000 rows a second, whatever it costs. My first bound, 5,500, failed on `wide`: rows that were an hour late made five minutes seem an hour. On `wide` that is paid in bytes ([docs/benchmarks.md](benchmark-runs.md)).

@@ -1,7 +1,7 @@
 # Summaries: counting words, phrases and fields without reading rows
 
 **The problem.** Only id look-ups and counts by service and level cost the same at any size. On `dense` at a quarter of its size, commit 52141bb
-failed 106 of 544 counts of one term, and read 71 MB and 591 GETs for each of the rest ([docs/benchmarks.md](../docs/benchmarks.md)).
+failed 106 of 544 counts of one term, and read 71 MB and 591 GETs for each of the rest ([benchmark-runs.md](benchmark-runs.md)).
 
 The idea is an inverted index whose postings are counts: by term for all services, and by template within one. `crates/summary/src/lib.rs` says
 how it works. This page has the choices that were made on the way. Sizes are from `dense`'s generator at its true rate, summarized 250,000 rows
@@ -84,7 +84,7 @@ of those took all of a node's memory for queries, so that light ones got a 429. 
 
 ## Where it stands
 
-[docs/benchmarks.md](../docs/benchmarks.md#with-summaries) has the runs. This page is of the first design. Since then, shapes have moved to [segments](segments.md), terms are
+[benchmark-runs.md](benchmark-runs.md#with-summaries) has the runs. This page is of the first design. Since then, shapes have moved to [segments](segments.md), terms are
 [written once](summary-cost.md), and summaries are [built by a job of their own](deriving.md).
 
 **A wrong guess: that `wide` gained little because too few of its merges were summarized.** A second merge there has about 5,000 rows of each service, and may be the last.

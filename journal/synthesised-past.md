@@ -1,10 +1,11 @@
 # A month of Kestrel on one machine
 
+*This design has been replaced: [true-rate.md](true-rate.md) says why, and by what. Its code is in commit 9246220c.*
+
 **The problem.** `wide` held five real minutes. Nothing showed a catalog of a million entries, a look-up in thirty days' indexes, or a
 count over 720 hours. A real month is 4.9 trillion records and 250 TB, and writing one day of it would take a machine two days.
 
-A query's cost follows the objects that it touches, so only those need be of the right number and size. `crates/past/src/lib.rs` says
-how `stratum-past` makes them, and [docs/benchmarks.md](../docs/benchmarks.md) how to run it.
+A query's cost follows the objects that it touches, so only those need be of the right number and size. [benchmark-runs.md](benchmark-runs.md#day-thirty) has its results.
 
 ## The options
 

@@ -14,7 +14,7 @@ The runs are in [lab-runs.md](../lab-runs.md).
 | A node with room gains 1 MiB a minute ([level memory](../level-memory.md)) | Gone at 1 GiB: that node had 524 MiB after 20 minutes and 520 after 60. It has reached the size at which freed memory is swept. A larger node was not soaked |
 | Six of 54,000 refusals in a silent bucket took over 10 s ([sick nodes](../sick-nodes.md)) | Not reproduced: in 13 silences on a busy machine, no write waited over 3.2 s. If a node's probes miss the silence, [P05](P05-writes-wait-for-a-leader.md) now bounds the wait |
 | Seed 5043's left join got a 400 for its memory | Not reproduced in 776 faults of the mixed scenario and 120 of shuffles. [Two causes](../shuffles.md) of such refusals were cured. Which one it met is not known |
-| A p99 of 50 s for one term on `wide` ([benchmarks](../../docs/benchmarks.md)) | Not tried again. It came in three runs of 65812d1, and in none since |
+| A p99 of 50 s for one term on `wide` ([benchmarks](../benchmark-runs.md)) | Not tried again. It came in three runs of 65812d1, and in none since |
 
 Three things that [U12](U12-zstd-bombs-and-forged-addresses.md) left out have now been tried:
 
