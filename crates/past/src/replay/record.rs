@@ -34,7 +34,8 @@ const WRITER_CORES_MAX: f64 = 8.0;
 const CPU_SECONDS_PER_RECORD: f64 = 30e-6;
 /// Beyond this, threads would wait for cores.
 const MACHINE_LOAD_MAX: f64 = 0.75;
-/// The bucket is in memory, so replaced files must go soon.
+/// The bucket is in memory, so above this rate replaced files must go soon.
+const SHORT_LIVED_ABOVE: f64 = 50_000.0;
 const LIFETIMES: [(&str, &str); 3] = [
     ("snapshot-lifetime", "5s"),
     ("query-timeout-max", "10s"),
@@ -135,7 +136,7 @@ fn nodes(rate: f64) -> Result<Vec<NodeSpec>> {
     };
     let leader = NodeSpec::new("catalog").flag("memory", "12GiB");
     let short_lived = |spec| {
-        let flags = LIFETIMES.into_iter();
+        let flags = LIFETIMES.into_iter().filter(|_| rate > SHORT_LIVED_ABOVE);
         flags.fold(spec, |spec: NodeSpec, (name, value)| spec.flag(name, value))
     };
     let all = (0..writers as usize).map(writer).chain([leader]);
