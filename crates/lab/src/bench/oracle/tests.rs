@@ -330,6 +330,8 @@ fn right_answers_to_every_search_pass_and_spoiled_ones_fail() {
             .into_iter()
             .flat_map(Class::kinds)
             .map(|(kind, _)| *kind)
+            // It is a regex or a substring in one service, and needs a past.
+            .filter(|kind| *kind != Kind::ScanMedianDay)
             .collect_vec();
         let mut questions = Vec::new();
         for _ in 0..6 {
