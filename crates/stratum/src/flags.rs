@@ -120,21 +120,21 @@ pub struct Flags {
         hide_env_values = true
     )]
     pub trace_key: Option<String>,
-    /// For a new store: older records are refused and expire. Later, use `stratum retention`
-    #[arg(long, env = "STRATUM_RETENTION", value_parser = some_time, default_value = "30d")]
-    pub retention: Duration,
-    /// For a new store: how long expired data can still be brought back
-    #[arg(long, env = "STRATUM_GRACE", value_parser = parse_duration, default_value = "24h")]
-    pub grace: Duration,
-    /// For a new store: how long an answer's snapshot can be read again
-    #[arg(long, env = "STRATUM_SNAPSHOT_LIFETIME", value_parser = parse_duration, default_value = "10m")]
-    pub snapshot_lifetime: Duration,
-    /// For a new store: the longest that a query may run
-    #[arg(long, env = "STRATUM_QUERY_TIMEOUT_MAX", value_parser = some_time, default_value = "5m")]
-    pub query_timeout_max: Duration,
-    /// For a new store: how long a node that cannot reach the catalog still answers
-    #[arg(long, env = "STRATUM_STALE_LIMIT", value_parser = parse_duration, default_value = "45s")]
-    pub stale_limit: Duration,
+    /// For a new store: older records are refused and expire. Later, use `stratum retention` [default: 30d]
+    #[arg(long, env = "STRATUM_RETENTION", value_parser = some_time)]
+    pub retention: Option<Duration>,
+    /// For a new store: how long expired data can still be brought back [default: 24h]
+    #[arg(long, env = "STRATUM_GRACE", value_parser = parse_duration)]
+    pub grace: Option<Duration>,
+    /// For a new store: how long an answer's snapshot can be read again [default: 10m]
+    #[arg(long, env = "STRATUM_SNAPSHOT_LIFETIME", value_parser = parse_duration)]
+    pub snapshot_lifetime: Option<Duration>,
+    /// For a new store: the longest that a query may run [default: 5m]
+    #[arg(long, env = "STRATUM_QUERY_TIMEOUT_MAX", value_parser = some_time)]
+    pub query_timeout_max: Option<Duration>,
+    /// For a new store: how long a node that cannot reach the catalog still answers [default: 45s]
+    #[arg(long, env = "STRATUM_STALE_LIMIT", value_parser = parse_duration)]
+    pub stale_limit: Option<Duration>,
     /// The file that `stratum key new` writes. Read again whenever it changes
     #[arg(long, env = "STRATUM_KEYS", value_name = "FILE")]
     pub keys: Option<PathBuf>,

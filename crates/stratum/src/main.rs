@@ -11,6 +11,7 @@ mod runtimes;
 mod scratch;
 mod serve;
 mod shares;
+mod store_settings;
 mod vitals;
 
 use std::{io::IsTerminal, process::ExitCode};

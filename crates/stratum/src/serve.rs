@@ -6,7 +6,7 @@ use std::{fmt::Display, net::SocketAddr, path::PathBuf, sync::Arc, time::Duratio
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use stratum_api::{Node, Parts, Queries};
-use stratum_catalog::{Catalog, CatalogError, Level, Settings};
+use stratum_catalog::{Catalog, CatalogError, Level};
 use stratum_compact::Compactor;
 use stratum_ingest::Ingester;
 use stratum_memory::Governor;
@@ -27,7 +27,7 @@ use crate::{
     runtimes::{Background, Runtimes},
     scratch::Scratch,
     shares::{MEMORY_BYTES_MIN, Shares, affordable_cores, affordable_idle_connections},
-    vitals,
+    store_settings, vitals,
 };
 
 // Together these stay under the 30 s that Kubernetes allows by default.
@@ -134,7 +134,7 @@ impl Server {
             .run_until_cancelled(running.catalog.ready_or_unusable())
             .await;
         if ready.transpose()?.is_some() {
-            warn_of_shorter_retention(flags, running.catalog.settings());
+            store_settings::warn_of_shorter_retention(flags, &running.catalog);
             tracing::info!("ready");
         }
         leaving.cancelled().await;
@@ -181,6 +181,10 @@ impl Server {
             );
         }
         let catalog = self.join(advertise.clone()).await?;
+        if let Err(refusal) = store_settings::check(flags, &catalog).await {
+            catalog.shutdown().await;
+            return Err(refusal);
+        }
         let background_store = self.open_in_background()?;
         let (own, to_adopt) = (catalog.clone(), background_store.clone());
         self.background.transfers.spawn(async move {
@@ -297,13 +301,7 @@ impl Server {
             may_raise_format: true,
             checks_uploads: true,
             holds_files: flags.roles.iter().any(|role| *role != Role::Ingest),
-            new_store: Settings {
-                retention: flags.retention,
-                grace: flags.grace,
-                snapshot_lifetime: flags.snapshot_lifetime,
-                query_timeout_max: flags.query_timeout_max,
-                stale_limit: flags.stale_limit,
-            },
+            new_store: store_settings::for_new_store(flags),
             new_store_level: Level::NEWEST,
             id_memory_bytes: Shares::of(self.memory_bytes, &flags.roles).ids as usize,
             merge_memory_bytes: flags
@@ -381,17 +379,6 @@ async fn check_store(store: &Store, flags: &Flags) -> Result<(), StoreError> {
             Ok(())
         }
         checked => checked,
-    }
-}
-
-/// Whoever raises the flag on an existing store may count on records that are about to expire.
-fn warn_of_shorter_retention(flags: &Flags, store: Settings) {
-    if store.retention < flags.retention {
-        tracing::warn!(
-            "this store's retention is {}, which `stratum retention` changes. --retention applies \
-             only to a new store",
-            humantime::format_duration(store.retention)
-        );
     }
 }
 

@@ -212,9 +212,13 @@ impl Catalog {
         }
     }
 
+    pub fn settings_as_created(&self) -> Settings {
+        self.link.around.settings
+    }
+
     /// The store's own, whatever this node was started with. The retention is the last that it heard of.
     pub fn settings(&self) -> Settings {
-        let created = self.link.around.settings;
+        let created = self.settings_as_created();
         Settings {
             retention: self
                 .latest()

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use chrono::{DateTime, Utc};
 use serde_json::{Value, json};
 use stratum_cli::{Client, Connection, Failure};
@@ -25,8 +25,9 @@ const ROUTE: &str = "/api/v1/retention";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Such as 30d or 12h. 1m is a minute
-    duration: humantime::Duration,
+    /// Such as 30d, 12h, 90min or 6months
+    #[arg(value_parser = parse_wanted)]
+    duration: Wanted,
     /// The store, whether or not any node is running on it [default: STRATUM_STORE, or
     /// ./stratum-data]
     #[arg(long, value_name = "URL")]
@@ -41,6 +42,35 @@ pub struct Args {
     /// Shortens it without asking. Nothing is asked unless standard input is a terminal
     #[arg(long, short)]
     yes: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Wanted {
+    retention: Duration,
+    /// It has an `m`, with no hours or seconds beside it. Read as minutes, months would expire nearly
+    /// every record, so only someone who is asked may write that.
+    may_mean_months: bool,
+}
+
+fn parse_wanted(text: &str) -> Result<Wanted, humantime::DurationError> {
+    let has_unit = |unit| {
+        text.split(|it: char| !it.is_alphabetic())
+            .any(|it| it == unit)
+    };
+    Ok(Wanted {
+        retention: humantime::parse_duration(text)?,
+        may_mean_months: has_unit("m") && !has_unit("h") && !has_unit("s"),
+    })
+}
+
+/// As this command takes it.
+pub fn spelled(duration: Duration) -> String {
+    let text = humantime::format_duration(duration).to_string();
+    let in_full = |part: &str| match part.ends_with('m') {
+        true => format!("{part}in"),
+        false => part.to_owned(),
+    };
+    text.split(' ').map(in_full).collect()
 }
 
 enum Way {
@@ -80,14 +110,22 @@ async fn change(args: Args) -> anyhow::Result<()> {
             url: store.unwrap_or_else(|| STORE_DEFAULT.to_owned()),
         },
     };
+    let Wanted {
+        retention,
+        may_mean_months,
+    } = args.duration;
     if !args.yes && io::stdin().is_terminal() {
-        confirm(&way, *args.duration).await?;
+        confirm(&way, retention).await?;
+    } else if may_mean_months {
+        bail!(Failure::Mistake(
+            "`m` could be minutes or months: write `min` or `months`".into()
+        ));
     }
-    way.set(*args.duration).await?;
+    way.set(retention).await?;
     tokio::time::sleep(SPREAD_TIME).await;
     println!(
         "The retention is now {}. Records that have been expired for longer than the grace period stay so.",
-        in_words(*args.duration)
+        in_words(retention)
     );
     Ok(())
 }
@@ -205,6 +243,20 @@ mod tests {
             wanted,
             "2027-03-10T12:00:00Z".parse().unwrap(),
         )
+    }
+
+    #[test]
+    fn a_lone_m_may_be_meant_as_months() {
+        for text in ["1m", "6 m", "1y6m", "1y 6m 3d"] {
+            assert!(parse_wanted(text).unwrap().may_mean_months, "{text}");
+        }
+        for (text, seconds) in [("1min", 60), ("1h30m", 5400), ("1M", 2_630_016)] {
+            for text in [text, &spelled(Duration::from_secs(seconds))] {
+                let wanted = parse_wanted(text).unwrap();
+                let read = (wanted.retention.as_secs(), wanted.may_mean_months);
+                assert_eq!(read, (seconds, false), "{text}");
+            }
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@ use serde_json::json;
 use stratum_lab::s3::Family;
 
 use crate::bed::{Bed, eventually, forgetful_node, node, status_of};
+use crate::operation::starting::check_refusal;
 use crate::records::{DAY, log, logs_of, now, span, spans_of, trace_id};
 use crate::search::{ask, cells};
 
@@ -72,16 +73,33 @@ async fn a_tail_skips_nothing_that_expires_before_it_asks() {
 }
 
 #[tokio::test]
-async fn a_flag_sets_the_retention_of_a_new_store_only() {
+async fn a_flag_that_an_existing_store_would_ignore_is_refused() {
     let mut bed = Bed::start([node("all").flag("retention", "90d")]).await;
     assert_eq!(rejected(&bed, now() - 60 * DAY).await, 0);
-
+    let mut command = bed.cluster.nodes[0].command("retention");
+    assert!(command.arg("70d").output().unwrap().status.success());
+    let mut command = bed.cluster.nodes[0].command("retention");
+    assert_eq!(command.arg("1m").output().unwrap().status.code(), Some(2));
     bed.cluster.nodes[0].terminate().await.unwrap();
-    bed.cluster.nodes[0].spec = node("all").flag("retention", "1d");
-    bed.cluster.start_stopped().await.unwrap();
-    assert_eq!(rejected(&bed, now() - 60 * DAY).await, 0);
-    assert_eq!(rejected(&bed, now() - 91 * DAY).await, 1);
-    assert_eq!(bed.count("logs").await, 2);
+
+    for (spec, cure) in [
+        (node("all").flag("retention", "1d"), "retention 1day`"),
+        (
+            node("all").env("STRATUM_RETENTION", "1y"),
+            "retention 1year`",
+        ),
+        (node("all").flag("grace", "7d"), "grace is 1day"),
+    ] {
+        bed.cluster.nodes[0].spec = spec;
+        check_refusal(&mut bed, &[cure]).await;
+    }
+    for (flag, value) in [("retention", "90d"), ("retention", "70d"), ("grace", "24h")] {
+        bed.cluster.nodes[0].spec = node("all").flag(flag, value);
+        bed.cluster.start_stopped().await.unwrap();
+        assert_eq!(rejected(&bed, now() - 71 * DAY).await, 1);
+        assert_eq!(bed.count("logs").await, 1);
+        bed.cluster.nodes[0].terminate().await.unwrap();
+    }
 }
 
 #[tokio::test]

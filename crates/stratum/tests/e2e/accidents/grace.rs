@@ -145,10 +145,11 @@ async fn an_unknown_object_waits_out_the_grace_from_when_it_is_found_whoever_lea
 }
 
 #[tokio::test]
-async fn a_flag_that_cannot_raise_the_retention_is_warned_of() {
-    let mut bed = Bed::start([node("all").flag("retention", "7d")]).await;
+async fn a_flag_that_is_longer_than_the_retention_has_become_is_warned_of() {
+    let mut bed = Bed::start([node("all").flag("retention", "90d")]).await;
+    let (status, _) = put_retention(&bed, "", json!({ "retention": "7d" })).await;
+    assert_eq!(status, 200);
     bed.cluster.kill_all();
-    bed.cluster.nodes[0].spec = node("all").flag("retention", "90d");
     bed.cluster.start_stopped().await.unwrap();
     until_logged(&bed, "this store's retention is 7days").await;
 }

@@ -16,9 +16,7 @@ async fn without_the_cluster_folder_a_new_node_joins_the_running_ones() {
     store_batch(&bed, 1).await;
     lose_all(&bed, "cluster/").await;
 
-    bed.cluster
-        .add(node("all").flag("retention", "1d"))
-        .unwrap();
+    bed.cluster.add(node("all")).unwrap();
     bed.cluster.start_stopped().await.unwrap();
     assert_eq!(bed.secret().await, secret);
     for node in 0..2 {

@@ -1,0 +1,78 @@
+//! The flags that are written into a store when it is created, and what becomes of them afterwards.
+//!
+//! A node cannot change them. Where the operator would then be wrong about how long records are kept,
+//! it refuses to start. The value that the store was created with is always accepted, so that a unit
+//! file need not change when `stratum retention` is run.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use humantime::format_duration;
+use stratum_catalog::{Catalog, Settings};
+
+use crate::flags::Flags;
+
+pub fn for_new_store(flags: &Flags) -> Settings {
+    let default = Settings::default();
+    Settings {
+        retention: flags.retention.unwrap_or(default.retention),
+        grace: flags.grace.unwrap_or(default.grace),
+        snapshot_lifetime: flags.snapshot_lifetime.unwrap_or(default.snapshot_lifetime),
+        query_timeout_max: flags.query_timeout_max.unwrap_or(default.query_timeout_max),
+        stale_limit: flags.stale_limit.unwrap_or(default.stale_limit),
+    }
+}
+
+/// Before the node takes any request. It waits for a leader only if that alone knows the answer.
+pub async fn check(flags: &Flags, catalog: &Catalog) -> anyhow::Result<()> {
+    let created = catalog.settings_as_created();
+    let differs = |given: Option<Duration>, stored| given.filter(|it| *it != stored);
+    ensure!(
+        differs(flags.grace, created.grace).is_none(),
+        "this store's grace is {}, and cannot be changed: --grace applies only to a new store. \
+         Drop the flag or STRATUM_GRACE, or give that value",
+        format_duration(created.grace)
+    );
+    if let Some(given) = differs(flags.retention, created.retention) {
+        catalog.ready_or_unusable().await?;
+        let current = catalog.settings().retention;
+        ensure!(
+            given == current,
+            "this store's retention is {}: --retention applies only to a new store. Run `stratum \
+             retention {}` to change it, or drop the flag or STRATUM_RETENTION",
+            format_duration(current),
+            crate::commands::retention::spelled(given),
+        );
+    }
+    for (flag, given, stored) in [
+        (
+            "--snapshot-lifetime",
+            flags.snapshot_lifetime,
+            created.snapshot_lifetime,
+        ),
+        (
+            "--query-timeout-max",
+            flags.query_timeout_max,
+            created.query_timeout_max,
+        ),
+        ("--stale-limit", flags.stale_limit, created.stale_limit),
+    ] {
+        if differs(given, stored).is_some() {
+            let stored = format_duration(stored);
+            tracing::warn!("{flag} applies only to a new store. This one's is {stored}");
+        }
+    }
+    Ok(())
+}
+
+/// Once the node is ready. Whoever reads the flag may count on records that are about to expire.
+pub fn warn_of_shorter_retention(flags: &Flags, catalog: &Catalog) {
+    let current = catalog.settings().retention;
+    if current < for_new_store(flags).retention {
+        tracing::warn!(
+            "this store's retention is {}, which `stratum retention` changes. --retention applies \
+             only to a new store",
+            format_duration(current)
+        );
+    }
+}
