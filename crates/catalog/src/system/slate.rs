@@ -158,14 +158,13 @@ impl Slate {
             _evicting,
         };
 
+        // SlateDB 0.18.0 checks its epoch only before the replay. A later writer may have collected
+        // part of the log since, and this opening would then lack those writes.
+        let is_unfenced = slate.db.refresh_manifest();
+        let found = futures::try_join!(is_unfenced, slate.db.get_key_value(rows::HEAD_KEY));
         // SlateDB refuses to write while its clock is behind its last write, and every write
         // includes the head.
-        if let Some(head) = slate
-            .db
-            .get_key_value(rows::HEAD_KEY)
-            .await
-            .map_err(|it| slate.damage.note(it))?
-        {
+        if let ((), Some(head)) = found.map_err(|it| slate.damage.note(it))? {
             clock.pass(head.create_ts);
         }
         Ok(slate)

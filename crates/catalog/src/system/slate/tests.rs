@@ -173,3 +173,33 @@ async fn an_old_copy_that_is_put_back_under_an_open_ledger_causes_no_panic() {
     let batch = [(rows::HEAD_KEY, Some("row".into()))].into();
     assert!(slate.write(batch).await.is_err());
 }
+
+/// The later writer's flush lets the log be collected, and a late fence could then take the place of a
+/// write that the first has yet to read.
+#[tokio::test(start_paused = true)]
+async fn an_opening_that_is_fenced_during_its_replay_fails() {
+    const FIRST_WRITE: &str = "catalog/wal/00000000000000000002.sst";
+    let objects = Arc::new(FaultyStore::default());
+    let store = Store::from_object_store(objects.clone());
+    let first = without_compactor(&store, NOW).await;
+    for key in ["d", "h"] {
+        first.put(key, "row").await.unwrap();
+        first.flush().await.unwrap();
+    }
+    close(first).await;
+
+    objects.fail_under(Some((FIRST_WRITE, Fault::Delay(Duration::from_secs(2)))));
+    let (permit, replay, damage) = (Arc::new(true), Arc::default(), Arc::default());
+    let overtake = async {
+        sleep(Duration::from_secs(1)).await;
+        objects.fail_under(None);
+        let later = without_compactor(&store, NOW + DAY).await;
+        flush_tables(&later, 1).await;
+    };
+    let (opened, ()) = tokio::join!(
+        Slate::open(store.clone(), permit, NOW, replay, damage),
+        overtake
+    );
+    let error = opened.err().expect("it is open, though it is fenced");
+    assert!(error.is_retryable(), "{error}");
+}
