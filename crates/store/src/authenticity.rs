@@ -18,7 +18,7 @@ use object_store::{
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
     aws::AmazonS3,
     client::{HttpError, HttpErrorKind},
-    list::PaginatedListStore,
+    list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
     prefix::PrefixStore,
 };
@@ -94,6 +94,27 @@ impl Authentic {
             known: Mutex::new([usual].into()),
             turn: Default::default(),
         }
+    }
+
+    /// Whether the bucket lists whole folders, but refuses to list by part of a name or from an
+    /// offset. S3 Express does.
+    pub async fn lists_only_folders(&self) -> bool {
+        let folder = format!("{}/", self.prefix.clone().join("probe"));
+        let list = |prefix: String, offset: Option<String>| async move {
+            let options = PaginatedListOptions {
+                offset,
+                max_keys: Some(1),
+                ..Default::default()
+            };
+            self.bucket.list_paginated(Some(&prefix), options).await
+        };
+        let name = format!("{folder}clock");
+        let is_refusal = |error: Error| {
+            let statuses = ["status code: 400", "status code: 501"];
+            statuses.iter().any(|it| error.to_string().contains(it))
+        };
+        list(name.clone(), Some(name)).await.is_err_and(is_refusal)
+            && list(folder, None).await.is_ok()
     }
 
     async fn check(&self, path: &Path, statement: Statement<'_>) -> Result<()> {

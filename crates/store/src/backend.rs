@@ -30,6 +30,8 @@ pub(crate) struct Backend {
     /// Of the replies to `control`.
     pub last_date: LastDate,
     pub folder: Option<Arc<Root>>,
+    /// The same as `data`, for what only S3 can be asked.
+    pub s3: Option<Arc<Authentic>>,
     /// How long a first attempt may stay silent before it is given up.
     pub timeout: Duration,
     pub gets_in_flight_max: usize,
@@ -72,6 +74,7 @@ impl Backend {
             control: objects,
             last_date: LastDate::default(),
             folder: None,
+            s3: None,
             // Five times S3's p99 for a first byte: by then a new attempt is likelier to answer
             // than the old one.
             timeout: Duration::from_millis(750),
@@ -117,7 +120,7 @@ impl Backend {
             builder.with_retry(retry).build()
         };
         let client =
-            |builder: AmazonS3Builder, max_retries| -> object_store::Result<Arc<dyn ObjectStore>> {
+            |builder: AmazonS3Builder, max_retries| -> object_store::Result<Arc<Authentic>> {
                 let bucket = build(builder, max_retries)?;
                 Ok(Arc::new(Authentic::new(bucket, prefix.clone())))
             };
@@ -154,6 +157,7 @@ impl Backend {
             name: format!("s3://{location}"),
             control,
             last_date,
+            s3: Some(data.clone()),
             ..Self::of(data)
         })
     }
@@ -229,6 +233,60 @@ mod tests {
                 assert!(request.contains(header), "{request}");
                 assert!(StoreError::from(put.unwrap_err()).is_retryable());
             }
+        }
+    }
+
+    /// Whether a bucket answers the listing with this query.
+    type Lists = fn(&str) -> bool;
+
+    /// Its other replies are refusals too, so the check can only end in one error or another.
+    async fn check_of_a_bucket_that(lists: Lists) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let builder = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_skip_signature(true);
+        let backend = Backend::s3(builder, "bucket/prefix", 4).unwrap();
+        let serve = async {
+            let mut connections = Vec::new();
+            loop {
+                let (mut connection, mut request) = (listener.accept().await.unwrap().0, vec![]);
+                while !request.contains(&b'\n') {
+                    assert!(connection.read_buf(&mut request).await.unwrap() > 0);
+                }
+                let request = String::from_utf8_lossy(&request);
+                let (status, body) = match request.split(' ').collect::<Vec<_>>()[..] {
+                    ["GET", query, ..] if lists(query) => {
+                        (200, "<ListBucketResult></ListBucketResult>")
+                    }
+                    ["GET", ..] => (400, "<Error><Code>InvalidRequest</Code></Error>"),
+                    _ => (403, "<Error><Code>AccessDenied</Code></Error>"),
+                };
+                let head = format!("connection: close\r\ncontent-length: {}", body.len());
+                let reply = format!("HTTP/1.1 {status} X\r\n{head}\r\n\r\n{body}");
+                connection.write_all(reply.as_bytes()).await.unwrap();
+                connections.push(connection);
+            }
+        };
+        tokio::select! {
+            checked = crate::probe::check(&backend) => checked.unwrap_err().to_string(),
+            never = serve => never,
+        }
+    }
+
+    #[tokio::test]
+    async fn a_bucket_that_lists_only_whole_folders_is_refused_at_the_start() {
+        let cases: [(Lists, _); 4] = [
+            (|query| !query.contains("start-after"), "S3 Express"),
+            (
+                |query| !query.contains("prefix=prefix%2Fprobe%2Fc"),
+                "S3 Express",
+            ),
+            (|_| true, "denied access"),
+            (|_| false, "denied access"),
+        ];
+        for (lists, expected) in cases {
+            let said = check_of_a_bucket_that(lists).await;
+            assert!(said.contains(expected), "{said}");
         }
     }
 

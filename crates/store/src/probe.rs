@@ -1,7 +1,7 @@
 //! Questions about the bucket itself: what time it has, and whether it can be trusted with a
 //! catalog.
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use object_store::{Error, ObjectStoreExt, PutMode, PutResult, path::Path};
 use stratum_model::Nanos;
 
@@ -43,6 +43,22 @@ pub(crate) async fn check(backend: &Backend) -> Result<()> {
 }
 
 async fn check_once(backend: &Backend) -> Result<()> {
+    let (listings, conditions) = join(check_listings(backend), check_conditions(backend)).await;
+    listings.and(conditions)
+}
+
+async fn check_listings(backend: &Backend) -> Result<()> {
+    match &backend.s3 {
+        Some(bucket) if bucket.lists_only_folders().await => Err(StoreError::Config(format!(
+            "{} cannot list objects by part of a name or from an offset, as S3 Express cannot: use \
+             a general purpose bucket",
+            backend.name
+        ))),
+        _ => Ok(()),
+    }
+}
+
+async fn check_conditions(backend: &Backend) -> Result<()> {
     let path = Path::from(format!("probe/{:016x}", rand::random::<u64>()));
     let mut outcome = race(backend, &path, PutMode::Create).await;
     if let (Ok(created), None) = (&outcome, &backend.folder) {

@@ -4,30 +4,30 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use object_store::{Error, ObjectStore, ObjectStoreExt, path::Path};
 use stratum_dedup::{SegmentName, SegmentStore, Unavailable};
 
 pub struct IdSegments {
     store: Arc<dyn ObjectStore>,
     folder: &'static str,
-    /// As a bucket does, and a folder does not.
-    lists_in_order: bool,
+    /// Most buckets do, and a folder does not.
+    may_list_in_order: bool,
     copies: Option<Box<Self>>,
 }
 
 impl IdSegments {
-    pub fn new(store: Arc<dyn ObjectStore>, lists_in_order: bool) -> Self {
+    pub fn new(store: Arc<dyn ObjectStore>, may_list_in_order: bool) -> Self {
         let copies = Self {
             store: store.clone(),
             folder: SegmentName::COPIES_FOLDER,
-            lists_in_order,
+            may_list_in_order,
             copies: None,
         };
         Self {
             store,
             folder: SegmentName::FOLDER,
-            lists_in_order,
+            may_list_in_order,
             copies: Some(Box::new(copies)),
         }
     }
@@ -35,6 +35,26 @@ impl IdSegments {
     fn path(&self, name: SegmentName) -> Path {
         name.path_in(self.folder).into()
     }
+}
+
+/// The first `limit` items, in the order of their paths. It reads to the end of the `listing`, unless
+/// that `may_be_in_order`, and has been so for all of those.
+async fn first_by_path<T>(
+    mut listing: impl Stream<Item = Result<(String, T), Error>> + Unpin,
+    limit: usize,
+    mut may_be_in_order: bool,
+) -> Result<Vec<T>, Error> {
+    let mut first = BTreeMap::new();
+    while !(may_be_in_order && first.len() == limit)
+        && let Some((path, item)) = listing.try_next().await?
+    {
+        may_be_in_order &= first.last_key_value().is_none_or(|(last, _)| *last < path);
+        first.insert(path, item);
+        if first.len() > limit {
+            first.pop_last();
+        }
+    }
+    Ok(first.into_values().collect())
 }
 
 fn unavailable(error: Error) -> Unavailable {
@@ -95,25 +115,20 @@ impl SegmentStore for IdSegments {
         after: Option<SegmentName>,
         limit: usize,
     ) -> Result<Vec<(SegmentName, u64)>, Unavailable> {
-        let (folder, mut first) = (self.folder.into(), BTreeMap::new());
-        let mut objects = match after {
+        let folder = self.folder.into();
+        let objects = match after {
             Some(after) => self
                 .store
                 .list_with_offset(Some(&folder), &self.path(after)),
             None => self.store.list(Some(&folder)),
         };
-        while !(self.lists_in_order && first.len() == limit)
-            && let Some(object) = objects.try_next().await.map_err(unavailable)?
-        {
+        let segments = objects.try_filter_map(|object| {
             let path = String::from(object.location);
-            if let Some(name) = SegmentName::parse(&path, self.folder) {
-                first.insert(path, (name, object.size));
-            }
-            if first.len() > limit {
-                first.pop_last();
-            }
-        }
-        Ok(first.into_values().collect())
+            let name = SegmentName::parse(&path, self.folder);
+            future::ok(name.map(|name| (path, (name, object.size))))
+        });
+        let first = first_by_path(segments, limit, self.may_list_in_order);
+        first.await.map_err(unavailable)
     }
 
     async fn delete(&self, names: &[SegmentName]) -> Result<(), Unavailable> {
@@ -129,5 +144,22 @@ impl SegmentStore for IdSegments {
 
     fn copies(&self) -> Option<&dyn SegmentStore> {
         self.copies.as_deref().map(|copies| copies as _)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_listing_is_left_early_only_while_it_is_in_order() {
+        for (listed, unread) in [("abcdef", 3), ("bdcfea", 0)] {
+            let mut listing = stream::iter(listed.chars().map(|it| Ok((it.to_string(), it))));
+            let first = first_by_path(&mut listing, 3, true).await.unwrap();
+            assert_eq!(
+                (first, listing.count().await),
+                (vec!['a', 'b', 'c'], unread)
+            );
+        }
     }
 }
