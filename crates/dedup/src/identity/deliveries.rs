@@ -1,15 +1,15 @@
 //! The [`Delivery`] of each row of a request.
 //!
-//! A row needs none if an equal one is the same record for certain: it names itself, or its block has
-//! certain times, and it came without a key. Nor does one that was stamped on arrival, whose time no
-//! other row has.
+//! A row needs none if an equal one is the same record for certain: it names itself, and came without a
+//! key. Nor does one that was stamped on arrival, whose time no other row has. No times are fine enough to
+//! do without: two threads can log one line in the same nanosecond, and send it to two copies of a store.
 
 use std::ops::Range;
 
 use stratum_model::Delivery;
 
 use super::{Identity, IdentityBuilder};
-use crate::evidence::{Row, has_certain_times};
+use crate::evidence::Row;
 
 /// A block whose rows need more than the request's key.
 #[derive(Clone, Debug)]
@@ -22,9 +22,8 @@ pub(crate) struct WeakBlock {
 impl IdentityBuilder {
     /// For the block that has just been given these `rows`, and whose `records` include the refused.
     pub(super) fn note_weakness(&mut self, rows: Range<u32>, records: &[Row], hash: Option<u128>) {
-        let is_strong = self.identity.has_idempotency_key || has_certain_times(records);
         let needs_any = records.iter().any(|it| !it.names_itself && !it.is_stamped);
-        if needs_any && !(hash.is_some() && is_strong) {
+        if needs_any && !(hash.is_some() && self.identity.has_idempotency_key) {
             let hash = hash.map(|it| it as u32);
             self.identity.weak_blocks.push(WeakBlock { rows, hash });
         }

@@ -410,8 +410,7 @@ async fn known_issue_a_log_without_a_time_is_doubled_once_the_id_of_its_key_is_l
 
 /// Each history has stored a block with certain times, and the two have one line in common.
 #[tokio::test]
-#[should_panic(expected = "one of two records is left out")]
-async fn known_issue_lines_of_two_histories_that_are_equal_to_the_nanosecond_are_kept_once() {
+async fn lines_of_two_histories_that_are_equal_to_the_nanosecond_are_both_kept() {
     let (time, shared) = (now(), with_batch(&Objects::new(), 0).await);
     let exports = [1, 2].map(|history: u64| {
         let own = (1..5).map(|it| log(time / DAY * DAY + 1001 * it + 7, &history.to_string()));
@@ -425,5 +424,5 @@ async fn known_issue_lines_of_two_histories_that_are_equal_to_the_nanosecond_are
     recover_in_doubt(&bed, STRANGER).await;
     bed.cluster.start_stopped().await.unwrap();
     let kept = bed.count("logs WHERE body = 'equal'").await;
-    assert!(kept != 1, "one of two records is left out");
+    assert_eq!(kept, 2);
 }
