@@ -135,6 +135,17 @@ impl Identity {
         }
     }
 
+    /// How many of the rows that are not `kept` have neither a key nor a name, and so are taken for a
+    /// retry by their contents and times alone. With an empty list, no row is kept.
+    pub fn rows_matched_by_times(&self, kept: &[bool]) -> u32 {
+        let is_matched =
+            |(at, row): &(usize, &Row)| !row.names_itself && kept.get(*at) != Some(&true);
+        match self.has_idempotency_key {
+            true => 0,
+            false => self.rows.iter().enumerate().filter(is_matched).count() as u32,
+        }
+    }
+
     pub(crate) fn is_certain(&self, rows: &[Row]) -> bool {
         self.has_idempotency_key || is_certain(rows)
     }

@@ -44,6 +44,7 @@ use crate::{
     audit::{Auditor, Claim},
     copies::Promise,
     cpu_pool::CpuPool,
+    duplicates::Duplicates,
     intake::Request,
     pressure::Pressure,
     stalls::Stalls,
@@ -202,7 +203,7 @@ impl Flusher {
             passed.extend(refuse_unsound(with_claims, verdicts));
             for member in passed {
                 let ack = Ack::for_retry(&known, &member.request).expect("it has a receipt");
-                count_duplicates(member.request.identity.row_count());
+                Duplicates::all_of(&member.request.identity).count();
                 member.answer(Ok(ack));
             }
         };
@@ -248,10 +249,10 @@ impl Flusher {
         mut members: Vec<Member>,
         selection: Selection,
     ) {
-        let known_rows = Vec::from_iter(selection.kept_rows.iter().map(|kept| {
-            let left_out = kept.iter().flatten().filter(|is_kept| !**is_kept);
-            left_out.count() as u32
-        }));
+        let kept_rows = members.iter().zip(&selection.kept_rows);
+        let duplicates =
+            kept_rows.map(|(it, kept)| Duplicates::of(&it.request.identity, kept.as_deref()));
+        let duplicates = Vec::from_iter(duplicates);
         let mut ids = FileIds::of(&identities(&members), &selection, Some(object.began));
         ids.uploaded_as = Some(object.unique);
         let time_check = TimeCheck::begin(&self.catalog, members.iter().map(|it| &it.request));
@@ -304,10 +305,10 @@ impl Flusher {
                 // Its requests may have been in any refused file. Those of a failed one have their answer.
                 let is_settled = |it: &ObjectName| *it == object || flush.refused.contains(it);
                 (flush.unacknowledged).retain(|it| !(has_file && is_settled(it)));
-                count_duplicates(known_rows.iter().sum::<u32>() as usize);
-                let counts = known_rows.into_iter().zip(selection.equal_rows);
-                for (member, (known_rows, equal_rows)) in members.into_iter().zip(counts) {
-                    let ack = Ack::after(committed, &member.request, known_rows, equal_rows);
+                let counts = duplicates.into_iter().zip(selection.equal_rows);
+                for (member, (duplicates, equal_rows)) in members.into_iter().zip(counts) {
+                    duplicates.count();
+                    let ack = Ack::after(committed, &member.request, duplicates.rows, equal_rows);
                     member.answer(Ok(ack));
                 }
             }
@@ -489,10 +490,6 @@ fn keep(parts: Vec<Rows>, kept: Option<Vec<bool>>) -> Vec<Rows> {
         kept.contains(&true).then(|| part.select(kept))
     };
     parts.into_iter().filter_map(select).collect()
-}
-
-pub(crate) fn count_duplicates(rows: usize) {
-    metrics::counter!("stratum_ingest_duplicate_records_total").increment(rows as u64);
 }
 
 fn refuse(members: Vec<Member>, error: WriteError) {

@@ -18,7 +18,8 @@ use crate::{
     batch::Batcher,
     copies::{Copies, PendingAnswer},
     cpu_pool::CpuPool,
-    flush::{Flusher, Member, count_duplicates},
+    duplicates::Duplicates,
+    flush::{Flusher, Member},
     intake::Request,
     linger::Linger,
     memory::Budget,
@@ -256,7 +257,7 @@ impl Ingester {
             ),
             None => {
                 metrics::counter!("stratum_ingest_copies_total").increment(1);
-                count_duplicates(request.identity.row_count());
+                Duplicates::all_of(&request.identity).count();
             }
         }
         reply

@@ -17,6 +17,7 @@ mod batch;
 mod copies;
 mod cpu_limit;
 mod cpu_pool;
+mod duplicates;
 mod error;
 mod flush;
 mod ingester;

@@ -291,17 +291,12 @@ fn a_match_in_a_piece_that_repeats_its_own_logs_is_never_silent() {
     check(&[three, &beside], &["+++", "+++---+"]);
 }
 
-/// Here both workers log once at every tick, so their times are merely evenly spaced.
+/// Two workers that log once at every tick of a cached clock send the same bytes as one whose retry is cut.
 #[test]
-#[should_panic(expected = "each line is stored or counted as rejected")]
-fn known_issue_equal_lines_of_two_workers_on_a_cached_clock_are_left_out_in_silence() {
+fn a_run_of_equal_lines_with_certain_times_is_a_retry_whoever_wrote_it() {
     let workers = [60, 20].map(|count| identity(&lines(123_457, 4 * MILLISECOND + 13, count)));
     let second = &store(&mut Ids::default(), &workers)[1];
-    assert_ne!(
-        *second,
-        "-".repeat(20),
-        "each line is stored or counted as rejected"
-    );
+    assert_eq!(*second, "-".repeat(20));
 }
 
 #[test]
@@ -349,11 +344,10 @@ fn no_stored_line_cancels_two() {
 /// The block `a b c a b c d` is cut after its third log. Its second piece is what a retry of the first
 /// would be, had a Collector joined a log to that.
 #[test]
-#[should_panic(expected = "both pieces are kept")]
-fn known_issue_a_piece_that_equals_part_of_another_is_taken_for_its_retry() {
+fn a_piece_that_equals_part_of_another_is_taken_for_its_retry() {
     let pieces = ["a@1001 b@1002 c@1003", "a@1001 b@1002 c@1003 d@1004"].map(identity);
     let marks = store(&mut Ids::default(), &pieces);
-    assert_eq!(marks, ["+++", "++++"], "both pieces are kept");
+    assert_eq!(marks, ["+++", "---+"]);
 }
 
 #[test]

@@ -134,3 +134,25 @@ async fn ids_leave_the_catalog_for_objects_and_outlast_every_node() {
         70_002
     );
 }
+
+#[tokio::test]
+async fn logs_that_are_left_out_by_their_times_alone_are_counted_apart() {
+    let (bed, time) = (Bed::single().await, now());
+    let lines = |count: u64| (0..count).map(|it| log(time + it, "paid"));
+    let with_uid = LogRecord {
+        attributes: attributes(&[("log.record.uid", "1")]),
+        ..log(time, "named")
+    };
+    for export in [
+        logs_of("shop", lines(10)),
+        logs_of("shop", lines(10)).with_key("first"),
+        logs_of("shop", [with_uid]),
+    ] {
+        bed.store(&export).await;
+        bed.store(&export).await;
+    }
+    bed.store(&logs_of("shop", lines(15))).await;
+    let all = metric(&bed, "stratum_ingest_duplicate_records_total").await;
+    let by_time = metric(&bed, "stratum_ingest_duplicates_by_time_total").await;
+    assert_eq!([all, by_time, bed.count("logs").await], [31, 20, 26]);
+}
