@@ -1,7 +1,7 @@
 # N: Equal lines of two writers on a cached clock are left out in silence
 
-- **State:** partly fixed
-- **Test:** `a_match_of_times_that_show_ticks_is_never_silent`, which failed with the fix switched off; `ticks_are_seen_whatever_the_least_gap`, `a_match_in_a_block_whose_neighbours_share_a_time_is_never_silent` and `matches_that_are_strewn_over_a_block_are_never_silent`, whose cases lost acknowledged lines on a real node before the fixes; open: `known_issue_equal_lines_of_two_workers_on_a_cached_clock_are_left_out_in_silence`
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **Test:** `a_match_of_times_that_show_ticks_is_never_silent`, which failed with the fix switched off; `ticks_are_seen_whatever_the_least_gap`, `a_match_in_a_block_whose_neighbours_share_a_time_is_never_silent` and `matches_that_are_strewn_over_a_block_are_never_silent`, whose cases lost acknowledged lines on a real node before the fixes; the limit: `a_run_of_equal_lines_with_certain_times_is_a_retry_whoever_wrote_it`
 
 ## How it showed
 Two processes read `CLOCK_REALTIME_COARSE`, which advances every 4 ms and has digits down to the nanosecond. Each noted a time about every 4 ms for 5 s, and made a block each second.
@@ -39,3 +39,6 @@ And three readings of a clock that a timer keeps are three times that a fine clo
 A second engineer checked the argument, and it holds: the bytes are the same, and a retry may come through any Collector and any node, so its connection tells nothing.
 A real timer's jitter would tell it from `CLOCK_REALTIME_COARSE`, but not from a clock that a timer caches, so no test of the spacing cures the class.
 Another sent whole and cut retries with fine times to real nodes under faults, after the last three rules were added. Each got a plain 200, and was stored once.
+
+## How it ended
+The proof was checked again and holds. Its test now asserts the side that is taken. `stratum_ingest_duplicates_by_time_total` counts every such match. To count them all as rejected would store nothing more, and would report each true retry as a loss.

@@ -1,7 +1,7 @@
 # N: A leader whose clock is set back as it is frozen gives answers older than the stale limit
 
-- **State:** partly fixed: wholly for a node's own clock, and in part for the bucket's
-- **Test:** `simulation::suspension::stale_limit::a_step_of_its_own_clock_hides_no_freeze` and `a_step_back_of_the_buckets_clock_hides_no_freeze`, and the set `woken` of [the checks from outside](../outside-checks.md#runs-on-a35a660); open: `known_issue_the_buckets_clock_hides_a_freeze_during_which_nobody_led`
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **Test:** `simulation::suspension::stale_limit::a_step_of_its_own_clock_hides_no_freeze` and `a_step_back_of_the_buckets_clock_hides_no_freeze`, and the set `woken` of [the checks from outside](../outside-checks.md#runs-on-a35a660); the limit: `a_freeze_that_the_buckets_clock_hides_ends_in_an_answer_that_is_marked_stale`
 
 ## How it showed
 In seed 60001 of the check from outside, on a35a660. The leader's wall clock was 42 days ahead for 12 s. It was set right, and at once the node was frozen with all its clocks for 67 s. It woke half a second before its link to the bucket.
@@ -49,3 +49,6 @@ Have the hypervisor set the guest's clock when it resumes it. Flight SQL is neve
 A second engineer looked for stale answers that are wrongly refused, and found none. By reading, each holder starts from a reading that it saw written, so the stopwatch can fall behind real time but not run ahead of it.
 On real nodes with a stale limit of 15 s, a query node was kept from the new leader for 8 s at each of 12 takeovers. They went from this build to itself, to 3207f60 and back, and three followed a deletion of the lease. All of about 240 queries got their stale answer.
 A leader of 3207f60 drops the field, and the next one starts again from zero, which rules nothing out. `woken` held in one more run.
+
+## How it ended
+The proof was checked again and holds. Its test now asserts the side that is taken.

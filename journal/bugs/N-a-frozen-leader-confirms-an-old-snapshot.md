@@ -1,7 +1,7 @@
 # N: A leader that was frozen with all its clocks confirms an old snapshot
 
-- **State:** partly fixed
-- **Test:** `simulation::suspension::stale_limit::a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot`, `a_leader_that_was_frozen_with_all_its_clocks_deletes_nothing`, `a_leader_has_the_time_with_its_first_snapshot_after_waking`, `queries_that_come_together_share_reads_of_the_lease`, `a_frozen_leader_that_reaches_the_bucket_keeps_the_stale_limit`, `a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit`, `a_frozen_follower_that_had_long_been_in_touch_keeps_the_stale_limit`, `an_earlier_freeze_costs_no_stale_answer_after_a_short_one`, `an_earlier_jump_of_the_buckets_clock_costs_no_stale_answer`, `a_frozen_node_that_wakes_without_the_bucket_keeps_the_stale_limit`, `a_node_that_was_frozen_while_its_calls_were_failing_keeps_the_stale_limit`, `a_follower_whose_server_is_far_ahead_answers_stale`, `a_follower_whose_server_is_a_little_ahead_keeps_its_time` and `a_frozen_follower_whose_server_is_far_ahead_keeps_the_stale_limit`; open: `known_issue_a_frozen_node_that_wakes_cut_off_from_everything_passes_the_stale_limit`
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **Test:** `simulation::suspension::stale_limit::a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot`, `a_leader_that_was_frozen_with_all_its_clocks_deletes_nothing`, `a_leader_has_the_time_with_its_first_snapshot_after_waking`, `queries_that_come_together_share_reads_of_the_lease`, `a_frozen_leader_that_reaches_the_bucket_keeps_the_stale_limit`, `a_frozen_follower_whose_leader_has_died_keeps_the_stale_limit`, `a_frozen_follower_that_had_long_been_in_touch_keeps_the_stale_limit`, `an_earlier_freeze_costs_no_stale_answer_after_a_short_one`, `an_earlier_jump_of_the_buckets_clock_costs_no_stale_answer`, `a_frozen_node_that_wakes_without_the_bucket_keeps_the_stale_limit`, `a_node_that_was_frozen_while_its_calls_were_failing_keeps_the_stale_limit`, `a_follower_whose_server_is_far_ahead_answers_stale`, `a_follower_whose_server_is_a_little_ahead_keeps_its_time` and `a_frozen_follower_whose_server_is_far_ahead_keeps_the_stale_limit`; the limit: `a_frozen_node_that_wakes_cut_off_from_everything_marks_its_answer_stale`
 
 ## How it showed
 
@@ -68,3 +68,6 @@ Its memory, its clocks and the messages that it receives are the same in both, s
 Have the hypervisor set the guest's clock when it resumes it: the node then sees a suspension.
 
 By the code, dates are only as good as the servers' clocks. One that jumps ahead after it was last measured reads as a freeze, and costs stale answers in that outage. One that is behind the leader's hides as much of a freeze.
+
+## How it ended
+The proof was checked again and holds. Its test now asserts the side that is taken.

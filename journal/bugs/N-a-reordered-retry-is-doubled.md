@@ -1,8 +1,8 @@
 # N: Logs without a uid are doubled if a retry reorders or thins them
 
-- **State:** partly fixed
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
 - **Test:** `a_retry_whose_logs_are_reordered_is_stored_once`, `a_block_with_certain_times_is_known_in_any_order`, `whatever_the_order_of_its_tries_a_recovery_keeps_each_record_of_a_block_once`,
-  `accidents::salvage::a_reordered_retry_is_known_by_the_ids_that_a_recovery_rebuilds`, `known_issue_a_retry_whose_logs_are_thinned_is_doubled`
+  `accidents::salvage::a_reordered_retry_is_known_by_the_ids_that_a_recovery_rebuilds`, `logs_that_equal_every_other_one_of_a_stored_block_are_kept`
 
 ## How it showed
 A block of 40 logs with nanosecond times is stored. It comes again in reverse, and again with every other log left out. Both are stored, and get a plain 200.
@@ -52,3 +52,6 @@ Three clients at once then sent each of 150 blocks to two ingesters, twice and s
 A reordered retry has new ids, so it waits for a commit, though for no upload. With bucket writes of 0.9 s and clients that hung up after 2.5 s, 47 of 240 sends gave up after 45 s, and no log was lost or doubled. No earlier release was run in this review but 3207f60, alone.
 
 The argument about thinned blocks holds. It holds for a reordered one too, but only if two writers on [a cached clock](N-a-cached-clock-passes-for-certain.md) make the very same block.
+
+## How it ended
+The proof was checked again and holds. Its test now asserts the side that is taken.

@@ -1,7 +1,7 @@
 # N: A block without an identity is doubled if its 200 is lost
 
-- **State:** open
-- **Test:** `known_issue_a_block_without_an_identity_is_doubled_if_its_ack_is_lost`
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **Test:** `a_block_without_an_identity_is_kept_each_time_that_it_comes`
 
 ## How it showed
 One line with a time in milliseconds is stored, its reply is lost, and the client sends it again.
@@ -18,3 +18,6 @@ None.
 
 ## Still open
 A few logs with coarse times, such as a single line from Node's SDK, are stored twice if their 200 is lost and they are sent again. No server can tell that from the same line logged twice. Give each log a `log.record.uid`, or the request an `Idempotency-Key`.
+
+## How it ended
+The proof was checked again and holds. Its test now asserts the side that is taken.

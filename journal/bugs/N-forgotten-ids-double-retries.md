@@ -1,8 +1,8 @@
 # N: After a recovery, logs without a uid are doubled when they are sent again
 
-- **State:** partly fixed
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
 - **Found by:** the random histories of copies, on b6755203. It came of [an earlier fix](RC1-lost-records-are-acknowledged.md)
-- **Test:** `accidents::resending::records_whose_ids_are_lost_are_known_by_their_rows`, `a_backup_whose_ids_are_newer_than_its_files_stores_just_what_it_lacks`, `a_lost_file_costs_the_records_of_later_ones_nothing`, `selection::tests::rows_that_have_lost_their_ids_make_a_retry_by_the_same_rule`. The first three were seen to fail with the server of 831e09a. Open: `known_issue_a_log_without_a_time_is_doubled_once_the_id_of_its_key_is_lost`
+- **Test:** `accidents::resending::records_whose_ids_are_lost_are_known_by_their_rows`, `a_backup_whose_ids_are_newer_than_its_files_stores_just_what_it_lacks`, `a_lost_file_costs_the_records_of_later_ones_nothing`, `selection::tests::rows_that_have_lost_their_ids_make_a_retry_by_the_same_rule`. The first three were seen to fail with the server of 831e09a. The limit: `a_log_without_a_time_is_kept_again_once_the_id_of_its_key_is_lost`
 
 ## How it showed
 A running store was backed up ten times. Each copy was recovered, and every request was sent again. On 831e09a that doubled 18,740 records in five of the copies, all of which had needed `--keep-all`.
@@ -31,3 +31,8 @@ So is a record that was stored under a key by 831e09a or earlier, whose row does
 ## Review
 A second engineer ran 150 recoveries of stores that three releases had written, with folders lost, replaced or overlaid, and sent most requests again. No record was missing afterwards, and the resending doubled only rows of earlier releases. One chain of recoveries that had lost files again and again doubled some by itself, with exit 3. A request of 1,050,000 logs was known by its rows.
 [An ingester that was not stopped](N-an-overlooked-ingester-asks-for-no-rows.md) was missed.
+
+## How it ended
+The plain proof, a retry against equal new logs, does not cover a log that came under a key: its row keeps a hash of that key, so it could be found by all but its time.
+But a key may be used for several requests, and a row does not say which of them it came in. In one history `[a]` and `[b]` are stored under one key, and `[a]` is retried. In the other `[a, b]` is stored, and a new `[a]` follows.
+The rows are the same, the first wants one `a` and the second two, and so it is kept. The test now asserts that.

@@ -1,8 +1,8 @@
 # N: One stored line can cancel two equal lines of a block
 
-- **State:** partly fixed
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
 - **Test:** `a_piece_cancels_no_more_records_than_it_has_if_a_pair_occurs_twice_in_its_block`, `a_row_of_a_piece_is_not_repeated_by_two_equal_rows_of_its_block`,
-  `no_stored_line_cancels_two`, `a_match_in_a_piece_that_repeats_its_own_logs_is_never_silent`, `a_recovery_keeps_all_the_equal_lines_of_a_block_beside_its_piece`; open: `known_issue_a_piece_that_equals_part_of_another_is_taken_for_its_retry`
+  `no_stored_line_cancels_two`, `a_match_in_a_piece_that_repeats_its_own_logs_is_never_silent`, `a_recovery_keeps_all_the_equal_lines_of_a_block_beside_its_piece`; the limit: `a_piece_that_equals_part_of_another_is_taken_for_its_retry`
 
 ## How it showed
 In a random test of `dedup`, with no node. A piece `a b c` is stored, and then its block `a b a b c` comes, whose `a`s are equal in every field, as are its `b`s. Only one `a` was added, so a `b` was lost.
@@ -53,3 +53,6 @@ A second engineer sent 900 blocks of 4 to 40 logs, with fine times and many equa
 | cut, then cut alike | 18; 41 | 16; 41 |
 
 No block has fewer logs missing on 3207f60. In each that still lacks some, two pieces have an equal pair or are equal. The catalog was then deleted, and `stratum recover` changed none of these numbers.
+
+## How it ended
+The proof was checked again and holds. Its test now asserts the side that is taken. `stratum_ingest_duplicates_by_time_total` counts every such match. To count them all as rejected would store nothing more, and would report each true retry as a loss.

@@ -1,6 +1,6 @@
 # N: `recover` doubles a request that was retried across the upgrade from e3ae1b8
 
-- **State:** partly fixed
+- **State:** ended: [rolling upgrades begin at 9246220c](../feature-level.md#what-was-deleted)
 - **Test:** `accidents::salvage::uploads::an_upload_of_e3ae1b8_that_was_retried_after_the_upgrade_is_kept_once`, `known_issue_an_upload_of_e3ae1b8_whose_retry_was_cut_is_doubled_without_commits`, `rebuild::tests::a_legacy_try_that_was_never_committed_is_left_out_or_doubted`, `file_ids::tests::a_legacy_file_repeats_only_the_rows_that_a_newer_one_holds`
 
 ## How it showed
@@ -45,3 +45,6 @@ A second engineer reran the first case with real nodes of both releases: 100 row
 Another saw the first and the last test fail without the old ids in flushed files (200 rows for 100), and found a way to lose a record. e3ae1b8 gave one id to equal spans, or equal pairs of logs, in one block, and stored them all.
 A newer file that held one of them cancelled them all. Each row now cancels one. The last test has these cases, and fails without that.
 A third engineer read this change, and found no fault. Equal records of one request get different places under their id, in the same way when rows are added and when they are looked up, so it cancels no more rows than the other file has.
+
+## How it ended
+New files no longer hold the old ids. With `commits/`, such an upload is still left out. Without, it is kept beside its retry, with exit 3. It is gone after a day under any later release.

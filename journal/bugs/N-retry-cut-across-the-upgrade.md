@@ -1,6 +1,6 @@
 # N: A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled
 
-- **State:** partly fixed
+- **State:** ended: [rolling upgrades begin at 9246220c](../feature-level.md#what-was-deleted)
 - **Test:** `a_retry_that_is_regrouped_across_the_upgrade_from_e3ae1b8_is_stored_once`, `a_retry_that_is_cut_across_the_upgrade_is_known`, `legacy_ids_of_blocks_and_records_last_an_hour_whatever_their_times`; open: `known_issue_a_cut_retry_of_what_e3ae1b8_stored_long_ago_is_doubled`
 
 ## How it showed
@@ -25,3 +25,6 @@ Let senders' queues drain before that upgrade.
 
 ## Review
 A second engineer had e3ae1b8 store 3,000 spans and logs, with uids, keys or neither, and killed it. They came again to this build, cut in two unless they had a key, before and after a restart. Each was stored once.
+
+## How it ended
+The old ids are no longer asked about, so any retry of what that release stored is doubled. Senders are drained before its nodes are stopped. The tests of the look-ups are gone.

@@ -1,7 +1,7 @@
 # N: A cut piece that is too small to have an identity is doubled
 
-- **State:** open
-- **Test:** `known_issue_a_cut_piece_without_an_identity_is_doubled`
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **Test:** `a_cut_piece_without_an_identity_is_kept_again`
 
 ## How it showed
 Three logs are stored as one block, and come again as two and one. The last is stored twice.
@@ -18,3 +18,6 @@ None.
 
 ## Still open
 If a Collector cuts a retried block of logs, a piece of one log, or of fewer than 16 different coarse times, is stored twice. No server can tell it from new, equal lines. Give each log a `log.record.uid`.
+
+## How it ended
+The proof was checked again and holds. Its test now asserts the side that is taken.

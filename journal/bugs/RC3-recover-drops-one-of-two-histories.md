@@ -1,8 +1,8 @@
 # RC3: `recover` exits with 0 and drops one of two histories
 
-- **State:** partly fixed
+- **State:** fixed, but for rows that were stored without a delivery
 - **Found by:** a tester of c796b1d
-- **Test:** `accidents::histories::two_histories_that_merged_the_same_records_are_recovered_with_each_once`, which was seen to fail with the server of c796b1d, and `equal_records_of_two_histories_are_both_kept`, with that of 831e09a; open: `accidents::resending::known_issue_lines_of_two_histories_that_are_equal_to_the_nanosecond_are_kept_once`
+- **Test:** `accidents::histories::two_histories_that_merged_the_same_records_are_recovered_with_each_once`, which was seen to fail with the server of c796b1d, and `equal_records_of_two_histories_are_both_kept`, with that of 831e09a; and `accidents::resending::lines_of_two_histories_that_are_equal_to_the_nanosecond_are_both_kept`, which failed on 9246220c
 
 ## How it showed
 Nodes ran on a copy, and the rest of the original was then synced into it. The recovery that the refusal advised lacked all that the original had taken meanwhile.
@@ -45,3 +45,8 @@ A second engineer's 126 random recoveries had restores, syncs of several histori
 A third had nodes of c796b1d and 831e09a read and merge rows with deliveries, in a rolling upgrade. SQL, searches, Jaeger and Flight SQL answered as without them, and none showed one. They did cause [a double](N-deliveries-double-a-retry-in-another-history.md).
 The three known issues that became passing tests assert exact counts, and are stricter than they were.
 A fourth checked the argument about `e x` and `e y`. It shows that no format is right in both cases, but not that the loss is the only choice: within one history `e` is stored twice, and no promise forbids that. Hence the attempt above.
+
+## How it ended
+The delivery for every block was put back, since where evidence is lacking the record is kept. So the loss has become a double: logs that two histories got in different cuts are kept twice, with exit 3, whatever their times.
+By the figures above it costs up to about a byte a log. A million generated records took 71.1 MB on 9246220c and 68.6 MB with it, in one run each, which shows only that the order of merges matters more.
+Of two equal rows that were both stored before this, one is still left out, or all that two histories share would double. That ends as they expire.
