@@ -12,14 +12,14 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
 
-.PHONY: build ui test test-ui fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go node chromium postgresql
+.PHONY: build ui test test-ui fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go node chromium postgresql logrotate
 
 build: toolchain
 	@$(MAKE) --no-print-directory ui || rm -rf $(dir $(UI))
 	cargo build --release --locked --workspace
 	@test -f $(UI) || echo "The server is built, but its web UI is left out. Run 'make ui' to see why." >&2
 
-test: linters deny tools ui chromium postgresql
+test: linters deny tools ui chromium postgresql logrotate
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace --no-fail-fast
@@ -113,6 +113,10 @@ node:
 postgresql:
 	@ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || command -v initdb >/dev/null \
 		|| $(call missing,PostgreSQL as the reference for SQL's answers. On Debian: apt-get install postgresql)
+
+logrotate:
+	@PATH="$$PATH:/usr/sbin" command -v logrotate >/dev/null \
+		|| $(call missing,logrotate for the tests of following files. On Debian: apt-get install logrotate)
 
 chromium:
 	@command -v "$${CHROMIUM:-chromium}" >/dev/null \

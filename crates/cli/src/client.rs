@@ -118,6 +118,13 @@ impl Connection {
 }
 
 impl Client {
+    /// The same for all clients that write to one tenant of one store through one address. It does not give
+    /// the key away.
+    pub(crate) fn destination(&self) -> String {
+        let text = format!("{} {}", self.url, self.key.as_deref().unwrap_or_default());
+        blake3::hash(text.as_bytes()).to_hex()[..16].to_owned()
+    }
+
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.decode(
             &self

@@ -47,7 +47,7 @@ pub enum Command {
     /// Shows the cluster's nodes and how much it holds.
     Status(status::Args),
     /// Stores log files: plain text or JSON lines, also in gzip or zstd. Running it again stores
-    /// only what is missing.
+    /// only what is missing. With --follow it ships them as they grow and are rotated.
     Ingest(ingest::Args),
 }
 

@@ -17,6 +17,10 @@ const BYTES_MAX: usize = 4 << 20;
 /// The longest that a line from a slow pipe waits for others to share its request.
 const LINGER: Duration = Duration::from_secs(1);
 
+pub fn is_full(records: u64, bytes: usize) -> bool {
+    records >= RECORDS_MAX || bytes >= BYTES_MAX
+}
+
 /// Calls `send` with each request and the number of its records. If reading fails, the lines before
 /// that are sent. If some bytes are no text, all others are, and then it fails.
 pub fn cut(
@@ -46,7 +50,7 @@ pub fn cut(
         if has_ended {
             sieve.flush(&mut sink);
         }
-        let is_full = encoder.records() >= RECORDS_MAX || encoder.bytes() >= BYTES_MAX;
+        let is_full = is_full(encoder.records(), encoder.bytes());
         if has_ended || (encoder.records() > 0 && (is_full || pause.is_some())) {
             let (request, records) = encoder.take_request(match pause {
                 None => Sequel::Lines,

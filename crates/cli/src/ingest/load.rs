@@ -16,7 +16,7 @@ use tokio::{sync::mpsc, task::JoinSet};
 
 use super::{
     Setup, batches,
-    file_identity::{self, Context, Identified, Uids, Verdict},
+    file_identity::{self, Context, Identified, Verdict},
     request::Encoder,
     source::{Lines, Source},
     stop,
@@ -176,19 +176,10 @@ impl Load {
     }
 
     async fn file(&mut self, path: &Path, file: Identified) -> Loaded {
-        let Setup { owner, parsing, .. } = &self.setup;
         file.tell_if_repeated(path);
         // A year that a line leaves out is guessed from this, which stands still once the file is whole.
-        let calendar = parsing.calendar(file.source.metadata.modified().ok());
-        let label = &file.known.label;
-        let (service, uids) = (owner.service_of_lines(&label.name), Uids::new(label, owner));
-        let encoder = Encoder::new(
-            service,
-            owner.host.clone(),
-            calendar,
-            self.age_max,
-            Some(uids),
-        );
+        let written = file.source.metadata.modified().ok();
+        let encoder = self.setup.encoder_of(&file.known, written, self.age_max);
         let progress = progress_of(path);
         let lines = file.source.lines(path.to_owned(), progress.clone());
         self.upload(path, lines, encoder, false, progress).await

@@ -5,7 +5,8 @@
 //! this run's own retries and takes nothing else for one.
 //!
 //! A named file can be loaded again. A second run sends everything again, and the server knows each
-//! line by a uid that `file_identity` makes from the text alone.
+//! line by a uid that `file_identity` makes from the text alone. `load` reads its inputs to their ends,
+//! and `follow` goes on.
 //!
 //! Invariant: no uid depends on how `request` and `logparse` read a line. So those can be mended without
 //! storing any file again.
@@ -13,6 +14,8 @@
 mod batches;
 mod blocks;
 mod file_identity;
+mod follow;
+mod kubelet;
 mod load;
 mod noise;
 mod parsing;
@@ -23,11 +26,19 @@ mod unpack;
 mod upload;
 mod writers;
 
-use std::{io, path::PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
-use self::file_identity::{LoadState, Owner};
+use self::{
+    file_identity::{KnownFile, LoadState, Owner, Uids},
+    kubelet::Container,
+    request::Encoder,
+};
 use crate::{
     client::{Client, Connection},
     failure::{Failure, Result},
@@ -39,10 +50,14 @@ pub struct Args {
     /// - is stdin, whose lines are always new. Of a file, only what is missing is stored
     #[arg(value_name = "FILE", default_value = "-")]
     files: Vec<PathBuf>,
+    /// Go on to load new lines and new files until stopped. Each FILE is then a pattern, in quotes,
+    /// such as '/var/log/app/*.log'
+    #[arg(long, short)]
+    follow: bool,
     /// For lines that name none [default: the file's name, up to its first dot, without a date]
     #[arg(long)]
     service: Option<String>,
-    /// For lines that name none
+    /// For lines that name none [default with --follow: this machine's name]
     #[arg(long)]
     host: Option<String>,
     #[command(flatten)]
@@ -72,10 +87,33 @@ pub async fn run(args: Args) -> Result<()> {
         parsing: args.parsing,
         state_dir: args.state_dir,
     };
-    load::run(&args.files, setup).await
+    match args.follow {
+        true => follow::run(&args.files, setup).await,
+        false => load::run(&args.files, setup).await,
+    }
 }
 
 impl Setup {
+    /// For the lines of a file that was last `written` then. The node accepts logs up to `age_max` old.
+    fn encoder_of(
+        &self,
+        file: &KnownFile,
+        written: Option<SystemTime>,
+        age_max: Duration,
+    ) -> Encoder {
+        let (owner, container) = (&self.owner, Container::of(Path::new(&file.seen.folder)));
+        let name = container.as_ref().map_or(&*file.label.name, |it| it.name);
+        let mut encoder = Encoder::new(
+            owner.service_of_lines(name),
+            owner.host.clone(),
+            self.parsing.calendar(written),
+            age_max,
+            Some(Uids::new(&file.label, owner)),
+        );
+        encoder.resource = container.map(|it| it.attributes()).unwrap_or_default();
+        encoder
+    }
+
     fn load_state(&self) -> io::Result<LoadState> {
         let folder = (self.state_dir.clone()).map_or_else(file_identity::default_folder, Ok)?;
         Ok(LoadState::new(&folder, &self.owner))

@@ -17,12 +17,18 @@ use super::{
     parsing,
 };
 
+const FILE_NAME_KEY: &str = "log.file.name";
+
 /// The service and the host, if a line names them.
 type Origin = (Option<String>, Option<String>);
 
 pub struct Encoder {
     service: String,
-    host: Option<String>,
+    pub host: Option<String>,
+    /// Further attributes of the resource.
+    pub resource: Vec<(&'static str, String)>,
+    /// For the attribute `log.file.name` of each log.
+    pub file_name: Option<String>,
     calendar: Calendar,
     parser: Parser<Option<Uid>>,
     /// `None` for a pipe.
@@ -41,6 +47,8 @@ impl Encoder {
         Self {
             service,
             host,
+            resource: Vec::new(),
+            file_name: None,
             calendar,
             parser: Parser::new(calendar, age_max),
             uids,
@@ -62,6 +70,15 @@ impl Encoder {
         self.parser.unread_times()
     }
 
+    /// Whether a line that a container's runtime cut waits for its last part.
+    pub fn holds_cut_line(&self) -> bool {
+        self.parser.holds_cut_line()
+    }
+
+    pub fn uids(&mut self) -> &mut Uids {
+        self.uids.as_mut().expect("a file's lines have uids")
+    }
+
     /// Adds a line, or a piece of a long one, to the open request. A blank line makes no record.
     /// The bytes before `start` are left out, though its uid and all later ones cover them.
     pub fn push_from(&mut self, piece: &[u8], start: usize) {
@@ -81,6 +98,11 @@ impl Encoder {
             let origin = (record.content.service.take(), record.content.host.take());
             let (uid, is_timed) = (record.tag.take(), record.time.is_some());
             let mut log = log_of(record);
+            if let Some(name) = &self.file_name
+                && !log.attributes.iter().any(|it| it.key == FILE_NAME_KEY)
+            {
+                (log.attributes).push(attribute(FILE_NAME_KEY.into(), name.as_str().into()));
+            }
             if let Some(uid) = uid {
                 uid.attach(&mut log);
             }
@@ -102,6 +124,7 @@ impl Encoder {
             let attributes = [service]
                 .into_iter()
                 .chain(host)
+                .chain(self.resource.iter().cloned())
                 .map(|(key, name)| attribute(key.into(), name.into()));
             ResourceLogs {
                 resource: Some(Resource {

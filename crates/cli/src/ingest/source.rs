@@ -8,7 +8,7 @@
 use std::{
     fmt::Display,
     fs::{File, Metadata},
-    io::{self, BufRead, ErrorKind, Read},
+    io::{self, BufRead, BufReader, ErrorKind, Read},
     mem,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -40,7 +40,7 @@ const TICK: Duration = Duration::from_millis(20);
 /// A regular file, as it was when it was opened.
 #[derive(Clone)]
 pub struct Source {
-    file: Arc<File>,
+    pub file: Arc<File>,
     /// Without links.
     pub path: PathBuf,
     pub metadata: Metadata,
@@ -66,6 +66,28 @@ impl Source {
     /// The same inode, as it is now.
     pub fn reopen(self) -> io::Result<Self> {
         Self::once_settled(self.file, self.path)
+    }
+
+    /// As [`Self::reopen`], at once. It fails with a [change](Self::is_change) unless it has all this text.
+    pub fn again(&self) -> io::Result<Self> {
+        let new = Self::of(self.file.clone(), self.path.clone())?;
+        self.check_unchanged().map(|()| new)
+    }
+
+    /// Whether it says that a file was truncated or rewritten.
+    pub fn is_change(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|it| it.is::<Changed>())
+    }
+
+    /// Whether it ends in zeros, which its program has allocated ahead.
+    pub fn has_room(&self) -> bool {
+        self.length < self.metadata.len()
+    }
+
+    /// Since its last write.
+    pub fn age(&self) -> Duration {
+        let written = self.metadata.modified().ok();
+        written.and_then(|it| it.elapsed().ok()).unwrap_or_default()
     }
 
     /// A write sets the time before the length, and must not pass for a rewrite of equal text. So this
@@ -141,6 +163,16 @@ impl Source {
         Pieces::of(self.pass(), false)
     }
 
+    /// Of a plain file, from an `offset` at which a piece begins.
+    pub fn pieces_from(&self, offset: u64) -> Pieces {
+        let pass = Pass {
+            position: offset,
+            ..self.pass()
+        };
+        let bytes = (self.length - offset).min(BUFFER_BYTES as u64);
+        Pieces::of_text(Box::new(BufReader::with_capacity(bytes as usize, pass)))
+    }
+
     /// All of them, but a last one that may yet grow. `name` is for the message that says so.
     pub fn lines(self, name: PathBuf, progress: ProgressBar) -> Lines {
         progress.set_length(self.length);
@@ -162,7 +194,7 @@ impl Source {
     }
 
     /// Damage may unpack to nonsense, which only the checksum at the end gives away.
-    fn check_packing(&self) -> io::Result<()> {
+    pub fn check_packing(&self) -> io::Result<()> {
         if !self.is_packed() {
             return Ok(());
         }
@@ -202,11 +234,15 @@ impl Source {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it was truncated or rewritten while it was being read. \
+     Run again, and name what it was rotated to as well"
+)]
+struct Changed;
+
 fn changed() -> io::Error {
-    io::Error::other(
-        "it was truncated or rewritten while it was being read. \
-         Run again, and name what it was rotated to as well",
-    )
+    io::Error::other(Changed)
 }
 
 fn read_at(file: &File, position: u64, length: u64) -> io::Result<Vec<u8>> {
@@ -293,11 +329,15 @@ pub struct Pieces {
 
 impl Pieces {
     fn of(raw: impl Read + 'static, is_pipe: bool) -> io::Result<Self> {
-        Ok(Self {
-            text: unpack::text_of(raw, is_pipe)?,
+        unpack::text_of(raw, is_pipe).map(Self::of_text)
+    }
+
+    fn of_text(text: Box<dyn BufRead>) -> Self {
+        Self {
+            text,
             rest: Vec::new(),
             has_ended: false,
-        })
+        }
     }
 }
 

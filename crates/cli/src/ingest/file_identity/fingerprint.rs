@@ -30,6 +30,9 @@ pub struct Fingerprint {
     pub unique: Option<Prefix>,
     /// How many lines make it timed.
     pub timed_lines: Option<u64>,
+    /// Its last line may yet grow.
+    #[serde(default)]
+    pub is_unfinished: bool,
 }
 
 /// How a file's text stands to an earlier one, and how many first lines they are shown to share.
@@ -60,6 +63,7 @@ impl FingerprintBuilder {
             self.hasher.update(b"\n");
         }
         self.lines += 1;
+        self.so_far.is_unfinished = !is_whole;
         if !is_whole {
             return;
         }
@@ -77,6 +81,10 @@ impl FingerprintBuilder {
 
     pub fn lines(&self) -> u64 {
         self.lines
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.hasher.count()
     }
 
     pub fn is_unique(&self) -> bool {
@@ -116,6 +124,10 @@ impl Fingerprint {
             }
         }
         Ok((builder.build(), false))
+    }
+
+    pub fn whole_lines(&self) -> u64 {
+        self.whole.lines - u64::from(self.is_unfinished)
     }
 
     /// Whether the checkpoints that both have are equal.

@@ -35,6 +35,8 @@ use self::{
     matcher::{Decision, Matcher},
 };
 pub use self::{
+    fingerprint::FingerprintBuilder,
+    observation::{FileObservation, is_touched, now, written_at},
     state::{FileId, KnownFile, LoadState, Transaction, default_folder},
     uid::{Uid, Uids},
 };

@@ -46,6 +46,10 @@ fn times_of(file: &Metadata) -> [Nanos; 3] {
     .map(|(seconds, nanos)| seconds.saturating_mul(SECOND).saturating_add(nanos))
 }
 
+pub fn written_at(file: &Metadata) -> Nanos {
+    times_of(file)[1]
+}
+
 pub fn changed_at(file: &Metadata) -> Nanos {
     times_of(file)[2]
 }
@@ -61,12 +65,16 @@ pub fn name_of(path: &Path) -> String {
     name.to_string_lossy().into()
 }
 
+fn folder_of(path: &Path) -> String {
+    let folder = path.parent().unwrap_or(Path::new(""));
+    folder.to_string_lossy().into()
+}
+
 impl FileObservation {
     pub fn of(source: &Source) -> Self {
         let [_, written, changed] = times_of(&source.metadata);
-        let folder = source.path.parent().unwrap_or(Path::new(""));
         Self {
-            folder: folder.to_string_lossy().into(),
+            folder: folder_of(&source.path),
             name: name_of(&source.path),
             inode: source.metadata.ino(),
             born: source.metadata.created().ok().map(nanos),
@@ -75,6 +83,15 @@ impl FileObservation {
             length: source.length,
             block: source.first_block(),
         }
+    }
+
+    pub fn move_to(&mut self, path: &Path) {
+        (self.folder, self.name) = (folder_of(path), name_of(path));
+    }
+
+    /// Whether its path has its inode.
+    pub fn is_in_place(&self) -> bool {
+        (self.path().metadata()).is_ok_and(|it| self.is_inode_of(&self.name, &it))
     }
 
     pub fn path(&self) -> PathBuf {

@@ -23,7 +23,7 @@ use super::{
     Owner,
     fingerprint::Fingerprint,
     import,
-    observation::{FileObservation, now},
+    observation::{FileObservation, now, written_at},
     uid::{Label, hash_of},
 };
 
@@ -73,6 +73,13 @@ pub fn default_folder() -> io::Result<PathBuf> {
     let state = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty());
     let state = (state.map(PathBuf::from)).or_else(|| Some(env::home_dir()?.join(".local/state")));
     (state.map(|it| it.join("stratum"))).ok_or_else(|| io::Error::other("there is no home folder"))
+}
+
+impl KnownFile {
+    /// Whether its path no longer has it.
+    pub fn is_gone(&self) -> bool {
+        self.is_emptied || !self.seen.is_in_place()
+    }
 }
 
 impl LoadState {
@@ -142,10 +149,7 @@ impl LoadState {
     }
 
     fn forget_old_files(&mut self) {
-        let has_left = |file: &FileObservation| {
-            !(file.path().metadata()).is_ok_and(|it| file.is_inode_of(&file.name, &it))
-        };
-        let gone = (self.files.values()).filter(|it| it.is_emptied || has_left(&it.seen));
+        let gone = self.files.values().filter(|it| it.is_gone());
         let mut gone = Vec::from_iter(gone.map(|it| (now() - it.seen.changed, it.id)));
         gone.sort_unstable();
         for (rank, (age, id)) in gone.into_iter().enumerate() {
@@ -185,6 +189,15 @@ impl Transaction<'_> {
             self.changed.insert(file.id);
             self.state.files.insert(file.id, file);
         }
+    }
+
+    /// When a follower first ran with these `patterns` and this `destination`.
+    pub fn first_start(&self, destination: &str, patterns: &[String]) -> io::Result<Nanos> {
+        let name = hash_of([destination, &patterns.join("\0")]).to_hex();
+        let path = self.state.folder.join(format!("started-{}", &name[..32]));
+        // An empty file, whose time is of the same clock as the logs' are.
+        let marker = File::options().create(true).append(true).open(path)?;
+        Ok(written_at(&marker.metadata()?))
     }
 
     /// Appends the changes. Unless they are to be `durable`, a power cut may undo them.

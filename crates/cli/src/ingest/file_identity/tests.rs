@@ -17,7 +17,7 @@ use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use prost::Message;
 use tempfile::TempDir;
 
-use super::{observation::FileObservation, *};
+use super::*;
 
 const THREADS: usize = 12;
 

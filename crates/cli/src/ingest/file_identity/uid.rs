@@ -109,7 +109,7 @@ impl Uids {
         }
     }
 
-    /// Must be given every piece of the file in turn, blank ones too.
+    /// This or [`Self::skip`] must be given every piece of the file in turn, blank ones too.
     pub fn next(&mut self, piece: &[u8]) -> Uid {
         let number = self.fingerprint.lines();
         let scope = match self.fixed_scopes.iter().find(|it| number < it.0) {
@@ -125,6 +125,16 @@ impl Uids {
         }
         self.end_line(piece);
         Uid(format!("{}-{}", self.prefix, &hash(&scope)[..24]))
+    }
+
+    /// As [`Self::next`], for a piece whose uid is not needed.
+    pub fn skip(&mut self, piece: &[u8]) {
+        if begins_prefix(self.fingerprint.lines()) {
+            self.next(piece);
+        } else {
+            self.text.update(without_break(piece));
+            self.end_line(piece);
+        }
     }
 
     fn end_line(&mut self, piece: &[u8]) {

@@ -2,6 +2,7 @@
 
 mod answers;
 mod files;
+mod follow;
 mod reading;
 
 use std::fs;

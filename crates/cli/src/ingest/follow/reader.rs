@@ -1,0 +1,172 @@
+//! Turns a followed file into requests, from a given line on.
+//!
+//! A uid covers all the text before its line, so the lines that were sent earlier are hashed again. The
+//! last of them are parsed again too, and dropped: a stack trace whose first line was sent before a
+//! restart still gets that line's time.
+
+use std::io;
+
+use stratum_logparse::Sequel;
+
+use crate::ingest::{
+    batches,
+    file_identity::FingerprintBuilder,
+    noise::Sieve,
+    request::Encoder,
+    source::{Pieces, Source},
+};
+
+const REPLAYED_LINES: u64 = 512;
+/// One call hashes no more, so that a large file does not hold up the others.
+const SKIPPED_BYTES_MAX: u64 = 16 << 20;
+
+pub struct Reader {
+    encoder: Encoder,
+    sieve: Sieve,
+    /// `None` once they have ended or failed.
+    pieces: Option<Pieces>,
+    /// How many bytes of the text have been taken from them.
+    offset: u64,
+    /// How many of those are in the sieve.
+    held_bytes: u64,
+    /// What follows those, and has no line break yet.
+    unfinished: Option<Vec<u8>>,
+    /// So many lines are in requests, with no record partly so. A later reader may begin there.
+    pub position: u64,
+    pub has_failed: bool,
+}
+
+/// Requests of OTLP, which make one when they are joined.
+#[derive(Default)]
+pub struct Batch {
+    pub request: Vec<u8>,
+    pub records: u64,
+}
+
+impl Batch {
+    pub fn is_full(&self) -> bool {
+        batches::is_full(self.records, self.request.len())
+    }
+
+    fn is_full_with(&self, open: &Encoder) -> bool {
+        batches::is_full(
+            self.records + open.records(),
+            self.request.len() + open.bytes(),
+        )
+    }
+}
+
+impl Reader {
+    pub fn new(source: &Source, encoder: Encoder, position: u64) -> io::Result<Self> {
+        source.check_packing()?;
+        Ok(Self {
+            encoder,
+            sieve: Sieve::default(),
+            pieces: Some(source.pieces()?),
+            offset: 0,
+            held_bytes: 0,
+            unfinished: None,
+            position,
+            has_failed: false,
+        })
+    }
+
+    /// `source` is the same plain file, as it is now.
+    pub fn go_on_in(&mut self, source: &Source) {
+        (self.pieces, self.has_failed) = (Some(source.pieces_from(self.offset)), false);
+    }
+
+    pub fn has_more(&self) -> bool {
+        self.pieces.is_some()
+    }
+
+    /// Of the lines that have been read.
+    pub fn text(&mut self) -> &FingerprintBuilder {
+        &self.encoder.uids().fingerprint
+    }
+
+    /// Of those lines, as they are in the file.
+    pub fn text_length(&self) -> u64 {
+        self.offset - self.held_bytes
+    }
+
+    /// Adds lines to `batch` until that is full. After an error it has those before.
+    pub fn read(&mut self, batch: &mut Batch) -> io::Result<()> {
+        let outcome = self.push_pieces(batch);
+        self.has_failed = outcome.is_err();
+        self.pieces.take_if(|_| self.has_failed);
+        let sequel = match self.has_more() {
+            true => Sequel::Lines,
+            false => Sequel::Pause,
+        };
+        self.take(batch, sequel);
+        outcome
+    }
+
+    fn push_pieces(&mut self, batch: &Batch) -> io::Result<()> {
+        let skipping_end = self.offset + SKIPPED_BYTES_MAX;
+        while let Some(pieces) = &mut self.pieces
+            && !batch.is_full_with(&self.encoder)
+            && self.offset < skipping_end
+        {
+            let piece = match pieces.next().transpose()? {
+                Some(piece) if !pieces.has_ended => piece,
+                last => {
+                    (self.pieces, self.unfinished) = (None, last);
+                    break;
+                }
+            };
+            (self.offset, self.unfinished) = (self.offset + piece.len() as u64, None);
+            match self.position.saturating_sub(self.text().lines()) {
+                0 => self.push(Some(piece)),
+                before @ ..=REPLAYED_LINES => {
+                    self.encoder.push_from(&piece, 0);
+                    if before == 1 || batch.is_full_with(&self.encoder) {
+                        self.encoder.take_request(Sequel::Pause);
+                    }
+                }
+                _ => self.encoder.uids().skip(&piece),
+            }
+        }
+        Ok(())
+    }
+
+    /// Or, with `None`, what the sieve still holds.
+    fn push(&mut self, piece: Option<Vec<u8>>) {
+        self.held_bytes += piece.as_ref().map_or(0, Vec::len) as u64;
+        let mut sink = |piece: &[u8], archive_bytes| {
+            self.held_bytes -= piece.len() as u64;
+            self.encoder.push_from(piece, archive_bytes);
+        };
+        match piece {
+            Some(piece) => self.sieve.push(piece, &mut sink),
+            None => self.sieve.flush(&mut sink),
+        }
+    }
+
+    fn take(&mut self, batch: &mut Batch, sequel: Sequel) {
+        if self.text().lines() < self.position {
+            return;
+        }
+        let (request, records) = self.encoder.take_request(sequel);
+        batch.request.extend(request);
+        batch.records += records;
+        if self.encoder.records() == 0 && !self.encoder.holds_cut_line() {
+            self.position = self.text().lines();
+        }
+    }
+
+    /// Adds what has waited for its end. The position stays before that, in case the end does come.
+    pub fn finish(&mut self, batch: &mut Batch) {
+        let position = self.position;
+        if self.text().lines() >= position {
+            if let Some(piece) = self.unfinished.take() {
+                self.offset += piece.len() as u64;
+                self.push(Some(piece));
+            }
+            self.push(None);
+            self.take(batch, Sequel::End);
+        }
+        self.position = position;
+    }
+}

@@ -1,0 +1,122 @@
+//! The follower or its node is away.
+
+use chrono::Utc;
+
+use super::*;
+
+#[tokio::test]
+async fn what_was_rotated_while_it_was_down_is_read_though_no_pattern_matches_it() {
+    let mut rig = Rig::of(&["app.log"]).await;
+    rig.shell
+        .write_on(1, "app.log.9", "from before its first start\n");
+    rig.append("app.log", "1\n");
+    rig.start();
+    rig.expect(&["1"]).await;
+    rig.kill().await;
+    for (line, name) in (2..).zip(["app.log.1", "app.log-20270104", "app.log.2027-01-05_13"]) {
+        rig.append("app.log", &format!("{line}\n"));
+        rig.rename("app.log", name);
+    }
+    rig.pack("app.log-20270104", "app.log-20270104.gz");
+    rig.append("app.log", "5\n");
+    rig.start();
+    rig.expect(&["1", "2", "3", "4", "5"]).await;
+}
+
+#[tokio::test]
+async fn a_restart_sends_only_what_is_new_to_the_same_store_and_all_to_another() {
+    let mut rig = Rig::following("1\n2\n").await;
+    rig.terminate().await;
+    rig.append("app.log", "3\n");
+    rig.start();
+    rig.expect(&["1", "2", "3"]).await;
+    rig.terminate().await;
+    // With two markers.
+    assert!(rig.said().ends_with("\n3 lines stored\n"), "{}", rig.said());
+
+    let other = Shell::new().await;
+    let _follower = rig
+        .shell
+        .follow(&["app.log", "--url", other.bed.client(0).url()], "said");
+    let stored = async || other.bodies("true").await;
+    eventually("it has all", stored, |it| *it == ["1", "2", "3"]).await;
+}
+
+#[tokio::test]
+async fn a_file_that_was_away_is_not_stored_again() {
+    let mut rig = Rig::following("1\n").await;
+    rig.rename("app.log", "away/it");
+    rig.settle().await;
+    rig.kill().await;
+    rig.start();
+    rig.settle().await;
+    rig.rename("away/it", "app.log");
+    rig.append("app.log", "2\n");
+    rig.expect(&["1", "2"]).await;
+}
+
+#[tokio::test]
+async fn a_restart_splits_neither_a_cut_line_nor_a_stack_trace() {
+    let time = Utc::now().format("%FT%T%.3fZ").to_string();
+    for is_killed in [true, false] {
+        let mut rig = Rig::of(&["*.log"]).await;
+        rig.append(
+            "cri.log",
+            &format!("{time} stdout P be\n{time} stderr F other\n"),
+        );
+        rig.append("java.log", &format!("{time} ERROR failed\n\tat a\n"));
+        rig.start();
+        rig.settle().await;
+        match is_killed {
+            true => rig.kill().await,
+            false => rig.terminate().await,
+        }
+        rig.append("cri.log", &format!("{time} stdout F gun\n"));
+        rig.append("java.log", "\tat b\n");
+        rig.start();
+        let stored = async || rig.shell.bed.count("logs WHERE service <> 'marker'").await;
+        eventually("all are stored", stored, |it| *it >= 5).await;
+        rig.settle().await;
+        let sql = format!(
+            "SELECT right(body, 5) FROM logs WHERE service <> 'marker' \
+             AND date_trunc('millisecond', time) = '{time}' ORDER BY service, time, 1"
+        );
+        let rows = json!([["other"], ["begun"], ["ailed"], ["\tat a"], ["\tat b"]]);
+        assert_eq!(rig.shell.bed.rows(&sql).await, rows);
+        assert_eq!(
+            rig.shell.bed.count("logs WHERE service <> 'marker'").await,
+            5
+        );
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn files_that_come_and_go_while_the_node_is_down_are_stored() {
+    let mut rig = Rig::of(&["app.log*"]).await;
+    rig.shell.bed.cluster.nodes[0].kill();
+    rig.start();
+    rig.wait_until_said("Trying again").await;
+    for line in ["1\n", "2\n", "1\n"] {
+        rig.append("app.log", line);
+        eventually("it is open", async || rig.holds("app.log"), |it| *it).await;
+        rig.shell.remove("app.log");
+    }
+    rig.shell.bed.cluster.nodes[0].start().unwrap();
+    rig.shell.bed.cluster.nodes[0].wait_ready().await.unwrap();
+    rig.expect(&["1", "1", "2"]).await;
+}
+
+#[tokio::test]
+async fn a_file_that_went_before_its_lines_were_acknowledged_is_named_at_the_next_start() {
+    let mut rig = Rig::following("1\n").await;
+    rig.shell.bed.cluster.nodes[0].kill();
+    rig.append("app.log", "2\n3\n");
+    rig.wait_until_said("Trying again").await;
+    rig.terminate().await;
+    assert!(rig.said().contains("the rest is left for the next start"));
+    rig.shell.remove("app.log");
+    rig.start();
+    rig.wait_until_said("app.log has gone or was emptied, and at least")
+        .await;
+}
