@@ -371,6 +371,7 @@ impl Args {
                 &[
                     "scope_name",
                     "scope_version",
+                    "scope_attributes",
                     "trace_state",
                     "events",
                     "links",
@@ -378,7 +379,7 @@ impl Args {
             ),
             false => (
                 &["span_id", "severity_text", "observed_time"],
-                &["scope_name", "scope_version"],
+                &["scope_name", "scope_version", "scope_attributes"],
             ),
         };
         // A log's event name and a span's status message are printed as parsed fields are.

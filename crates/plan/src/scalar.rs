@@ -47,6 +47,12 @@ impl Scalar {
         Self::Column(Column::attribute(map, key))
     }
 
+    /// The attributes of the row's instrumentation scope, as a JSON object. Few scopes have any, so they
+    /// are stored among the rest of the row's origin.
+    pub fn scope_attributes() -> Self {
+        Self::from(Fixed::Origin).extract(Extraction::Json(table::SCOPE_ATTRIBUTES.into()))
+    }
+
     /// Zero, and then six round numbers in each power of ten, from a microsecond to 220 years. They
     /// are the rows of a heat map, and each is an edge of the buckets that summaries count by.
     pub fn round_durations() -> impl DoubleEndedIterator<Item = Nanos> {

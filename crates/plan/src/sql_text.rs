@@ -13,6 +13,7 @@ use stratum_model::Nanos;
 
 use crate::{
     Extraction, Literal, Measure, Members, Output, Pattern, Predicate, Scalar, ScanRequest,
+    table::SCOPE_ATTRIBUTES,
 };
 
 /// A text as a literal. A backslash means nothing in this dialect's literals.
@@ -84,6 +85,9 @@ impl Display for Scalar {
             Self::Test(predicate) => write!(out, "({predicate})"),
             Self::Extract(of, extraction @ Extraction::Regex(text)) => {
                 write!(out, "{}({of}, {})[1]", extraction.name(), regex(text))
+            }
+            Self::Extract(..) if *self == Self::scope_attributes() => {
+                out.write_str(SCOPE_ATTRIBUTES)
             }
             Self::Extract(of, Extraction::Lot) => write!(out, "left(md5({of}), 4)"),
             Self::Extract(of, extraction) => {

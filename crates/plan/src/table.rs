@@ -4,11 +4,15 @@ use arrow::datatypes::{DataType, Field, Fields, Schema, TimeUnit};
 use stratum_format::{AttributeMap, Column, Fixed, Storage};
 use stratum_model::Signal;
 
+/// The one column that is not stored as such: see [`crate::Scalar::scope_attributes`].
+pub const SCOPE_ATTRIBUTES: &str = "scope_attributes";
+
 /// The columns that `SELECT *` gives.
 pub fn schema(signal: Signal) -> Schema {
     Schema::new(
         columns(signal)
             .map(|column| field(&column))
+            .chain([Field::new(SCOPE_ATTRIBUTES, DataType::Utf8View, true)])
             .collect::<Fields>(),
     )
 }

@@ -3,7 +3,9 @@
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::{Nanos, Signal};
-use stratum_plan::{AttributeMap, EVERY_KEY, Extraction, Fixed, Members, Scalar};
+use stratum_plan::{
+    AttributeMap, EVERY_KEY, Extraction, Fixed, Members, Scalar, table::SCOPE_ATTRIBUTES,
+};
 
 use crate::{parser::is_plain_name, quantity, spell::quote};
 
@@ -213,16 +215,22 @@ pub(crate) fn columns(signal: Signal) -> &'static [Fixed] {
 }
 
 /// Those that follow the two maps. An attribute may well have the name of one.
-pub(crate) fn minor_columns(signal: Signal) -> impl Iterator<Item = Fixed> {
+pub(crate) fn minor_columns(signal: Signal) -> impl Iterator<Item = Scalar> {
+    let stored = stored_minor_columns(signal).map(Scalar::from);
+    stored.chain([Scalar::scope_attributes()])
+}
+
+fn stored_minor_columns(signal: Signal) -> impl Iterator<Item = Fixed> {
     let all = Fixed::of(signal).iter().copied();
     all.filter(move |it| *it != Fixed::Time && !it.is_internal() && !columns(signal).contains(it))
 }
 
-pub(crate) fn minor_column(signal: Signal, name: &str) -> Option<Fixed> {
-    minor_columns(signal).find(|it| it.name() == name)
+pub(crate) fn minor_column(signal: Signal, name: &str) -> Option<Scalar> {
+    let stored = stored_minor_columns(signal).find(|it| it.name() == name);
+    (stored.map(Scalar::from)).or_else(|| (name == SCOPE_ATTRIBUTES).then(Scalar::scope_attributes))
 }
 
-/// Where a name leads into a log's body, or into a span's events or links.
+/// Where a name leads into a column of JSON.
 fn members_of_columns(signal: Signal, name: &str) -> Vec<Members> {
     let within = |column: Fixed, path: &str| Members::new(column.into(), path);
     let with_attributes = |column, path| {
@@ -232,6 +240,7 @@ fn members_of_columns(signal: Signal, name: &str) -> Vec<Members> {
         ]
     };
     match (signal, name.split_once('.')) {
+        (_, Some((SCOPE_ATTRIBUTES, path))) => vec![Members::new(Scalar::scope_attributes(), path)],
         (Signal::Logs, Some(("body", path))) => vec![within(Fixed::Body, path)],
         (Signal::Spans, Some(("events", path))) => with_attributes(Fixed::Events, path),
         (Signal::Spans, Some(("links", path))) => with_attributes(Fixed::Links, path),
@@ -270,7 +279,7 @@ impl<'a> Field<'a> {
             Self::Resource("service.name") => vec![Fixed::Service.into()],
             Self::Resource(key) => vec![Scalar::attribute(AttributeMap::Resource, key)],
             Self::Either(signal, key) => {
-                let column = minor_column(signal, key).map(|it| match Scalar::from(it) {
+                let column = minor_column(signal, key).map(|it| match it {
                     text if text.data_type().is_string() => text,
                     other => Scalar::Text(other.into()),
                 });

@@ -511,20 +511,20 @@ impl Search {
 
     /// Of a row that is shown: all that SQL has.
     fn columns(&self) -> Vec<Scalar> {
-        let minor = field::minor_columns(self.signal).map(Scalar::from);
+        let minor = field::minor_columns(self.signal);
         self.main_columns().into_iter().chain(minor).collect()
     }
 
     /// Those whose values may tell rows apart in a way that interests somebody.
     fn sampled_columns(&self) -> Vec<Scalar> {
         use Fixed::*;
-        let is_telling =
-            |it: &Fixed| matches!(it, EventName | StatusMessage | ScopeName | Events | Links);
+        let is_telling = |it: &Scalar| {
+            [EventName, StatusMessage, ScopeName, Events, Links]
+                .iter()
+                .any(|&column| it.is(column))
+        };
         let minor = field::minor_columns(self.signal).filter(is_telling);
-        self.main_columns()
-            .into_iter()
-            .chain(minor.map(Scalar::from))
-            .collect()
+        self.main_columns().into_iter().chain(minor).collect()
     }
 
     /// `time`, the main columns, and the two maps.

@@ -580,7 +580,7 @@ proptest! {
         static LITERAL: std::sync::LazyLock<Regex> = std::sync::LazyLock::new(|| Regex::new("'[^']*'").unwrap());
         const OUR_WORDS: &str = "SELECT FROM WHERE GROUP ORDER BY DESC LIMIT AND OR IS NOT NULL TRUE IN LIKE ILIKE CAST \
             TRY_CAST AS DOUBLE BIGINT VARCHAR true false count coalesce as_number exceptions events values_text nanoseconds_text log_pattern \
-            has_member member_text in_subnet level_name flags event_name status_message links \
+            has_member member_text in_subnet level_name flags event_name status_message scope_attributes links \
             json_field logfmt_field regexp_match has_token regexp_like logs spans attributes resource \
             service host level body name kind status duration_ns trace_id span_id parent_span_id";
         match Search::compile(if is_logs { Logs } else { Spans }, &query) {

@@ -21,7 +21,7 @@ use stratum_dialect::{FLOAT_KEY, ROUND_TIME, text_of};
 use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND, Signal};
 use stratum_plan::{
     AttributeMap, Column, Comparison, Extraction, Fixed, Literal, MemberTest, Pattern, Predicate,
-    Scalar,
+    Scalar, table::SCOPE_ATTRIBUTES,
 };
 
 /// The node compiles what is pushed down, and cannot be interrupted meanwhile. So a pattern is left to
@@ -45,6 +45,7 @@ pub(crate) fn scalar(signal: Signal, expr: &Expr) -> Option<Scalar> {
         }
     };
     match expr {
+        Expr::Column(column) if column.name == SCOPE_ATTRIBUTES => Some(Scalar::scope_attributes()),
         Expr::Column(column) => {
             let fixed = Fixed::of(signal)
                 .iter()

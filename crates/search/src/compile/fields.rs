@@ -199,15 +199,15 @@ fn shadowed(column: Fixed, key: &str, formats: Formats, term: &Term) -> Result<P
 /// The test of `time` or `observed_time`, if the term has a time.
 fn at_time(field: Field, term: &Term) -> Option<Predicate> {
     let column = match field {
-        Field::Either(_, "time") | Field::Anywhere(Prefix::None, "time", _) => Fixed::Time,
+        Field::Either(_, "time") | Field::Anywhere(Prefix::None, "time", _) => Fixed::Time.into(),
         Field::Either(signal, key) | Field::Anywhere(Prefix::None, key, Formats { signal, .. }) => {
-            minor_column(signal, key).filter(|&it| it == Fixed::ObservedTime)?
+            minor_column(signal, key).filter(|it| it.is(Fixed::ObservedTime))?
         }
         _ => return None,
     };
     let time = parse_date(&term.value)?;
     Some(Predicate::Compare(
-        column.into(),
+        column,
         term.comparison.typed(),
         time.into(),
     ))

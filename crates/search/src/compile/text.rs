@@ -125,6 +125,7 @@ pub(super) fn in_any_value(signal: Signal, term: &Term) -> Result<Predicate> {
         [AttributeMap::Attributes, AttributeMap::Resource]
             .map(|map| Members::of_map(map, EVERY_KEY)),
     );
+    values.push(Members::new(Scalar::scope_attributes(), EVERY_KEY));
     if signal == Signal::Spans {
         let paths = [
             (Fixed::Events, "name"),

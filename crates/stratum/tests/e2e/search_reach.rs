@@ -1,9 +1,12 @@
 //! Whatever is stored can be found: members of lists and maps, any attribute's value, events, and
 //! the minor columns. What would be misread is understood, or refused.
 
+use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
+use opentelemetry_proto::tonic::common::v1::InstrumentationScope;
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use opentelemetry_proto::tonic::trace::v1::{Span, Status, span};
 use serde_json::{Value, json};
+use stratum_lab::client::Export;
 
 use crate::bed::Bed;
 use crate::records::*;
@@ -312,4 +315,39 @@ async fn a_measure_takes_durations_and_says_how_many_values_it_skipped() {
             .await
             .contains("no known unit")
     );
+}
+
+#[tokio::test]
+async fn a_scope_is_shown_and_searched() {
+    let (bed, time) = (Bed::single().await, now() - MINUTE);
+    let resource = [("service.name", "app"), ("labels", r#"{"a":1}"#)];
+    let mut scoped = resource_logs(&resource, vec![log(time, "scoped")]);
+    scoped.scope_logs[0].scope = Some(InstrumentationScope {
+        name: "hikari".into(),
+        attributes: attributes(&[("pool", "replica 2")]),
+        ..Default::default()
+    });
+    let resource_logs = vec![
+        scoped,
+        resource_logs(&resource, vec![log(time + 1, "plain")]),
+    ];
+    bed.store(&Export::logs(&ExportLogsServiceRequest { resource_logs }))
+        .await;
+    for query in [
+        "scope_name:hikari",
+        "scope_attributes.pool:replica*",
+        "*:replica",
+    ] {
+        check_bodies(&bed, query, &["scoped"]).await;
+        check_bodies(&bed, &format!("-{query}"), &["plain"]).await;
+    }
+    let answer = ask(&bed, "", json!({ "query": "scoped" })).await;
+    assert_eq!(
+        cells(&answer, "/scope_attributes"),
+        [r#"{"pool":"replica 2"}"#]
+    );
+    let by_sql = bed
+        .rows("SELECT scope_attributes FROM logs ORDER BY time")
+        .await;
+    assert_eq!(by_sql, json!([[r#"{"pool":"replica 2"}"#], [null]]));
 }
