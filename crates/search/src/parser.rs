@@ -14,6 +14,7 @@
 mod ambiguous;
 mod foreign;
 mod lines;
+mod measures;
 mod spaced;
 mod steps;
 

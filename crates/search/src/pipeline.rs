@@ -73,7 +73,7 @@ impl Pipeline {
                 }
                 StepKind::Where(filter) => filters.push(compiler.filter(&names, filter)?),
                 StepKind::Stats { measures, groups } => {
-                    stats = Some(Stats::new(&names, measures, groups)?)
+                    stats = Some(Stats::new(&names, &mut compiler, measures, groups)?)
                 }
                 StepKind::Sort(keys) => {
                     order = keys

@@ -286,6 +286,19 @@ impl Search {
         stats.bounded(self.request(times, stats.output(steps)))
     }
 
+    /// How many rows of each of those groups pass one of its [conditions](Stats::conditions).
+    pub fn groups_passing(
+        &self,
+        stats: &Stats,
+        times: TimeRange,
+        steps: Steps,
+        condition: &Predicate,
+    ) -> ScanRequest {
+        let mut request = self.request(times, stats.counting_output(steps));
+        request.predicate = Predicate::all([request.predicate, condition.clone()]);
+        request
+    }
+
     /// The first rows in the one order that cursors rely on, and the name and place of each column
     /// that is to be shown. `time` is the first column.
     pub fn page(

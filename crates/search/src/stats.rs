@@ -5,12 +5,13 @@
 //! and so works however many groups there are.
 
 mod columns;
+mod computed;
 mod durations;
 mod filter;
 mod integers;
 mod sql;
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, collections::BTreeMap};
 
 use itertools::Itertools;
 use stratum_model::{Level, Nanos, SECOND, Signal};
@@ -18,14 +19,16 @@ use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortK
 
 pub use self::columns::Role;
 use self::{
+    computed::Computed,
     durations::Measured,
     filter::{Test, TextKey},
 };
 use crate::{
+    compile::Compiler,
     field::{Names, is_level},
     mistake::{Mistake, Result},
     quantity::{self, Number},
-    syntax::{Call, Name, Step, StepKind},
+    syntax::{Call, Measurement, Name, Step, StepKind},
     time::Steps,
 };
 
@@ -52,8 +55,13 @@ pub struct Stats {
     /// For each key that is text, the field that it is.
     texts: Vec<Option<TextKey>>,
     measures: Vec<Measure>,
-    /// Of the keys, then of the measures.
+    /// Of the keys, then of the measures, and last of the operands of arithmetic.
     names: Vec<String>,
+    /// How many of those were typed, and are no operands.
+    typed: usize,
+    /// By column, those that take the place of their measure.
+    computed: BTreeMap<usize, Computed>,
+    conditions: Vec<Predicate>,
     /// Likewise: the length of its unit, if a column has lengths of time in a known one.
     units: Vec<Option<Nanos>>,
     /// Which of those are left to be shown.
@@ -82,35 +90,33 @@ enum GroupStep {
 }
 
 impl Stats {
-    pub(crate) fn new(names: &Names, measures: &[Call], groups: &[Call]) -> Result<Self> {
-        let name = |call: &Call| match (&call.alias, &call.argument) {
-            (Some(alias), _) => alias.text.clone(),
-            (None, Some(of)) if call.name.text != "time" => {
-                format!("{}({})", call.name.text, of.text)
-            }
-            (None, _) => call.name.text.clone(),
-        };
-        let unit = |call: &Call| match (call.name.text.as_str(), &call.argument) {
-            ("count" | "distinct" | "time", _) => None,
-            (_, Some(of)) => names.unit(&of.text),
-            (name, None) => names.unit(name),
-        };
+    pub(crate) fn new(
+        names: &Names,
+        compiler: &mut Compiler,
+        measures: &[Measurement],
+        groups: &[Call],
+    ) -> Result<Self> {
+        let typed = groups.len() + measures.len();
         let mut stats = Self {
             signal: names.signal,
-            measured: Vec::new(),
+            keys: groups.iter().map(|call| key(names, call)).try_collect()?,
             texts: groups.iter().map(|call| TextKey::of(names, call)).collect(),
+            measures: Vec::new(),
+            names: groups.iter().map(Call::column_name).collect(),
+            typed,
+            computed: BTreeMap::new(),
+            conditions: Vec::new(),
+            units: groups.iter().map(|call| unit_of(names, call)).collect(),
+            shown: (0..typed).collect(),
+            steps: Vec::new(),
+            measured: Vec::new(),
             doubled: Vec::new(),
             text_tests: Vec::new(),
-            units: groups.iter().chain(measures).map(unit).collect(),
-            keys: groups.iter().map(|call| key(names, call)).try_collect()?,
-            measures: measures
-                .iter()
-                .map(|call| measure(names, call))
-                .try_collect()?,
-            names: groups.iter().chain(measures).map(name).collect(),
-            shown: (0..groups.len() + measures.len()).collect(),
-            steps: Vec::new(),
         };
+        let columns = Vec::from_iter(measures.iter().map(|it| stats.add_column(it.name.clone())));
+        for (measurement, column) in measures.iter().zip(columns) {
+            stats.define(column, &measurement.expression, names, compiler)?;
+        }
         stats.measured = Measured::of(&stats.measures, &stats.units);
         Ok(stats)
     }
@@ -185,7 +191,9 @@ impl Stats {
             [GroupStep::Sort(order), GroupStep::Limit(limit), ..] => (order.clone(), *limit),
             _ => (Vec::new(), usize::MAX),
         };
-        if limit <= GROUPS_MAX && order.iter().all(|it| self.is_count(it.column)) {
+        // The scans for conditions cannot tell which groups this one kept.
+        let may_cut = limit <= GROUPS_MAX && self.conditions.is_empty();
+        if may_cut && order.iter().all(|it| self.is_count(it.column)) {
             let keys = (0..self.keys.len()).map(SortKey::ascending);
             let order = order.into_iter().chain(self.default_order()).chain(keys);
             request
@@ -238,10 +246,11 @@ impl Stats {
     /// A scan sorts only these as the steps do. It puts NULL first in a descending order, and texts in
     /// the order of their bytes.
     fn is_count(&self, column: usize) -> bool {
-        matches!(
-            self.measure_in(column),
-            Some(Measure::CountRows | Measure::Count(_) | Measure::CountDistinct(_))
-        )
+        !self.computed.contains_key(&column)
+            && matches!(
+                self.measure_in(column),
+                Some(Measure::CountRows | Measure::Count(_) | Measure::CountDistinct(_))
+            )
     }
 
     /// By time if the groups have one, and the largest first measure first. This also breaks the ties
@@ -260,17 +269,28 @@ impl Stats {
     /// `p99` will do for `p99(duration)`, unless there are two.
     fn column(&self, name: &Name) -> Result<usize> {
         let text = name.text.trim_end_matches("()").trim_end_matches("(*)");
+        let typed = &self.names[..self.typed];
         let is_short = |it: &String| it.split_once('(').is_some_and(|(short, _)| short == text);
-        let exact = self.names.iter().position(|it| it == text);
-        exact
-            .or_else(|| self.names.iter().positions(is_short).exactly_one().ok())
-            .ok_or_else(|| {
-                let names = self.names.join(", ");
-                Mistake::new(
-                    name.at.clone(),
-                    format!("after `stats` there are only {names}"),
-                )
-            })
+        let short = typed
+            .iter()
+            .positions(is_short)
+            .filter(|&it| !self.is_formula(it));
+        let exact = typed.iter().position(|it| it == text || *it == name.text);
+        exact.or_else(|| short.exactly_one().ok()).ok_or_else(|| {
+            let names = typed.join(", ");
+            Mistake::new(
+                name.at.clone(),
+                format!("after `stats` there are only {names}"),
+            )
+        })
+    }
+}
+
+fn unit_of(names: &Names, call: &Call) -> Option<Nanos> {
+    match (call.name.text.as_str(), &call.argument) {
+        ("count" | "distinct" | "time", _) => None,
+        (_, Some(of)) => names.unit(&of.text),
+        (name, None) => names.unit(name),
     }
 }
 
@@ -308,7 +328,7 @@ fn measure(names: &Names, call: &Call) -> Result<Measure> {
         && !["count", "distinct", "sum", "avg", "min", "max"].contains(&function)
     {
         return Err(wrong(
-            "the measures are count, distinct, sum, avg, min, max, and p50 and its like",
+            "the measures are count, count_if, distinct, sum, avg, min, max, and p50 and its like",
         ));
     }
     let Some(value) = call.argument.as_ref().map(|name| names.value(&name.text)) else {

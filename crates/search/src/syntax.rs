@@ -31,6 +31,15 @@ impl Query {
         }
     }
 
+    pub fn has_relations(&self) -> bool {
+        match self {
+            Self::All(parts) | Self::Any(parts) => parts.iter().any(Self::has_relations),
+            Self::Not(part) => part.has_relations(),
+            Self::Term(_) => false,
+            Self::Related(..) => true,
+        }
+    }
+
     /// The parts that were typed one after another, without a pasted line's reading as text.
     pub fn typed_parts(&self) -> Vec<&Self> {
         match self {
@@ -72,7 +81,7 @@ pub(crate) enum StepKind {
     ParseRegex(Name),
     Where(Query),
     Stats {
-        measures: Vec<Call>,
+        measures: Vec<Measurement>,
         groups: Vec<Call>,
     },
     /// Each with whether it descends.
@@ -95,6 +104,37 @@ pub(crate) struct Call {
     pub has_brackets: bool,
     pub argument: Option<Name>,
     pub alias: Option<Name>,
+}
+
+/// One item of a `stats` step, such as `count()` or `count_if(level:error) / count() as share`.
+#[derive(Clone, Debug)]
+pub(crate) struct Measurement {
+    pub expression: Expression,
+    /// As it was typed, or its alias.
+    pub name: String,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Expression {
+    Measure(Call),
+    /// With the place of its filter.
+    CountIf(Query, Range<usize>),
+    Number(f64),
+    /// One of `+`, `-`, `*` and `/`.
+    Arithmetic(Box<Expression>, char, Box<Expression>),
+}
+
+impl Call {
+    /// That of its column.
+    pub fn column_name(&self) -> String {
+        match (&self.alias, &self.argument) {
+            (Some(alias), _) => alias.text.clone(),
+            (None, Some(of)) if self.name.text != "time" => {
+                format!("{}({})", self.name.text, of.text)
+            }
+            (None, _) => self.name.text.clone(),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -180,6 +180,15 @@ fn mistakes_in_steps() {
     check_mistake(Logs, "| limit 5 | «where» a", "before `limit`");
     check_mistake(Logs, r#"| parse «"* *"» as a"#, "one name");
     check_mistake(Logs, r"| parse «/(\d+)/»", "name each group");
+    check_mistake(Logs, "| stats count_if«(under:(a))»", "cannot have");
+    check_mistake(Logs, "| stats count() /«»", "a name");
+    check_mistake(Logs, "| stats (count() + 1«»", "closing bracket");
+    check_mistake(Logs, "| stats «max»(time) - min(time)", "on times");
+    check_mistake(
+        Logs,
+        "| stats count() / 2 | sort «count»",
+        "only count() / 2",
+    );
     check_mistake(Logs, "«in_trace:»slow", "in brackets");
 }
 
@@ -544,7 +553,7 @@ fn hostile_text() -> impl Strategy<Value = String> {
         names,
         "['\"\\\\/()* ;%-]",
         " OR | NOT |evil|--|1e9|5ms|error",
-        r#" \| (where|sort|fields|parse json|parse logfmt|parse "\*" as|stats count\(\) by|stats p9) |pattern:|under:"#,
+        r#" \| (where|sort|fields|parse json|parse logfmt|parse "\*" as|stats count\(\) by|stats p9|stats 2 \* count_if\() |pattern:|under:"#,
         ".{1,2}"
     ];
     prop::collection::vec(piece, 0..12).prop_map(|pieces| pieces.concat())
@@ -648,4 +657,21 @@ fn a_service_is_found_by_the_whole_of_a_long_name() {
         let expected = format!("service = '{start}' AND resource['service.name'] = '{name}'");
         check(Logs, &format!("{field}:{name}"), &expected);
     }
+}
+
+/// So rollups or summaries answer it wherever they would answer that search.
+#[test]
+fn a_conditional_count_is_the_plain_count_of_a_narrower_search() {
+    let (times, steps) = (TimeRange::ALL, crate::Steps::covering(TimeRange::at(0), 1));
+    let [ratio, plain] = [
+        "service:cart | stats count_if(timeout) / count() by host",
+        "service:cart timeout | stats count() by host",
+    ]
+    .map(|query| Search::compile(Logs, query).unwrap());
+    let stats = ratio.stats().unwrap();
+    let counted = ratio.groups_passing(stats, times, steps, &stats.conditions()[0]);
+    assert_eq!(
+        counted.limited_to(crate::GROUPS_MAX + 1),
+        plain.groups(plain.stats().unwrap(), times, steps)
+    );
 }

@@ -14,7 +14,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use stratum_query::{Interrupt, QueryError, SCAN_ADVICE, SUM_OVERFLOW, passing};
-use stratum_search::{Cell, GROUPS_MAX, Mistake, Order, Role, Stats, TIME_STEPS_MAX};
+use stratum_search::{Cell, GROUPS_MAX, Mistake, Order, Role, Search, Stats, TIME_STEPS_MAX};
 
 use super::{
     context::{Route, SearchContext, cast_to, on_own_thread, point_at, unreadable},
@@ -113,7 +113,7 @@ async fn groups(
 ) -> Result<Result<(RecordBatch, Vec<Option<i64>>), Mistake>, Failure> {
     let (mut table, mut columns) = scan_groups(context, &stats).await?;
     if !context.is_preview() {
-        match stats.with_durations(&Vec::from_iter(columns.iter().map(cells))) {
+        match stats.with_durations(&all_cells(&columns)) {
             Err(mistake) => return Ok(Err(mistake)),
             Ok(None) => {}
             Ok(Some(again)) => {
@@ -122,19 +122,17 @@ async fn groups(
         }
     }
     // Few measures are too large for a float, so only those cost a second scan.
-    let again = stats.with_integers(&Vec::from_iter(columns.iter().map(cells)));
+    let again = stats.with_integers(&all_cells(&columns));
     if let Some(mut again) = again.filter(|_| !context.is_preview()) {
         (table, columns) = scan_integers(context, &mut again).await?;
         stats = again;
-        let mut shown = table.columns().to_vec();
-        for (place, exact) in stats.exact_columns(&Vec::from_iter(columns.iter().map(cells))) {
-            shown[place] = numbers(&exact)?;
-            columns[place] = shown[place].clone();
-        }
-        let named = shown.into_iter().enumerate();
-        let named = named.map(|(place, column)| (place.to_string(), column, true));
-        table = RecordBatch::try_from_iter_with_nullable(named).map_err(unreadable)?;
+        let exact = stats.exact_columns(&all_cells(&columns));
+        replace(exact, &mut table, &mut columns)?;
     }
+    let counted = scan_conditions(context, &stats).await?;
+    let counted = Vec::from_iter(counted.iter().map(|it| all_cells(it)));
+    let computed = stats.computed_columns(&all_cells(&columns), &counted);
+    replace(computed, &mut table, &mut columns)?;
     context.search.replace_stats(stats.clone());
     // Its filters may search long texts with slow patterns.
     let (steps, until) = (stats.clone(), Interrupt::at(context.deadline));
@@ -142,7 +140,7 @@ async fn groups(
         let tests = steps.text_tests().iter();
         let verdicts = tests.map(|(column, test)| passing(test, &columns[*column], &until));
         let verdicts = verdicts.collect::<Result<Vec<_>, _>>()?;
-        let columns = Vec::from_iter(columns.iter().map(cells));
+        let columns = all_cells(&columns);
         let rows = steps.finish(&columns, &verdicts);
         Ok((steps.skipped(&columns, &rows), rows))
     };
@@ -150,6 +148,39 @@ async fn groups(
     let rows = UInt64Array::from_iter_values(rows.into_iter().map(|row| row as u64));
     let table = take_record_batch(&table, &rows).map_err(unreadable)?;
     Ok(Ok((shown(&table, stats.columns())?, skipped)))
+}
+
+/// Puts other values in some columns of what [`scan_groups`] gave.
+fn replace(
+    others: Vec<(usize, Vec<Cell>)>,
+    table: &mut RecordBatch,
+    columns: &mut [ArrayRef],
+) -> Result<(), Failure> {
+    let mut shown = table.columns().to_vec();
+    for (place, cells) in others {
+        shown[place] = numbers(&cells)?;
+        columns[place] = shown[place].clone();
+    }
+    let named = shown.into_iter().enumerate();
+    let named = named.map(|(place, column)| (place.to_string(), column, true));
+    *table = RecordBatch::try_from_iter_with_nullable(named).map_err(unreadable)?;
+    Ok(())
+}
+
+/// The columns of the counts for each `count_if`. A preview has none: they are scanned last.
+async fn scan_conditions(
+    context: &mut SearchContext,
+    stats: &Stats,
+) -> Result<Vec<Vec<ArrayRef>>, Failure> {
+    let (times, steps) = (context.times, context.steps(TIME_STEPS_MAX));
+    let conditions = stats.conditions().iter().filter(|_| !context.is_preview());
+    let requests = conditions.map(|condition| {
+        let (stats, condition) = (stats.clone(), condition.clone());
+        move |it: &Search| it.groups_passing(&stats, times, steps, &condition)
+    });
+    let requests = Vec::from_iter(requests);
+    let tables = context.scan_all_matches(requests).await?;
+    tables.iter().map(with_integer_times).collect()
 }
 
 /// As [`scan_groups`], but a sum whose integers overflow is left to floats. The first scan cannot tell
@@ -190,16 +221,16 @@ async fn scan_groups(
             "there are over {GROUPS_MAX} groups: {FEWER_GROUPS}"
         )));
     }
+    let columns = with_integer_times(&table)?;
+    Ok((table, columns))
+}
+
+fn with_integer_times(table: &RecordBatch) -> Result<Vec<ArrayRef>, Failure> {
     let plain = |column: &ArrayRef| match column.data_type().is_temporal() {
         true => cast_to(column, DataType::Int64),
         false => Ok(column.clone()),
     };
-    let columns = table
-        .columns()
-        .iter()
-        .map(plain)
-        .collect::<Result<Vec<_>, _>>()?;
-    Ok((table, columns))
+    table.columns().iter().map(plain).collect()
 }
 
 /// A column of integers, or else one in which each cell is an integer or a float.
@@ -228,6 +259,10 @@ fn numbers(cells: &[Cell]) -> Result<ArrayRef, Failure> {
     let fields = (0..).zip(parts.iter().map(field)).collect();
     let mixed = UnionArray::try_new(fields, kinds, None, parts);
     Ok(Arc::new(mixed.map_err(unreadable)?))
+}
+
+fn all_cells(columns: &[ArrayRef]) -> Vec<Vec<Cell<'_>>> {
+    columns.iter().map(cells).collect()
 }
 
 fn cells(column: &ArrayRef) -> Vec<Cell<'_>> {

@@ -3,7 +3,7 @@
 //! ```text
 //! step    = "parse" ("json" | "logfmt" | "quoted" "as" names | /regex/)
 //!         | "where" filter
-//!         | "stats" call ("," call)* ("by" call ("," call)*)?
+//!         | "stats" measure ("," measure)* ("by" call ("," call)*)?
 //!         | "sort" "-"? name ("," "-"? name)*
 //!         | "limit" number
 //!         | "fields" names
@@ -75,8 +75,8 @@ impl Parser<'_> {
             "parse" => self.parse_step()?,
             "where" => StepKind::Where(self.any(Scope::OUTERMOST)?),
             "stats" => {
+                let measures = self.list(Self::measurement)?;
                 self.is_after_stats = true;
-                let measures = self.list(Self::call)?;
                 let groups = if self.take_word("by") {
                     self.list(Self::call)?
                 } else {
@@ -149,6 +149,16 @@ impl Parser<'_> {
     }
 
     fn call(&mut self) -> Result<Call> {
+        let call = self.call_without_alias()?;
+        let alias = self.alias()?;
+        Ok(Call { alias, ..call })
+    }
+
+    pub(super) fn alias(&mut self) -> Result<Option<Name>> {
+        self.take_word("as").then(|| self.name()).transpose()
+    }
+
+    pub(super) fn call_without_alias(&mut self) -> Result<Call> {
         let (name, mut argument) = (self.name()?, None);
         let has_brackets = self.take("(");
         if has_brackets {
@@ -160,12 +170,11 @@ impl Parser<'_> {
                 return Err(self.expected("a closing bracket"));
             }
         }
-        let alias = self.take_word("as").then(|| self.name()).transpose()?;
         Ok(Call {
             name,
             has_brackets,
             argument,
-            alias,
+            alias: None,
         })
     }
 
@@ -200,7 +209,7 @@ impl Parser<'_> {
         } else if self.text[start] != '"'
             && is_expression(&text, &String::from_iter(&self.text[..start]))
         {
-            let message = "a step takes a field's name, not a condition or a sum: filter first, or use SQL. If this is a name, put it in quotes";
+            let message = "a step takes a field's name, not a condition or a sum: filter first, count with count_if(…), or use SQL. If this is a name, put it in quotes";
             return Err(Mistake::new(start..self.at, message));
         }
         Ok(Name {
@@ -217,7 +226,7 @@ impl Parser<'_> {
         is_whole && (self.take(word) || self.take(&word.to_ascii_uppercase()))
     }
 
-    fn expected(&self, what: &str) -> Mistake {
+    pub(super) fn expected(&self, what: &str) -> Mistake {
         let length = self.text[self.at..]
             .iter()
             .take_while(|it| !it.is_whitespace())

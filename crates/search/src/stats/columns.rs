@@ -27,6 +27,7 @@ impl Stats {
         let role = |(place, &column): (usize, &usize)| match self.measure_in(column) {
             None if Some(place) == time => Role::Time,
             None => Role::Group,
+            _ if self.is_formula(column) => Role::Measure,
             Some(Measure::CountRows | Measure::Count(_) | Measure::CountDistinct(_)) => Role::Count,
             Some(_) => Role::Measure,
         };

@@ -11,7 +11,7 @@
 use stratum_model::Nanos;
 use stratum_plan::{Extraction, Measure, Scalar};
 
-use super::{Cell, Stats};
+use super::{Cell, Computed, Stats};
 use crate::{
     mistake::{Mistake, Result},
     quantity::{NAMED_UNITS, stated_nanoseconds},
@@ -129,19 +129,22 @@ impl Stats {
     /// For each column that is shown, how many values of the groups in `rows` its measure left out.
     /// `None` unless it reads texts as numbers.
     pub fn skipped(&self, columns: &[Vec<Cell>], rows: &[usize]) -> Vec<Option<i64>> {
-        let skipped = |column: &usize| {
-            let at = self
-                .measured
-                .iter()
-                .position(|it| it.columns.contains(column))?;
+        let of_field = |(at, field): (usize, &Measured)| {
             let [values, numbers, durations] = self.counts(at, columns, rows.iter().copied());
-            Some(
-                match (self.measured[at].as_durations, self.measured[at].unit) {
-                    (false, _) => values - numbers,
-                    (true, None) => values - durations,
-                    (true, Some(_)) => values - numbers - durations,
-                },
-            )
+            match (field.as_durations, field.unit) {
+                (false, _) => values - numbers,
+                (true, None) => values - durations,
+                (true, Some(_)) => values - numbers - durations,
+            }
+        };
+        let skipped = |column: &usize| {
+            let operands = match self.computed.get(column) {
+                Some(Computed::Formula(formula)) => formula.columns(),
+                _ => vec![*column],
+            };
+            let fields = self.measured.iter().enumerate();
+            let fields = fields.filter(|it| it.1.columns.iter().any(|it| operands.contains(it)));
+            fields.map(of_field).reduce(|all, more| all + more)
         };
         self.shown.iter().map(skipped).collect()
     }

@@ -34,7 +34,7 @@ impl Stats {
         let values = keys
             .iter()
             .map(Scalar::to_string)
-            .chain(measures.iter().map(Measure::to_string));
+            .chain((keys.len()..self.typed).map(|column| self.measure_sql(column)));
         let types = keys
             .iter()
             .map(Scalar::data_type)

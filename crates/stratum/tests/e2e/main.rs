@@ -41,6 +41,7 @@ mod sdks;
 mod search;
 mod search_corners;
 mod search_layers;
+mod search_ratios;
 mod search_reach;
 mod search_readings;
 mod sickness;
