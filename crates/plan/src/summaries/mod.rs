@@ -7,12 +7,12 @@
 //!    which services have the others (`terms`).
 //! 4. What is left is put to those services' shapes.
 //! 5. What even they cannot tell is scanned, for those services and periods alone (`pending`).
-//! 6. Each service's period must have been answered by exactly one of those (`ledger`).
+//! 6. Each service's period must have been answered by exactly one of those (`accounts`).
 //!
 //! Steps 3 and 4 know only something of the rows, so the predicate is judged in a logic that has
 //! room for "maybe" (`test`).
 
-mod ledger;
+mod accounts;
 mod located;
 mod pending;
 mod terms;
@@ -23,7 +23,7 @@ use stratum_model::{DAY, Signal, TimeRange};
 use stratum_summary::{Field, Phrase, Resolution, Term};
 
 pub use self::{
-    ledger::{Ledger, Miscounted},
+    accounts::{Miscounted, PeriodAccounts},
     located::{Located, Place, keep_first},
     pending::{Pending, Periods, Tile},
     test::{Leaf, LeafKind, Test},

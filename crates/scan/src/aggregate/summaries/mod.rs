@@ -11,7 +11,7 @@
 //! Invariant: one service's period is settled by one step, whole. So a step that meets damage has
 //! given nothing, and leaves all that it took to the scan. The parts of a summary merge at different
 //! times, so they need not have the same gaps, and a step applies those that it meets only to what it
-//! took. A [`Ledger`] checks this for every tile.
+//! took. [`PeriodAccounts`] check this for every tile.
 
 mod blocks;
 mod classes;
@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use stratum_model::{Digest, Kind, ObjectName};
 use stratum_plan::{
     Counter, Predicate, ScanRequest, Share,
-    summaries::{LeafKind, Ledger, Pending, Place, SummaryPlan, Tile},
+    summaries::{LeafKind, Pending, PeriodAccounts, Place, SummaryPlan, Tile},
 };
 use tokio::{
     sync::{RwLock, Semaphore, mpsc},
@@ -249,7 +249,8 @@ impl SummaryScan {
     /// The states of what summaries settle, and what is left.
     async fn count(self: &Arc<Self>, tile: Tile) -> Result<(RecordBatch, Pending)> {
         let all = tile.periods_in(tile.times);
-        let (mut open, mut settled, mut ledger) = (Open::default(), Vec::new(), Ledger::default());
+        let (mut open, mut settled, mut accounts) =
+            (Open::default(), Vec::new(), PeriodAccounts::default());
         match &self.services {
             _ if self.needs_newer_tokens(tile) => open.missing.everywhere = all,
             None if self.plan.reads_only_durations() => open.undecided.everywhere = all,
@@ -262,16 +263,16 @@ impl SummaryScan {
                 Err(error) => open.missing.everywhere = error.excuse_damage().map(|()| all)?,
             },
         }
-        ledger.record(Pending::everywhere(all), open.all());
-        let missing = match self.ask_shapes(tile, &open, &mut ledger).await {
+        accounts.record(Pending::everywhere(all), open.all());
+        let missing = match self.ask_shapes(tile, &open, &mut accounts).await {
             Ok((rows, left)) => {
                 settled.extend(rows);
                 open.missing.with(&left)
             }
             Err(error) => error.excuse_damage().map(|()| open.all())?,
         };
-        ledger.record(missing.clone(), Pending::default());
-        (ledger.check(tile)).map_err(|error| QueryError::Internal(error.to_string()))?;
+        accounts.record(missing.clone(), Pending::default());
+        (accounts.check(tile)).map_err(|error| QueryError::Internal(error.to_string()))?;
 
         let _permit = self.scan.query.cpu_permit().await;
         settled.retain(|rows| !rows.weights.is_empty());

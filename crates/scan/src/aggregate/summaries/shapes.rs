@@ -9,7 +9,7 @@ use arrow::{
 };
 use stratum_format::{Column, Fixed, Severity};
 use stratum_model::Nanos;
-use stratum_plan::summaries::{LeafKind, Ledger, Pending, Periods, Tile};
+use stratum_plan::summaries::{LeafKind, Pending, PeriodAccounts, Periods, Tile};
 use stratum_summary::{DurationBucket, FieldValue, SegmentName, Truth};
 
 use super::{
@@ -178,7 +178,7 @@ impl SummaryScan {
         self: &Arc<Self>,
         tile: Tile,
         open: &Open,
-        ledger: &mut Ledger,
+        accounts: &mut PeriodAccounts,
     ) -> Result<(Option<Weighted>, Pending)> {
         let mut wanted = Pending::everywhere(open.undecided.everywhere);
         for (name, periods) in &open.undecided.by_service {
@@ -224,7 +224,7 @@ impl SummaryScan {
             let (passing, undecided) = self.judge_shapes(tile, &shapes)?;
             if by_period || undecided.by_service.is_empty() {
                 let left = in_gaps.with(&undecided);
-                ledger.record(taken, undecided);
+                accounts.record(taken, undecided);
                 return Ok((Some(passing), left));
             }
             by_period = true;

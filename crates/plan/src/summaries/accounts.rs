@@ -9,7 +9,7 @@ use super::{Pending, Periods, Tile};
 
 /// What each step of a tile has answered for.
 #[derive(Debug, Default)]
-pub struct Ledger {
+pub struct PeriodAccounts {
     /// What a step took on, and what it left of that.
     steps: Vec<(Pending, Pending)>,
 }
@@ -23,7 +23,7 @@ pub struct Miscounted {
     service: Option<String>,
 }
 
-impl Ledger {
+impl PeriodAccounts {
     /// A step has answered for all that it has `taken` but has not `left`.
     pub fn record(&mut self, taken: Pending, left: Pending) {
         self.steps.push((taken, left));
@@ -67,13 +67,13 @@ mod tests {
         let mut of_cart = Pending::default();
         of_cart.add("cart", first);
         let is_sound = |scanned: Pending| {
-            let mut ledger = Ledger::default();
-            ledger.record(
+            let mut accounts = PeriodAccounts::default();
+            accounts.record(
                 Pending::everywhere(tile.periods_in(tile.times)),
                 of_cart.clone(),
             );
-            ledger.record(scanned, Pending::default());
-            ledger.check(tile).is_ok()
+            accounts.record(scanned, Pending::default());
+            accounts.check(tile).is_ok()
         };
         assert!(is_sound(of_cart.clone()));
         assert!(!is_sound(Pending::everywhere(first)));
