@@ -16,4 +16,7 @@ That leaves out `body`, which has many words, and a list after the `=` of a name
 
 ## Review
 A second engineer compared 74 searches and pasted lines with 08b98cd. No pasted line was lost, and more are found. Only redundant lists, such as `code:(500 >400)`, were right before and are refused.
-`-code=(500, 503)` is taken for a text, as the guide says, and a comma beside an `OR`, as in `(web, OR pay)`, is still part of its value.
+`-code=(500, 503)` is taken for a text, as the guide says.
+
+## Later
+`(web;pay)`, `(web, OR pay)`, `service:web,pay` and `-code:500,503` are refused too: see [two readings](../two-readings.md).
