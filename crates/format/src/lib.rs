@@ -36,5 +36,7 @@ pub use error::FormatError;
 pub use index::{IndexFooter, IndexHit, merge_indexes};
 pub use keys::{Key, KeyClass};
 pub use rollup::{Counts, Grain, RollupBlock, RollupFooter, merge_rollups};
-pub use rows::{Likeness, Named, Row, Rows, RowsBuilder, SERVICE_BYTES_MAX};
+pub use rows::{
+    Additions, Likeness, Named, Row, Rows, RowsBuilder, SERVICE_BYTES_MAX, bytes_as_text,
+};
 pub use severity::{Severities, Severity};

@@ -1,13 +1,17 @@
 //! Turns records into rows.
 
-use std::ops::Range;
+use std::{borrow::Cow, ops::Range};
 
 use ahash::{AHashMap, RandomState};
 use stratum_model::{
     Attributes, Level, Log, Origin, Signal, Span, UNKNOWN_SERVICE, Value, attribute,
 };
 
-use super::{Cell, Pair, Rows, Table, Values, details, id_to_number};
+use super::{
+    Cell, Pair, Rows, Table, Values,
+    as_sent::{self, Additions, Signatures},
+    details, id_to_number,
+};
 use crate::{
     AttributeMap, Fixed,
     column::{HOST_KEY, SERVICE_KEY},
@@ -28,8 +32,12 @@ pub struct RowsBuilder {
     origin_cells: [(Fixed, Cell); 5],
     origin_pairs: Range<u32>,
     /// The types of the current resource's attributes.
-    resource_signature: String,
-    signature: String,
+    resource_signature: Signatures,
+    /// Whether the rows of the current resource differ from it, and so need a mark (`as_sent`).
+    is_resource_changed: bool,
+    signature: Signatures,
+    /// If it is set, records are stored as they were sent, and this follows their signatures.
+    verbatim_suffix: Option<String>,
     scratch: String,
     positions: Vec<usize>,
 }
@@ -43,13 +51,23 @@ impl RowsBuilder {
             key_numbers: Default::default(),
             origin_cells: [(Fixed::Service, Cell::NULL); 5],
             origin_pairs: 0..0,
-            resource_signature: String::new(),
-            signature: String::new(),
+            resource_signature: Signatures::default(),
+            is_resource_changed: false,
+            signature: Signatures::default(),
+            verbatim_suffix: None,
             scratch: String::new(),
             positions: Vec::new(),
         };
         builder.set_origin(&Origin::default());
         builder
+    }
+
+    /// For rows that are only compared. `delivery` is the end of their `_types`.
+    pub(super) fn verbatim(signal: Signal, delivery: &str) -> Self {
+        Self {
+            verbatim_suffix: Some(delivery.to_owned()),
+            ..Self::new(signal)
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -79,7 +97,7 @@ impl RowsBuilder {
     pub fn set_origin(&mut self, origin: &Origin) {
         self.signature.clear();
         let start = self
-            .store_attributes(AttributeMap::Resource, &origin.resource)
+            .store_attributes(AttributeMap::Resource, &origin.resource, &[])
             .start;
 
         let host_number = self.key_numbers[AttributeMap::Resource as usize]
@@ -90,10 +108,17 @@ impl RowsBuilder {
         let host = host.map(|at| pairs.remove(at).value);
         self.origin_pairs = start..pairs.len() as u32;
 
-        let service = match attribute(&origin.resource, SERVICE_KEY) {
-            None | Some(Value::Empty) => UNKNOWN_SERVICE,
-            Some(name) => name.text(&mut self.scratch),
+        let stated = attribute(&origin.resource, SERVICE_KEY).filter(|it| **it != Value::Empty);
+        let inferred = match stated {
+            _ if self.verbatim_suffix.is_some() => None,
+            None => as_sent::kubernetes_service(&origin.resource),
+            Some(Value::Bytes(name)) => as_sent::bytes_as_text(name),
+            Some(_) => None,
         };
+        self.is_resource_changed = inferred.is_some() || self.signature.differ();
+        let service = inferred
+            .or(stated.map(|it| it.text(&mut self.scratch)))
+            .unwrap_or(UNKNOWN_SERVICE);
         let service = self.shared.store(
             &mut self.table,
             &service[..service.floor_char_boundary(SERVICE_BYTES_MAX)],
@@ -106,14 +131,14 @@ impl RowsBuilder {
 
     /// As [`Self::set_origin`], for one whose resource is that of the last. It is not stored again.
     pub fn set_scope(&mut self, origin: &Origin) {
-        self.signature.clone_from(&self.resource_signature);
-        details::write_origin(origin, &mut self.signature);
+        self.scratch.clone_from(&self.resource_signature.stored);
+        details::write_origin(origin, &mut self.scratch);
         self.origin_cells = [
             self.origin_cells[0],
             self.origin_cells[1],
             (
                 Fixed::Origin,
-                self.shared.store(&mut self.table, &self.signature),
+                self.shared.store(&mut self.table, &self.scratch),
             ),
             (
                 Fixed::ScopeName,
@@ -127,28 +152,42 @@ impl RowsBuilder {
     }
 
     pub fn push_log(&mut self, log: &Log) {
-        self.start_row(log.time, &log.attributes, log.dropped_attributes, log.flags);
+        self.push_parsed_log(log, &Additions::default());
+    }
+
+    pub fn push_parsed_log(&mut self, log: &Log, additions: &Additions) {
+        let attributes = [&log.attributes, &additions.attributes];
+        self.start_row(log.time, attributes, log.dropped_attributes, log.flags);
+        let stated_level = Level::of(log.severity_number, &log.severity_text);
         self.push_value(Fixed::Body, &log.body);
         self.push_label(
             Fixed::Level,
-            Level::of(log.severity_number, &log.severity_text).map_or("", Level::name),
+            stated_level.or(additions.level).map_or("", Level::name),
         );
         self.push_label(Fixed::SeverityText, &log.severity_text);
         self.push_label(Fixed::EventName, &log.event_name);
         self.push_unless_zero(Fixed::SeverityNumber, log.severity_number.into());
         self.push_integer(Fixed::ObservedTime, log.observed_time);
-        self.push_id(
-            Fixed::TraceId,
-            log.trace_id.as_ref().map_or(&[], |id| &id.0),
+        let (trace_id, span_id) = (
+            log.trace_id.or(additions.trace_id),
+            log.span_id.or(additions.span_id),
         );
-        self.push_id(Fixed::SpanId, log.span_id.as_ref().map_or(&[], |id| &id.0));
-        self.end_row();
+        self.push_id(Fixed::TraceId, trace_id.as_ref().map_or(&[], |id| &id.0));
+        self.push_id(Fixed::SpanId, span_id.as_ref().map_or(&[], |id| &id.0));
+        let added_ids = [
+            (trace_id != log.trace_id).then_some(as_sent::TRACE_ID_ADDED),
+            (span_id != log.span_id).then_some(as_sent::SPAN_ID_ADDED),
+        ];
+        self.end_row(
+            stated_level.is_none() && additions.level.is_some(),
+            added_ids,
+        );
     }
 
     pub fn push_span(&mut self, span: &Span) {
         self.start_row(
             span.start,
-            &span.attributes,
+            [&span.attributes, &Vec::new()],
             span.dropped_attributes,
             span.flags,
         );
@@ -169,13 +208,13 @@ impl RowsBuilder {
             Fixed::ParentSpanId,
             span.parent_span_id.as_ref().map_or(&[], |id| &id.0),
         );
-        self.end_row();
+        self.end_row(false, [None; 2]);
     }
 
     fn start_row(
         &mut self,
         time: i64,
-        attributes: &Attributes,
+        [attributes, added]: [&Attributes; 2],
         dropped_attributes: u32,
         flags: u32,
     ) {
@@ -190,35 +229,64 @@ impl RowsBuilder {
             .push(self.origin_pairs.clone());
 
         self.signature.clear();
-        let pairs = self.store_attributes(AttributeMap::Attributes, attributes);
+        let pairs = self.store_attributes(AttributeMap::Attributes, attributes, added);
         self.table.attribute_maps[AttributeMap::Attributes as usize]
             .rows
             .push(pairs);
     }
 
-    fn end_row(&mut self) {
-        let types = self.shared.store(&mut self.table, &self.signature);
+    fn end_row(&mut self, is_level_added: bool, added_ids: [Option<char>; 2]) {
+        let is_changed = self.is_resource_changed || self.signature.differ();
+        if let Some(suffix) = &self.verbatim_suffix {
+            self.signature.stored.push_str(suffix);
+        } else if is_changed || is_level_added || added_ids != [None; 2] {
+            self.scratch.clear();
+            for signatures in [&self.signature, &self.resource_signature] {
+                self.scratch.push(as_sent::SEPARATOR);
+                if signatures.differ() {
+                    signatures.write_as_sent(&mut self.scratch);
+                }
+            }
+            self.scratch.push(as_sent::SEPARATOR);
+            self.scratch.extend(added_ids.into_iter().flatten());
+            self.signature.stored.push_str(&self.scratch);
+        }
+        let types = self.shared.store(&mut self.table, &self.signature.stored);
         self.push_cell(Fixed::Types, types);
         self.rows += 1;
     }
 
     /// Adds the types to the signature in the order of the keys, which is the one order that a
     /// reader can know.
-    fn store_attributes(
+    fn store_attributes<'a>(
         &mut self,
         attribute_map: AttributeMap,
-        attributes: &Attributes,
+        attributes: &[(Cow<'a, str>, Value<'a>)],
+        added: &[(Cow<'a, str>, Value<'a>)],
     ) -> Range<u32> {
         let start = self.table.attribute_map(attribute_map).pairs.len() as u32;
         let mut positions = std::mem::take(&mut self.positions);
         positions.clear();
-        // Backwards and with a stable sort, so that of equal keys the last is kept.
+        // Backwards and with a stable sort, so that of equal keys the last that was sent is kept.
         positions.extend((0..attributes.len()).rev());
-        positions.sort_by_key(|&position| &attributes[position].0);
-        positions.dedup_by_key(|position| &attributes[*position].0);
+        let is_scalar = |at: &usize| !matches!(added[*at].1, Value::Array(_) | Value::Map(_));
+        positions.extend(
+            (0..added.len())
+                .filter(is_scalar)
+                .map(|at| attributes.len() + at),
+        );
+        let pair =
+            |at: usize| (attributes.get(at)).unwrap_or_else(|| &added[at - attributes.len()]);
+        positions.sort_by_key(|&position| &pair(position).0);
+        positions.dedup_by_key(|position| &pair(*position).0);
         for &position in &positions {
-            let (key, value) = &attributes[position];
-            value.write_signature(&mut self.signature);
+            let (key, value) = pair(position);
+            let value = if position < attributes.len() {
+                self.sign(value)
+            } else {
+                self.signature.push_added(value);
+                Cow::Borrowed(value)
+            };
             let key = self.key_number(attribute_map, key);
             let value = self
                 .shared
@@ -245,8 +313,17 @@ impl RowsBuilder {
         number
     }
 
+    /// Adds the value's types to the signature, and returns it as it is stored.
+    fn sign<'v, 'a>(&mut self, value: &'v Value<'a>) -> Cow<'v, Value<'a>> {
+        if self.verbatim_suffix.is_none() {
+            return self.signature.push(value);
+        }
+        value.write_signature(&mut self.signature.stored);
+        Cow::Borrowed(value)
+    }
+
     fn push_value(&mut self, column: Fixed, value: &Value) {
-        value.write_signature(&mut self.signature);
+        let value = self.sign(value);
         let cell = if *value == Value::Empty {
             Cell::NULL
         } else {

@@ -82,6 +82,9 @@ impl Table {
             bytes.extend(value.map_or(u32::MAX, |it| it.len() as u32).to_le_bytes());
             bytes.extend(value.unwrap_or_default());
         }
+        if let Some(sent) = self.as_sent(row) {
+            return sent.table().write_row(0, likeness, bytes);
+        }
         let (signatures, delivery) = self.types(row);
         let counts = match likeness {
             Likeness::Content => false,

@@ -2,6 +2,7 @@
 //! a merge.
 
 mod arrival;
+mod as_sent;
 mod builder;
 mod details;
 mod likeness;
@@ -13,6 +14,7 @@ mod source;
 mod table;
 
 pub(crate) use arrival::{ArrivalKey, arrival_keys};
+pub use as_sent::{Additions, bytes_as_text};
 pub use builder::{RowsBuilder, SERVICE_BYTES_MAX};
 pub use likeness::Likeness;
 pub(crate) use order::{RowRef, SortKey, sorted};

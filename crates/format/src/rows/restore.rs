@@ -3,15 +3,20 @@
 use std::{borrow::Cow, sync::Arc};
 
 use stratum_model::{
-    Attributes, Log, Origin, Signal, Span, SpanId, SpanKind, SpanStatus, StoredSpan, TraceId, Value,
+    Attributes, Delivery, Log, Origin, Signal, Span, SpanId, SpanKind, SpanStatus, StoredSpan,
+    TraceId, Value,
 };
 
-use super::{Row, Table, details};
+use super::{
+    Row, Rows, RowsBuilder, Table,
+    as_sent::{self, Mark, Restorer},
+    details,
+};
 use crate::{AttributeMap, Fixed, column::HOST_KEY};
 
 /// A record that names itself.
 pub enum Named {
-    /// With only its times, uid, body and event's name.
+    /// With its uid as its only attribute.
     Log(Log<'static>),
     Span(Span<'static>),
 }
@@ -46,20 +51,11 @@ impl Table {
         Some(spans)
     }
 
-    /// What its id is made of, if this is a log with a `uid_key`: the other fields are left empty.
+    /// If this is a log with a `uid_key`. Its other attributes are no part of its id, and are left out.
     fn log_with_uid(&self, row: usize, uid_key: &str) -> Option<Log<'static>> {
-        let mut signature = self.text_at(Fixed::Types, row)?;
-        let mut attributes = self.attributes(AttributeMap::Attributes, row, &mut signature)?;
-        attributes.retain(|it| it.0 == uid_key);
-        let body = self.text_at(Fixed::Body, row).unwrap_or_default();
-        Some(Log {
-            time: self.time_at(row),
-            observed_time: self.integer(Fixed::ObservedTime, row),
-            body: Value::restore(body, &mut signature).filter(|_| !attributes.is_empty())?,
-            attributes,
-            event_name: self.owned(Fixed::EventName, row),
-            ..Log::default()
-        })
+        let mut log = self.log(row)?;
+        log.attributes.retain(|it| it.0 == uid_key);
+        (!log.attributes.is_empty()).then_some(log)
     }
 
     /// What makes it the same record as another, if it is [`Row::named`] and its uid is a text.
@@ -83,7 +79,7 @@ impl Table {
     /// A text with all that can hold a map: the attributes, the body or the events and links, and the origin. It
     /// begins as no signatures do.
     pub(super) fn values_with_sorted_keys(&self, row: usize) -> Option<String> {
-        let mut signature = self.text_at(Fixed::Types, row)?;
+        let mut signature = self.restorer(row)?;
         let attributes = self.attributes(AttributeMap::Attributes, row, &mut signature)?;
         let mut origin = self.origin(row)?;
         let mut values = vec![
@@ -93,7 +89,7 @@ impl Table {
         let columns = [Fixed::Body, Fixed::Events, Fixed::Links].into_iter();
         for column in columns.filter(|it| Fixed::of(self.signal).contains(it)) {
             let text = self.text_at(column, row).unwrap_or_default();
-            values.push(Value::restore(text, &mut signature)?);
+            values.push(signature.next(text)?);
         }
         values.push(Value::Map(std::mem::take(&mut origin.scope_attributes)));
         let mut values = Value::Array(values);
@@ -104,26 +100,74 @@ impl Table {
         Some(text)
     }
 
+    fn mark(&self, row: usize) -> Option<Mark<'_>> {
+        Mark::of(self.text_at(Fixed::Types, row)?)
+    }
+
+    fn restorer(&self, row: usize) -> Option<Restorer<'_>> {
+        Some(Restorer {
+            stored: self.text_at(Fixed::Types, row)?,
+            sent: self.mark(row).unwrap_or_default().signatures,
+        })
+    }
+
+    /// The row that its record would have with nothing added, unless it is that already.
+    pub(super) fn as_sent(&self, row: usize) -> Option<Rows> {
+        let types = self.mark(row).and(self.text_at(Fixed::Types, row))?;
+        let delivery = types
+            .find(Delivery::SEPARATOR)
+            .map_or("", |at| &types[at..]);
+        let mut builder = RowsBuilder::verbatim(self.signal, delivery);
+        builder.set_origin(&self.origin(row)?);
+        match self.signal {
+            Signal::Logs => builder.push_log(&self.log(row)?),
+            Signal::Spans => builder.push_span(&self.span(row)?),
+        }
+        Some(builder.finish())
+    }
+
+    fn log(&self, row: usize) -> Option<Log<'static>> {
+        let mut signature = self.restorer(row)?;
+        let attributes = self.attributes(AttributeMap::Attributes, row, &mut signature)?;
+        let mark = self.mark(row).unwrap_or_default();
+        let id = |column, letter| match mark.added_ids.contains(letter) {
+            true => [0; 16],
+            false => self.id(column, row).to_le_bytes(),
+        };
+        let number = |column| self.integer(column, row).unwrap_or(0);
+        Some(Log {
+            time: self.time_at(row),
+            observed_time: self.integer(Fixed::ObservedTime, row),
+            severity_number: number(Fixed::SeverityNumber) as i32,
+            severity_text: self.owned(Fixed::SeverityText, row),
+            body: signature.next(self.text_at(Fixed::Body, row).unwrap_or_default())?,
+            attributes,
+            dropped_attributes: number(Fixed::DroppedAttributes) as u32,
+            flags: number(Fixed::Flags) as u32,
+            trace_id: TraceId::from_bytes(&id(Fixed::TraceId, as_sent::TRACE_ID_ADDED)),
+            span_id: SpanId::from_bytes(&id(Fixed::SpanId, as_sent::SPAN_ID_ADDED)[..8]),
+            event_name: self.owned(Fixed::EventName, row),
+        })
+    }
+
     fn origin(&self, row: usize) -> Option<Origin<'static>> {
-        let mut written = self.text_at(Fixed::Origin, row)?;
+        let mut written = Restorer {
+            stored: self.text_at(Fixed::Origin, row)?,
+            sent: self.mark(row).unwrap_or_default().resource,
+        };
         let resource = self.attributes(AttributeMap::Resource, row, &mut written)?;
         Some(Origin {
             resource,
             scope_name: self.owned(Fixed::ScopeName, row),
             scope_version: self.owned(Fixed::ScopeVersion, row),
-            ..details::read_origin(written)?
+            ..details::read_origin(written.stored)?
         })
     }
 
     fn span(&self, row: usize) -> Option<Span<'static>> {
-        let mut signature = self.text_at(Fixed::Types, row)?;
+        let mut signature = self.restorer(row)?;
         let attributes = self.attributes(AttributeMap::Attributes, row, &mut signature)?;
-        let mut value = |column| {
-            Value::restore(
-                self.text_at(column, row).unwrap_or_default(),
-                &mut signature,
-            )
-        };
+        let mut value = |column| signature.next(self.text_at(column, row).unwrap_or_default());
         let (events, links) = (value(Fixed::Events)?, value(Fixed::Links)?);
         let id = |column| self.id(column, row).to_le_bytes();
         let count = |column| self.integer(column, row).unwrap_or(0) as u32;
@@ -152,15 +196,14 @@ impl Table {
         &self,
         attribute_map: AttributeMap,
         row: usize,
-        signature: &mut &str,
+        signature: &mut Restorer,
     ) -> Option<Attributes<'static>> {
-        let restore = |(key, text): (&str, &str)| {
-            Some((key.to_owned().into(), Value::restore(text, signature)?))
-        };
-        self.sorted_pairs(attribute_map, row)
-            .into_iter()
-            .map(restore)
-            .collect()
+        let mut attributes = Vec::new();
+        for (key, text) in self.sorted_pairs(attribute_map, row) {
+            let (was_added, value) = (signature.next_was_added(), signature.next(text)?);
+            attributes.extend((!was_added).then(|| (key.to_owned().into(), value)));
+        }
+        Some(attributes)
     }
 
     /// A row's whole attribute map, in the order of its keys.
