@@ -30,6 +30,7 @@ use stratum_patterns::{LINE_BREAK, PatternList};
 
 pub use self::{
     duration::as_duration,
+    logfmt::fields as logfmt_fields,
     members::{EVERY_KEY, Member, for_each_leaf, members_of_line, members_of_value},
     number::{EXACT_FLOAT_MAX, Number, as_number},
     regexes::{CompiledRegex, RegexBudget, RegexError, RegexUse, UNINTERRUPTED_STEPS_MAX},

@@ -20,7 +20,7 @@ fn plain_field<'t>(text: &'t str, key: &str) -> Option<Cow<'t, str>> {
     let mut in_url = None;
     let own = pairs(text).find_map(|(before, value)| {
         match before.strip_suffix(key)?.chars().next_back() {
-            Some(last) if last.is_alphanumeric() || "_.-/@".contains(last) => None,
+            Some(last) if is_in_key(last) => None,
             Some('?' | '&') => {
                 in_url.get_or_insert(value);
                 None
@@ -28,8 +28,23 @@ fn plain_field<'t>(text: &'t str, key: &str) -> Option<Cow<'t, str>> {
             _ => Some(value),
         }
     });
-    let value = own.or(in_url)?;
-    Some(match value.starts_with('"') {
+    own.or(in_url).map(value_of)
+}
+
+/// Each key with its value, but for the parameters of URLs. The `text` must have no colours.
+pub fn fields(text: &str) -> impl Iterator<Item = (&str, Cow<'_, str>)> {
+    pairs(text).filter_map(|(before, value)| {
+        let (before, key) = before.split_at(before.trim_end_matches(is_in_key).len());
+        (!key.is_empty() && !before.ends_with(['?', '&'])).then(|| (key, value_of(value)))
+    })
+}
+
+fn is_in_key(character: char) -> bool {
+    character.is_alphanumeric() || "_.-/@".contains(character)
+}
+
+fn value_of(value: &str) -> Cow<'_, str> {
+    match value.starts_with('"') {
         // With an unknown escape, as in `"C:\temp\logs"`, its writer escapes nothing.
         true => {
             let as_written = value[1..].strip_suffix('"').unwrap_or(&value[1..]);
@@ -37,7 +52,7 @@ fn plain_field<'t>(text: &'t str, key: &str) -> Option<Cow<'t, str>> {
             unquoted.map_or(as_written.into(), Cow::Owned)
         }
         false => value.trim_end_matches(',').into(),
-    })
+    }
 }
 
 /// As `C:\temp` does. A writer that escapes would have doubled that backslash.

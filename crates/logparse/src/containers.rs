@@ -76,6 +76,12 @@ impl<'l> Part<'l> {
     }
 }
 
+/// The stream and what the program wrote, if `line` is CRI's.
+pub fn within_cri(line: &str) -> Option<(&'static str, &str)> {
+    let part = Part::of_cri(line.as_bytes())?;
+    Some((STREAMS[part.stream], &line[part.before.len()..]))
+}
+
 /// The parts so far of one line.
 struct Unfinished<T> {
     /// The first part's `before`, and all the text.

@@ -122,7 +122,7 @@ impl<'t> Fields<'t> {
     fn pair(&mut self, text: &'t str) -> Option<Field<'t>> {
         let rest = after_key(text);
         let key = &text[..text.len() - rest.len()];
-        if TIME_KEYS.iter().any(|it| it.eq_ignore_ascii_case(key))
+        if is_time_key(key)
             && let Some(value) = rest.strip_prefix(": ").or(rest.strip_prefix(['=', ':']))
             && let Some(time) = self.time(value.trim_start_matches(['"', '\'', '[']))
         {
@@ -201,6 +201,10 @@ impl<'t> Iterator for Fields<'t> {
             .or_else(|| self.adorned_time(text))
             .or_else(|| self.token(text))
     }
+}
+
+pub fn is_time_key(key: &str) -> bool {
+    TIME_KEYS.iter().any(|it| it.eq_ignore_ascii_case(key))
 }
 
 fn after_key(text: &str) -> &str {

@@ -17,7 +17,7 @@ const REPEATED_BYTES_MAX: usize = LINE_BYTES_MAX;
 const JOURNALD_KEYS: [&str; 2] = ["__CURSOR", "__REALTIME_TIMESTAMP"];
 
 /// A list, an object, and a number that would not be shown as it was written, are their JSON text.
-fn scalar(json: &str) -> Value {
+pub fn scalar(json: &str) -> Value {
     let parsed = (!json.starts_with(['[', '{'])).then(|| serde_json::from_str(json).ok());
     match parsed.flatten() {
         Some(Value::Number(number)) if number.to_string() != json => json.into(),

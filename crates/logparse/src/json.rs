@@ -6,7 +6,7 @@
 //!
 //! Invariant: a member leaves the attributes only if the row says exactly what it did.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::HashSet};
 
 use serde_json::Value;
 use stratum_model::{Level, Nanos, SECOND, SpanId, TraceId};
@@ -36,7 +36,7 @@ type Logger = &'static [(&'static str, Role)];
 
 /// Each with its members in the order in which it writes them. The first wins a tie.
 #[rustfmt::skip]
-const LOGGERS: [Logger; 24] = [
+const LOGGERS: [Logger; 26] = [
     // zap, slog, zerolog and logrus
     &[("level", LEVEL), ("ts", Time), ("caller", Sign), ("msg", Message)],
     &[("time", Time), ("level", LEVEL), ("msg", Message)],
@@ -68,6 +68,9 @@ const LOGGERS: [Logger; 24] = [
     &[("L", LEVEL), ("T", Time), ("C", Sign), ("M", Message)],
     &[("record.level.name", LEVEL), ("record.message", Message), ("record.time.timestamp", Time)],
     &[("start_time", Time), ("response_flags", Sign), ("upstream_host", Sign)],
+    // The Collector's exporter for Elasticsearch, and rsyslog's
+    &[("@timestamp", Time), ("severity_text", LEVEL), ("resource.attributes.host.name", Host), ("body.text", Message)],
+    &[("message", Message), ("fromhost", Host), ("priority", LEVEL), ("timereported", Time)],
 ];
 
 // The usual names, with those first that a program is least likely to use for something else.
@@ -85,9 +88,9 @@ const LEVELS: &str = "level severity log.level levelname level_name lvl severity
     Level LogLevel log_level loglevel";
 const MESSAGES: &str = "message msg body log event @m @message RenderedMessage Message";
 const HOSTS: &str = "host.name hostname host";
-const SERVICES: &str = "service.name service service_name";
-const TRACES: &str = "trace_id traceId traceID trace.id";
-const SPANS: &str = "span_id spanId spanID span.id";
+const SERVICES: &str = "service.name service service_name resource.attributes.service.name";
+pub const TRACES: &str = "trace_id traceId traceID trace.id";
+pub const SPANS: &str = "span_id spanId spanID span.id";
 
 /// What a line has beside its time and its level.
 #[derive(Debug, Default, PartialEq)]
@@ -103,6 +106,48 @@ pub struct Content {
     pub attributes: Vec<(String, Value)>,
     /// The place among those of the time's member, if it says no more than this.
     pub(crate) exact_time: Option<(usize, Nanos)>,
+    /// The message is a program's line, as Docker's `log` is.
+    pub(crate) wraps_a_line: bool,
+}
+
+impl Content {
+    /// Leaves out the member that states the time, if it says no more than the row's `time`.
+    pub fn settle_time(&mut self, time: Option<Nanos>) {
+        if let Some((place, stated)) = self.exact_time.take()
+            && Some(stated) == time
+        {
+            self.attributes.remove(place);
+        }
+    }
+
+    pub(crate) fn settle_level(&mut self, level: Option<Level>) {
+        if self.level_text.is_none() {
+            self.level_text = level.map(|it| it.name().to_owned());
+        }
+    }
+
+    /// Without the line break that a container's runtime leaves in it.
+    pub(crate) fn take_message(&mut self) -> Option<String> {
+        let mut message = self.message.take()?;
+        message.truncate(message.trim_end_matches(['\r', '\n']).len());
+        Some(message)
+    }
+
+    /// Adds what it lacks from a line within its own text. That line's message is in the text already.
+    pub(crate) fn add(&mut self, inner: Content) {
+        self.service = self.service.take().or(inner.service);
+        self.host = self.host.take().or(inner.host);
+        self.trace_id = self.trace_id.or(inner.trace_id);
+        self.span_id = self.span_id.or(inner.span_id);
+        let own: HashSet<_> = self.attributes.iter().map(|it| &it.0).collect();
+        let new = Vec::from_iter(
+            inner
+                .attributes
+                .into_iter()
+                .filter(|it| !own.contains(&it.0)),
+        );
+        self.attributes.extend(new);
+    }
 }
 
 /// Reads the lines of one file.
@@ -115,31 +160,18 @@ pub struct Objects {
 impl Objects {
     /// `None` unless the line begins an object. One that does not end it is kept as text.
     pub fn read(&mut self, line: &str, calendar: Calendar) -> Option<(Offer, Content)> {
-        self.read_object(line, calendar, false)
+        self.read_whole(line, calendar).or_else(|| {
+            let (offer, _) = self.read_members(Flat::of_start(line)?, calendar);
+            Some((offer, Content::default()))
+        })
     }
 
-    fn read_object(
-        &mut self,
-        line: &str,
-        calendar: Calendar,
-        is_wrapped: bool,
-    ) -> Option<(Offer, Content)> {
-        match Flat::of(line) {
-            Some(flat) => Some(self.read_members(flat, calendar, is_wrapped)),
-            None => Some((
-                self.read_members(Flat::of_start(line)?, calendar, is_wrapped)
-                    .0,
-                Content::default(),
-            )),
-        }
+    /// `None` unless the line is an object.
+    pub fn read_whole(&mut self, line: &str, calendar: Calendar) -> Option<(Offer, Content)> {
+        Some(self.read_members(Flat::of(line)?, calendar))
     }
 
-    fn read_members(
-        &mut self,
-        flat: Flat,
-        calendar: Calendar,
-        is_wrapped: bool,
-    ) -> (Offer, Content) {
+    fn read_members(&mut self, flat: Flat, calendar: Calendar) -> (Offer, Content) {
         let logger = self.logger_of(&flat, calendar);
         let names = |role, usual: &'static str| {
             let own = logger.iter().filter(move |it| it.1 == role).map(|it| it.0);
@@ -186,16 +218,8 @@ impl Objects {
             place: u8::from(needs != Needs::Nothing),
             needs,
         });
-        // A container's runtime wraps a line, which has a level of its own.
-        if let (None, Some((place, text))) = (level, &message)
-            && flat.0[*place].0 == "log"
-            && !is_wrapped
-        {
-            let object = self.read_object(text, calendar, true);
-            let wrapped = object.map_or_else(|| header::read(text, calendar), |it| it.0);
-            (offer.levels, offer.prefers_second_level) =
-                (wrapped.levels, wrapped.prefers_second_level);
-        }
+        let wraps_a_line =
+            level.is_none() && message.as_ref().is_some_and(|it| flat.0[it.0].0 == "log");
 
         let level_text = level.and_then(|(place, level)| {
             let text = flat.0[place].1.as_str()?;
@@ -229,6 +253,7 @@ impl Objects {
             level_text: level_text.map(|it| it.1),
             attributes: Flat(others.map(|it| it.1).collect()).with_distinct_keys(),
             exact_time,
+            wraps_a_line,
         };
         (offer, content)
     }

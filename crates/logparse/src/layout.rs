@@ -70,6 +70,13 @@ pub struct Offer {
 }
 
 impl Offer {
+    /// The level that needs no other line to be believed.
+    pub fn certain_level(&self) -> Option<Level> {
+        let [first, second] = (self.levels).map(|it| it.filter(|it| it.needs == Needs::Nothing));
+        let second_first = second.filter(|_| self.prefers_second_level);
+        Some(second_first.or(first).or(second)?.level)
+    }
+
     /// Of a further piece of a long line.
     pub fn of_continuation() -> Self {
         Self {

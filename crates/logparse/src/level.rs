@@ -147,7 +147,7 @@ fn before_key(text: &str) -> Option<&str> {
     is_key(&text[before.len()..]).then_some(before)
 }
 
-fn is_key(key: &str) -> bool {
+pub fn is_key(key: &str) -> bool {
     KEYS.iter().any(|it| it.eq_ignore_ascii_case(key))
 }
 

@@ -3,9 +3,11 @@
 //! A [`Parser`] takes the lines of one source, and gives [`Record`]s:
 //!
 //! 1. `containers` joins the lines that Docker or CRI cut.
-//! 2. `header` and `json` say what one line offers. Text is first cut into whole `fields`.
+//! 2. `line` says what one line offers, by its `json`, or by its `header` and its `pairs`.
 //! 3. `layout` chooses among the offers of some hundred lines, by what the source has shown.
 //! 4. `order` makes the times of the lines distinct.
+//!
+//! A [`Message`] is a text that comes alone, so it has only step 2.
 //!
 //! Nothing here does I/O, or knows how a record is identified or sent.
 
@@ -16,8 +18,10 @@ mod header;
 mod json;
 mod layout;
 mod level;
+mod line;
 pub mod members;
 mod order;
+mod pairs;
 mod parser;
 mod repair;
 mod stamp;
@@ -31,9 +35,12 @@ use stratum_model::Nanos;
 
 use self::json::Objects;
 pub use self::{
+    flat::scalar as json_scalar,
     json::Content,
     layout::Sequel,
-    parser::{Parser, Record},
+    line::{Message, value_of},
+    members::Members,
+    parser::{Parser, Record, pieces},
     stamp::Calendar,
     text::is_control,
     time_zone::TimeZone,

@@ -9,11 +9,11 @@ use chrono::{DateTime, Utc};
 use stratum_model::Nanos;
 
 use crate::{
-    Calendar, RECORD_BYTES_MAX,
+    Calendar, LINE_BYTES_MAX, RECORD_BYTES_MAX,
     containers::Joiner,
-    header,
-    json::{Content, Objects},
+    json::Content,
     layout::{Layouts, Offer, Sequel},
+    line::LineReader,
     order::Order,
     text,
 };
@@ -40,7 +40,7 @@ pub struct Parser<T> {
     /// The clock by which the node judges the age of a log, as near as this machine has it.
     pub now: fn() -> DateTime<Utc>,
     joiner: Joiner<T>,
-    objects: Objects,
+    reader: LineReader,
     layouts: Layouts,
     order: Order,
     /// The last piece did not end its line.
@@ -59,7 +59,7 @@ impl<T> Parser<T> {
             calendar,
             now: Utc::now,
             joiner: Joiner::default(),
-            objects: Objects::default(),
+            reader: LineReader::default(),
             layouts: Layouts::new(age_max, calendar.written),
             order: Order::default(),
             is_within_line: false,
@@ -96,7 +96,7 @@ impl<T> Parser<T> {
         self.layouts.last_local_time
     }
 
-    /// Adds a line with its line break, or a piece of a long one, of up to [`crate::LINE_BYTES_MAX`].
+    /// Adds a line with its line break, or a piece of a long one, of up to [`LINE_BYTES_MAX`].
     /// A blank line makes no record. The parts of a cut line make one, with the last one's tag.
     pub fn push(&mut self, piece: &[u8], tag: T) {
         // The hole that `copytruncate` or a crash leaves is no part of a line.
@@ -134,21 +134,14 @@ impl<T> Parser<T> {
             return;
         }
         let text = text::of_bytes(line);
-        // Neither a byte order mark nor a return to the margin is part of a header.
-        let start = text.trim_start_matches(['\u{feff}', '\r']);
         let (offer, mut content) = match goes_on {
             true => (Offer::of_continuation(), Content::default()),
-            false => (self.objects.read(start, self.calendar))
-                .unwrap_or_else(|| (header::read(start, self.calendar), Content::default())),
+            false => self.reader.read(&text, self.calendar),
         };
         if bytes_of(content.message.as_ref().unwrap_or(&text), &content) > RECORD_BYTES_MAX {
             content = Content::default();
         }
-        let body = content.message.take().map_or(text, |mut message| {
-            // A container's runtime leaves the line break in the message.
-            message.truncate(message.trim_end_matches(['\r', '\n']).len());
-            message
-        });
+        let body = content.take_message().unwrap_or(text);
         self.waiting_bytes += bytes_of(&body, &content);
         self.offers.push(offer);
         self.records.push(Record {
@@ -176,14 +169,8 @@ impl<T> Parser<T> {
             let (content, bytes) = (&mut record.content, &mut self.waiting_bytes);
             *bytes -= bytes_of(&record.body, content);
             record.time = reading.time.map(|it| self.order.next(it));
-            if let Some((place, time)) = content.exact_time.take()
-                && Some(time) == record.time
-            {
-                content.attributes.remove(place);
-            }
-            if content.level_text.is_none() {
-                content.level_text = reading.level.map(|it| it.name().to_owned());
-            }
+            content.settle_time(record.time);
+            content.settle_level(reading.level);
             self.settled_bytes += bytes_of(&record.body, content);
         }
     }
@@ -195,4 +182,17 @@ fn bytes_of(body: &str, content: &Content) -> usize {
         .map(|(key, value)| ATTRIBUTE_BYTES + key.len() + value.as_str().map_or(0, str::len));
     let names = content.service.iter().chain(&content.host).map(String::len);
     ATTRIBUTE_BYTES + body.len() + attributes.chain(names).sum::<usize>()
+}
+
+/// The lines of a whole text as [`Parser::push`] takes them.
+pub fn pieces(mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let most = &text[..text.len().min(LINE_BYTES_MAX)];
+        let length = match memchr::memchr(b'\n', most) {
+            Some(at) => at + 1,
+            None if most.len() == text.len() => most.len(),
+            None => most.len() - most.utf8_chunks().last().map_or(0, |it| it.invalid().len()),
+        };
+        text.split_off(..length).filter(|it| !it.is_empty())
+    })
 }

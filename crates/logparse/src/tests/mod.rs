@@ -1,6 +1,7 @@
 //! What the parser makes of lines. `layouts.txt` has a line of each common logger and server.
 
 mod doubts;
+mod fields;
 mod mixtures;
 mod objects;
 mod zones;

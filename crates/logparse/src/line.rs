@@ -1,0 +1,139 @@
+//! What one line says by itself, in whichever format.
+
+use serde_json::Value;
+use stratum_model::{Level, Nanos};
+
+use crate::{
+    Calendar, LINE_BYTES_MAX, Record, containers, header,
+    json::{Content, Objects},
+    layout::Offer,
+    pairs,
+};
+
+/// Reads the lines of one source.
+#[derive(Default)]
+pub(crate) struct LineReader {
+    objects: Objects,
+}
+
+impl LineReader {
+    pub fn read(&mut self, line: &str, calendar: Calendar) -> (Offer, Content) {
+        // Neither a byte order mark nor a return to the margin is part of a header.
+        let line = line.trim_start_matches(['\u{feff}', '\r']);
+        if let Some((mut offer, mut content)) = self.objects.read(line, calendar) {
+            if content.wraps_a_line
+                && let Some(wrapped) = content.message.take()
+            {
+                self.read_wrapped(&wrapped, &mut offer, &mut content, calendar);
+                content.message = Some(wrapped);
+            }
+            return (offer, content);
+        }
+        let mut offer = header::read(line, calendar);
+        let Some((stream, wrapped)) = containers::within_cri(line) else {
+            return (offer, pairs::read(line, calendar));
+        };
+        let mut content = Content {
+            attributes: vec![("stream".into(), stream.into())],
+            ..Content::default()
+        };
+        self.read_wrapped(wrapped, &mut offer, &mut content, calendar);
+        (offer, content)
+    }
+
+    /// A container's runtime states the time, and the program's `line` all else.
+    fn read_wrapped(
+        &mut self,
+        line: &str,
+        offer: &mut Offer,
+        content: &mut Content,
+        calendar: Calendar,
+    ) {
+        let object = self.objects.read(line, calendar);
+        let is_object = object.is_some();
+        let (inner_offer, inner) =
+            object.unwrap_or_else(|| (header::read(line, calendar), pairs::read(line, calendar)));
+        if offer.levels[0].is_none() || (is_object && !content.wraps_a_line) {
+            offer.levels = inner_offer.levels;
+            offer.prefers_second_level = inner_offer.prefers_second_level;
+        }
+        content.add(inner);
+    }
+}
+
+/// What a text says that has no neighbours to settle a doubt, as the body of an OTLP log.
+#[derive(Debug, Default)]
+pub struct Message {
+    pub time: Option<Nanos>,
+    pub level: Option<Level>,
+    pub content: Content,
+}
+
+impl Message {
+    /// Only what is beyond doubt counts. Of a text over [`LINE_BYTES_MAX`], only the header is read.
+    pub fn read(text: &str, calendar: Calendar) -> Self {
+        let start = &text[..text.floor_char_boundary(LINE_BYTES_MAX)];
+        let (offer, content) = LineReader::default().read(start, calendar);
+        Self::of((
+            offer,
+            if start == text {
+                content
+            } else {
+                Content::default()
+            },
+        ))
+    }
+
+    /// A shipper's JSON object, whose message is a line that may state what the object does not. `None` if
+    /// it is no object.
+    pub fn read_document(json: &str, calendar: Calendar) -> Option<Self> {
+        let mut document = Self::of(Objects::default().read_whole(json, calendar)?);
+        if let Some(text) = &document.content.message
+            && (document.level.is_none() || document.time.is_none())
+        {
+            let line = Self::read(text, calendar);
+            document.time = document.time.or(line.time);
+            if document.level.is_none() {
+                document.level = line.level;
+                document.content.add(line.content);
+            }
+        }
+        Some(document)
+    }
+
+    /// The record of the `text` that was read. A `time` that its sender states outranks its own.
+    pub fn into_record(mut self, text: &str, time: Option<Nanos>) -> Record<()> {
+        let time = time.or(self.time);
+        self.content.settle_time(time);
+        self.content.settle_level(self.level);
+        Record {
+            time,
+            body: self
+                .content
+                .take_message()
+                .unwrap_or_else(|| text.to_owned()),
+            content: self.content,
+            tag: (),
+        }
+    }
+
+    fn of((offer, content): (Offer, Content)) -> Self {
+        Self {
+            time: offer.time.filter(|it| !it.is_guess).map(|it| it.time),
+            level: offer.certain_level(),
+            content,
+        }
+    }
+}
+
+/// A field's value, which is a scalar, as an attribute's.
+pub fn value_of(field: Value) -> stratum_model::Value<'static> {
+    use stratum_model::Value::{Bool, Double, Int, Text};
+    match field {
+        Value::String(text) => Text(text.into()),
+        Value::Bool(truth) => Bool(truth),
+        _ if let Some(integer) = field.as_i64() => Int(integer),
+        _ if let Some(float) = field.as_f64().filter(|_| field.is_f64()) => Double(float),
+        other => Text(other.to_string().into()),
+    }
+}
