@@ -70,7 +70,7 @@ linters: toolchain
 		|| $(call missing,rustfmt and clippy for this Rust toolchain)
 
 # Other people's programs, which the end-to-end tests use as clients and references.
-tools: go .venv/installed $(NODE_SDK) .tools/collector .tools/jaeger .tools/telemetrygen .tools/promtool
+tools: go .venv/installed $(NODE_SDK) .tools/collector .tools/jaeger .tools/telemetrygen .tools/promtool .tools/rsyslog
 
 # Unpacked rather than installed, since installing Debian's package starts a server.
 .tools/promtool:
@@ -79,6 +79,12 @@ tools: go .venv/installed $(NODE_SDK) .tools/collector .tools/jaeger .tools/tele
 		|| (cd .tools/prometheus && apt-get download -qq prometheus && dpkg -x *.deb . && mv usr/bin/promtool ..) \
 		|| $(call missing,promtool from Prometheus. On Debian: apt-get update and try again)
 	@rm -rf .tools/prometheus
+
+.tools/rsyslog:
+	@mkdir -p $@.new && cd $@.new && apt-get download -qq rsyslog rsyslog-elasticsearch libestr0 libfastjson4 \
+		&& for package in *.deb; do dpkg -x $$package . && rm $$package; done \
+		|| $(call missing,Debian's packages of rsyslog. Run apt-get update and try again)
+	@mv $@.new $@
 
 go:
 	@go version 2>/dev/null | awk '{ print "$(basename $(GO_VERSION))"; print substr($$3, 3) } END { if (!NR) print "1\n0" }' \

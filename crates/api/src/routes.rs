@@ -24,7 +24,7 @@ use crate::{
     access::{Grant, guard, policy},
     admin, body_budget,
     failure::Failure,
-    flight, forwarding, jaeger,
+    flight, forwarding, inputs, jaeger,
     openapi::{DescribedRouter, Routes},
     otlp, outcome, progressive, search, sql,
 };
@@ -56,6 +56,7 @@ pub(crate) fn declared() -> Routes {
     let folders = [
         search::routes,
         otlp::routes,
+        inputs::routes,
         sql::routes,
         flight::routes,
         jaeger::routes,

@@ -114,7 +114,7 @@ pub struct Reply {
 }
 
 impl Reply {
-    fn json(&self) -> Json {
+    pub fn json(&self) -> Json {
         serde_json::from_slice(&self.body).unwrap()
     }
 }
@@ -153,7 +153,7 @@ async fn exchange(node: &Node, request: Request<Body>) -> Reply {
     }
 }
 
-async fn rows(node: &Node, sql: &str) -> Json {
+pub async fn rows(node: &Node, sql: &str) -> Json {
     send(
         node,
         "POST /api/v1/sql",

@@ -255,6 +255,7 @@ impl Client {
             .request(Method::POST, path, 4 * TIMEOUT_DEFAULT)
             .header("content-type", "application/x-protobuf")
             .header("content-encoding", "zstd")
+            .header("stratum-parse", "off")
             .header("idempotency-key", key.unwrap_or_default());
         self.start(request.body(compressed)).await
     }

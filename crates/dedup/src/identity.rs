@@ -169,6 +169,7 @@ pub struct IdentityBuilder {
     block_hashes: Vec<u128>,
     newest: Option<Nanos>,
     has_block_with_identity: bool,
+    requires_certainty: bool,
     block: Block,
     identity: Identity,
 }
@@ -272,6 +273,7 @@ impl IdentityBuilder {
             block_hashes: Vec::new(),
             newest: None,
             has_block_with_identity: false,
+            requires_certainty: false,
             block: Block::default(),
             identity: Identity {
                 request: None,
@@ -289,6 +291,11 @@ impl IdentityBuilder {
                 accepted: Nanos::MIN..=Nanos::MAX,
             },
         }
+    }
+
+    /// From now on a block has an identity only if a match would be certain, and its pieces have none.
+    pub fn require_certainty(&mut self) {
+        self.requires_certainty = true;
     }
 
     /// Must come before a record whose scope is not that of the last one.
@@ -436,7 +443,10 @@ impl IdentityBuilder {
         if !all_name_themselves && shows_ticks(&block.rows) {
             (block.rows.iter_mut()).for_each(|row| row.is_on_a_tick = true);
         }
-        let halves = pairs::halves(&mut self.hasher, block, block_has_identity);
+        let block_has_identity =
+            block_has_identity && (!self.requires_certainty || is_certain(&block.rows));
+        let has_pairs = block_has_identity && !self.requires_certainty;
+        let halves = pairs::halves(&mut self.hasher, block, has_pairs);
         self.block_hashes.push(hash);
         self.newest = self.newest.max(newest);
         self.has_block_with_identity |= block_has_identity;

@@ -32,7 +32,10 @@ mod stored_rows;
 pub use file_ids::{FileIds, HeldRows, LatestStamps};
 pub use holds::{HOLD_LIFETIME_MAX, Holds};
 pub use id::{Id, IdKind};
-pub use identity::{Identity, IdentityBuilder, Part, Shape, TooManyIds, line::strip_line};
+pub use identity::{
+    Identity, IdentityBuilder, Part, Shape, TooManyIds,
+    line::{named_line, strip_line},
+};
 pub use index::{
     Archiver, IdExport, IdIndex, IdObject, Lookup, Manifest, NextPack, Now, Pack, SegmentName,
     SegmentStore, Unavailable, Update,

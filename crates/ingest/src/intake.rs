@@ -3,7 +3,7 @@
 
 use stratum_catalog::Clock;
 use stratum_dedup::{Identity, IdentityBuilder, RowIds, TooManyIds};
-use stratum_format::{Likeness, Rows, RowsBuilder};
+use stratum_format::{Additions, Likeness, Rows, RowsBuilder};
 use stratum_model::{Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span, TimeRange};
 
 use crate::{Reservation, WriteError, cpu_limit::CpuLimit};
@@ -40,6 +40,17 @@ pub struct Intake {
     part_bytes: usize,
     buffer_bytes: usize,
     row_bytes_charged: usize,
+}
+
+/// Whether a record is stored, or why it is not.
+pub type Verdict = Result<(), Rejection>;
+
+/// What identifies a log whose row a parser has made.
+pub enum Sent<'a> {
+    /// This alone, as for a line of a file.
+    Named(String),
+    /// What its sender stated. If that has a time, the row must have the same.
+    Unnamed(Log<'a>),
 }
 
 /// A decoded request.
@@ -117,18 +128,64 @@ impl Intake {
         self.identity.change_scope();
     }
 
+    /// For a sender that cannot be told of a rejection: no record is taken for a retry unless that is certain.
+    pub fn keep_what_is_in_doubt(&mut self) {
+        self.identity.require_certainty();
+    }
+
+    /// Must come before a rewritten log whose row has another resource than the last.
+    pub fn change_resource_of_rows(&mut self) {
+        (self.builder_has_resource, self.builder_has_scope) = (false, false);
+    }
+
     /// A `time` of 0, which says that the log states none, is replaced with its observed time, or
     /// else with the time of arrival. Such logs go a nanosecond apart, which keeps their order.
     pub fn push_log(&mut self, origin: &Origin, log: &mut Log) -> Result<(), WriteError> {
+        self.push_parsed_log(origin, log, &Additions::default())
+    }
+
+    /// As [`Self::push_log`]. The `additions` go into its row, and are no part of its identity.
+    pub fn push_parsed_log(
+        &mut self,
+        origin: &Origin,
+        log: &mut Log,
+        additions: &Additions,
+    ) -> Result<(), WriteError> {
+        let (time, verdict) = self.begin_log(log)?;
+        self.identity.add_log(origin, log, time, verdict);
+        stratum_dedup::strip_line(log);
+        log.time = time;
+        self.push(origin, verdict, |builder| {
+            builder.push_parsed_log(log, additions)
+        })
+    }
+
+    /// Stores `row`, under the identity of what was `sent` from that source. The row cannot give that back, so its
+    /// retries are known only by their ids.
+    pub fn push_rewritten_log(
+        &mut self,
+        (source, sent): (&Origin, Sent),
+        origin: &Origin,
+        mut row: Log,
+    ) -> Result<Verdict, WriteError> {
+        let (time, verdict) = self.begin_log(&row)?;
+        let sent = match sent {
+            Sent::Named(name) => stratum_dedup::named_line(name, row.time),
+            Sent::Unnamed(log) => log,
+        };
+        self.identity.add_log(source, &sent, time, verdict);
+        row.time = time;
+        self.push(origin, verdict, |builder| builder.push_log(&row))?;
+        Ok(verdict)
+    }
+
+    /// Returns the time of its row.
+    fn begin_log(&mut self, log: &Log) -> Result<(Nanos, Verdict), WriteError> {
         self.give_ids_to_ended_block()?;
         let stated = stated(log.time).or(log.observed_time.and_then(stated));
         let time = stated.unwrap_or(self.clock.now + self.unstamped_logs);
         self.unstamped_logs += Nanos::from(stated.is_none());
-        let verdict = self.judge(time)?;
-        self.identity.add_log(origin, log, time, verdict);
-        stratum_dedup::strip_line(log);
-        log.time = time;
-        self.push(origin, verdict, |builder| builder.push_log(log))
+        Ok((time, self.judge(time)?))
     }
 
     pub fn push_span(&mut self, origin: &Origin, span: &Span) -> Result<(), WriteError> {
@@ -197,7 +254,7 @@ impl Intake {
     }
 
     /// Counts a rejection. Fails the whole request, for a retry, if the clock is too doubtful for one.
-    fn judge(&mut self, time: Nanos) -> Result<Result<(), Rejection>, WriteError> {
+    fn judge(&mut self, time: Nanos) -> Result<Verdict, WriteError> {
         if (self.clock.oldest_retryable..self.clock.oldest_accepted).contains(&time) {
             return Err(WriteError::unavailable(AGE_IS_IN_DOUBT));
         }

@@ -33,8 +33,9 @@ pub use ack::Ack;
 pub use adoption::adopt_uploads;
 pub use error::WriteError;
 pub use ingester::{Config, Envelope, Ingester};
-pub use intake::Intake;
+pub use intake::{Intake, Sent, Verdict};
 pub use memory::Reservation;
+pub use stratum_format::{Additions, bytes_as_text};
 
 #[cfg(test)]
 mod tests;

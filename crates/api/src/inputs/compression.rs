@@ -1,4 +1,4 @@
-//! Undoes gzip and zstd, asking for memory before using it, and stopping at the limit however small
+//! Undoes gzip, zstd and snappy, asking for memory before using it, and stopping at the limit however small
 //! the input.
 
 use std::io::Read;
@@ -58,6 +58,21 @@ impl Compression {
             },
         }
     }
+}
+
+/// Of snappy's block format, which states its length first.
+pub fn unsnap(
+    input: &[u8],
+    hold: impl FnOnce(usize) -> Result<(), WriteError>,
+) -> Result<Vec<u8>, WriteError> {
+    let corrupt = |error: snap::Error| corrupt(error.into());
+    match snap::raw::decompress_len(input).map_err(corrupt)? {
+        length if length > REQUEST_BYTES_MAX => return Err(over_the_limit()),
+        length => hold(length)?,
+    }
+    snap::raw::Decoder::new()
+        .decompress_vec(input)
+        .map_err(corrupt)
 }
 
 fn unzstd(input: &[u8], window_log_max: u32) -> Result<impl Read, WriteError> {

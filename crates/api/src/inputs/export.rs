@@ -1,23 +1,15 @@
-//! What an export is over either transport: admit, read, decode, store, and tell of the records
-//! left out.
+//! What a write is, whatever its protocol: admit, read, decompress, decode and store.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
-use http::{Extensions, HeaderMap, StatusCode};
-use opentelemetry_proto::tonic::collector::logs::v1::{
-    ExportLogsPartialSuccess, ExportLogsServiceResponse,
-};
-use prost::Message;
+use http::{HeaderMap, StatusCode, request::Parts};
 use stratum_ingest::{Ack, Envelope, Intake, Reservation, WriteError};
-use stratum_model::{Signal, Tenant};
+use stratum_model::Signal;
 use stratum_net::{bytes_received, discard};
-use tokio::{select, time::sleep};
+use tokio::{select, sync::oneshot, time::sleep};
 
 use super::{
     compression::{Compression, REQUEST_BYTES_MAX, over_the_limit},
@@ -25,17 +17,14 @@ use super::{
 };
 use crate::{
     Node,
-    access::Allowance,
+    access::{Allowance, Grant},
     body::EXPORT_TIME_MAX,
     failure::Failure,
-    otlp::{
-        json, json_salvage,
-        protobuf::{self, Decoded},
-        skipped,
-    },
     outcome,
 };
 
+/// An empty 200 could come from a proxy or a Collector too. This tells our ack apart.
+pub const ACK: [(&str, &str); 1] = [("stratum-ack", "durable")];
 /// Compression makes random bytes a little longer, and gRPC adds a prefix.
 const BODY_BYTES_MAX: usize = REQUEST_BYTES_MAX + (1 << 20);
 /// A body that takes longer to arrive holds only its bytes, and not the guess at what it will need.
@@ -43,15 +32,16 @@ const GUESS_TIME_MAX: Duration = Duration::from_secs(2);
 /// How often a body that is still arriving looks whether another tenant needs its memory.
 const LOOK_PERIOD: Duration = Duration::from_millis(250);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Encoding {
-    Protobuf,
-    Json,
+/// Puts the records of a decompressed request into the intake, on a thread that may block. What it returns is
+/// for the reply.
+pub trait Decoder<R>: FnOnce(Bytes, &mut Intake) -> Result<R, WriteError> + Send + 'static {}
+impl<R, F> Decoder<R> for F where
+    F: FnOnce(Bytes, &mut Intake) -> Result<R, WriteError> + Send + 'static
+{
 }
 
 /// How a body holds its request.
 pub struct Packing {
-    pub encoding: Encoding,
     pub compression: Compression,
     /// Takes the transport's framing off, which may say that this message is not compressed after
     /// all.
@@ -59,6 +49,13 @@ pub struct Packing {
 }
 
 impl Packing {
+    pub fn of_http(headers: &HeaderMap) -> Result<Self, Failure> {
+        Ok(Self {
+            compression: compression(headers, "content-encoding")?,
+            unframe: |body, compression| Ok((body, compression)),
+        })
+    }
+
     /// About how many times its body's size a request holds once it is decoded.
     fn growth(&self) -> usize {
         if self.compression == Compression::None {
@@ -69,33 +66,15 @@ impl Packing {
     }
 }
 
-/// A request that is stored, but for what [`Self::partial_success`] tells of.
-pub struct Stored {
-    ack: Ack,
-    warning: Option<String>,
-}
-
-impl Stored {
-    pub fn known_records(&self) -> u32 {
-        self.ack.known_rows()
-    }
-
-    /// The number of records that were left out, and why. With none, it is OTLP's form of a warning.
-    pub fn partial_success(self) -> Option<(u32, String)> {
-        let rejections = self.ack.rejections();
-        let reasons = (rejections.total() > 0).then(|| rejections.to_string());
-        let message = Vec::from_iter(reasons.into_iter().chain(self.warning)).join("; ");
-        (!message.is_empty()).then_some((rejections.total(), message))
-    }
-}
-
-pub fn envelope(tenant: Tenant, signal: Signal, headers: &HeaderMap) -> Envelope {
+pub fn idempotency_key(headers: &HeaderMap) -> Option<Bytes> {
     let key = headers.get("idempotency-key").filter(|key| !key.is_empty());
-    Envelope {
-        tenant,
-        signal,
-        idempotency_key: key.map(|key| Bytes::copy_from_slice(key.as_bytes())),
-    }
+    key.map(|key| Bytes::copy_from_slice(key.as_bytes()))
+}
+
+/// In small letters, without its parameters.
+pub fn media_type(headers: &HeaderMap) -> String {
+    let media_type = header(headers, "content-type").split(';').next();
+    media_type.unwrap_or_default().trim().to_ascii_lowercase()
 }
 
 /// The text of a header; empty if it is absent.
@@ -116,19 +95,32 @@ pub fn compression(headers: &HeaderMap, header_name: &str) -> Result<Compression
     Compression::from_name(name).ok_or_else(unknown)
 }
 
-pub async fn export(
+/// `input` is a failure if the request's head shows one. The body is read all the same, so that its sender
+/// gets the reply.
+pub async fn export<R: Send + 'static>(
     node: &Node,
-    envelope: Envelope,
-    allowance: Allowance,
-    packing: Result<Packing, Failure>,
-    extensions: &Extensions,
+    Grant {
+        tenant, allowance, ..
+    }: Grant,
+    signal: Signal,
+    input: Result<(Packing, impl Decoder<R>), Failure>,
+    Parts {
+        headers,
+        extensions,
+        ..
+    }: &Parts,
     body: Body,
-) -> Result<Stored, Failure> {
+) -> Result<(Ack, R), Failure> {
+    let envelope = Envelope {
+        tenant,
+        signal,
+        idempotency_key: idempotency_key(headers),
+    };
     let claimed_bytes = body.size_hint().lower();
     let mut body = body.into_data_stream();
     let deadline = tokio::time::Instant::now() + EXPORT_TIME_MAX;
     let received = async {
-        let (packing, ingester) = (packing?, node.ingester()?);
+        let ((packing, decoder), ingester) = (input?, node.ingester()?);
         if claimed_bytes > BODY_BYTES_MAX as u64 {
             return Err(over_the_limit().into());
         }
@@ -143,30 +135,27 @@ pub async fn export(
                 return Err(WriteError::unavailable("the body did not arrive in time").into());
             }
         };
-        Ok::<_, Failure>((packing, ingester, memory, bytes))
+        Ok::<_, Failure>((packing, decoder, ingester, memory, bytes))
     };
-    let (packing, ingester, memory, bytes) = match received.await {
+    let (packing, decoder, ingester, memory, bytes) = match received.await {
         Ok(received) => received,
         Err(failure) => {
             discard(extensions, body, deadline).await;
             return Err(failure);
         }
     };
-    let signal = envelope.signal;
-    let warning = Arc::new(OnceLock::new());
-    let found = warning.clone();
+    let (sender, report) = oneshot::channel();
     let ack = ingester
         .write(memory, envelope, move |intake| {
-            let warning = decode(signal, packing, bytes, &allowance, intake)?;
-            found.get_or_init(|| warning);
+            let request = unpack(packing, bytes, &allowance, intake)?;
+            sender.send(decoder(request, intake)?).ok();
             Ok(())
         })
         .await?;
     if ack.rejections().total() > 0 {
         outcome::log_rejections(extensions, ack.rejections());
     }
-    let warning = warning.get().cloned().flatten();
-    Ok(Stored { ack, warning })
+    Ok((ack, report.await.expect("what is acknowledged was decoded")))
 }
 
 async fn read(
@@ -217,14 +206,12 @@ async fn read(
     }
 }
 
-/// Gives the warning for the sender, if a field was skipped.
-fn decode(
-    signal: Signal,
+fn unpack(
     packing: Packing,
     body: Bytes,
     allowance: &Allowance,
     intake: &mut Intake,
-) -> Result<Option<String>, WriteError> {
+) -> Result<Bytes, WriteError> {
     let body_bytes = body.len();
     let (message, compression) = (packing.unframe)(body, packing.compression)?;
     let mut held_bytes = 0;
@@ -239,74 +226,7 @@ fn decode(
         Err(_) => held_bytes,
     };
     allowance.charge_write(plain_bytes.saturating_sub(body_bytes), Instant::now());
-    let mut request = request?;
-    let (mut skipped_in_json, mut first_mistake) = (None, None);
-    if packing.encoding == Encoding::Json {
-        intake.hold_buffers(request.len() + json::protobuf_bytes_max(request.len()))?;
-        let (converted, skipped) = match json::to_protobuf(signal, &request) {
-            Ok(converted) => converted,
-            Err(mistake) => {
-                let converted;
-                (converted, first_mistake) = salvage(signal, &request, intake)?.ok_or(mistake)?;
-                converted
-            }
-        };
-        (request, skipped_in_json) = (converted.into(), skipped);
-    }
+    let request = request?;
     intake.hold_buffers(request.len())?;
-    protobuf::decode(signal, &request, |decoded| {
-        match decoded {
-            Decoded::NewOrigin => intake.change_origin(),
-            Decoded::Log(origin, log) => intake.push_log(origin, log)?,
-            Decoded::Span(origin, span) => intake.push_span(origin, span)?,
-            Decoded::EndOfBlock => intake.end_block(),
-            Decoded::Rejected(rejection) => intake.reject(rejection),
-        }
-        Ok(())
-    })?;
-    let warning = skipped::warning(signal, &request, skipped_in_json)?;
-    Ok((first_mistake.into_iter().chain(warning)).reduce(|first, second| first + "; " + &second))
-}
-
-fn salvage(
-    signal: Signal,
-    json: &[u8],
-    intake: &mut Intake,
-) -> Result<Option<json_salvage::Salvaged>, WriteError> {
-    // Each invalid sequence becomes three bytes.
-    let invalid = json.utf8_chunks().filter(|it| !it.invalid().is_empty());
-    let mended_bytes = match invalid.count() {
-        0 => 0,
-        count => json.len() + 2 * count,
-    };
-    let protobuf_bytes = json::protobuf_bytes_max(json.len().max(mended_bytes));
-    intake.hold_buffers(json.len() + mended_bytes + protobuf_bytes)?;
-    let text = String::from_utf8_lossy(json);
-    Ok(json_salvage::to_protobuf(signal, &text))
-}
-
-/// The responses for logs and for spans are the same on the wire.
-pub fn protobuf_response(stored: Stored) -> Vec<u8> {
-    let partial_success =
-        stored
-            .partial_success()
-            .map(|(rejected, error_message)| ExportLogsPartialSuccess {
-                rejected_log_records: rejected.into(),
-                error_message,
-            });
-    ExportLogsServiceResponse { partial_success }.encode_to_vec()
-}
-
-/// The gRPC code, which OTLP/HTTP also puts into the body of a failure.
-pub fn code(failure: &Failure) -> tonic::Code {
-    match failure.status {
-        // The one code that every client retries.
-        _ if failure.retryable => tonic::Code::Unavailable,
-        // Without `RetryInfo`, which tells a client not to try again.
-        StatusCode::PAYLOAD_TOO_LARGE => tonic::Code::ResourceExhausted,
-        StatusCode::UNAUTHORIZED => tonic::Code::Unauthenticated,
-        StatusCode::FORBIDDEN => tonic::Code::PermissionDenied,
-        StatusCode::NOT_FOUND | StatusCode::UNSUPPORTED_MEDIA_TYPE => tonic::Code::Unimplemented,
-        _ => tonic::Code::InvalidArgument,
-    }
+    Ok(request)
 }

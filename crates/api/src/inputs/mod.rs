@@ -1,6 +1,64 @@
-//! What every way of writing shares, whatever its protocol: admission, reading the body,
-//! decompression and the ack.
+//! The ways of writing, but for OTLP, and what they all share.
+//!
+//! Every write passes through `export`: admission, reading the body, decompression, a *decoder*, and the
+//! ack. An input is a decoder that fills an `Intake`, a reply, and a way to word a refusal that its clients
+//! retry. Those here hand their text to `parsing`.
 
 pub mod compression;
+mod elastic;
 pub mod export;
+mod lines;
+mod loki;
+mod names;
+pub mod parsing;
 mod progress;
+#[cfg(test)]
+mod tests;
+pub mod wire;
+
+use http::Method;
+
+use crate::{
+    access::policy::{Kind, Policy},
+    openapi::DescribedRouter,
+};
+
+/// As it was sent, with its resource or its labels, which are stored with every record.
+pub const RECORD_BYTES_MAX: usize = 1 << 20;
+/// Of all the records of a request, measured in the same way. A large resource over a million empty
+/// records would otherwise be a terabyte of work.
+pub const EXPANDED_BYTES_MAX: usize = 2 << 30;
+
+pub fn routes(router: DescribedRouter) -> DescribedRouter {
+    let write = Policy {
+        kind: Kind::Write,
+        refuse: lines::refuse,
+    };
+    elastic::routes(router)
+        .route(
+            Method::POST,
+            "/api/v1/lines",
+            write,
+            lines::handle,
+            lines::about,
+        )
+        .route(
+            Method::POST,
+            "/loki/api/v1/push",
+            write,
+            loki::handle,
+            loki::about,
+        )
+}
+
+/// What `String::from_utf8_lossy` allocates. Each invalid sequence becomes three bytes.
+pub fn mended_bytes(text: &[u8]) -> usize {
+    match text
+        .utf8_chunks()
+        .filter(|it| !it.invalid().is_empty())
+        .count()
+    {
+        0 => 0,
+        count => text.len() + 2 * count,
+    }
+}

@@ -91,6 +91,17 @@ impl<'s> Operation<'s> {
         self
     }
 
+    pub fn takes_text(&mut self, media_type: &str, example: &str) -> &mut Self {
+        let content = json!({ media_type: { "schema": { "type": "string" }, "example": example } });
+        self.json["requestBody"] = json!({ "required": true, "content": content });
+        self
+    }
+
+    pub fn gives_nothing(&mut self) -> &mut Self {
+        self.json["responses"]["204"] = json!({ "description": "Done." });
+        self
+    }
+
     pub fn gives<T: JsonSchema>(&mut self) -> &mut Self {
         let content = json!({ JSON: { "schema": T::json_schema(&mut self.schemas.replies) } });
         self.json["responses"]["200"] = json!({ "description": "Done.", "content": content });

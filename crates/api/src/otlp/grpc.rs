@@ -21,6 +21,7 @@ use stratum_model::Signal;
 use stratum_net::RETRY_AFTER_SECONDS;
 use tonic_types::{ErrorDetails, StatusExt};
 
+use super::decode::{self, Encoding};
 use crate::{
     Node,
     access::{
@@ -30,7 +31,8 @@ use crate::{
     failure::Failure,
     inputs::{
         compression::Compression,
-        export::{self, Encoding, Packing},
+        export::{self, Packing},
+        parsing,
     },
 };
 
@@ -45,22 +47,28 @@ pub fn policy(kind: Kind) -> Policy {
 pub async fn call(
     State(node): State<Node>,
     Extension(signal): Extension<Signal>,
-    Grant {
-        tenant, allowance, ..
-    }: Grant,
+    grant: Grant,
     request: Request,
 ) -> Response {
     let (head, body) = request.into_parts();
     let compression = export::compression(&head.headers, "grpc-encoding");
-    let packing = compression.map(|compression| Packing {
-        encoding: Encoding::Protobuf,
-        compression,
-        unframe,
+    let decoder = decode::decoder(
+        signal,
+        Encoding::Protobuf,
+        parsing::is_wanted(&head.headers),
+    );
+    let input = compression.map(|compression| {
+        (
+            Packing {
+                compression,
+                unframe,
+            },
+            decoder,
+        )
     });
-    let envelope = export::envelope(tenant, signal, &head.headers);
-    let answer = export::export(&node, envelope, allowance, packing, &head.extensions, body).await;
+    let answer = export::export(&node, grant, signal, input, &head, body).await;
     let mut response = match answer {
-        Ok(stored) => reply(&export::protobuf_response(stored)),
+        Ok(stored) => reply(&decode::protobuf_response(stored)),
         Err(failure) => refuse(failure.for_export()),
     };
     response.headers_mut().insert(
@@ -103,7 +111,7 @@ pub fn refuse(failure: Failure) -> Response {
         details.set_retry_info(Some(Duration::from_secs(RETRY_AFTER_SECONDS.into())));
     }
     let mut response =
-        tonic::Status::with_error_details(export::code(&failure), &failure.message, details)
+        tonic::Status::with_error_details(decode::code(&failure), &failure.message, details)
             .into_http();
     response.extensions_mut().insert(failure);
     response

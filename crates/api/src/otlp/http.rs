@@ -12,17 +12,19 @@ use serde::Serialize;
 use serde_json::{Map, Value, json};
 use stratum_model::Signal;
 
+use super::decode::{self, Encoding, Stored};
 use crate::{
     Node,
     access::Grant,
     failure::Failure,
-    inputs::export::{self, Encoding, Packing, Stored},
+    inputs::{
+        export::{self, ACK, Packing},
+        parsing,
+    },
     openapi::Operation,
 };
 
 const PROTOBUF: &str = "application/x-protobuf";
-/// OTLP's ack is an empty 200, which a proxy or a Collector could give too. This tells ours apart.
-const ACK: [(&str, &str); 1] = [("stratum-ack", "durable")];
 /// In a reply in protobuf: how many seconds old a record may be.
 const AGE_MAX: &str = "stratum-age-max";
 pub const LINES_PATH: &str = "/v1/lines";
@@ -83,6 +85,10 @@ fn about(it: &mut Operation, example: Value) {
             "Idempotency-Key",
             "Tells equal requests apart, and lets one without timestamps be known as a retry.",
         )
+        .header(
+            "Stratum-Parse",
+            "`off` stores logs that state no level as they are.",
+        )
         .takes::<Map<String, Value>>(example)
         .gives::<Exported>()
         .fails_with::<OtlpFailure>()
@@ -92,27 +98,24 @@ fn about(it: &mut Operation, example: Value) {
 pub async fn handle(
     State(node): State<Node>,
     Extension(signal): Extension<Signal>,
-    Grant {
-        tenant, allowance, ..
-    }: Grant,
+    grant: Grant,
     request: Request,
 ) -> Response {
     let (head, body) = request.into_parts();
     let encoding = encoding(&head.headers);
-    let packing = encoding.clone().and_then(|encoding| {
-        let compression = export::compression(&head.headers, "content-encoding")?;
-        Ok(Packing {
-            encoding,
-            compression,
-            unframe: |body, compression| Ok((body, compression)),
-        })
+    // The loader has parsed its lines.
+    let parses = parsing::is_wanted(&head.headers) && head.uri.path() != LINES_PATH;
+    let input = encoding.clone().and_then(|encoding| {
+        Ok((
+            Packing::of_http(&head.headers)?,
+            decode::decoder(signal, encoding, parses),
+        ))
     });
-    let envelope = export::envelope(tenant, signal, &head.headers);
-    let answer = export::export(&node, envelope, allowance, packing, &head.extensions, body).await;
+    let answer = export::export(&node, grant, signal, input, &head, body).await;
     match (answer, encoding.unwrap_or(Encoding::Json)) {
         (Ok(stored), Encoding::Protobuf) => {
-            let known_records = (head.uri.path() == LINES_PATH).then(|| stored.known_records());
-            let mut body = export::protobuf_response(stored);
+            let known_records = (head.uri.path() == LINES_PATH).then(|| stored.0.known_rows());
+            let mut body = decode::protobuf_response(stored);
             body.extend(LinesReply { known_records }.encode_to_vec());
             let age_max = node.ingester().ok().and_then(|it| it.age_max());
             let age_max = age_max.map(|it| [(AGE_MAX, it.as_secs())]);
@@ -124,11 +127,7 @@ pub async fn handle(
 }
 
 fn encoding(headers: &HeaderMap) -> Result<Encoding, Failure> {
-    let media_type = export::header(headers, "content-type")
-        .split(';')
-        .next()
-        .unwrap_or_default();
-    match media_type.trim().to_ascii_lowercase().as_str() {
+    match export::media_type(headers).as_str() {
         PROTOBUF | "application/protobuf" => Ok(Encoding::Protobuf),
         "application/json" => Ok(Encoding::Json),
         _ => {
@@ -145,13 +144,13 @@ fn json_response(signal: Signal, stored: Stored) -> Exported {
     };
     let partial = |(rejected, message): (u32, _)| json!({ counted: rejected.to_string(), "errorMessage": message });
     Exported {
-        partial_success: stored.partial_success().map(partial),
+        partial_success: decode::partial_success(stored).map(partial),
     }
 }
 
 pub fn refuse(failure: Failure, headers: &HeaderMap) -> Response {
     let failure = failure.for_export();
-    let (code, message) = (export::code(&failure) as i32, failure.message.clone());
+    let (code, message) = (decode::code(&failure) as i32, failure.message.clone());
     match encoding(headers).unwrap_or(Encoding::Json) {
         Encoding::Json => failure.respond_with(Json(OtlpFailure { code, message })),
         Encoding::Protobuf => {

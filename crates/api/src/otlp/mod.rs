@@ -1,14 +1,14 @@
-//! OTLP. A request passes through `http` or `grpc`, then `inputs`, perhaps `json`, and `protobuf`.
+//! OTLP. A request passes through `http` or `grpc`, then `inputs` and `decode`, perhaps `json`, and `protobuf`.
 
+mod decode;
 pub mod grpc;
 pub mod http;
-pub mod json;
-pub mod json_salvage;
+mod json;
+mod json_salvage;
 pub mod protobuf;
 mod schema;
-pub mod skipped;
+mod skipped;
 pub mod trace_json;
-mod wire;
 
 #[cfg(test)]
 mod tests;

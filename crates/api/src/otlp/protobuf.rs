@@ -12,18 +12,22 @@ use stratum_model::{
     SpanKind, SpanStatus, TraceId, Value,
 };
 
-use super::wire::{Fields, Malformed};
+use crate::inputs::{
+    EXPANDED_BYTES_MAX, RECORD_BYTES_MAX,
+    wire::{Fields, Malformed},
+};
 
-/// As protobuf, with its resource and scope, which are stored with every record.
-pub const RECORD_BYTES_MAX: usize = 1 << 20;
-/// Of all the records of a request, measured in the same way. A large resource over a million empty
-/// records would otherwise be a terabyte of work.
-const EXPANDED_BYTES_MAX: usize = 2 << 30;
 /// Stands for a record, a header or a schema URL that could not be converted from JSON. It is the field
 /// 19,000, which protobuf reserves, so no sender has it.
 pub(super) const UNREADABLE: [u8; 4] = [0xc0, 0xa3, 0x09, 0];
 /// It costs its record. Any other fault shows that the bytes are not what they are taken for.
 const TOO_DEEP: Malformed = Malformed("a value is nested over 100 deep");
+
+impl From<Malformed> for WriteError {
+    fn from(Malformed(what): Malformed) -> Self {
+        WriteError::Malformed(format!("not OTLP protobuf: {what}"))
+    }
+}
 
 pub enum Decoded<'r, 'a> {
     /// The next record's origin may differ from the last one's.

@@ -11,7 +11,7 @@
 use stratum_ingest::WriteError;
 use stratum_model::Signal;
 
-use super::wire::{Fields, Malformed};
+use crate::inputs::wire::{Fields, Malformed};
 
 /// For the request, a resource's group and a scope's group: the field that holds its members, and
 /// the highest that is known.

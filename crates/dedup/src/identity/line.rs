@@ -23,6 +23,15 @@ use crate::{
 
 pub(crate) const KEY: &str = "stratum.line";
 
+/// A log that is known by `name` alone. Its `time` is 0 if it has none.
+pub fn named_line(name: String, time: Nanos) -> Log<'static> {
+    Log {
+        time,
+        attributes: vec![(KEY.into(), Value::Array(vec![Value::Text(name.into())]))],
+        ..Log::default()
+    }
+}
+
 /// Takes [`KEY`] off a log whose ids have been worked out.
 pub fn strip_line(log: &mut Log) {
     if Line::of(log).is_some() {

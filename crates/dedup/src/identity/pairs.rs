@@ -79,6 +79,7 @@ impl IdentityBuilder {
             let pair = last.checked_sub(1).map(|first| (Shape::Pair, first));
             let pair =
                 pair.filter(|&(_, first)| !(rows[first].names_itself && rows[last].names_itself));
+            let pair = pair.filter(|_| !self.requires_certainty);
             let named = rows[last].names_itself.then_some((Shape::Named, last));
             for (shape, first) in pair.into_iter().chain(named) {
                 let (records, rows) = (&records[first..=last], &rows[first..=last]);

@@ -45,9 +45,9 @@ fn a_pair_may_name_the_trace() {
 
 #[test]
 fn a_containers_line_has_the_runtimes_time_and_the_programs_fields() {
-    let object = r#"{"time":"2019-05-05T10:00:00Z","level":50,"pid":7,"service":"pay","msg":"no"}"#;
+    let object = r#"{"time":"2019-05-05T10:00:00Z","level":"error","pid":7,"service":"pay","msg":"no"}"#;
     for (inner, service, fields) in [
-        (object, Some("pay"), "level=50 pid=7"),
+        (object, Some("pay"), "pid=7"),
         ("ERROR no shard=3", None, "shard=3"),
     ] {
         let time = "2027-01-01T04:00:00Z";

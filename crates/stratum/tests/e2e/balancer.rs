@@ -2,6 +2,8 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -12,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub struct Balancer {
     pub address: SocketAddr,
     losing: watch::Sender<bool>,
+    lost: Arc<AtomicU64>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -20,6 +23,8 @@ impl Balancer {
     pub async fn start(nodes: Vec<SocketAddr>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, (losing, seen)) = (listener.local_addr().unwrap(), watch::channel(false));
+        let lost = Arc::<AtomicU64>::default();
+        let count = lost.clone();
         let task = tokio::spawn(async move {
             let mut connections = JoinSet::new();
             for node in nodes.into_iter().cycle() {
@@ -27,6 +32,7 @@ impl Balancer {
                     listener.accept().await.unwrap().0,
                     node,
                     seen.clone(),
+                    count.clone(),
                 ));
                 while connections.try_join_next().is_some() {}
             }
@@ -34,6 +40,7 @@ impl Balancer {
         Self {
             address,
             losing,
+            lost,
             _task: AbortOnDropHandle::new(task),
         }
     }
@@ -41,6 +48,11 @@ impl Balancer {
     /// Requests still arrive.
     pub fn lose_replies(&self) {
         self.losing.send_replace(true);
+    }
+
+    /// How many connections have lost one.
+    pub fn lost_replies(&self) -> u64 {
+        self.lost.load(SeqCst)
     }
 
     /// Breaks the connections that have lost something.
@@ -53,6 +65,7 @@ async fn relay(
     mut client: TcpStream,
     node: SocketAddr,
     mut losing: watch::Receiver<bool>,
+    lost: Arc<AtomicU64>,
 ) -> io::Result<()> {
     let Ok(mut node) = TcpStream::connect(node).await else {
         // A refusal is a reply too.
@@ -66,6 +79,7 @@ async fn relay(
         loop {
             let length = from_node.read(&mut buffer).await?;
             if length == 0 || *losing.borrow() {
+                lost.fetch_add(u64::from(length > 0), SeqCst);
                 losing.wait_for(|losing| !losing).await.ok();
                 return Ok(());
             }

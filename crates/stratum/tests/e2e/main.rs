@@ -44,6 +44,7 @@ mod search_layers;
 mod search_ratios;
 mod search_reach;
 mod search_readings;
+mod shippers;
 mod sickness;
 mod sql;
 mod throttling;

@@ -14,12 +14,14 @@ use stratum_ingest::WriteError;
 use stratum_model::{DAY, Extent, HOUR, Kind, ObjectName, Signal, Tenant, TimeRange, Version};
 
 use super::{random, wrap};
-use crate::inputs::compression::Compression;
+use crate::inputs::{
+    compression::Compression,
+    wire::{Field, Fields},
+};
 use crate::otlp::{
     json,
     protobuf::{self, Decoded},
     trace_json,
-    wire::{Field, Fields},
 };
 
 /// A record of 1 MiB can be half a million empty links, and a bomb unpacks to 64 MiB.

@@ -14,9 +14,10 @@ use stratum_model::{Log, Origin, Rejection, Signal, Span, SpanId, Value};
 
 use super::{
     json,
-    protobuf::{self, Decoded, RECORD_BYTES_MAX},
+    protobuf::{self, Decoded},
     trace_json,
 };
+use crate::inputs::RECORD_BYTES_MAX;
 
 #[derive(Debug)]
 #[expect(dead_code, reason = "read through Debug")]

@@ -35,15 +35,19 @@ operations = [(path, *item) for path, methods in document["paths"].items() for i
 for path, method, operation in operations:
     print(method, path, file=sys.stderr)
     examples = {parameter["name"]: parameter["example"] for parameter in operation["parameters"] if "example" in parameter}
-    body = operation["requestBody"]["content"][JSON] if "requestBody" in operation else {}
+    media_type, body = next(iter(operation.get("requestBody", {"content": {JSON: {}}})["content"].items()))
     if body:
         Draft202012Validator(body["schema"]).validate(body["example"])
-    answer = requests.request(method, url + path.format(**examples), params=examples, json=body.get("example"))
-    assert answer.status_code == 200, answer.text
-    check(answer, operation["responses"]["200"])
+    payload = {"json" if media_type == JSON else "data": body.get("example")}
+    answer = requests.request(method, url + path.format(**examples), params=examples, **payload)
+    assert answer.status_code in (200, 204), answer.text
+    described = operation["responses"][str(answer.status_code)]
+    if "content" in described:
+        check(answer, described)
 
-    if body or "id" in examples:
-        refusal = requests.request(method, url + path.format(id="not-hex"), json=7)
+    # Any bytes are lines of text.
+    if (body and media_type != "text/plain") or "id" in examples:
+        refusal = requests.request(method, url + path.format(id="not-hex", index="shop"), json=7)
         assert refusal.status_code == 400, refusal.text
         check(refusal, operation["responses"]["default"])
 

@@ -2,19 +2,11 @@
 
 use std::borrow::Cow;
 
-use stratum_ingest::WriteError;
-
 /// Groups are obsolete and OTLP has none, but a parser must be able to skip them.
 const GROUP_DEPTH_MAX: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Malformed(pub &'static str);
-
-impl From<Malformed> for WriteError {
-    fn from(Malformed(what): Malformed) -> Self {
-        WriteError::Malformed(format!("not OTLP protobuf: {what}"))
-    }
-}
 
 const CUT_SHORT: Malformed = Malformed("a field is cut short");
 const WRONG_TYPE: Malformed = Malformed("a field has the wrong wire type");

@@ -1,0 +1,166 @@
+//! `POST /api/v1/lines`: text or JSON lines, read as `stratum ingest` reads a pipe.
+
+use std::time::Duration;
+
+use axum::{
+    Json,
+    extract::{Request, State},
+    response::{IntoResponse, Response},
+};
+use http::HeaderMap;
+use schemars::JsonSchema;
+use serde::Serialize;
+use stratum_ingest::{Intake, Sent, WriteError};
+use stratum_logparse::{Calendar, Parser, Sequel, pieces};
+use stratum_model::{Log, Signal};
+
+use super::{
+    export::{self, ACK, Packing},
+    names::LineNames,
+    parsing::{IN_UTC, Writer},
+};
+use crate::{Node, access::Grant, failure::Failure, openapi::Operation};
+
+/// Of the records that the parser holds before they become rows.
+const PARSED_BYTES_MAX: usize = 256 << 10;
+
+/// What became of the lines.
+#[derive(Serialize, JsonSchema)]
+struct LinesStored {
+    /// Now, or by an earlier try under the same `Idempotency-Key`.
+    stored: u32,
+    /// These can never be stored.
+    rejected: u32,
+    /// Why.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<String>,
+    /// Stored lines that may state a time which was not read.
+    unread_times: u64,
+}
+
+struct Parameters {
+    service: Option<String>,
+    host: Option<String>,
+    calendar: Calendar,
+}
+
+pub fn about(it: &mut Operation) {
+    it.summary("Stores lines of text or JSON, and reads their times, levels and fields")
+        .optional::<String>("service", "For lines that name none.")
+        .optional::<String>("host", "For lines that name none.")
+        .optional::<String>(
+            "zone",
+            "Of times that state none, as `-05:00` or `America/New_York`. UTC by default.",
+        )
+        .header("Content-Encoding", "`gzip` or `zstd`.")
+        .header(
+            "Idempotency-Key",
+            "Lets a retry be known. Without it, every line is new.",
+        )
+        .takes_text("text/plain", "ERROR timeout from the bank shard=3\n")
+        .gives::<LinesStored>();
+}
+
+pub async fn handle(State(node): State<Node>, grant: Grant, request: Request) -> Response {
+    let (head, body) = request.into_parts();
+    let query = head.uri.query().unwrap_or_default().to_owned();
+    let has_key = export::idempotency_key(&head.headers).is_some();
+    let input = Parameters::of(&query).and_then(|parameters| {
+        let age_max = node.ingester()?.age_max().unwrap_or(Duration::MAX);
+        let decoder = move |text: bytes::Bytes, intake: &mut Intake| {
+            let names = has_key.then(|| LineNames::of(&query, &text));
+            decode(&text, &parameters, names, age_max, intake)
+        };
+        Ok((Packing::of_http(&head.headers)?, decoder))
+    });
+    match export::export(&node, grant, Signal::Logs, input, &head, body).await {
+        Ok((ack, (lines, unread_times))) => {
+            let rejections = ack.rejections();
+            let reply = LinesStored {
+                stored: lines - rejections.total(),
+                rejected: rejections.total(),
+                reason: (rejections.total() > 0).then(|| rejections.to_string()),
+                unread_times,
+            };
+            (ACK, Json(reply)).into_response()
+        }
+        Err(failure) => refuse(failure, &head.headers),
+    }
+}
+
+pub fn refuse(failure: Failure, _: &HeaderMap) -> Response {
+    failure.for_export().into_response()
+}
+
+impl Parameters {
+    fn of(query: &str) -> Result<Self, Failure> {
+        let mut parameters = Self {
+            service: None,
+            host: None,
+            calendar: IN_UTC,
+        };
+        for (name, value) in url::form_urlencoded::parse(query.as_bytes()) {
+            match &*name {
+                _ if value.is_empty() => {}
+                "service" => parameters.service = Some(value.into()),
+                "host" => parameters.host = Some(value.into()),
+                // An offset's `+` is a space in a URL.
+                "zone" => {
+                    parameters.calendar.zone =
+                        (value.replace(' ', "+").parse()).map_err(Failure::invalid)?
+                }
+                _ => {
+                    let message =
+                        format!("the parameters are service, host and zone, and not {name}");
+                    return Err(Failure::invalid(message));
+                }
+            }
+        }
+        Ok(parameters)
+    }
+}
+
+/// Returns how many records there are, and how many of them have unread times.
+fn decode(
+    text: &[u8],
+    parameters: &Parameters,
+    names: Option<LineNames>,
+    age_max: Duration,
+    intake: &mut Intake,
+) -> Result<(u32, u64), WriteError> {
+    if matches!(text, [0x1f, 0x8b, 8, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..]) {
+        let message = "it is compressed, so give Content-Encoding: gzip or zstd";
+        return Err(WriteError::Malformed(message.into()));
+    }
+    let (mut writer, mut count) = (Writer::new(intake), 0);
+    let mut parser = Parser::new(parameters.calendar, age_max);
+    let mut store = |parser: &mut Parser<usize>, sequel| {
+        for mut record in parser.take(sequel) {
+            let content = &mut record.content;
+            content.service = content
+                .service
+                .take()
+                .or_else(|| parameters.service.clone());
+            content.host = content.host.take().or_else(|| parameters.host.clone());
+            // Without a name or a time it has no identity, whatever its text.
+            let sent = match &names {
+                Some(names) => Sent::Named(names.of_line(record.tag)),
+                None => Sent::Unnamed(Log::default()),
+            };
+            // The ack counts the rejections.
+            writer.push(sent, record)?.ok();
+            count += 1;
+        }
+        Ok::<_, WriteError>(())
+    };
+    let mut waiting_bytes = 0;
+    for (number, piece) in pieces(text).enumerate() {
+        parser.push(piece, number);
+        if parser.bytes() > waiting_bytes + PARSED_BYTES_MAX {
+            store(&mut parser, Sequel::Lines)?;
+            waiting_bytes = parser.bytes();
+        }
+    }
+    store(&mut parser, Sequel::End)?;
+    Ok((count, parser.unread_times()))
+}

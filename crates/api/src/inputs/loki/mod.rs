@@ -1,0 +1,66 @@
+//! Loki's push API. A request has streams, each with labels and with lines that have times.
+
+mod json;
+mod protobuf;
+mod streams;
+
+use axum::{
+    extract::{Request, State},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use http::{HeaderMap, StatusCode};
+use serde_json::{Map, Value, json};
+use stratum_ingest::Intake;
+use stratum_model::Signal;
+
+use self::streams::Streams;
+use super::{
+    compression::unsnap,
+    export::{self, ACK, Packing},
+    lines::refuse,
+};
+use crate::{Node, access::Grant, failure::Failure, openapi::Operation};
+
+pub fn about(it: &mut Operation) {
+    it.summary("Stores lines, and reads their levels and fields: Loki's push API")
+        .header("Content-Encoding", "`gzip` or `zstd`.")
+        .header(
+            "Idempotency-Key",
+            "Lets a retry be known, whatever its times.",
+        )
+        .takes::<Map<String, Value>>(json!({ "streams": [] }))
+        .gives_nothing();
+}
+
+pub async fn handle(State(node): State<Node>, grant: Grant, request: Request) -> Response {
+    let (head, body) = request.into_parts();
+    let is_json = export::media_type(&head.headers) == "application/json";
+    let decoder = move |body: Bytes, intake: &mut Intake| {
+        if is_json {
+            return json::decode(&body, intake);
+        }
+        let message = unsnap(&body, |bytes| intake.hold_buffers(body.len() + bytes))?;
+        protobuf::decode(&message, &mut Streams::new(intake))
+    };
+    let input = packing(&head.headers).map(|it| (it, decoder));
+    match export::export(&node, grant, Signal::Logs, input, &head, body).await {
+        Ok((ack, ())) if ack.rejections().total() == 0 => {
+            (StatusCode::NO_CONTENT, ACK).into_response()
+        }
+        // As Loki does. Its clients log that, and do not send the request again.
+        Ok((ack, ())) => {
+            let failure = Failure::invalid(format!("{}. The others are stored", ack.rejections()));
+            (failure.status, ACK, axum::Json(failure.body())).into_response()
+        }
+        Err(failure) => refuse(failure, &head.headers),
+    }
+}
+
+/// Protobuf is always in snappy, which some clients say and some do not.
+fn packing(headers: &HeaderMap) -> Result<Packing, Failure> {
+    match export::header(headers, "content-encoding") {
+        "snappy" => Packing::of_http(&HeaderMap::new()),
+        _ => Packing::of_http(headers),
+    }
+}

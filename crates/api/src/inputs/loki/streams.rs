@@ -1,0 +1,149 @@
+//! Loki's streams and entries as logs, whichever encoding they came in.
+
+use std::borrow::Cow;
+
+use stratum_ingest::{Intake, Sent, WriteError};
+use stratum_logparse::Message;
+use stratum_model::{Attributes, Level, Log, Nanos, Rejection, SpanId, TraceId, Value, attribute};
+
+use crate::inputs::{
+    EXPANDED_BYTES_MAX, RECORD_BYTES_MAX,
+    parsing::{IN_UTC, Writer},
+};
+
+/// Without a `service_name`, Loki takes the first of these.
+#[rustfmt::skip]
+const SERVICE_LABELS: [&str; 10] = [
+    "service", "app", "application", "name", "app_kubernetes_io_name", "container", "container_name",
+    "component", "workload", "job",
+];
+const HOST_LABELS: [&str; 3] = ["host", "hostname", "host_name"];
+const LEVEL_LABELS: [&str; 3] = ["level", "severity", "detected_level"];
+
+pub struct Entry<'a> {
+    /// 0 if it states none.
+    pub time: Nanos,
+    pub line: Cow<'a, str>,
+    pub metadata: Attributes<'a>,
+}
+
+pub struct Streams<'i> {
+    writer: Writer<'i>,
+    /// What the current stream's labels say.
+    service_name: Option<String>,
+    likely_service: Option<String>,
+    host: Option<String>,
+    level: Option<String>,
+    label_bytes: usize,
+    expanded_bytes: usize,
+}
+
+impl<'i> Streams<'i> {
+    pub fn new(intake: &'i mut Intake) -> Self {
+        Self {
+            writer: Writer::new(intake),
+            service_name: None,
+            likely_service: None,
+            host: None,
+            level: None,
+            label_bytes: 0,
+            expanded_bytes: 0,
+        }
+    }
+
+    /// The labels take so many `bytes` of the request. They are not read if no entry can be stored with them.
+    pub fn begin(
+        &mut self,
+        bytes: usize,
+        read_labels: impl FnOnce() -> Result<Attributes<'static>, WriteError>,
+    ) -> Result<(), WriteError> {
+        self.label_bytes = bytes;
+        let labels = if bytes > RECORD_BYTES_MAX {
+            Vec::new()
+        } else {
+            read_labels()?
+        };
+        self.service_name = first_of(&labels, &["service_name"]);
+        self.likely_service = first_of(&labels, &SERVICE_LABELS);
+        self.host = first_of(&labels, &HOST_LABELS);
+        self.level = level_of(&labels);
+        self.writer.begin_source(labels);
+        Ok(())
+    }
+
+    /// Likewise for an entry. It is `None` if it cannot be read.
+    pub fn push<'a>(
+        &mut self,
+        bytes: usize,
+        read_entry: impl FnOnce() -> Option<Entry<'a>>,
+    ) -> Result<(), WriteError> {
+        let bytes = bytes + self.label_bytes;
+        if bytes > RECORD_BYTES_MAX {
+            self.writer.intake().reject(Rejection::TooLarge);
+            return Ok(());
+        }
+        self.expanded_bytes += bytes;
+        if self.expanded_bytes > EXPANDED_BYTES_MAX {
+            return Err(WriteError::TooLarge(
+                "its lines, each with its labels, are over 2 GiB".into(),
+            ));
+        }
+        match read_entry() {
+            Some(entry) => self.store(entry)?,
+            None => self.writer.intake().reject(Rejection::Unreadable),
+        }
+        Ok(())
+    }
+
+    fn store(&mut self, entry: Entry) -> Result<(), WriteError> {
+        let Entry {
+            time,
+            line,
+            metadata,
+        } = entry;
+        let mut record =
+            Message::read(&line, IN_UTC).into_record(&line, Some(time).filter(|it| *it != 0));
+        let content = &mut record.content;
+        if self.service_name.is_some()
+            && let Some(own) = std::mem::replace(&mut content.service, self.service_name.clone())
+            && Some(&own) != self.service_name.as_ref()
+        {
+            content.attributes.insert(0, ("service".into(), own.into()));
+        }
+        content.service = content
+            .service
+            .take()
+            .or_else(|| self.likely_service.clone());
+        content.host = content.host.take().or_else(|| self.host.clone());
+        content.level_text = (content.level_text.take().or_else(|| level_of(&metadata)))
+            .or_else(|| self.level.clone());
+        let id = |keys: &[&str]| first_of(&metadata, keys);
+        content.trace_id = content
+            .trace_id
+            .or_else(|| TraceId::from_hex(&id(&["trace_id", "traceID"])?));
+        content.span_id = content
+            .span_id
+            .or_else(|| SpanId::from_hex(&id(&["span_id", "spanID"])?));
+        let pairs = metadata
+            .iter()
+            .map(|(key, value)| (key.to_string(), value.to_text().into()));
+        content.attributes.extend(pairs);
+        let sent = Log {
+            time,
+            body: Value::Text(line),
+            attributes: metadata,
+            ..Log::default()
+        };
+        // The ack counts the rejections.
+        self.writer.push(Sent::Unnamed(sent), record).map(drop)
+    }
+}
+
+fn first_of(labels: &Attributes, keys: &[&str]) -> Option<String> {
+    keys.iter()
+        .find_map(|key| Some(attribute(labels, key)?.to_text()).filter(|it| !it.is_empty()))
+}
+
+fn level_of(labels: &Attributes) -> Option<String> {
+    first_of(labels, &LEVEL_LABELS).filter(|it| Level::from_text(it).is_some())
+}

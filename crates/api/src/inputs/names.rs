@@ -1,0 +1,57 @@
+//! The names by which a line or a document is known again, if its sender gives it an identity.
+//!
+//! A node sorts names by their first 8 bytes, so those that are sent together begin alike.
+//!
+//! Invariant: none of this changes, or a retry across an upgrade is stored twice.
+
+use sha2::{Digest, Sha256};
+use stratum_model::{Nanos, SECOND};
+
+/// Of the lines of a request that has an idempotency key. Ids cover the key already.
+pub struct LineNames(String);
+
+impl LineNames {
+    /// `address` is whatever of the URL bears on the lines.
+    pub fn of(address: &str, body: &[u8]) -> Self {
+        Self(hash([address.as_bytes(), body]))
+    }
+
+    pub fn of_line(&self, number: usize) -> String {
+        format!("{}-{number}", self.0)
+    }
+}
+
+/// Elasticsearch would replace a document by another with its `_id`. Here both are kept.
+pub fn of_document(index: &str, id: &str, document: &[u8], time: Option<Nanos>) -> String {
+    let second = (time.unwrap_or(0) / SECOND) as u32;
+    format!(
+        "{second:08x}-{}",
+        hash([index.as_bytes(), id.as_bytes(), document])
+    )
+}
+
+fn hash<const N: usize>(parts: [&[u8]; N]) -> String {
+    let mut hasher = Sha256::new();
+    for part in parts {
+        hasher.update((part.len() as u64).to_le_bytes());
+        hasher.update(part);
+    }
+    hex::encode(&hasher.finalize()[..12])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_never_change() {
+        assert_eq!(
+            LineNames::of("service=a", b"up\n").of_line(7),
+            "c8f8c0a598e44e801151e052-7"
+        );
+        assert_eq!(
+            of_document("logs", "1", b"{}", Some(255 * SECOND)),
+            "000000ff-82896430af64b2f7e575c5ef"
+        );
+    }
+}

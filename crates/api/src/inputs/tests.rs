@@ -1,0 +1,416 @@
+//! The inputs through the routes of a whole node in memory. Real clients use them in the end-to-end tests.
+
+use chrono::{DateTime, SecondsFormat};
+use prost::encoding::{bytes, uint64};
+use serde_json::{Value as Json, json};
+use stratum_fuzz::{IndexedRandom, Rng, mutate};
+use stratum_model::{DAY, HOUR, Nanos, SECOND};
+
+use crate::{
+    Node,
+    tests::{JSON, PROTOBUF, Reply, ready_node, rows, send},
+};
+
+const LOKI: &str = "POST /loki/api/v1/push";
+const KEY: (&str, &str) = ("idempotency-key", "a");
+
+fn now(node: &Node) -> Nanos {
+    node.catalog().unwrap().clock().unwrap().now / SECOND * SECOND
+}
+
+fn stamp(time: Nanos) -> String {
+    DateTime::from_timestamp_nanos(time).to_rfc3339_opts(SecondsFormat::Nanos, true)
+}
+
+async fn logs(node: &Node, columns: &str) -> Json {
+    rows(node, &format!("SELECT {columns} FROM logs ORDER BY time")).await
+}
+
+async fn count(node: &Node) -> Json {
+    rows(node, "SELECT count(*) FROM logs").await[0][0].take()
+}
+
+fn ndjson(lines: &[Json]) -> String {
+    lines.iter().map(|it| format!("{it}\n")).collect()
+}
+
+fn statuses(reply: &Reply) -> Vec<u64> {
+    let status = |item: &Json| item.as_object()?.values().next()?["status"].as_u64();
+    let items = reply.json()["items"].take();
+    items
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| status(it).unwrap())
+        .collect()
+}
+
+/// One stream, before snappy.
+fn loki_protobuf(labels: &str, entries: &[(Nanos, &str)]) -> Vec<u8> {
+    let field = |number, value: &[u8]| {
+        let mut field = Vec::new();
+        bytes::encode(number, &value.to_vec(), &mut field);
+        field
+    };
+    let mut stream = field(1, labels.as_bytes());
+    for (time, line) in entries {
+        let mut stamp = Vec::new();
+        uint64::encode(1, &((time / SECOND) as u64), &mut stamp);
+        uint64::encode(2, &((time % SECOND) as u64), &mut stamp);
+        let pair = [field(1, b"user"), field(2, b"ann")].concat();
+        let entry = [field(1, &stamp), field(2, line.as_bytes()), field(3, &pair)];
+        stream.extend(field(2, &entry.concat()));
+    }
+    field(1, &stream)
+}
+
+fn snappy(bytes: &[u8]) -> Vec<u8> {
+    snap::raw::Encoder::new().compress_vec(bytes).unwrap()
+}
+
+fn otlp(resource: Json, records: Json) -> String {
+    let group =
+        json!({ "resource": { "attributes": resource }, "scopeLogs": [{ "logRecords": records }] });
+    json!({ "resourceLogs": [group] }).to_string()
+}
+
+#[tokio::test]
+async fn an_otlp_log_without_a_level_is_parsed_and_its_retry_is_known_without_the_parser() {
+    let node = ready_node().await;
+    let resource = json!([{ "key": "k8s.deployment.name", "value": { "stringValue": "cart" } }]);
+    let object = json!({ "level": "warn", "shard": 4, "trace_id": "ab".repeat(16) }).to_string();
+    let records = [
+        (json!({ "stringValue": "ERROR no bank shard=3" }), ""),
+        (json!({ "stringValue": object }), ""),
+        (json!({ "stringValue": "ERROR count shard=5" }), "info"),
+        (json!({ "bytesValue": "V0FSTiBzaGFyZD02" }), ""),
+    ];
+    let records = (records.iter().zip(1..)).map(|((body, level), place)| {
+        json!({ "timeUnixNano": now(&node) + place * 1_111_111, "body": body, "severityText": level })
+    });
+    let request = otlp(resource, records.collect());
+    for headers in [&[JSON][..], &[JSON, ("stratum-parse", "off")]] {
+        assert_eq!(
+            send(&node, "POST /v1/logs", headers, request.clone())
+                .await
+                .json(),
+            json!({})
+        );
+    }
+    assert_eq!(
+        logs(
+            &node,
+            "service, level, severity_text, attributes['shard'], trace_id IS NULL, body"
+        )
+        .await,
+        json!([
+            ["cart", "ERROR", null, "3", true, "ERROR no bank shard=3"],
+            ["cart", "WARN", null, "4", false, object],
+            ["cart", "INFO", "info", null, true, "ERROR count shard=5"],
+            ["cart", "WARN", null, "6", true, "WARN shard=6"],
+        ])
+    );
+}
+
+#[tokio::test]
+async fn a_sender_can_have_its_logs_left_unparsed() {
+    let node = ready_node().await;
+    let request = otlp(
+        json!([]),
+        json!([{ "body": { "stringValue": "ERROR shard=3" } }]),
+    );
+    send(
+        &node,
+        "POST /v1/logs",
+        &[JSON, ("stratum-parse", "off")],
+        request,
+    )
+    .await;
+    assert_eq!(
+        logs(&node, "level, attributes['shard']").await,
+        json!([[null, null]])
+    );
+}
+
+#[tokio::test]
+async fn lines_are_parsed_and_are_new_unless_they_come_under_one_key() {
+    let (node, route) = (
+        ready_node().await,
+        "POST /api/v1/lines?service=shop&zone=+02:00",
+    );
+    let time = now(&node) - HOUR;
+    let first = format!("{} ERROR no bank shard=3", &stamp(time + 2 * HOUR)[..19]);
+    let object =
+        json!({ "time": stamp(time + SECOND), "level": "info", "msg": "paid", "service": "pay", "shard": 4 });
+    let old = json!({ "time": stamp(time - 900 * DAY), "level": "info" });
+    let text = format!("{first}\r\n\tat a\n\n{object}\n{old}");
+    for _ in 0..2 {
+        let reply = send(&node, route, &[KEY], text.clone()).await.json();
+        assert_eq!(
+            (&reply["stored"], &reply["rejected"]),
+            (&json!(3), &json!(1)),
+            "{reply}"
+        );
+    }
+    assert_eq!(
+        logs(&node, "time, service, level, attributes['shard'], body").await,
+        json!([
+            [stamp(time), "shop", "ERROR", "3", first],
+            [stamp(time + 1), "shop", null, null, "\tat a"],
+            [stamp(time + SECOND), "pay", "INFO", "4", "paid"],
+        ])
+    );
+    for (headers, expected) in [(&[][..], 6), (&[], 9), (&[("idempotency-key", "b")], 12)] {
+        send(&node, route, headers, text.clone()).await;
+        assert_eq!(count(&node).await, expected);
+    }
+    for mistake in ["servce=a", "zone=Mars"] {
+        let reply = send(&node, &format!("POST /api/v1/lines?{mistake}"), &[], "up").await;
+        assert_eq!(reply.status, 400);
+    }
+}
+
+#[tokio::test]
+async fn no_text_is_lost_of_a_long_line_or_of_many() {
+    let node = ready_node().await;
+    let text = "订".repeat(400_000) + &"\nup".repeat(30_000);
+    let reply = send(&node, "POST /api/v1/lines", &[], text).await;
+    assert_eq!(reply.json()["stored"], 30_005);
+    assert_eq!(
+        rows(&node, "SELECT sum(length(body)) FROM logs").await,
+        json!([[460_000]])
+    );
+}
+
+#[tokio::test]
+async fn a_bad_document_fails_alone() {
+    let node = ready_node().await;
+    let (time, create) = (now(&node), json!({ "create": {} }));
+    let body = ndjson(&[
+        json!({ "index": { "_index": "bank-2027.01.08" } }),
+        json!({ "@timestamp": stamp(time), "message": "WARN slow shard=3" }),
+        create.clone(),
+        json!(7),
+        json!({ "delete": { "_id": "1" } }),
+        json!({ "update": { "_id": "1" } }),
+        json!({ "doc": {} }),
+        create.clone(),
+        json!({ "@timestamp": stamp(time - 900 * DAY) }),
+        create.clone(),
+        json!({ "message": "x".repeat(1 << 20) }),
+        create,
+        json!({ "@timestamp": stamp(time + 1), "log": { "level": "error" }, "service": { "name": "pay" }, "message": "no" }),
+    ]);
+    let reply = send(&node, "PUT /shop/_bulk", &[], body).await;
+    assert_eq!(statuses(&reply), [201, 400, 400, 400, 400, 400, 201]);
+    assert_eq!(reply.json()["errors"], true);
+    assert_eq!(
+        logs(&node, "time, service, level, attributes['shard'], body").await,
+        json!([
+            [stamp(time), "bank", "WARN", "3", "WARN slow shard=3"],
+            [stamp(time + 1), "pay", "ERROR", null, "no"]
+        ])
+    );
+    let reply = send(
+        &node,
+        "POST /_bulk",
+        &[],
+        "{\"create\":{}}\n{}\n{\"message\":1}\n{}\n",
+    )
+    .await;
+    assert_eq!((reply.status, count(&node).await), (400, json!(2)));
+}
+
+#[tokio::test]
+async fn a_document_is_left_out_only_if_it_is_certain_to_be_a_retry() {
+    let node = ready_node().await;
+    let time = now(&node);
+    let timed = |step: Nanos| {
+        let document = |it| json!({ "@timestamp": stamp(time + it * step), "message": "beat" });
+        ndjson(&Vec::from_iter(
+            (1..=20).flat_map(|it| [json!({ "create": {} }), document(it)]),
+        ))
+    };
+    let named = |message| {
+        ndjson(&[
+            json!({ "index": { "_id": 7 } }),
+            json!({ "message": message }),
+        ])
+    };
+    let plain = ndjson(&[json!({ "create": {} }), json!({ "message": "beat" })]);
+    let mut total = 0;
+    for (body, headers, added) in [
+        (timed(1_000_000), &[][..], [20, 20]),
+        (timed(11_111), &[], [20, 0]),
+        (named("first"), &[], [1, 0]),
+        (named("second"), &[], [1, 0]),
+        (plain.clone(), &[], [1, 1]),
+        (plain, &[KEY], [1, 0]),
+    ] {
+        for added in added {
+            let reply = send(&node, "POST /_bulk", headers, body.clone()).await;
+            total += added;
+            assert_eq!(
+                (&reply.json()["errors"], count(&node).await),
+                (&json!(false), json!(total)),
+                "{body}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn each_input_is_refused_in_the_way_that_its_clients_retry() {
+    let node = ready_node().await;
+    node.ingester().unwrap().drain().await;
+    for (route, status) in [
+        ("POST /_bulk", 429),
+        (LOKI, 503),
+        ("POST /api/v1/lines", 503),
+    ] {
+        let reply = send(&node, route, &[JSON], "").await;
+        assert!(
+            reply.status == status && reply.headers.contains_key("retry-after"),
+            "{route}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_loki_push_is_the_same_in_either_encoding() {
+    let node = ready_node().await;
+    let time = now(&node);
+    let entries = [
+        (time + 1111, "ERROR no bank shard=3"),
+        (
+            time + 2222,
+            r#"{"level":"warn","msg":"slow","service":"other"}"#,
+        ),
+        (time + 3333, "up"),
+    ];
+    let labels = json!({ "service_name": "shop", "level": "info", "path": "C:\\a \"b\", c=d" });
+    let values = entries.map(|(time, line)| json!([time.to_string(), line, { "user": "ann" }]));
+    let push = json!({ "streams": [{ "stream": labels, "values": values }] });
+    let labels = r#"{level="info", path="C:\\a \"b\", c=d", service_name="shop"}"#;
+    let protobuf = snappy(&loki_protobuf(labels, &entries));
+    assert_eq!(send(&node, LOKI, &[PROTOBUF], protobuf).await.status, 204);
+    assert_eq!(
+        send(&node, LOKI, &[JSON], push.to_string()).await.status,
+        204
+    );
+    assert_eq!(
+        logs(
+            &node,
+            "time, service, level, attributes['shard'], attributes['service'], body"
+        )
+        .await,
+        json!([
+            [
+                stamp(time + 1111),
+                "shop",
+                "ERROR",
+                "3",
+                null,
+                "ERROR no bank shard=3"
+            ],
+            [stamp(time + 2222), "shop", "WARN", null, "other", "slow"],
+            [stamp(time + 3333), "shop", "INFO", null, null, "up"],
+        ])
+    );
+    let others = rows(
+        &node,
+        "SELECT DISTINCT resource['path'], attributes['user'] FROM logs",
+    )
+    .await;
+    assert_eq!(others, json!([["C:\\a \"b\", c=d", "ann"]]));
+}
+
+#[tokio::test]
+async fn loki_is_told_of_an_entry_that_is_not_stored() {
+    let node = ready_node().await;
+    let values = json!([["soon", "a"], ["5", "b"], [now(&node), "c"]]);
+    let push = json!({ "streams": [{ "stream": { "job": "cron" }, "values": values }] });
+    let reply = send(&node, LOKI, &[JSON], push.to_string()).await;
+    let said = reply.json()["error"].to_string();
+    assert!(
+        reply.status == 400 && said.contains("1 older") && said.contains("1 with a value"),
+        "{said}"
+    );
+    assert_eq!(logs(&node, "service, body").await, json!([["cron", "c"]]));
+    for other in [
+        json!({}),
+        json!({ "streams": [{ "labels": "{}", "entries": [] }] }),
+    ] {
+        assert_eq!(
+            send(&node, LOKI, &[JSON], other.to_string()).await.status,
+            400
+        );
+    }
+}
+
+/// A damaged request may be stored or refused, but must not meet a bug.
+#[test]
+fn fuzz_inputs() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_all().build().unwrap();
+    let node = runtime.block_on(ready_node());
+    let (time, stamp) = (now(&node), stamp(now(&node)));
+    let object =
+        json!({ "@timestamp": stamp, "log": "E0101 04:00:00.1 a=\"é\\n\"", "a": { "b": [1] } });
+    let lines = [
+        object.to_string(),
+        format!("{stamp} stdout P [main] WARN x=(y=1)"),
+        format!("{stamp} stdout F 订"),
+    ];
+    stratum_fuzz::run(400, 128 << 20, |random| {
+        let mut line = lines.choose(random).unwrap().clone().into_bytes();
+        mutate(&mut line, random);
+        let line = String::from_utf8_lossy(&line);
+        let values = json!([[time.to_string(), line, { "a": "b" }]]);
+        let (route, header, mut body) = match random.random_range(0..5) {
+            0 => (
+                "POST /api/v1/lines",
+                KEY,
+                format!("{line}\n{}", lines.join("\n")).into(),
+            ),
+            1 => (
+                "POST /_bulk",
+                JSON,
+                format!("{{\"index\":{{\"_id\":\"1\"}}}}\n{line}\n").into(),
+            ),
+            2 => (
+                LOKI,
+                JSON,
+                json!({ "streams": [{ "stream": { "a": "b" }, "values": values }] })
+                    .to_string()
+                    .into(),
+            ),
+            3 => (
+                LOKI,
+                PROTOBUF,
+                loki_protobuf(r#"{a="b"}"#, &[(time, &line)]),
+            ),
+            _ => (
+                "POST /v1/logs",
+                JSON,
+                otlp(json!([]), json!([{ "body": { "stringValue": line } }])).into(),
+            ),
+        };
+        if random.random_ratio(1, 2) {
+            mutate(&mut body, random);
+        }
+        if header == PROTOBUF {
+            body = snappy(&body);
+            if random.random_ratio(1, 4) {
+                mutate(&mut body, random);
+            }
+        }
+        let reply = runtime.block_on(send(&node, route, &[header], body));
+        assert!(
+            [200, 204, 400, 413].contains(&reply.status),
+            "{route}: {:?}",
+            reply.body
+        );
+        reply.status < 300
+    });
+}

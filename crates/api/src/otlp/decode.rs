@@ -1,0 +1,124 @@
+//! OTLP's part in a write: its two encodings, and its reply.
+
+use bytes::Bytes;
+use http::StatusCode;
+use opentelemetry_proto::tonic::collector::logs::v1::{
+    ExportLogsPartialSuccess, ExportLogsServiceResponse,
+};
+use prost::Message;
+use stratum_ingest::{Ack, Additions, Intake, WriteError};
+use stratum_model::Signal;
+
+use super::{
+    json, json_salvage,
+    protobuf::{self, Decoded},
+    skipped,
+};
+use crate::{
+    failure::Failure,
+    inputs::{export::Decoder, mended_bytes, parsing},
+};
+
+/// Of one request. Any further logs are stored as they came, so that parsing cannot take a request past its
+/// limit of processor time.
+const PARSED_LOGS_MAX: u32 = 200_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Encoding {
+    Protobuf,
+    Json,
+}
+
+/// A request's ack, and the warning for its sender, if a field was skipped.
+pub type Stored = (Ack, Option<String>);
+
+pub fn decoder(signal: Signal, encoding: Encoding, parses: bool) -> impl Decoder<Option<String>> {
+    move |request, intake: &mut Intake| decode(signal, encoding, parses, request, intake)
+}
+
+fn decode(
+    signal: Signal,
+    encoding: Encoding,
+    parses: bool,
+    mut request: Bytes,
+    intake: &mut Intake,
+) -> Result<Option<String>, WriteError> {
+    let (mut skipped_in_json, mut first_mistake) = (None, None);
+    if encoding == Encoding::Json {
+        intake.hold_buffers(request.len() + json::protobuf_bytes_max(request.len()))?;
+        let (converted, skipped) = match json::to_protobuf(signal, &request) {
+            Ok(converted) => converted,
+            Err(mistake) => {
+                let converted;
+                (converted, first_mistake) = salvage(signal, &request, intake)?.ok_or(mistake)?;
+                converted
+            }
+        };
+        (request, skipped_in_json) = (converted.into(), skipped);
+    }
+    intake.hold_buffers(request.len())?;
+    let mut logs = 0;
+    protobuf::decode(signal, &request, |decoded| {
+        match decoded {
+            Decoded::NewOrigin => intake.change_origin(),
+            Decoded::Log(origin, log) => {
+                logs += 1;
+                let additions = match parses && logs <= PARSED_LOGS_MAX {
+                    true => parsing::additions(log),
+                    false => Additions::default(),
+                };
+                intake.push_parsed_log(origin, log, &additions)?
+            }
+            Decoded::Span(origin, span) => intake.push_span(origin, span)?,
+            Decoded::EndOfBlock => intake.end_block(),
+            Decoded::Rejected(rejection) => intake.reject(rejection),
+        }
+        Ok(())
+    })?;
+    let warning = skipped::warning(signal, &request, skipped_in_json)?;
+    Ok((first_mistake.into_iter().chain(warning)).reduce(|first, second| first + "; " + &second))
+}
+
+fn salvage(
+    signal: Signal,
+    json: &[u8],
+    intake: &mut Intake,
+) -> Result<Option<json_salvage::Salvaged>, WriteError> {
+    let mended_bytes = mended_bytes(json);
+    let protobuf_bytes = json::protobuf_bytes_max(json.len().max(mended_bytes));
+    intake.hold_buffers(json.len() + mended_bytes + protobuf_bytes)?;
+    let text = String::from_utf8_lossy(json);
+    Ok(json_salvage::to_protobuf(signal, &text))
+}
+
+/// The number of records that were left out, and why. With none, it is OTLP's form of a warning.
+pub fn partial_success((ack, warning): Stored) -> Option<(u32, String)> {
+    let rejections = ack.rejections();
+    let reasons = (rejections.total() > 0).then(|| rejections.to_string());
+    let message = Vec::from_iter(reasons.into_iter().chain(warning)).join("; ");
+    (!message.is_empty()).then_some((rejections.total(), message))
+}
+
+/// The responses for logs and for spans are the same on the wire.
+pub fn protobuf_response(stored: Stored) -> Vec<u8> {
+    let partial_success =
+        partial_success(stored).map(|(rejected, error_message)| ExportLogsPartialSuccess {
+            rejected_log_records: rejected.into(),
+            error_message,
+        });
+    ExportLogsServiceResponse { partial_success }.encode_to_vec()
+}
+
+/// The gRPC code, which OTLP/HTTP also puts into the body of a failure.
+pub fn code(failure: &Failure) -> tonic::Code {
+    match failure.status {
+        // The one code that every client retries.
+        _ if failure.retryable => tonic::Code::Unavailable,
+        // Without `RetryInfo`, which tells a client not to try again.
+        StatusCode::PAYLOAD_TOO_LARGE => tonic::Code::ResourceExhausted,
+        StatusCode::UNAUTHORIZED => tonic::Code::Unauthenticated,
+        StatusCode::FORBIDDEN => tonic::Code::PermissionDenied,
+        StatusCode::NOT_FOUND | StatusCode::UNSUPPORTED_MEDIA_TYPE => tonic::Code::Unimplemented,
+        _ => tonic::Code::InvalidArgument,
+    }
+}

@@ -1,0 +1,231 @@
+//! Shippers for other stores, on the routes that stand in for those.
+//!
+//! While each sends its lines, a reply is lost and the node is killed.
+
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use serde_json::json;
+use tempfile::TempDir;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::process::{Child, Command};
+
+use crate::access::KeyFile;
+use crate::balancer::Balancer;
+use crate::bed::{Bed, eventually};
+use crate::records::{HOUR, SECOND, now, rfc3339};
+
+/// Lines in each lot.
+const LOT: u64 = 40;
+
+struct Rig {
+    bed: Bed,
+    balancer: Balancer,
+    write_key: String,
+    reader: stratum_lab::client::Client,
+    start: u64,
+    _keys: KeyFile,
+}
+
+fn beside(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/e2e")
+        .join(name)
+}
+
+fn tool(path: &str) -> PathBuf {
+    let path = beside("../../../..").join(path);
+    assert!(path.exists(), "{path:?} is missing: run `make tools`");
+    path
+}
+
+fn spawn(command: &mut Command) -> Child {
+    command
+        .stdin(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap()
+}
+
+fn command(program: impl AsRef<Path>) -> Command {
+    let mut command = Command::new(program.as_ref());
+    // No proxy of the caller's may reach it.
+    command
+        .env_clear()
+        .env("PATH", std::env::var_os("PATH").unwrap());
+    command
+}
+
+impl Rig {
+    async fn start() -> Self {
+        let keys = KeyFile::new();
+        let (write_key, read_key) = (keys.add("default", "write"), keys.add("default", "read"));
+        let bed = Bed::start([keys.node("all")]).await;
+        Self {
+            balancer: Balancer::start(vec![bed.cluster.nodes[0].http()]).await,
+            reader: bed.client(0).clone().with_key(&read_key),
+            start: now() / SECOND * SECOND - HOUR,
+            bed,
+            write_key,
+            _keys: keys,
+        }
+    }
+
+    fn url(&self) -> String {
+        format!("http://{}", self.balancer.address)
+    }
+
+    fn line(&self, number: u64) -> String {
+        format!(
+            "{} ERROR no bank shard={number}",
+            rfc3339(self.start + number * SECOND)
+        )
+    }
+
+    fn lot(&self, number: u64) -> String {
+        (number * LOT..(number + 1) * LOT)
+            .map(|it| self.line(it) + "\n")
+            .collect()
+    }
+
+    async fn rows(&self, sql: &str) -> serde_json::Value {
+        json!(self.reader.sql(sql).await.unwrap().rows)
+    }
+
+    async fn count(&self, what: &str) -> u64 {
+        self.rows(&format!("SELECT count({what}) FROM logs")).await[0][0]
+            .as_u64()
+            .unwrap()
+    }
+
+    async fn wait_for(&self, lines: u64) {
+        let stored = async || self.count("DISTINCT body").await;
+        eventually("the lines are stored", stored, |it| *it >= lines).await;
+    }
+
+    /// `input` is what the shipper reads.
+    async fn ship_through_a_crash(&mut self, mut input: impl AsyncWrite + Unpin) {
+        let mut write = async |text: String| {
+            input.write_all(text.as_bytes()).await.unwrap();
+            input.flush().await.unwrap();
+        };
+        write(self.lot(0) + &self.lot(1)).await;
+        self.wait_for(LOT).await;
+        self.balancer.lose_replies();
+        write(self.lot(2) + &self.lot(3)).await;
+        // Whatever the shipper sends is stored now, and it hears of none of it.
+        let lost = async || self.balancer.lost_replies();
+        eventually("a reply is lost", lost, |it| *it > 0).await;
+        self.bed.cluster.kill_all();
+        self.bed.cluster.start_stopped().await.unwrap();
+        self.balancer.heal();
+    }
+
+    async fn assert_each_line_is_read(&self, level: &str) {
+        self.wait_for(4 * LOT).await;
+        let expected = (0..4 * LOT).map(|number| {
+            let time = rfc3339(self.start + number * SECOND);
+            json!([time, "shop", level, number.to_string(), self.line(number)])
+        });
+        let columns = "time, service, level, attributes['shard'], body";
+        let rows = self
+            .rows(&format!(
+                "SELECT DISTINCT {columns} FROM logs ORDER BY time"
+            ))
+            .await;
+        assert_eq!(rows, expected.collect::<serde_json::Value>());
+    }
+}
+
+#[tokio::test]
+async fn elasticsearchs_client_stores_each_document_with_an_id_once() {
+    let mut rig = Rig::start().await;
+    let mut python = command(tool(".venv/bin/python"));
+    let mut client = spawn(
+        python
+            .arg(beside("shippers/bulk.py"))
+            .args([&rig.url(), &rig.write_key]),
+    );
+    rig.ship_through_a_crash(client.stdin.take().unwrap()).await;
+    assert!(client.wait().await.unwrap().success());
+    rig.assert_each_line_is_read("ERROR").await;
+    assert_eq!(rig.count("*").await, 4 * LOT);
+}
+
+#[tokio::test]
+async fn winston_delivers_to_the_loki_route_in_either_encoding() {
+    for encoding in ["json", "protobuf"] {
+        let mut rig = Rig::start().await;
+        let mut node = command(stratum_lab::process::on_path("node"));
+        let mut client =
+            spawn(
+                node.arg(beside("sdks/loki.mjs"))
+                    .args([&rig.url(), &rig.write_key, encoding]),
+            );
+        rig.ship_through_a_crash(client.stdin.as_mut().unwrap())
+            .await;
+        rig.assert_each_line_is_read("ERROR").await;
+    }
+}
+
+#[tokio::test]
+async fn rsyslog_delivers_to_the_bulk_route() {
+    let (mut rig, folder, root) = (
+        Rig::start().await,
+        TempDir::new().unwrap(),
+        tool(".tools/rsyslog"),
+    );
+    let libraries = root.join(format!("usr/lib/{}-linux-gnu", std::env::consts::ARCH));
+    let file = folder.path().join("app.log");
+    let input = tokio::fs::File::create(&file).await.unwrap();
+    let _rsyslog = spawn(
+        command(root.join("usr/sbin/rsyslogd"))
+            .args(["-n", "-iNONE", "-f"])
+            .arg(beside("shippers/rsyslog.conf"))
+            .env("LD_LIBRARY_PATH", &libraries)
+            .env("RSYSLOG_MODDIR", libraries.join("rsyslog"))
+            .envs([("FOLDER", folder.path()), ("FILE", &file)])
+            .envs([("URL", &rig.url()), ("KEY", &rig.write_key)]),
+    );
+    rig.ship_through_a_crash(input).await;
+    rig.assert_each_line_is_read("ERROR").await;
+}
+
+#[tokio::test]
+async fn lines_under_a_key_are_stored_once_across_a_crash() {
+    let mut rig = Rig::start().await;
+    let url = format!("{}/api/v1/lines?service=shop", rig.bed.client(0).url());
+    for _ in 0..2 {
+        let post = reqwest::Client::new()
+            .post(&url)
+            .basic_auth("", Some(&rig.write_key));
+        let text = String::from_iter((0..4).map(|it| rig.lot(it)));
+        let post = post.header("idempotency-key", "nightly").body(text);
+        let send = async || post.try_clone().unwrap().send().await.unwrap().status();
+        eventually("the lines are acknowledged", send, |it| it.is_success()).await;
+        rig.bed.cluster.kill_all();
+        rig.bed.cluster.start_stopped().await.unwrap();
+    }
+    rig.assert_each_line_is_read("ERROR").await;
+    assert_eq!(rig.count("*").await, 4 * LOT);
+}
+
+/// A browser sends a password that it was once given with any site's requests.
+#[tokio::test]
+async fn a_password_opens_only_the_routes_that_write() {
+    let keys = KeyFile::new();
+    let key = keys.add("default", "read,write,admin");
+    let bed = Bed::start([keys.node("all")]).await;
+    let post = async |path: &str, password: &str| {
+        let post = reqwest::Client::new().post(format!("{}{path}", bed.client(0).url()));
+        let reply = post.basic_auth("a", Some(password)).send().await.unwrap();
+        let challenges = reply.headers().get_all("www-authenticate");
+        let asks = challenges
+            .iter()
+            .any(|it| it.as_bytes().starts_with(b"Basic"));
+        (reply.status().as_u16(), asks)
+    };
+    assert_eq!(post("/_bulk", &key).await, (200, false));
+    assert_eq!(post("/_bulk", "wrong").await, (401, true));
+    assert_eq!(post("/api/v1/sql", &key).await, (401, false));
+}
