@@ -11,9 +11,10 @@ use stratum_model::Level;
 
 use super::{
     fields::{End, Field, Fields, without_colours},
+    grammars,
     layout::{Layout, LevelOffer, Needs, Offer, TimeOffer},
     level::{self, Place, is_tag},
-    stamp::{ACCESS_LOG, CLOCK, Calendar, SYSLOG, Stamp, UNIX, Zone},
+    stamp::{ACCESS_LOG, CLOCK, Calendar, OLD_REDIS, SYSLOG, Stamp, UNIX, Zone},
 };
 
 /// A clock that begins further in is probably what the line is about.
@@ -72,6 +73,7 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
     let is_indented = text.starts_with([' ', '\t']);
     let mut header = Header {
         before: if is_indented { before::INDENT } else { 0 },
+        is_redis: prefix.starts_with(|it: char| it.is_ascii_digit()) && !prefix.contains('|'),
         ..Header::default()
     };
     header.scan(text, calendar);
@@ -87,6 +89,12 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
             place: 0,
             needs: Needs::Nothing,
         });
+    }
+    if header.is_tabular
+        && let Some(level) = grammars::level_of_postgres_csv(line)
+    {
+        header.levels = [None; 2];
+        header.offer(level, Needs::Nothing);
     }
     let time = header.time();
     Offer {
@@ -125,6 +133,8 @@ struct Header {
     /// A host and a program follow the time.
     is_syslog: bool,
     has_host: bool,
+    /// It began with a process's id and role.
+    is_redis: bool,
     /// A second only follows one in brackets or small letters, which may name a thread or a logger.
     levels: [Option<LevelOffer>; 2],
     prefers_second_level: bool,
@@ -204,6 +214,15 @@ impl Header {
                 // In an access log, the name of a site may come before it and a user's after it.
                 Field::Dash if self.stamp.is_none() => {
                     (self.before, self.words) = (self.before | before::DASH, 0)
+                }
+                // Redis's `verbose`. Hardly anything else writes a day and a month without a year.
+                Field::Dash
+                    if matches!(previous, Some(Field::Time(it)) if it.form == OLD_REDIS || self.is_redis)
+                        && self.levels[0].is_none() =>
+                {
+                    self.offer(Level::Debug, Needs::Nothing);
+                    self.is_level_after_time = true;
+                    return;
                 }
                 Field::Dash => {}
                 // A proxy's list of clients may come before the time. Anything else is a message.

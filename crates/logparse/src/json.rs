@@ -36,7 +36,7 @@ type Logger = &'static [(&'static str, Role)];
 
 /// Each with its members in the order in which it writes them. The first wins a tie.
 #[rustfmt::skip]
-const LOGGERS: [Logger; 26] = [
+const LOGGERS: [Logger; 27] = [
     // zap, slog, zerolog and logrus
     &[("level", LEVEL), ("ts", Time), ("caller", Sign), ("msg", Message)],
     &[("time", Time), ("level", LEVEL), ("msg", Message)],
@@ -68,6 +68,8 @@ const LOGGERS: [Logger; 26] = [
     &[("L", LEVEL), ("T", Time), ("C", Sign), ("M", Message)],
     &[("record.level.name", LEVEL), ("record.message", Message), ("record.time.timestamp", Time)],
     &[("start_time", Time), ("response_flags", Sign), ("upstream_host", Sign)],
+    // osquery
+    &[("hostIdentifier", Host), ("calendarTime", Sign), ("unixTime", Time)],
     // The Collector's exporter for Elasticsearch, and rsyslog's
     &[("@timestamp", Time), ("severity_text", LEVEL), ("resource.attributes.host.name", Host), ("body.text", Message)],
     &[("message", Message), ("fromhost", Host), ("priority", LEVEL), ("timereported", Time)],

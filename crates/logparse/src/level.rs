@@ -22,7 +22,7 @@ const LOOSE_BYTES: usize = 128;
 const NAMES: [&str; 5] = ["config", "fine", "alert", "trace", "verbose"];
 
 /// Beside those that a node knows: logrus's, .NET's, Serilog's, loguru's and others'.
-const SPELLINGS: [(&str, Level); 12] = [
+const SPELLINGS: [(&str, Level); 13] = [
     ("trac", Level::Trace),
     ("trce", Level::Trace),
     ("vrb", Level::Trace),
@@ -30,6 +30,7 @@ const SPELLINGS: [(&str, Level); 12] = [
     ("dbug", Level::Debug),
     ("debug1", Level::Debug),
     ("note", Level::Info),
+    ("deprecation", Level::Warn),
     ("erro", Level::Error),
     ("eror", Level::Error),
     ("fata", Level::Fatal),
@@ -44,7 +45,19 @@ pub fn of_word(word: &str) -> Option<Level> {
 
 /// Without the spellings that, in small letters, no logger uses for a level.
 pub fn of_plain_word(word: &str) -> Option<Level> {
-    of_word(word).filter(|_| !["config", "fine", "Config", "Fine", "trac", "note"].contains(&word))
+    of_word(word).filter(|_| {
+        ![
+            "config",
+            "fine",
+            "Config",
+            "Fine",
+            "trac",
+            "note",
+            "deprecation",
+            "Deprecation",
+        ]
+        .contains(&word)
+    })
 }
 
 pub fn of_letter(letter: &str) -> Option<Level> {
@@ -229,7 +242,7 @@ impl Place<'_> {
         Some((level.filter(|_| self.previous.is_none())?, Needs::Majority))
     }
 
-    /// Redis's `#`, Ruby's `E, [`, Android's `7 7 E Tag:` and MongoDB's `E NETWORK`.
+    /// Redis's `#`, Ruby's `E, [`, Android's `7 7 E Tag:`, MongoDB's `E NETWORK` and Santa's `E santad:`.
     fn of_sign(&self, sign: &str) -> Option<(Level, Needs)> {
         if self.is_after_time() && self.form.starts_with("e b ") {
             return Some((of_redis(sign)?, Needs::Nothing));
@@ -245,7 +258,7 @@ impl Place<'_> {
             return Some((level, Needs::Nothing));
         }
         let next = next.split(' ').next()?;
-        (self.is_after_time() && next.len() > 1 && is_capitals(next))
+        (self.is_after_time() && next.len() > 1 && (is_capitals(next) || next.ends_with(':')))
             .then_some((level, Needs::Majority))
     }
 

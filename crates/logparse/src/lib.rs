@@ -3,7 +3,7 @@
 //! A [`Parser`] takes the lines of one source, and gives [`Record`]s:
 //!
 //! 1. `containers` joins the lines that Docker or CRI cut.
-//! 2. `line` says what one line offers, by its `json`, or by its `header` and its `pairs`.
+//! 2. `line` says what one line offers, by its `json`, or by its `header`, its `pairs` and the `grammars`.
 //! 3. `layout` chooses among the offers of some hundred lines, by what the source has shown.
 //! 4. `order` makes the times of the lines distinct.
 //!
@@ -14,6 +14,7 @@
 mod containers;
 mod fields;
 mod flat;
+mod grammars;
 mod header;
 mod json;
 mod layout;
@@ -41,7 +42,7 @@ pub use self::{
     line::{Message, value_of},
     members::Members,
     parser::{Parser, Record, pieces},
-    stamp::Calendar,
+    stamp::{Calendar, DateOrder},
     text::is_control,
     time_zone::TimeZone,
 };
@@ -56,6 +57,7 @@ const RECORD_BYTES_MAX: usize = 1000 << 10;
 pub fn certain_time(line: &str) -> Option<Nanos> {
     let calendar = Calendar {
         zone: TimeZone::Offset(chrono::FixedOffset::east_opt(3600)?),
+        date_order: None,
         written: None,
     };
     let time = match Objects::default().read(line, calendar) {

@@ -1,9 +1,10 @@
-//! The `key=value` pairs in a line of text, with the values that `| parse logfmt` gives them.
+//! The fields of a line of text: those of its format, and its `key=value` pairs, with the values that
+//! `| parse logfmt` gives them.
 
 use stratum_model::{SpanId, TraceId, token::uncoloured};
 
 use crate::{
-    Calendar, fields,
+    Calendar, fields, grammars,
     json::{Content, SPANS, TRACES},
     level,
 };
@@ -17,6 +18,9 @@ const IDENTITY_KEYS: [&str; 2] = ["log.record.uid", "stratum.line"];
 /// The first value of each key, but for a time and a level, which have columns of their own.
 pub fn read(line: &str, calendar: Calendar) -> Content {
     let mut content = Content::default();
+    content
+        .attributes
+        .extend(grammars::fields(line).map(|(key, value)| (key.into(), value.into())));
     if !line.contains('=') {
         return content;
     }

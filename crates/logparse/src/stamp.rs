@@ -14,6 +14,7 @@ pub const ACCESS_LOG: &str = "e/b/Y:t";
 pub const SYSLOG: &str = "b e t";
 pub const CTIME: &str = "b e t Y";
 pub const LOGCAT: &str = "m-d t";
+pub const OLD_REDIS: &str = "e b t";
 pub const UNIX: &str = "unix";
 /// A time of day, whose date is unknown.
 pub const CLOCK: &str = "t";
@@ -21,14 +22,15 @@ pub const CLOCK: &str = "t";
 /// The first that fits counts. The name of a weekday may come before any.
 ///
 /// `Y` and `y` are a year of 4 and 2 digits, `m` and `b` a month's number and name, `d` a day of 2
-/// digits and `e` one of 1 or 2, `t` and `c` a clock with and without colons, and `z` a zone. A
-/// space is any number of them, or a tab. `03/04/2027` is missing, since it could be March or April.
+/// digits, `n` and `e` a month and a day of 1 or 2, and `z` a zone. A clock is `t` with colons, `u` if
+/// its fields may lack their zeros, `p` with points, and `c` with nothing. A space is any number of
+/// them, or a tab. `03/04/2027` is missing, since it could be March or April: see [`DateOrder`].
 #[rustfmt::skip]
-const FORMS: [&str; 27] = [
+const FORMS: [&str; 34] = [
     "Y-m-dTt", "Y-m-d t", "Y-m-d_t", "Y/m/dTt", "Y/m/d t", "Y/m/d - t", "Y/m/d-t", "Y.m.d t",
     "Y-m-d][t", "Y-b-d t", "YmdTc", "Ymd t", "ymd t", "d.m.Y t", ACCESS_LOG, "e/b/Y t",
-    "e-b-Y t", "e b Y t", "e b tz Y", "e b t", "b e, Y t", "b e Y t", CTIME, "b e tz Y",
-    SYSLOG, LOGCAT, CLOCK,
+    "e-b-Y t", "e b Y t", "e b tz Y", OLD_REDIS, "b e, Y t", "b e Y t", CTIME, "b e tz Y",
+    SYSLOG, LOGCAT, "Y-n-e u", "Y/n/e u", "Y.n.e u", "Ymd-u", "Y-m-d-p", "Ymd c", "ymd c", CLOCK,
 ];
 /// These follow the letter of a level.
 const GLOG_FORMS: [&str; 2] = ["Ymd t", "md t"];
@@ -39,10 +41,49 @@ const MONTHS: [&str; 12] = [
 ];
 const WEEKDAYS: [&str; 7] = ["Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun"];
 
+/// The order of a date's numbers, where they do not show it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DateOrder {
+    YearFirst,
+    DayFirst,
+    MonthFirst,
+}
+
+impl DateOrder {
+    /// These come before the [`FORMS`].
+    #[rustfmt::skip]
+    fn forms(self) -> &'static [&'static str] {
+        match self {
+            Self::YearFirst => &["y/n/e u", "y-n-e u", "y.n.e u", "n/e u", "n.e u"],
+            Self::DayFirst => &[
+                "e/n/Y u", "e/n/Y, u", "e-n-Y u", "e.n.Y u", "e/n/y u", "e-n-y u", "e.n.y u", "e/n u", "e-n u", "e.n u",
+            ],
+            Self::MonthFirst => &[
+                "n/e/Y u", "n/e/Y, u", "n-e-Y u", "n.e.Y u", "n/e/y u", "n-e-y u", "n.e.y u", "n/e u", "n.e u",
+            ],
+        }
+    }
+}
+
+impl std::str::FromStr for DateOrder {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "ymd" => Ok(Self::YearFirst),
+            "dmy" => Ok(Self::DayFirst),
+            "mdy" => Ok(Self::MonthFirst),
+            _ => Err("the order of a date is ymd, dmy or mdy"),
+        }
+    }
+}
+
 /// What a time that leaves out its zone or its year is taken to mean.
 #[derive(Clone, Copy)]
 pub struct Calendar {
     pub zone: TimeZone,
+    /// Without it, a date such as `03/04/27` is not read.
+    pub date_order: Option<DateOrder>,
     /// When the text was last written to. `None` is now, as for a pipe.
     pub written: Option<DateTime<Utc>>,
 }
@@ -83,7 +124,9 @@ impl Stamp {
     /// It begins with digits that could as well be a size or an id.
     pub fn may_be_a_number(&self) -> bool {
         // The first is a process's id before a clock, as `strace` writes it.
-        (self.form == "ymd t" && self.has_fraction) || (self.form == UNIX && !self.has_fraction)
+        (self.form == "ymd t" && self.has_fraction)
+            || ["Ymd c", "ymd c"].contains(&self.form)
+            || (self.form == UNIX && !self.has_fraction)
     }
 }
 
@@ -97,7 +140,9 @@ impl Calendar {
         });
         let date = after_weekday.unwrap_or(text);
         let is_date = date.starts_with(|it: char| it.is_ascii_digit()) || month(date).is_some();
-        let mut stamp = is_date.then(|| self.first_of(&FORMS, date).or_else(|| unix(text)))??;
+        let ordered = || self.first_of(self.date_order?.forms(), date);
+        let usual = || self.first_of(&FORMS, date).or_else(|| unix(text));
+        let mut stamp = is_date.then(|| ordered().or_else(usual))??;
         stamp.bytes += text.len() - date.len();
         Some(stamp)
     }
@@ -122,7 +167,7 @@ impl Calendar {
             if form.ends_with('Y') && !ends_a_word(parts.rest) {
                 return None;
             }
-            if form.ends_with(['t', 'c']) {
+            if form.ends_with(['t', 'u', 'p', 'c']) {
                 parts.read_zone(self.zone, parts.year.is_some());
             }
             let instants = self.instants(&parts, parts.zone.map_or(self.zone, TimeZone::Offset));
@@ -197,15 +242,21 @@ impl Parts<'_> {
             b'Y' => self.year = Some(self.number(4, 4).filter(|it| (1900..2262).contains(it))?),
             b'y' => self.year = Some(2000 + self.number(2, 2)?),
             b'm' => self.month = self.number(2, 2).filter(|it| (1..=12).contains(it))?,
+            b'n' => self.month = self.number(1, 2).filter(|it| (1..=12).contains(it))?,
             b'b' => (self.month, self.rest) = month(self.rest)?,
             b'd' => self.day = self.number(2, 2).filter(|it| (1..=31).contains(it))?,
             b'e' => self.day = self.number(1, 2).filter(|it| (1..=31).contains(it))?,
-            b't' | b'c' => {
-                let (colon, hour_digits) = if code == b't' { (":", 1) } else { ("", 2) };
+            b't' | b'u' | b'p' | b'c' => {
+                let (colon, hour_digits, other_digits) = match code {
+                    b't' => (":", 1, 2),
+                    b'u' => (":", 1, 1),
+                    b'p' => (".", 2, 2),
+                    _ => ("", 2, 2),
+                };
                 self.clock[0] = self.number(hour_digits, 2)?;
                 for index in [1, 2] {
                     self.rest = self.rest.strip_prefix(colon)?;
-                    self.clock[index] = self.number(2, 2)?;
+                    self.clock[index] = self.number(other_digits, 2)?;
                 }
                 self.read_fraction();
             }

@@ -52,6 +52,10 @@ pub fn about(it: &mut Operation) {
             "zone",
             "Of times that state none, as `-05:00` or `America/New_York`. UTC by default.",
         )
+        .optional::<String>(
+            "date_order",
+            "Of dates such as `03/04/27`, which are not read without it: `ymd`, `dmy` or `mdy`.",
+        )
         .header("Content-Encoding", "`gzip` or `zstd`.")
         .header(
             "Idempotency-Key",
@@ -109,9 +113,13 @@ impl Parameters {
                     parameters.calendar.zone =
                         (value.replace(' ', "+").parse()).map_err(Failure::invalid)?
                 }
+                "date_order" => {
+                    parameters.calendar.date_order = Some(value.parse().map_err(Failure::invalid)?)
+                }
                 _ => {
-                    let message =
-                        format!("the parameters are service, host and zone, and not {name}");
+                    let message = format!(
+                        "the parameters are service, host, zone and date_order, and not {name}"
+                    );
                     return Err(Failure::invalid(message));
                 }
             }

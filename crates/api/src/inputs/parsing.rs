@@ -18,6 +18,7 @@ use super::export::header;
 /// A node's own zone says nothing of its senders'.
 pub const IN_UTC: Calendar = Calendar {
     zone: TimeZone::UTC,
+    date_order: None,
     written: None,
 };
 

@@ -140,8 +140,7 @@ async fn lines_are_parsed_and_are_new_unless_they_come_under_one_key() {
     );
     let time = now(&node) - HOUR;
     let first = format!("{} ERROR no bank shard=3", &stamp(time + 2 * HOUR)[..19]);
-    let object =
-        json!({ "time": stamp(time + SECOND), "level": "info", "msg": "paid", "service": "pay", "shard": 4 });
+    let object = json!({ "time": stamp(time + SECOND), "level": "info", "msg": "paid", "service": "pay", "shard": 4 });
     let old = json!({ "time": stamp(time - 900 * DAY), "level": "info" });
     let text = format!("{first}\r\n\tat a\n\n{object}\n{old}");
     for _ in 0..2 {

@@ -3,7 +3,7 @@
 use std::{sync::Once, time::SystemTime};
 
 use chrono::DateTime;
-use stratum_logparse::{Calendar, TimeZone};
+use stratum_logparse::{Calendar, DateOrder, TimeZone};
 use stratum_model::Nanos;
 
 #[derive(clap::Args, Clone, Copy, Default)]
@@ -12,6 +12,9 @@ pub struct Options {
     /// Of times that state none, as -05:00 or America/New_York [default: this machine's]
     #[arg(long, allow_hyphen_values = true)]
     zone: Option<TimeZone>,
+    /// Of dates such as 03/04/27, which are not read without it: ymd, dmy or mdy
+    #[arg(long, value_name = "ORDER")]
+    date_order: Option<DateOrder>,
 }
 
 impl Options {
@@ -19,6 +22,7 @@ impl Options {
     pub fn calendar(self, written: Option<SystemTime>) -> Calendar {
         Calendar {
             zone: self.zone.unwrap_or(TimeZone::Machine),
+            date_order: self.date_order,
             written: written.map(Into::into),
         }
     }

@@ -5,6 +5,7 @@ use crate::{Message, TimeZone};
 
 const UTC: Calendar = Calendar {
     zone: TimeZone::UTC,
+    date_order: None,
     written: None,
 };
 
@@ -30,6 +31,49 @@ fn pairs_become_attributes_and_the_line_stays_whole() {
 }
 
 #[test]
+fn a_format_with_a_grammar_gives_its_fields() {
+    for (line, expected) in [
+        (
+            r#"::1 - ann [01/Jan/2027:04:00:00 +0000] "GET /a?b=1 HTTP/1.1" 502 - "-" "curl/8" took=3"#,
+            "client.address=::1 user.name=ann http.request.method=GET url.path=/a url.query=b=1 \
+             http.response.status_code=502 user_agent.original=curl/8 took=3",
+        ),
+        (
+            "Jan  1 04:00:00 web-1 sshd[7]: no",
+            "syslog.hostname=web-1 syslog.appname=sshd syslog.procid=7",
+        ),
+        (
+            "<11>1 2027-01-01T04:00:00Z web-1 shop - - - no",
+            "syslog.hostname=web-1 syslog.appname=shop",
+        ),
+        ("2027-01-01T04:00:00Z payment failed: no", ""),
+    ] {
+        assert_eq!(attributes(&load(&[line]).0[0]), expected);
+    }
+}
+
+#[test]
+fn a_date_that_could_be_in_several_orders_is_read_only_in_the_one_that_is_given() {
+    for (order, written, date) in [
+        ("ymd", "26/12/20", "2026-12-20"),
+        ("dmy", "10/12/26", "2026-12-10"),
+        ("dmy", "10/12/2026,", "2026-12-10"),
+        ("mdy", "10/12/2026", "2026-10-12"),
+        ("mdy", "10.12", "2026-10-12"),
+    ] {
+        let line = format!("{written} 04:00:00 INFO up");
+        let calendar = Calendar {
+            date_order: order.parse().ok(),
+            written: WRITTEN.parse().ok(),
+            ..UTC
+        };
+        let log = Message::read(&line, calendar).into_record(&line, None);
+        assert_eq!(time(&log), format!("{date} 04:00:00"));
+        check(&[("INFO", &line)], 1);
+    }
+}
+
+#[test]
 fn a_pair_may_name_the_trace() {
     let (trace, span) = ("ab".repeat(16), "cd".repeat(8));
     let log = load(&[format!("paid traceID={trace} span_id={span}")])
@@ -45,7 +89,8 @@ fn a_pair_may_name_the_trace() {
 
 #[test]
 fn a_containers_line_has_the_runtimes_time_and_the_programs_fields() {
-    let object = r#"{"time":"2019-05-05T10:00:00Z","level":"error","pid":7,"service":"pay","msg":"no"}"#;
+    let object =
+        r#"{"time":"2019-05-05T10:00:00Z","level":"error","pid":7,"service":"pay","msg":"no"}"#;
     for (inner, service, fields) in [
         (object, Some("pay"), "pid=7"),
         ("ERROR no shard=3", None, "shard=3"),

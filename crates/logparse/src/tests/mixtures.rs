@@ -43,6 +43,7 @@ fn a_lone_late_line_keeps_its_time_if_its_header_is_a_logs() {
 fn borrows_after_a_pause(first: &str, next: &str, later: fn() -> DateTime<Utc>) -> bool {
     let calendar = Calendar {
         zone: "+01:00".parse().unwrap(),
+        date_order: None,
         written: None,
     };
     let mut parser = Parser::new(calendar, Duration::from_secs(30 * 86_400));

@@ -36,6 +36,7 @@ fn load_before(sequel: Sequel, lines: &[impl AsRef<str>]) -> (Vec<Log>, u64) {
 fn parser_in(zone: &str) -> Parser<()> {
     let calendar = Calendar {
         zone: zone.parse().unwrap(),
+        date_order: None,
         written: Some(WRITTEN.parse().unwrap()),
     };
     let mut parser = Parser::new(calendar, Duration::from_secs(30 * 86_400));
