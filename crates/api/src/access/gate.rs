@@ -1,11 +1,13 @@
 //! Decides on a request by its headers.
 
 use std::{
+    borrow::Cow,
     collections::{HashMap, HashSet},
     sync::Arc,
     time::Duration,
 };
 
+use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
 use http::{HeaderMap, StatusCode, header::AUTHORIZATION};
 use parking_lot::Mutex;
 use stratum_catalog::Catalog;
@@ -95,13 +97,15 @@ impl Gate {
 
     /// Whether this request has a key for writing that has yet to reach this node.
     pub(super) async fn awaits_key(&self, headers: &HeaderMap, catalog: Option<&Catalog>) -> bool {
-        let (Mode::Keys(keyed, pending), Ok(secret)) = (&self.0, bearer(headers)) else {
+        let (Mode::Keys(keyed, pending), Ok(secret)) =
+            (&self.0, secret_for(headers, &[Scope::Write]))
+        else {
             return false;
         };
-        let key = hash_of(secret);
+        let key = hash_of(&secret);
         let is_revoked = {
             let keyed = keyed.lock();
-            keyed.ever_listed.contains(&key) && keyed.keys.find(secret).is_none()
+            keyed.ever_listed.contains(&key) && keyed.keys.find(&secret).is_none()
         };
         !is_revoked && pending.has(&key, catalog).await
     }
@@ -109,7 +113,7 @@ impl Gate {
     /// Whether this value of the header `Authorization` has a key, with whatever scopes.
     pub fn knows_key(&self, authorization: &[u8]) -> bool {
         match (&self.0, secret_of(authorization)) {
-            (Mode::Keys(keyed, _), Some(secret)) => keyed.lock().keys.find(secret).is_some(),
+            (Mode::Keys(keyed, _), Some((secret, _))) => keyed.lock().keys.find(&secret).is_some(),
             _ => false,
         }
     }
@@ -117,7 +121,9 @@ impl Gate {
     /// One of `scopes` is enough.
     pub(super) fn admit(&self, headers: &HeaderMap, scopes: &[Scope]) -> Result<Grant, Failure> {
         match &self.0 {
-            Mode::Keys(keyed, _) => return keyed.lock().admit(bearer(headers)?, scopes),
+            Mode::Keys(keyed, _) => {
+                return keyed.lock().admit(&secret_for(headers, scopes)?, scopes);
+            }
             Mode::ThisMachine => {
                 browser::check_host(headers)?;
                 check_not_proxied(headers)?;
@@ -217,18 +223,33 @@ fn check_not_proxied(headers: &HeaderMap) -> Result<(), Failure> {
     }
 }
 
-fn bearer(headers: &HeaderMap) -> Result<&[u8], Failure> {
-    let secret = (headers.get(AUTHORIZATION)).and_then(|value| secret_of(value.as_bytes()));
-    secret.ok_or_else(|| {
-        unauthorized("this node needs a key, in the header Authorization: Bearer KEY")
-    })
+/// A browser adds a password that it was once given to any site's requests. So only routes that need nothing
+/// but `write` take one.
+fn secret_for<'h>(headers: &'h HeaderMap, scopes: &[Scope]) -> Result<Cow<'h, [u8]>, Failure> {
+    let authorization = headers.get(AUTHORIZATION).map(|it| it.as_bytes());
+    match authorization.and_then(secret_of) {
+        Some((secret, is_bearer)) if is_bearer || scopes == [Scope::Write] => Ok(secret),
+        _ => Err(unauthorized(
+            "this node needs a key, in the header Authorization: Bearer KEY",
+        )),
+    }
 }
 
-fn secret_of(authorization: &[u8]) -> Option<&[u8]> {
-    let (scheme, secret) = authorization.split_at_checked("bearer ".len())?;
-    scheme
-        .eq_ignore_ascii_case(b"bearer ")
-        .then(|| secret.trim_ascii())
+/// With whether it came as `Bearer`. Shippers for other stores send `Basic` or `ApiKey`, with any name before it.
+fn secret_of(authorization: &[u8]) -> Option<(Cow<'_, [u8]>, bool)> {
+    let (scheme, credentials) = str::from_utf8(authorization).ok()?.split_once(' ')?;
+    let credentials = credentials.trim_ascii().as_bytes();
+    let after_name = || {
+        let mut pair = BASE64.decode(credentials).ok()?;
+        let colon = pair.iter().position(|it| *it == b':')?;
+        Some(Cow::Owned(pair.split_off(colon + 1)))
+    };
+    match &*scheme.to_ascii_lowercase() {
+        "bearer" => Some((credentials.into(), true)),
+        "basic" => Some((after_name()?, false)),
+        "apikey" => Some((after_name().unwrap_or(credentials.into()), false)),
+        _ => None,
+    }
 }
 
 fn unauthorized(message: &str) -> Failure {

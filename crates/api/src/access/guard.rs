@@ -61,6 +61,11 @@ pub async fn check(
                 response
                     .headers_mut()
                     .insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+                // libcurl, and so rsyslog, sends its password only when it is asked to.
+                if policy.kind.scopes() == [Scope::Write] {
+                    let basic = HeaderValue::from_static("Basic realm=\"Stratum\"");
+                    response.headers_mut().append(WWW_AUTHENTICATE, basic);
+                }
             }
             let time_max = match policy.kind {
                 Kind::Write => EXPORT_TIME_MAX,
