@@ -40,11 +40,11 @@ A first design for keys gave only the request an id, with its lines as "stamped 
 Lines that were refused as too old, and sent again under the same key after the retention was raised, would have been acknowledged and not stored. Names cost an id a line, as files do, and have no such case.
 
 OTLP leaves out a match on weak evidence and says so in `partial_success`. Loki's and Elasticsearch's replies cannot say that, so there it would be a silent loss. These routes therefore give no ids to blocks of milliseconds, or to pairs.
-winston-loki's and rsyslog's lost replies are doubled for it.
+winston-loki's lost replies are doubled for it.
 
 ## Smaller choices
 
-- **A 429 on the bulk API, a 503 elsewhere.** The Collector's exporter drops on a 503, and Promtail can be told to drop on a 429. rsyslog drops on both.
+- **A 429 on the bulk API, a 503 elsewhere.** The Collector's exporter drops on a 503, and Promtail can be told to drop on a 429. rsyslog dropped all 20 lines on a 429 in Elasticsearch's JSON, against a mock. With a body of plain text it retried, and sent 68 copies of the 20, since each try adds the batch to its buffer again. So such refusals are plain text, and equal documents with one `_id` count once within a request too.
 - **Basic auth only where `write` is the one scope.** With keys no origin is checked, because browsers never add a bearer token. They do add a cached password. rsyslog sends its password only after a `Basic` challenge, so write routes must give one.
 - **CRI's prefix stays in the body.** Without it a line reads better, but "plain text is stored whole" is released behaviour.
 - **A stack trace stays one log a line.** To join them would make a record's extent depend on a guess, and so its uid.

@@ -13,7 +13,7 @@ pub struct LineNames(String);
 impl LineNames {
     /// `address` is whatever of the URL bears on the lines.
     pub fn of(address: &str, body: &[u8]) -> Self {
-        Self(hash([address.as_bytes(), body]))
+        Self(hex::encode(hash([address.as_bytes(), body])))
     }
 
     pub fn of_line(&self, number: usize) -> String {
@@ -22,21 +22,23 @@ impl LineNames {
 }
 
 /// Elasticsearch would replace a document by another with its `_id`. Here both are kept.
-pub fn of_document(index: &str, id: &str, document: &[u8], time: Option<Nanos>) -> String {
-    let second = (time.unwrap_or(0) / SECOND) as u32;
-    format!(
-        "{second:08x}-{}",
-        hash([index.as_bytes(), id.as_bytes(), document])
-    )
+pub fn hash_of_document(index: &str, id: &str, document: &[u8]) -> [u8; 12] {
+    hash([index.as_bytes(), id.as_bytes(), document])
 }
 
-fn hash<const N: usize>(parts: [&[u8]; N]) -> String {
+/// `time` is the one that its sender states.
+pub fn of_document(hash: [u8; 12], time: Option<Nanos>) -> String {
+    let second = (time.unwrap_or(0) / SECOND) as u32;
+    format!("{second:08x}-{}", hex::encode(hash))
+}
+
+fn hash<const N: usize>(parts: [&[u8]; N]) -> [u8; 12] {
     let mut hasher = Sha256::new();
     for part in parts {
         hasher.update((part.len() as u64).to_le_bytes());
         hasher.update(part);
     }
-    hex::encode(&hasher.finalize()[..12])
+    hasher.finalize().as_chunks().0[0]
 }
 
 #[cfg(test)]
@@ -50,7 +52,7 @@ mod tests {
             "c8f8c0a598e44e801151e052-7"
         );
         assert_eq!(
-            of_document("logs", "1", b"{}", Some(255 * SECOND)),
+            of_document(hash_of_document("logs", "1", b"{}"), Some(255 * SECOND)),
             "000000ff-82896430af64b2f7e575c5ef"
         );
     }

@@ -242,7 +242,7 @@ async fn a_document_is_left_out_only_if_it_is_certain_to_be_a_retry() {
         (timed(1_000_000), &[][..], [20, 20]),
         (timed(11_111), &[], [20, 0]),
         (named("first"), &[], [1, 0]),
-        (named("second"), &[], [1, 0]),
+        (named("second").repeat(2), &[], [1, 0]),
         (plain.clone(), &[], [1, 1]),
         (plain, &[KEY], [1, 0]),
     ] {
@@ -262,6 +262,8 @@ async fn a_document_is_left_out_only_if_it_is_certain_to_be_a_retry() {
 async fn each_input_is_refused_in_the_way_that_its_clients_retry() {
     let node = ready_node().await;
     node.ingester().unwrap().drain().await;
+    let reply = send(&node, "POST /_bulk", &[JSON], "").await;
+    assert!(serde_json::from_slice::<Json>(&reply.body).is_err());
     for (route, status) in [
         ("POST /_bulk", 429),
         (LOKI, 503),

@@ -3,7 +3,10 @@
 //! An action that cannot be read fails the request, since no later line can then be told for one or the
 //! other. A document that cannot be read fails alone.
 
-use std::borrow::Cow;
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, HashMap, HashSet, hash_map::Entry},
+};
 
 use chrono::DateTime;
 use serde::Deserialize;
@@ -51,6 +54,14 @@ struct Target {
     id: Option<Json>,
 }
 
+/// By which a document is known again.
+enum Name {
+    /// With the hash that covers the document too.
+    Id(String, [u8; 12]),
+    OfLine(String),
+    None,
+}
+
 /// What became of one action.
 pub struct Item {
     pub action: Action,
@@ -88,6 +99,8 @@ pub fn decode(
     intake: &mut Intake,
 ) -> Result<Vec<Item>, WriteError> {
     let (mut writer, mut items) = (Writer::new(intake), Vec::new());
+    // rsyslog adds a batch to its request again at each try.
+    let mut named: HashMap<[u8; 12], Option<Fault>> = HashMap::new();
     let mut lines = (1..).zip(body.split(|it| *it == b'\n'));
     while let Some((number, line)) = lines.find(|it| !it.1.trim_ascii().is_empty()) {
         if items.len() == ITEMS_MAX {
@@ -114,8 +127,29 @@ pub fn decode(
             }
             Action::Index | Action::Create => {
                 let index = target.index.as_deref().unwrap_or(default_index);
-                let name = names.as_ref().map(|it| it.of_line(number));
-                store(&mut writer, index, target.id, name, document)?
+                let id = target
+                    .id
+                    .map(|it| it.as_str().map_or_else(|| it.to_string(), str::to_owned));
+                match id.filter(|it| !it.is_empty()) {
+                    Some(id) => {
+                        let hash = names::hash_of_document(index, &id, document);
+                        match named.entry(hash) {
+                            Entry::Occupied(before) => *before.get(),
+                            Entry::Vacant(new) => *new.insert(store(
+                                &mut writer,
+                                index,
+                                Name::Id(id, hash),
+                                document,
+                            )?),
+                        }
+                    }
+                    None => {
+                        let name = names
+                            .as_ref()
+                            .map_or(Name::None, |it| Name::OfLine(it.of_line(number)));
+                        store(&mut writer, index, name, document)?
+                    }
+                }
             }
         };
         items.push(Item { action, fault });
@@ -125,15 +159,14 @@ pub fn decode(
 
 fn read_action(line: &[u8]) -> Option<(Action, Target)> {
     let line = (line.len() <= ACTION_BYTES_MAX).then_some(line)?;
-    let mut actions: std::collections::BTreeMap<_, _> = serde_json::from_slice(line).ok()?;
+    let mut actions: BTreeMap<_, _> = serde_json::from_slice(line).ok()?;
     actions.pop_first().filter(|_| actions.is_empty())
 }
 
 fn store(
     writer: &mut Writer,
     index: &str,
-    id: Option<Json>,
-    name_of_line: Option<String>,
+    name: Name,
     document: &[u8],
 ) -> Result<Option<Fault>, WriteError> {
     if document.len() > RECORD_BYTES_MAX {
@@ -153,10 +186,9 @@ fn store(
         .service
         .take()
         .or_else(|| service_of(content, index));
-    let id = id.map(|it| it.as_str().map_or_else(|| it.to_string(), str::to_owned));
-    let sent = match (id.filter(|it| !it.is_empty()), name_of_line) {
-        (Some(id), _) => {
-            let name = names::of_document(index, &id, document, time);
+    let sent = match name {
+        Name::Id(id, hash) => {
+            let name = names::of_document(hash, time);
             // A recovery that has lost the ids finds the name here. The document's own members come later, and win.
             let own = [
                 ("log.record.uid".into(), name.clone().into()),
@@ -165,8 +197,8 @@ fn store(
             content.attributes.splice(0..0, own);
             Sent::Named(name)
         }
-        (None, Some(name)) => Sent::Named(name),
-        (None, None) => Sent::Unnamed(Log {
+        Name::OfLine(name) => Sent::Named(name),
+        Name::None => Sent::Unnamed(Log {
             time: time.unwrap_or(0),
             body: Value::Bytes(document.into()),
             event_name: Cow::Borrowed(index),
@@ -207,8 +239,7 @@ fn stated_time(document: &str) -> Option<Nanos> {
 fn unwrap_opentelemetry(content: &mut Content) {
     let attributes = &mut content.attributes;
     if attributes.iter().any(|it| it.0 == "data_stream.dataset") {
-        let taken: std::collections::HashSet<_> =
-            attributes.iter().map(|it| it.0.clone()).collect();
+        let taken: HashSet<_> = attributes.iter().map(|it| it.0.clone()).collect();
         for (key, _) in attributes {
             if let Some(own) = key
                 .strip_prefix("attributes.")

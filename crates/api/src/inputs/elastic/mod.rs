@@ -140,13 +140,14 @@ fn reply(items: &[Item]) -> String {
     reply + "]}"
 }
 
-/// Whatever a retry could cure is a 429, since the Collector's exporter drops a batch on a 503.
+/// Whatever a retry could cure is a 429, since the Collector's exporter drops a batch on a 503. It is plain text,
+/// since rsyslog takes any reply in JSON for final.
 fn refuse(mut failure: Failure, _: &HeaderMap) -> Response {
+    if failure.retryable {
+        failure.status = StatusCode::TOO_MANY_REQUESTS;
+        return failure.respond_with((PRODUCT, failure.message.clone()));
+    }
     let kind = match failure.status {
-        _ if failure.retryable => {
-            failure.status = StatusCode::TOO_MANY_REQUESTS;
-            "es_rejected_execution_exception"
-        }
         StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => "security_exception",
         _ => "illegal_argument_exception",
     };

@@ -13,6 +13,18 @@ const GRPC_CALLS: [&str; 3] = [
     "/arrow.flight.protocol.FlightService/method",
 ];
 
+fn is_for_writers(path: &str) -> bool {
+    let starts = [
+        "/v1/",
+        "/api/v1/lines",
+        "/loki/",
+        "/elasticsearch/",
+        "/_",
+        "/index/_bulk",
+    ];
+    starts.iter().any(|it| path.starts_with(it))
+}
+
 async fn export(bed: &Bed, node: usize, key: &str) -> u16 {
     let request = bed.client(node).post("/v1/logs");
     status(request.bearer_auth(key).json(&json!({}))).await
@@ -54,7 +66,7 @@ async fn every_route_needs_a_key_with_its_scope() {
             assert_eq!(ask(&method, path, &read[1..]).await, 401, "{method} {path}");
             assert_eq!(
                 ask(&method, path, &write).await != 403,
-                path.starts_with("/v1/"),
+                is_for_writers(path),
                 "{method} {path}"
             );
         }

@@ -121,11 +121,11 @@ impl Rig {
         self.balancer.heal();
     }
 
-    async fn assert_each_line_is_read(&self, level: &str) {
+    async fn assert_each_line_is_read(&self) {
         self.wait_for(4 * LOT).await;
         let expected = (0..4 * LOT).map(|number| {
             let time = rfc3339(self.start + number * SECOND);
-            json!([time, "shop", level, number.to_string(), self.line(number)])
+            json!([time, "shop", "ERROR", number.to_string(), self.line(number)])
         });
         let columns = "time, service, level, attributes['shard'], body";
         let rows = self
@@ -148,7 +148,7 @@ async fn elasticsearchs_client_stores_each_document_with_an_id_once() {
     );
     rig.ship_through_a_crash(client.stdin.take().unwrap()).await;
     assert!(client.wait().await.unwrap().success());
-    rig.assert_each_line_is_read("ERROR").await;
+    rig.assert_each_line_is_read().await;
     assert_eq!(rig.count("*").await, 4 * LOT);
 }
 
@@ -164,12 +164,12 @@ async fn winston_delivers_to_the_loki_route_in_either_encoding() {
             );
         rig.ship_through_a_crash(client.stdin.as_mut().unwrap())
             .await;
-        rig.assert_each_line_is_read("ERROR").await;
+        rig.assert_each_line_is_read().await;
     }
 }
 
 #[tokio::test]
-async fn rsyslog_delivers_to_the_bulk_route() {
+async fn rsyslog_stores_each_line_once() {
     let (mut rig, folder, root) = (
         Rig::start().await,
         TempDir::new().unwrap(),
@@ -188,7 +188,8 @@ async fn rsyslog_delivers_to_the_bulk_route() {
             .envs([("URL", &rig.url()), ("KEY", &rig.write_key)]),
     );
     rig.ship_through_a_crash(input).await;
-    rig.assert_each_line_is_read("ERROR").await;
+    rig.assert_each_line_is_read().await;
+    assert_eq!(rig.count("*").await, 4 * LOT);
 }
 
 #[tokio::test]
@@ -206,7 +207,7 @@ async fn lines_under_a_key_are_stored_once_across_a_crash() {
         rig.bed.cluster.kill_all();
         rig.bed.cluster.start_stopped().await.unwrap();
     }
-    rig.assert_each_line_is_read("ERROR").await;
+    rig.assert_each_line_is_read().await;
     assert_eq!(rig.count("*").await, 4 * LOT);
 }
 
