@@ -45,7 +45,8 @@ struct Parameters {
 }
 
 pub fn about(it: &mut Operation) {
-    it.summary("Stores lines of text or JSON, and reads their times, levels and fields")
+    it.id("post_v1_text_lines")
+        .summary("Stores lines of text or JSON, and reads their times, levels and fields")
         .optional::<String>("service", "For lines that name none.")
         .optional::<String>("host", "For lines that name none.")
         .optional::<String>(

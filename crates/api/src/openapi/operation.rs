@@ -63,6 +63,12 @@ impl<'s> Operation<'s> {
         self
     }
 
+    /// In place of the one that its path gives, if another route has that.
+    pub fn id(&mut self, id: &str) -> &mut Self {
+        self.json["operationId"] = id.into();
+        self
+    }
+
     pub fn in_path(&mut self, name: &str, example: &str, text: &str) -> &mut Self {
         self.parameter::<String>(
             json!({ "name": name, "in": "path", "required": true, "example": example }),

@@ -146,7 +146,7 @@ async fn what_is_pasted_is_found_and_an_empty_result_says_why() {
         "paid service:checkout"
     );
     let resource_logs = vec![resource_logs(
-        &[("k8s.pod.name", "pay-x7k2p")],
+        &[("service.name", "bank"), ("k8s.pod.name", "pay-x7k2p")],
         vec![log(time, "up")],
     )];
     bed.store(&Export::logs(&ExportLogsServiceRequest { resource_logs }))

@@ -85,7 +85,7 @@ def store(url, tables):
         for batch in range(BATCHES):
             body = {field: [as_otlp(table, row) for row in tables[table][batch::BATCHES]]}
             # Without a key, a span that comes twice is taken for a retry.
-            headers = {"Idempotency-Key": str(batch)}
+            headers = {"Idempotency-Key": str(batch), "Stratum-Parse": "off"}
             while (response := requests.post(f"{url}/v1/{path}", json=body, headers=headers)).status_code in (429, 503):
                 time.sleep(0.1)
             response.raise_for_status()

@@ -127,7 +127,7 @@ class Reference:
                 for row in (dict(zip(names, values)) for values in rows):
                     groups[row["service"], row["host"], row["ver"]].append(row)
                 body = {outer: [{"resource": {"attributes": attributes_of(group[0], RESOURCE)}, middle: [{inner: list(map(record_of, group))}]} for group in groups.values()]}
-                headers = {"Idempotency-Key": f"{table}-{rows[0][0]}"}
+                headers = {"Idempotency-Key": f"{table}-{rows[0][0]}", "Stratum-Parse": "off"}
                 while (response := requests.post(url + path, json=body, headers=headers)).status_code in (429, 503):
                     time.sleep(0.1)
                 response.raise_for_status()

@@ -69,7 +69,7 @@ def store(url, postgres):
     logs, spans = rows()
     for key, (table, part) in enumerate([("logs", logs), ("spans", spans), ("logs", grid_rows())]):
         path, field = ("logs", "resourceLogs") if table == "logs" else ("traces", "resourceSpans")
-        body, headers = {field: [as_otlp(table, row) for row in part]}, {"Idempotency-Key": str(key)}
+        body, headers = {field: [as_otlp(table, row) for row in part]}, {"Idempotency-Key": str(key), "Stratum-Parse": "off"}
         while (response := requests.post(f"{url}/v1/{path}", json=body, headers=headers)).status_code in (429, 503):
             time.sleep(0.1)
         response.raise_for_status()
