@@ -8,10 +8,7 @@ use stratum_store::Store;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::{
-    clock::{Clock, Now},
-    writing::{ATTEMPT_TIMEOUT, DEADLINE},
-};
+use super::clock::{Clock, Now};
 use crate::{
     backup,
     config::Config,
@@ -23,6 +20,12 @@ use crate::{
     system::{self, ClusterManifest, Process, StoreBucket},
     world::{Bucket, within},
 };
+
+/// Outlasts a takeover several times over.
+pub(super) const DEADLINE: Duration = Duration::from_secs(20);
+/// In case a request or its reply is lost without a sign. A change of leader ends an attempt
+/// sooner.
+pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The longest that one ordinarily takes.
 const TAKEOVER: Duration = Duration::from_secs(6);
@@ -270,7 +273,7 @@ impl Catalog {
         let host = &self.link.around.host;
         let began = host.now();
         loop {
-            match node::heard_afresh(&self.link, ATTEMPT_TIMEOUT).await {
+            match self.link.heard_afresh(ATTEMPT_TIMEOUT).await {
                 Err(_) if host.since(began) < patience && !self.stop.is_cancelled() => {
                     self.link.pause().await;
                 }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use stratum_dedup::{Ids, Known};
 use stratum_model::{Entry, Tenant, TimeRange};
 
-use super::{handle::Catalog, writing::ATTEMPT_TIMEOUT};
+use super::handle::{ATTEMPT_TIMEOUT, Catalog};
 use crate::{
     error::Result,
     node::Link,

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
-use super::{handle::Catalog, writing::ATTEMPT_TIMEOUT};
+use super::handle::{ATTEMPT_TIMEOUT, Catalog};
 use crate::{
     error::{CatalogError, Result},
     node::Link,

@@ -9,7 +9,7 @@ use std::{collections::HashSet, hash::Hash, sync::Arc, time::Duration};
 use stratum_dedup::Ids;
 use stratum_model::{Entry, Kind, ObjectName, Rederiving, Tenant, Version};
 
-use super::handle::Catalog;
+use super::handle::{ATTEMPT_TIMEOUT, Catalog, DEADLINE};
 use crate::{
     error::{CatalogError, Result},
     node::{Contact, Link},
@@ -17,12 +17,6 @@ use crate::{
     provenance::file_unique,
     state::{Level, Revision},
 };
-
-/// Outlasts a takeover several times over.
-pub(super) const DEADLINE: Duration = Duration::from_secs(20);
-/// In case a request or its reply is lost without a sign. A change of leader ends an attempt
-/// sooner.
-pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Proof that a commit is durable. Only this module makes one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -22,15 +22,13 @@
 
 use std::time::Duration;
 
-use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use stratum_model::{Nanos, Version};
 use tokio::time::Instant;
 
 use super::{
     conditions,
-    elector::{Claim, Elector, Found},
-    renewal,
+    elector::{Claim, Found},
 };
 use crate::{
     error::{CatalogError, Result},
@@ -62,7 +60,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Content {
     /// The only node that may be answering. `None` once it has left.
-    address: Option<String>,
+    pub address: Option<String>,
     /// The node that is waiting that one out, if it is not the holder any more.
     #[serde(default)]
     pub successor: Option<String>,
@@ -196,7 +194,7 @@ impl Lease {
         }
     }
 
-    async fn read(&mut self) -> Result<Option<Content>> {
+    pub(super) async fn read(&mut self) -> Result<Option<Content>> {
         let Some((content, tag)) = Content::read(self.around.clone()).await? else {
             self.seen = None;
             return Ok(None);
@@ -237,7 +235,7 @@ impl Lease {
     }
 
     /// Replaces what this node last saw. Returns whether that was still there.
-    async fn write(&mut self, is_held: bool) -> Result<bool> {
+    pub(super) async fn write(&mut self, is_held: bool) -> Result<bool> {
         let next = self.next(is_held);
         self.replace(next).await
     }
@@ -250,7 +248,7 @@ impl Lease {
         Ok(true)
     }
 
-    async fn look_once(&mut self, claim: Claim) -> Result<Found> {
+    pub(super) async fn look_once(&mut self, claim: Claim) -> Result<Found> {
         let (host, is_wanted) = (self.around.host.clone(), claim != Claim::Nothing);
         let (asked, before) = (host.now(), self.seen.clone());
         let Some(content) = self.read().await? else {
@@ -355,7 +353,7 @@ impl Lease {
     }
 
     /// Returns when the probe was sent.
-    async fn probe(&mut self) -> Result<Instant> {
+    pub(super) async fn probe(&mut self) -> Result<Instant> {
         let host = &self.around.host;
         if let Some((result, sent)) = &self.probed
             && host.age(*sent) < PROBE_VALIDITY
@@ -376,42 +374,6 @@ impl Lease {
             return Err(CatalogError::unavailable(
                 "the probe of the bucket is out of date",
             ));
-        }
-        Ok(())
-    }
-}
-
-#[async_trait]
-impl Elector for Lease {
-    async fn look(&mut self, claim: Claim) -> Result<Found> {
-        match self.look_once(claim).await? {
-            // A leader that has lost only its peers goes on renewing, and may have done so between
-            // this node's read and its write. Its next renewal is a second away.
-            Found::Holder { holder, .. } if claim == Claim::HeldBy(holder) => {
-                self.look_once(claim).await
-            }
-            found => Ok(found),
-        }
-    }
-
-    async fn prepare(&mut self) -> bool {
-        self.probe().await.is_ok()
-    }
-
-    async fn keep(&mut self, leadership: &Leadership) -> Result<()> {
-        renewal::keep(self, leadership).await
-    }
-
-    async fn leave(&mut self) -> Result<()> {
-        // A renewal that was cut short may land between the read and the write, but only once.
-        for _ in 0..2 {
-            let is_ours = self
-                .read()
-                .await?
-                .is_some_and(|it| it.holder == self.holder && it.successor.is_none());
-            if !is_ours || self.write(false).await? {
-                break;
-            }
         }
         Ok(())
     }

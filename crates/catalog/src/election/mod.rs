@@ -8,6 +8,7 @@ mod conditions;
 mod elector;
 mod exclusive;
 mod lease;
+mod lease_elector;
 mod lock;
 mod renewal;
 

@@ -21,13 +21,13 @@ use stratum_model::{Nanos, SECOND, nanos};
 use tokio::time::{sleep, timeout};
 
 use super::{
-    link::{Contact, Heard, Link},
-    reading::heard_afresh,
+    contact::{Contact, Heard},
+    date_readings::Dates,
+    link::Link,
 };
 use crate::{
     election::{look_for_freeze, read_date},
     protocol::{Heartbeat, Reply, Request},
-    watched::Watched,
 };
 
 /// Queries that come within it share a look.
@@ -42,39 +42,6 @@ const MEASURE_PERIOD: Duration = Duration::from_secs(45);
 const MEASURE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Two dates of one clock differ by less, being in whole seconds.
 const ROUNDING: Nanos = 2 * SECOND;
-
-#[derive(Default)]
-pub struct Dates {
-    /// How many looks have been asked for, and how many of those have had a date from the bucket.
-    wanted: Watched<u64>,
-    served: Watched<u64>,
-    /// Whether the last look that ended had none.
-    pub(super) is_silent: Watched<bool>,
-    /// The term of a leader, and how far this node's server is ahead of the one that it reaches.
-    lead: Watched<(u64, Nanos)>,
-}
-
-impl Dates {
-    /// Ends once the bucket has answered a request that left after this call, which may be never.
-    pub(super) async fn look(&self) {
-        let turn = self.wanted.update(|wanted| {
-            *wanted += 1;
-            *wanted
-        });
-        self.served.wait_until(|served| *served >= turn).await;
-    }
-
-    /// The date of a heartbeat, as this node's server would have given it.
-    pub(super) fn by_own_server(&self, heard: &Heard) -> Nanos {
-        let (term, lead) = self.lead.read(|it| *it);
-        let lead = if term == heard.heartbeat.term {
-            lead
-        } else {
-            0
-        };
-        heard.heartbeat.date.saturating_add(lead)
-    }
-}
 
 /// Runs for as long as the node does.
 pub async fn watch_dates(link: &Link) {
@@ -211,6 +178,6 @@ async fn measure_lead(link: &Link) -> Option<(u64, Nanos)> {
     if !is_ahead(link, own, &latest) {
         return Some((latest.heartbeat.term, 0));
     }
-    let heartbeat = heard_afresh(link, MEASURE_TIMEOUT).await.ok()?.heartbeat;
+    let heartbeat = link.heard_afresh(MEASURE_TIMEOUT).await.ok()?.heartbeat;
     (heartbeat.date != 0).then(|| (heartbeat.term, own.saturating_sub(heartbeat.date).max(0)))
 }

@@ -8,18 +8,12 @@
 //! The state is kept apart from the replica, since it may end in a version that no leader has
 //! published.
 
-use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use stratum_model::Version;
-use tokio::{
-    sync::Mutex,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 
-use super::link::{Heard, Link};
+use super::{contact::Heard, direct_reading::Reading, link::Link};
 use crate::{
     error::{CatalogError, Result},
     leader::{CopyName, Known, RECOVERY_TIMEOUT, load, room},
@@ -37,23 +31,6 @@ const REFUSALS_MIN: u32 = 3;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(8);
 /// For a query, which reads only what is new.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
-
-#[derive(Default)]
-pub struct Leaderless {
-    /// Whether writes are refused, and the last reading worked.
-    is_on: AtomicBool,
-    last: Mutex<Option<Reading>>,
-}
-
-#[derive(Clone)]
-pub struct Reading {
-    pub state: State,
-    /// As a leader with that state would have answered.
-    pub heard: Heard,
-    /// Whether the ledger and the last commit's copy end at different versions. The bucket may have
-    /// refused one of the two writes, or lost it after the ack. The heartbeat then has the earlier.
-    pub is_in_doubt: bool,
-}
 
 /// Runs for as long as the node does.
 pub async fn watch_for_full_bucket(link: &Link) {

@@ -6,10 +6,11 @@ use stratum_net::Peers;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    dates::{self, Dates},
-    health::{Health, Timer},
-    leaderless::Leaderless,
-    place::{self, Place, Standing},
+    contact::{Contact, Heard},
+    date_readings::Dates,
+    direct_reading::Leaderless,
+    health::{timer::Timer, verdict::Health},
+    place::{Place, Standing},
 };
 use crate::{
     error::{CatalogError, Result},
@@ -24,9 +25,6 @@ const SILENCE_MAX: Duration = FOLLOW_HOLD.saturating_add(Duration::from_millis(3
 /// Longer than any lull within an overload.
 const OVERLOAD_LIFETIME: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// How long a node that is about to lead keeps a peer's request waiting. That is quicker and
-/// cheaper than its retries.
-const OPENING_HOLD: Duration = Duration::from_secs(2);
 /// For one attempt to ask whether a cursor is of the leader's history.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(3);
 /// With the silence before it, how long a leader must have stalled to be replaced.
@@ -45,69 +43,6 @@ pub enum Target {
 impl Target {
     fn is_own(&self) -> bool {
         matches!(self, Self::Opening | Self::Local(_))
-    }
-}
-
-#[derive(Clone, Copy)]
-pub struct Heard {
-    pub heartbeat: Heartbeat,
-    pub asked: Instant,
-    pub answered: Instant,
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct Contact {
-    pub latest: Option<Heard>,
-    /// The latest heartbeat whose version the replica had reached.
-    pub confirmed: Option<Heard>,
-    /// When a heartbeat was asked for that a peer or the lease has shown to be past the stale limit.
-    pub too_old: Option<Instant>,
-    /// When a call first failed, if one has since the last heartbeat.
-    pub failing_since: Option<Instant>,
-    /// When another node was last in touch: the leader, or if this node led, a follower.
-    pub company: Option<Instant>,
-    /// What this node last read from the ledger itself, for want of a leader.
-    pub leaderless: Option<Heard>,
-    /// The newest version that applied an operation of this node's, with the term of the heartbeat
-    /// that it had then.
-    applied: Option<(Revision, u64)>,
-}
-
-impl Contact {
-    /// From either source.
-    pub fn newest(&self) -> Option<Heard> {
-        let both = self.latest.into_iter().chain(self.leaderless);
-        both.max_by_key(|heard| heard.answered)
-    }
-
-    /// The newest version that this node knows to be durable. A restored store may lack what was
-    /// applied, and a restore makes calls fail until a heartbeat brings another term. So either of
-    /// those leaves only the heartbeat's version, which each call has the leader check.
-    ///
-    /// The epoch comes from the same reply as the version. An operation may be applied by a later
-    /// leader than the last heartbeat's, even at the same address.
-    pub fn revision(&self) -> Option<Revision> {
-        let heartbeat = self.newest()?.heartbeat;
-        let applied = self.applied.filter(|(applied, term)| {
-            self.failing_since.is_none()
-                && *term == heartbeat.term
-                && applied.version > heartbeat.version
-        });
-        let Heartbeat { version, epoch, .. } = heartbeat;
-        Some(applied.map_or(Revision { version, epoch }, |it| it.0))
-    }
-
-    /// `term` is that of the newest heartbeat before the operation was sent.
-    pub fn note_applied(&mut self, applied: Revision, term: u64) {
-        if self.newest().is_some_and(|it| it.heartbeat.term == term) {
-            let later = self.revision().filter(|it| it.version > applied.version);
-            self.applied = Some((later.unwrap_or(applied), term));
-        }
-    }
-
-    /// Whether this node has had a current list of the files.
-    pub fn has_loaded(&self) -> bool {
-        self.confirmed.is_some() || self.leaderless.is_some()
     }
 }
 
@@ -310,61 +245,6 @@ impl Link {
         obstacle.map_or(Ok(()), |error| Err(CatalogError::unavailable(error)))
     }
 
-    /// Answers a request from a peer.
-    pub async fn answer(&self, call: Call) -> Reply {
-        match call.request {
-            // Whoever asks, since they can only rule out a stale answer. A caller that was frozen
-            // may have an old token.
-            Request::Date => return Reply::Date(dates::tell(self)),
-            Request::Stopwatch => return dates::tell_stopwatch(self),
-            _ => {}
-        }
-        let (level_max, has_history) = (call.level_max, !call.known.is_empty());
-        if self.level().admits(level_max) {
-            let reply = self.answer_member(call).await;
-            // The reply may tell of the very version that raised the level.
-            if self.level().admits(level_max) {
-                return reply;
-            }
-        }
-        // Its complaints must not pass for a sign that nobody reaches the leader.
-        self.leader().inspect(|leader| leader.note_company());
-        match has_history {
-            // It then drops its replica, and so gives not even a stale answer.
-            true => Reply::AnotherHistory,
-            false => Reply::Outdated,
-        }
-    }
-
-    async fn answer_member(&self, call: Call) -> Reply {
-        let (leads, token) = (self.leads(), self.place.standing().token);
-        match call.request {
-            _ if call.place != token && leads => Reply::Elsewhere(token),
-            _ if call.place != token => Reply::NotLeader,
-            Request::ReadBack { nonce } if leads => {
-                (place::read(&self.around, nonce).await).map_or(Reply::Overloaded, Reply::Object)
-            }
-            Request::PingLeader => Reply::Done(self.heartbeat(PING_TIMEOUT).await.is_ok()),
-            Request::TimeBucket { is_large } => Reply::Timed {
-                read_time: self.timer.recent_read_time(&self.around, is_large).await,
-                is_in_touch: !self.is_out_of_touch(),
-            },
-            request => match timeout(OPENING_HOLD, self.local_leader()).await {
-                Ok(Some(leader)) => {
-                    let objection = async {
-                        match place::has_all(&self.around, &call.uploads).await {
-                            Ok(true) => None,
-                            Ok(false) => Some(Reply::Elsewhere(token)),
-                            Err(_) => Some(Reply::NotLeader),
-                        }
-                    };
-                    leader.answer(&call.known, request, objection).await
-                }
-                Ok(None) | Err(_) => Reply::NotLeader,
-            },
-        }
-    }
-
     /// One attempt, given up as soon as another node is known to lead.
     pub async fn call(&self, request: &Request, timeout: Duration) -> Result<Reply> {
         match self.try_call(request, timeout).await? {
@@ -467,6 +347,12 @@ impl Link {
 
     pub async fn heartbeat(&self, timeout: Duration) -> Result<Heard> {
         self.ask_for_heartbeat(&Request::Heartbeat, timeout).await
+    }
+
+    /// A heartbeat whose time rests on no clock of this node or of the leader: the leader has read its
+    /// lease for it, and so the bucket's date. It makes one attempt.
+    pub async fn heard_afresh(&self, timeout: Duration) -> Result<Heard> {
+        self.ask_for_heartbeat(&Request::Confirm, timeout).await
     }
 
     pub(super) async fn ask_for_heartbeat(

@@ -27,31 +27,9 @@
 //! pass too. So such a node is an *observer*: it reads the catalog, changes nothing, is given no
 //! work by its peers, and keeps checking. If it turns out to be elsewhere, it forgets what it read.
 
-use std::time::Duration;
-
-use bytes::Bytes;
-use futures::future::try_join_all;
-use stratum_model::ObjectName;
 use stratum_net::Peers;
-use tokio::time::{sleep, timeout};
 
-use super::link::Link;
-use crate::{
-    election,
-    error::{CatalogError, Result},
-    leader::Surroundings,
-    protocol::{Call, Reply, Request},
-    state::Level,
-    watched::Watched,
-    world::{Condition, Host, within},
-};
-
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
-/// The lease may change hands between the reads of it.
-const LEASE_COMPARISONS_MAX: usize = 4;
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// How often an observer checks again, and a node whose leader was found to be elsewhere.
-const RECHECK_PERIOD: Duration = Duration::from_secs(5);
+use crate::{watched::Watched, world::Host};
 
 /// What this node knows of who shares its copy of the store.
 pub struct Place {
@@ -59,7 +37,7 @@ pub struct Place {
     /// By which this node's other parts call its peers, with the same token.
     peers: Peers,
     /// A leader that has yet to be shown to share it.
-    unproven: Watched<Option<Stranger>>,
+    pub(super) unproven: Watched<Option<Stranger>>,
     /// Whether what this node knows of the catalog has turned out to be of another copy.
     pub was_misled: Watched<bool>,
 }
@@ -71,15 +49,15 @@ pub struct Standing {
 }
 
 #[derive(Clone)]
-struct Stranger {
-    address: String,
-    token: u64,
+pub(super) struct Stranger {
+    pub address: String,
+    pub token: u64,
     /// Whether it has turned this node away though they share that token.
-    has_objected: bool,
+    pub has_objected: bool,
 }
 
 impl Standing {
-    fn alone(host: &dyn Host) -> Self {
+    pub(super) fn alone(host: &dyn Host) -> Self {
         Self {
             token: host.random(),
             is_observer: false,
@@ -125,136 +103,4 @@ impl Place {
         };
         self.unproven.update(|it| *it = Some(leader));
     }
-}
-
-/// Carries out the proofs that are asked for, for as long as the node runs.
-pub async fn prove_places(link: &Link) {
-    let (place, mut logged) = (&link.place, None);
-    loop {
-        let asked = timeout(RECHECK_PERIOD, place.unproven.wait(Option::take)).await;
-        let Standing { token, is_observer } = place.standing();
-        let current = || {
-            link.leader_address().map(|address| Stranger {
-                address,
-                token,
-                has_objected: false,
-            })
-        };
-        let Some(leader) = (asked.ok().or_else(current))
-            .filter(|it| is_observer || it.has_objected || it.token != token)
-        else {
-            continue;
-        };
-        let settle = async {
-            match prove(link, &leader).await {
-                Ok(Some(standing)) => {
-                    link.adopt(standing);
-                    if standing.token != token && link.around.config.may_lead && !link.leads() {
-                        let bucket = &link.around.bucket;
-                        bucket.accept_copy();
-                        timeout(REQUEST_TIMEOUT, bucket.check_is_no_copy())
-                            .await
-                            .ok();
-                    }
-                    sleep(RETRY_PAUSE).await;
-                }
-                Ok(None) => {
-                    if token == leader.token {
-                        place.was_misled.update(|it| *it = true);
-                        link.adopt(Standing::alone(&*link.around.host));
-                    }
-                    if logged.replace(leader.token) != Some(leader.token) {
-                        tracing::warn!(
-                            leader = leader.address,
-                            "not following the leader that this store names: it leads another \
-                             copy of the store. If that is a surprise, check --store"
-                        );
-                    }
-                    sleep(RECHECK_PERIOD).await;
-                }
-                Err(error) => {
-                    tracing::debug!(%error, "could not tell whether the leader uses this store");
-                    sleep(RETRY_PAUSE).await;
-                }
-            }
-        };
-        let is_another =
-            |it: &Option<Stranger>| it.as_ref().is_some_and(|it| it.token != leader.token);
-        tokio::select! {
-            biased;
-            () = settle => {}
-            () = place.unproven.wait_until(is_another) => {}
-        }
-    }
-}
-
-/// `None` if the leader uses another copy.
-async fn prove(link: &Link, leader: &Stranger) -> Result<Option<Standing>> {
-    let Surroundings { host, bucket, .. } = &link.around;
-    let (nonce, token) = (host.random(), leader.token);
-    let read_there = async |nonce| {
-        let call = Call {
-            place: token,
-            known: Vec::new(),
-            request: Request::ReadBack { nonce },
-            uploads: Vec::new(),
-            level_max: Level::NEWEST.number(),
-        };
-        match within(REQUEST_TIMEOUT, "a call", host.call(&leader.address, &call)).await? {
-            Reply::Object(content) => Ok(content),
-            _ => Err(CatalogError::unavailable("the leader read nothing back")),
-        }
-    };
-    let standing = |is_observer| Standing { token, is_observer };
-
-    let path = nonce_path(nonce);
-    let write = bucket.write(&path, "place".into(), Condition::Always);
-    if within(REQUEST_TIMEOUT, "a write", write).await.is_ok() {
-        let found = read_there(Some(nonce)).await;
-        let bucket = bucket.clone();
-        // One that is left behind does no harm.
-        host.spawn(Box::pin(async move {
-            timeout(REQUEST_TIMEOUT, bucket.remove(&path)).await.ok();
-        }));
-        return Ok(found?.map(|_| standing(false)));
-    }
-    // One after the other, so that it does not matter how long each takes.
-    let mut before = read_there(None).await?;
-    for _ in 0..LEASE_COMPARISONS_MAX {
-        let here = read(&link.around, None).await?;
-        let after = read_there(None).await?;
-        if let [Some(before), Some(here), Some(after)] = [&before, &here, &after]
-            && election::was_written_between([before, here, after])
-        {
-            return Ok(Some(standing(true)));
-        }
-        before = after;
-    }
-    Ok(None)
-}
-
-/// Whether a peer's `uploads` are in this node's bucket.
-pub async fn has_all(around: &Surroundings, uploads: &[ObjectName]) -> Result<bool> {
-    let finds = try_join_all(uploads.iter().map(|it| around.bucket.has(it)));
-    let found = within(REQUEST_TIMEOUT, "looking for uploads", finds).await?;
-    // An older one may have been collected, and is refused for its age.
-    let floor = || {
-        around
-            .replica
-            .get()
-            .map(|it| it.head().timeline.commit_floor)
-    };
-    let mut found = uploads.iter().zip(found);
-    Ok(found.all(|(object, is_there)| is_there || Some(object.began) < floor()))
-}
-
-/// The object that was written for a `nonce`, or without one the lease.
-pub async fn read(around: &Surroundings, nonce: Option<u64>) -> Result<Option<Bytes>> {
-    let path = nonce.map_or_else(|| election::path(&*around.bucket).to_owned(), nonce_path);
-    let found = within(REQUEST_TIMEOUT, "a read", around.bucket.read(&path)).await?;
-    Ok(found.map(|(content, _)| content))
-}
-
-fn nonce_path(nonce: u64) -> String {
-    format!("probe/place-{nonce:016x}")
 }

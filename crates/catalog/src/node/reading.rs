@@ -18,9 +18,10 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{
+    contact::{Contact, Heard},
     dates::LOOK_TIMEOUT,
     leaderless,
-    link::{Contact, Heard, Link},
+    link::Link,
 };
 use crate::{
     error::{CatalogError, Result},
@@ -248,12 +249,6 @@ pub async fn heard_since_waking(link: &Link) -> Result<Heard> {
     };
     let patience = OUTAGE_AFTER.saturating_sub(failing_for.unwrap_or_default());
     within(patience, "asking the leader for the time", wait).await
-}
-
-/// A heartbeat whose time rests on no clock of this node or of the leader: the leader has read its
-/// lease for it, and so the bucket's date. It makes one attempt.
-pub async fn heard_afresh(link: &Link, timeout: Duration) -> Result<Heard> {
-    link.ask_for_heartbeat(&Request::Confirm, timeout).await
 }
 
 async fn readable_version(

@@ -14,16 +14,13 @@ use parking_lot::Mutex;
 use stratum_model::Nanos;
 use tokio::{sync::oneshot, task::AbortHandle, time::Instant};
 
-use super::{
-    universe::{Place, Universe},
-    upgrades::without_levels,
-};
+use super::universe::{Place, Universe};
 use crate::{
     error::{CatalogError, Result},
     freezes::Freezes,
     leader::rows::{decode, encode},
     node::Link,
-    protocol::{Call, Reply},
+    protocol::{Call, Reply, Request},
     world::Host,
 };
 
@@ -123,6 +120,17 @@ impl Process {
         }
         waiting.into_iter().for_each(Waker::wake);
     }
+}
+
+/// The call as a release without feature levels would have sent it.
+fn without_levels(mut call: Call) -> Call {
+    call.level_max = 0;
+    match &mut call.request {
+        Request::Apply(operation) => Arc::make_mut(operation).level_max = 0,
+        Request::Follow { node, .. } => node.level_max = 0,
+        _ => {}
+    }
+    call
 }
 
 #[async_trait]

@@ -10,26 +10,11 @@ use super::{
     scenarios::{INGEST, LEADER, QUERY, STANDBY, seconds},
 };
 use crate::{
-    CatalogError, InDoubt, Level, Settings,
-    leader::rows,
-    protocol::{Call, Request},
-    state::Head,
-    system::ClusterManifest,
+    CatalogError, InDoubt, Level, Settings, leader::rows, state::Head, system::ClusterManifest,
     world::Bucket,
 };
 
 const MANIFEST: &str = "cluster/charter.json";
-
-/// The call as such a release would have sent it.
-pub fn without_levels(mut call: Call) -> Call {
-    call.level_max = 0;
-    match &mut call.request {
-        Request::Apply(operation) => std::sync::Arc::make_mut(operation).level_max = 0,
-        Request::Follow { node, .. } => node.level_max = 0,
-        _ => {}
-    }
-    call
-}
 
 /// On a store at the base level, whose query node and ingester are old.
 fn check<F: Future<Output = ()> + Send + 'static>(seeds: u64, scenario: fn(Cluster) -> F) {

@@ -85,7 +85,9 @@ impl Archiver {
         let relisting = self.mender.step(&self.index, now).await;
         let mut edit = Edit::of(&self.index.manifest());
         if let Some(relisting) = relisting {
-            edit.relist(&self.index.reader, relisting).await?;
+            let found = relisting.found.into_values().collect();
+            edit.relist(&self.index.reader, relisting.list, found)
+                .await?;
         }
         edit.replace(edit.manifest.expired(now), Vec::new());
         if let Some((segments, through)) = self.flush_if_due(now).await? {

@@ -16,7 +16,7 @@ use tokio::sync::OnceCell;
 
 use super::{
     objects::{Result, SegmentName},
-    segment::Section,
+    section::Section,
 };
 
 /// A segment, and an offset in it.

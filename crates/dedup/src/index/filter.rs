@@ -6,7 +6,7 @@
 use stratum_wire::Error;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::segment::Section;
+use super::section::Section;
 use crate::Id;
 
 /// About one absent id in a thousand then passes.

@@ -23,7 +23,6 @@ use super::{
     manifest::{Merge, hull, overlapped_by},
     objects::Result,
     reader::{Reader, lost},
-    relisting::Relisting,
     segment::{Segment, SegmentWriter},
 };
 
@@ -99,10 +98,14 @@ impl Edit {
         Ok(merge)
     }
 
-    /// Puts the segments that were found in the place of a lost list, if that is still listed. Those
+    /// Puts the segments that were `found` in the place of a lost `list`, if that is still listed. Those
     /// that overlap others go to level 0.
-    pub async fn relist(&mut self, reader: &Reader, relisting: Relisting) -> Result<()> {
-        let (list, mut found) = (relisting.list, relisting.found.into_values().collect_vec());
+    pub async fn relist(
+        &mut self,
+        reader: &Reader,
+        list: Segment,
+        mut found: Vec<Segment>,
+    ) -> Result<()> {
         let mut passed_over = HashSet::new();
         let level = loop {
             let mut entries = self.manifest.segments.iter();

@@ -34,6 +34,7 @@ mod reader;
 mod rebuild;
 mod relisting;
 mod search;
+mod section;
 mod segment;
 #[cfg(test)]
 mod tests;

@@ -23,7 +23,8 @@ use super::{
     cache::Cache,
     objects::{Result, SegmentName, SegmentStore, Unavailable, with_copies, within},
     pace::Pace,
-    segment::{Footer, PageEntry, Section, Segment, Written},
+    section::Section,
+    segment::{Footer, PageEntry, Segment, Written},
     troubles::{LIST_TIMEOUT, MERGE_TIMEOUT, Troubles},
 };
 use crate::IdSet;

@@ -25,7 +25,8 @@ use super::{
     manifest::level_for,
     objects::{Result, SegmentName, SegmentStore, Unavailable, with_copies},
     reader::Reader,
-    segment::{Footer, Section, Segment, TRAILER_BYTES},
+    section::Section,
+    segment::{Footer, Segment, TRAILER_BYTES},
 };
 use crate::{
     Id, IdKind, IdSet, Ids, Item,

@@ -31,7 +31,8 @@ use super::{
     filter::Filter,
     objects::Result,
     reader::{BULK_GETS_IN_FLIGHT_MAX, Reader, lost},
-    segment::{Footer, PageEntry, Section, Segment},
+    section::Section,
+    segment::{Footer, PageEntry, Segment},
 };
 use crate::{IdSet, Ids, Item};
 

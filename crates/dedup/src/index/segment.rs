@@ -20,6 +20,7 @@ use stratum_wire::{Error, convert, decode, encode, message};
 use super::{
     filter::{Filter, Key},
     objects::SegmentName,
+    section::Section,
 };
 use crate::{
     Id, IdKind, IdSet,
@@ -241,12 +242,6 @@ pub struct PageEntry {
     pub extent: Extent,
 }
 message!(PageEntry { 1 first, 2 last, 3 extent });
-
-/// A footer, a filter or a page: what is read, verified and cached by itself.
-pub trait Section: Default + Send + Sync + 'static {
-    fn decode(bytes: &[u8]) -> Result<Self, Error>;
-    fn memory_bytes(&self) -> usize;
-}
 
 impl Section for Footer {
     fn decode(bytes: &[u8]) -> Result<Self, Error> {

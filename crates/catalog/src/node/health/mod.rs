@@ -13,19 +13,19 @@
 //! ready: it may have no requests, so it then makes one small read now and then. A wrong verdict only
 //! moves work.
 
-mod timer;
-mod verdict;
+pub(super) mod timer;
+pub(super) mod verdict;
 
 use std::time::Duration;
 
 use futures::{FutureExt, future::join_all};
 use tokio::time::{sleep, timeout};
 
+pub use self::verdict::Health;
 use self::{
     timer::READ_TIMEOUT,
     verdict::{GOOD_READ, Peer, Round},
 };
-pub use self::{timer::Timer, verdict::Health};
 use super::link::Link;
 use crate::protocol::{Node, Reply, Request};
 

@@ -1,0 +1,72 @@
+//! Answers the calls of other nodes, or passes them to this node's leader.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+
+use super::{
+    dates, instance_proof,
+    link::{Link, PING_TIMEOUT},
+};
+use crate::protocol::{Call, Reply, Request};
+
+/// How long a node that is about to lead keeps a peer's request waiting. That is quicker and
+/// cheaper than its retries.
+const OPENING_HOLD: Duration = Duration::from_secs(2);
+
+impl Link {
+    /// Answers a request from a peer.
+    pub async fn answer(&self, call: Call) -> Reply {
+        match call.request {
+            // Whoever asks, since they can only rule out a stale answer. A caller that was frozen
+            // may have an old token.
+            Request::Date => return Reply::Date(dates::tell(self)),
+            Request::Stopwatch => return dates::tell_stopwatch(self),
+            _ => {}
+        }
+        let (level_max, has_history) = (call.level_max, !call.known.is_empty());
+        if self.level().admits(level_max) {
+            let reply = self.answer_member(call).await;
+            // The reply may tell of the very version that raised the level.
+            if self.level().admits(level_max) {
+                return reply;
+            }
+        }
+        // Its complaints must not pass for a sign that nobody reaches the leader.
+        self.leader().inspect(|leader| leader.note_company());
+        match has_history {
+            // It then drops its replica, and so gives not even a stale answer.
+            true => Reply::AnotherHistory,
+            false => Reply::Outdated,
+        }
+    }
+
+    async fn answer_member(&self, call: Call) -> Reply {
+        let (leads, token) = (self.leads(), self.place.standing().token);
+        match call.request {
+            _ if call.place != token && leads => Reply::Elsewhere(token),
+            _ if call.place != token => Reply::NotLeader,
+            Request::ReadBack { nonce } if leads => (instance_proof::read(&self.around, nonce)
+                .await)
+                .map_or(Reply::Overloaded, Reply::Object),
+            Request::PingLeader => Reply::Done(self.heartbeat(PING_TIMEOUT).await.is_ok()),
+            Request::TimeBucket { is_large } => Reply::Timed {
+                read_time: self.timer.recent_read_time(&self.around, is_large).await,
+                is_in_touch: !self.is_out_of_touch(),
+            },
+            request => match timeout(OPENING_HOLD, self.local_leader()).await {
+                Ok(Some(leader)) => {
+                    let objection = async {
+                        match instance_proof::has_all(&self.around, &call.uploads).await {
+                            Ok(true) => None,
+                            Ok(false) => Some(Reply::Elsewhere(token)),
+                            Err(_) => Some(Reply::NotLeader),
+                        }
+                    };
+                    leader.answer(&call.known, request, objection).await
+                }
+                Ok(None) | Err(_) => Reply::NotLeader,
+            },
+        }
+    }
+}
