@@ -11,7 +11,7 @@ use datafusion::{
     sql::sqlparser::ast::{
         DataType, DateTimeField, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
         FunctionArguments, GroupByExpr, NamedWindowExpr, Query, Select, SelectItem, Statement,
-        TableFactor, Visit, Visitor, WindowType, visit_expressions,
+        TableFactor, Visitor, WindowType,
     },
 };
 
@@ -19,6 +19,7 @@ use super::{
     joins::may_be_padded,
     syntax::{item_type, text_of},
     unsupported,
+    walk::{visit_expressions, walk},
 };
 
 const LEAVE_OUT: &str = "leave it out";
@@ -27,8 +28,7 @@ const SAMPLE: &str = "use WHERE random() < 0.01";
 pub fn check_clauses(statement: &Statement, state: &SessionState) -> Result<()> {
     super::table_arguments::check(statement)?;
     super::pattern_operands::check(statement)?;
-    statement
-        .visit(&mut Clauses(state))
+    walk(statement, &mut Clauses(state))
         .break_value()
         .map_or_else(|| super::forms::check(statement), Err)
 }

@@ -16,11 +16,11 @@ use datafusion::{
     sql::sqlparser::ast::{
         AccessExpr, ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, Expr,
         FunctionArg, FunctionArguments, Join, PipeOperator, Query, Select, SetExpr, Statement,
-        TableAlias, TableFactor, TableWithJoins, Visit, Visitor,
+        TableAlias, TableFactor, TableWithJoins, Visitor,
     },
 };
 
-use super::unsupported;
+use super::{unsupported, walk::walk};
 
 static LISTED: LazyLock<HashSet<&str>> =
     LazyLock::new(|| lines().flat_map(|(forms, _)| forms.split(' ')).collect());
@@ -39,7 +39,7 @@ pub(super) fn check(statement: &Statement) -> Result<()> {
             "see docs/interface.md for the syntax and the types that SQL has",
         )),
     };
-    let refusal = statement.visit(&mut Forms(check)).break_value();
+    let refusal = walk(statement, &mut Forms(check)).break_value();
     refusal.map_or(Ok(()), Err)
 }
 
@@ -254,10 +254,13 @@ mod tests {
             let sql = example.split(" => ").next().unwrap();
             let statements = Parser::parse_sql(&Grammar, sql).expect(sql);
             let mut met = HashSet::new();
-            let _ = statements.visit(&mut Forms(|form: &str, _: &dyn Display| {
-                met.insert(form.to_owned());
-                Flow::Continue(())
-            }));
+            let _ = walk(
+                &statements,
+                &mut Forms(|form: &str, _: &dyn Display| {
+                    met.insert(form.to_owned());
+                    Flow::Continue(())
+                }),
+            );
             for form in forms.split(' ') {
                 assert!(met.contains(form), "{form} is not among {met:?}");
             }

@@ -9,8 +9,10 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::{dialect::GenericDialect, parser::Parser};
 
+use super::walk::walk_mut;
+
 pub fn spell_out_joins(statement: &mut Statement) {
-    let _ = statement.visit(&mut Joins);
+    let _ = walk_mut(statement, &mut Joins);
 }
 
 /// Its constraint, and whether it pads its left and its right side with NULLs.
@@ -192,5 +194,5 @@ fn in_own_query(part: &mut impl VisitMut, edit: impl FnMut(&mut Expr)) {
             ControlFlow::Continue(())
         }
     }
-    let _ = part.visit(&mut Own(edit, 0));
+    let _ = walk_mut(part, &mut Own(edit, 0));
 }

@@ -127,6 +127,7 @@ mod table_arguments;
 mod times;
 mod typed;
 mod unions;
+mod walk;
 mod widths;
 mod with_queries;
 

@@ -3,17 +3,16 @@
 use std::{collections::HashSet, ops::ControlFlow};
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, Select, SelectItem, Statement, TableAliasColumnDef, TableFactor, VisitMut,
-    VisitorMut,
+    Expr, Ident, Select, SelectItem, Statement, TableAliasColumnDef, TableFactor, VisitorMut,
 };
 
-use super::syntax::within_parentheses;
+use super::{syntax::within_parentheses, walk::walk_mut};
 
 /// For a statement with two outputs that the planner would call alike, such as `NULL, NULL` or
 /// `a @> b, b <@ a`: each that is computed and has no alias is called after its text. That also keeps one
 /// on the right of a set operation from the left's name, which a column beside it may have.
 pub fn name_by_text(statement: &mut Statement) {
-    let _ = statement.visit(&mut ByText);
+    let _ = walk_mut(statement, &mut ByText);
 }
 
 struct ByText;
@@ -47,7 +46,7 @@ impl VisitorMut for ByText {
 pub fn name_function_tables(statement: &mut Statement, text: &str) {
     let mut words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
     let names_value = words.any(|it| it.eq_ignore_ascii_case("value"));
-    let _ = statement.visit(&mut FunctionTables { names_value });
+    let _ = walk_mut(statement, &mut FunctionTables { names_value });
 }
 
 struct FunctionTables {

@@ -14,7 +14,6 @@ use datafusion::{
     sql::sqlparser::ast::{
         Expr, FunctionArguments, GroupByExpr, OrderByExpr, OrderByKind, Query, Select, SelectItem,
         SetExpr, Statement, TableFactor, UnaryOperator, Visit, VisitMut, Visitor, VisitorMut,
-        visit_expressions, visit_expressions_mut,
     },
 };
 
@@ -23,6 +22,7 @@ use super::{
     syntax::{call, names_a_column, plain, take, text_of},
     times::text::beyond_range,
     unsupported,
+    walk::{visit_expressions, visit_expressions_mut, walk, walk_mut},
 };
 
 /// A longer expression is compared only by its parts, or a long chain would take quadratic time.
@@ -43,7 +43,7 @@ pub fn name_parentheses(statement: &mut Statement) {
 
 /// A name leaves out the cast of a constant too, so `a / 2` and `a / CAST(2 AS DOUBLE)` are called alike.
 pub fn name_constant_casts(statement: &mut Statement) {
-    let _ = VisitMut::visit(statement, &mut ConstantCasts { in_all: true });
+    let _ = walk_mut(statement, &mut ConstantCasts { in_all: true });
 }
 
 /// Names them in the clauses of a query whose expressions are found by their names. Unless `in_all`, that is
@@ -133,10 +133,10 @@ fn is_operation(expr: &mut Expr) -> bool {
 
 /// Does that only if a sort key or an argument of `unnest` could be taken for another expression.
 pub fn tell_twins_apart(statement: &mut Statement) {
-    let _ = VisitMut::visit(statement, &mut UnnestedTwins);
-    let _ = VisitMut::visit(statement, &mut ConstantCasts { in_all: false });
+    let _ = walk_mut(statement, &mut UnnestedTwins);
+    let _ = walk_mut(statement, &mut ConstantCasts { in_all: false });
     let mut exposed = Exposed::default();
-    let _ = VisitMut::visit(statement, &mut exposed);
+    let _ = walk_mut(statement, &mut exposed);
     let has_twin = |expr: &mut Expr| match Texts::of(expr) {
         Some(it) if (exposed.0.get(&it.bare)).is_some_and(|other| *other != it.grouped) => {
             ControlFlow::Break(())
@@ -339,7 +339,7 @@ fn subqueries_of(within: &impl Visit) -> Vec<Expr> {
 
 /// Refuses a query that is grouped by one subquery and sorted by another, which may be called alike.
 pub fn check_sorted_subqueries(statement: &Statement) -> Result<()> {
-    match statement.visit(&mut SortedSubqueries) {
+    match walk(statement, &mut SortedSubqueries) {
         ControlFlow::Continue(()) => Ok(()),
         ControlFlow::Break(()) => Err(unsupported(
             "one subquery in GROUP BY and another in ORDER BY",

@@ -8,14 +8,14 @@ use std::{collections::HashSet, ops::ControlFlow, ptr};
 use datafusion::{
     common::Result,
     sql::sqlparser::ast::{
-        BinaryOperator, Expr, JoinConstraint, Select, Statement, UnaryOperator, Visit, Visitor,
+        BinaryOperator, Expr, JoinConstraint, Select, Statement, UnaryOperator, Visitor,
     },
 };
 
-use super::{joins::kind_of, syntax::within_parentheses, unsupported};
+use super::{joins::kind_of, syntax::within_parentheses, unsupported, walk::walk};
 
 pub(super) fn check(statement: &Statement) -> Result<()> {
-    match statement.visit(&mut Conditions::default()) {
+    match walk(statement, &mut Conditions::default()) {
         ControlFlow::Continue(()) => Ok(()),
         ControlFlow::Break(()) => Err(unsupported(
             "x ~ a || b outside a condition",

@@ -14,7 +14,7 @@ use datafusion::{
         Case, Cast, Expr, ExprSchemable, cast, planner::RawBinaryExpr,
         type_coercion::other::get_coerce_type_for_case_expression,
     },
-    sql::sqlparser::ast::{self, BinaryOperator, UnaryOperator, Value, visit_expressions_mut},
+    sql::sqlparser::ast::{self, BinaryOperator, UnaryOperator, Value},
 };
 
 use super::{
@@ -24,6 +24,7 @@ use super::{
     text_of,
     times::{INTERVAL, is_interval},
     unions,
+    walk::visit_expressions_mut,
 };
 
 /// The operators that [`marked`] is given. No statement can spell them.

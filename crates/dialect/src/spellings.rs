@@ -4,15 +4,18 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, LimitClause, ObjectName, ObjectNamePart, Query, Select, SelectFlavor,
-    SelectItem, Statement, TableFactor, VisitMut, VisitorMut,
+    SelectItem, Statement, TableFactor, VisitorMut,
 };
 
-use super::syntax::{number, plain, take, within_parentheses};
+use super::{
+    syntax::{number, plain, take, within_parentheses},
+    walk::walk_mut,
+};
 
 /// Gives each function's name one spelling, since the corrections go by that and so does the planner in
 /// `FROM`: `"round"(x)` is `round(x)`, and `RANGE(3)` is `range(3)`.
 pub fn spell_alike(statement: &mut Statement) {
-    let _ = statement.visit(&mut SpellAlike);
+    let _ = walk_mut(statement, &mut SpellAlike);
 }
 
 struct SpellAlike;
@@ -76,7 +79,7 @@ impl VisitorMut for SpellAlike {
 
 /// `FETCH FIRST n ROWS ONLY` becomes `LIMIT n`. `clauses` refuses the other forms.
 pub fn fetch_as_limit(statement: &mut Statement) {
-    let _ = statement.visit(&mut FetchAsLimit);
+    let _ = walk_mut(statement, &mut FetchAsLimit);
 }
 
 struct FetchAsLimit;
@@ -106,7 +109,7 @@ impl VisitorMut for FetchAsLimit {
 
 /// `FROM logs` alone is `SELECT * FROM logs`. The planner would give its rows no columns.
 pub fn select_all_from(statement: &mut Statement) {
-    let _ = statement.visit(&mut SelectAllFrom);
+    let _ = walk_mut(statement, &mut SelectAllFrom);
 }
 
 struct SelectAllFrom;
@@ -125,7 +128,7 @@ impl VisitorMut for SelectAllFrom {
 
 /// `GROUP BY (a, b)` is `GROUP BY a, b`.
 pub fn flatten_group_keys(statement: &mut Statement) {
-    let _ = statement.visit(&mut FlattenGroupKeys);
+    let _ = walk_mut(statement, &mut FlattenGroupKeys);
 }
 
 struct FlattenGroupKeys;

@@ -6,8 +6,8 @@ use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, BinaryOperator, CaseWhen, CastKind, CharacterLength, DataType,
     DuplicateTreatment, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
     FunctionArgumentClause, FunctionArgumentList, FunctionArguments, Ident, Interval, ObjectName,
-    Query, Statement, Subscript, TableFactor, TimezoneInfo, UnaryOperator, Value, VisitMut,
-    VisitorMut, helpers::attached_token::AttachedToken, visit_expressions, visit_expressions_mut,
+    Query, Statement, Subscript, TableFactor, TimezoneInfo, UnaryOperator, Value, VisitorMut,
+    helpers::attached_token::AttachedToken,
 };
 use itertools::Itertools;
 
@@ -17,6 +17,7 @@ use super::{
     padding::{AS_CHAR, CUT_ITEMS},
     planned_types, rows, series,
     times::{fields::ROUND_TIME, text},
+    walk::{visit_expressions, visit_expressions_mut, walk_mut},
     widths,
 };
 
@@ -41,7 +42,7 @@ const WITH_COUNTS: &[&str] = &[
 ];
 
 pub fn restate(statement: &mut Statement) {
-    let _ = statement.visit(&mut Restate);
+    let _ = walk_mut(statement, &mut Restate);
     let _ = visit_expressions_mut(statement, |expr| {
         dimensions::mark(expr);
         planned_types::mark(expr);

@@ -8,16 +8,17 @@ use std::ops::ControlFlow;
 use datafusion::{
     common::{DataFusionError, Result},
     sql::sqlparser::ast::{
-        BinaryOperator, Expr, Statement, TableFactor, UnaryOperator, Value, Visit, Visitor,
-        visit_expressions,
+        BinaryOperator, Expr, Statement, TableFactor, UnaryOperator, Value, Visitor,
     },
 };
 
-use super::unsupported;
+use super::{
+    unsupported,
+    walk::{visit_expressions, walk},
+};
 
 pub(super) fn check(statement: &Statement) -> Result<()> {
-    statement
-        .visit(&mut Tables)
+    walk(statement, &mut Tables)
         .break_value()
         .map_or(Ok(()), Err)
 }

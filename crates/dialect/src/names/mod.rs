@@ -26,7 +26,7 @@ use datafusion::{
     logical_expr::LogicalPlan,
     sql::sqlparser::ast::{
         AccessExpr, Cte, Expr, ObjectName, OrderByKind, Query, SetExpr, SetOperator, SetQuantifier,
-        Statement, Values, VisitMut, VisitorMut, visit_relations,
+        Statement, Values, VisitMut, VisitorMut,
     },
 };
 
@@ -40,6 +40,7 @@ use super::{
     syntax::{take, within_parentheses},
     unsupported,
 };
+use crate::walk::{visit_relations, walk_mut};
 
 /// Where a name inside `HAVING` or a sort key means an output, though an input has it too. It never does
 /// within an aggregate or a key of `GROUP BY`.
@@ -87,7 +88,7 @@ impl Resolver<'_> {
             path_parts: Vec::new(),
             of_inputs: None,
         };
-        part.visit(&mut walk).break_value().map_or(Ok(()), Err)
+        walk_mut(part, &mut walk).break_value().map_or(Ok(()), Err)
     }
 
     fn resolve_in(&mut self, scope: Scope, part: &mut impl VisitMut) -> Result<()> {

@@ -15,7 +15,6 @@ use datafusion::{
     logical_expr::{self, LogicalPlan, LogicalPlanBuilder},
     sql::sqlparser::ast::{
         AccessExpr, Distinct, Expr, GroupByExpr, Select, SelectItem, SetExpr, Value,
-        visit_expressions,
     },
 };
 use itertools::Itertools;
@@ -27,7 +26,10 @@ use super::{
     uncover,
     unnest::has_unnest,
 };
-use crate::syntax::{number, within_parentheses};
+use crate::{
+    syntax::{number, within_parentheses},
+    walk::visit_expressions,
+};
 
 /// Ends the name that an output goes by meanwhile. A statement's own names may well end in `(output)`.
 const HIDDEN: &str = " ⟨output⟩";

@@ -23,7 +23,7 @@ use datafusion::{
         sqlparser::{
             ast::{
                 self, Cte, Ident, ObjectName, Query, Select, SetExpr, Statement, TableAlias,
-                TableFactor, VisitMut, VisitorMut, With, helpers::attached_token::AttachedToken,
+                TableFactor, VisitorMut, With, helpers::attached_token::AttachedToken,
             },
             dialect::GenericDialect,
             parser::Parser,
@@ -33,7 +33,7 @@ use datafusion::{
 use itertools::Itertools;
 
 use super::{Resolver, scope::Scope};
-use crate::restate;
+use crate::{restate, walk::walk_mut};
 
 impl Resolver<'_> {
     /// The names in `table` must have been resolved. A union has its true types only if `is_typed`.
@@ -84,7 +84,7 @@ impl Resolver<'_> {
             context.append_outer_query_schema(schema.into());
         }
         let mut statement = Statement::Query(query.into());
-        let _ = statement.visit(&mut DropFilters);
+        let _ = walk_mut(&mut statement, &mut DropFilters);
         restate(&mut statement);
         SqlToRel::new(self.tables).sql_statement_to_plan_with_context(statement, &mut context)
     }

@@ -9,7 +9,7 @@ use datafusion::{
         planner::IdentNormalizer,
         sqlparser::ast::{
             DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
-            Ident, visit_expressions_mut,
+            Ident,
         },
     },
 };
@@ -18,6 +18,7 @@ use itertools::Itertools;
 use crate::{
     syntax::{self, call, within_parentheses},
     unsupported,
+    walk::visit_expressions_mut,
 };
 
 /// What a bare name can mean.

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, OrderBy, OrderByExpr, OrderByKind, Query, Select, SelectItem, SetExpr,
-    Statement, TableFactor, VisitMut, VisitorMut,
+    Statement, TableFactor, VisitorMut,
 };
 
 use super::{
@@ -15,7 +15,7 @@ use super::{
     scope::{ident, normalized},
     take_query,
 };
-use crate::{joins::name_of, syntax::within_parentheses};
+use crate::{joins::name_of, syntax::within_parentheses, walk::walk_mut};
 
 pub(super) fn has_unnest(expr: &Expr) -> bool {
     contains(
@@ -27,7 +27,7 @@ pub(super) fn has_unnest(expr: &Expr) -> bool {
 /// For a query that [`sort_first`] cannot help, such as one of a join: its sort keys become further outputs,
 /// which a query around it leaves out.
 pub fn select_sort_keys(statement: &mut Statement) {
-    let _ = statement.visit(&mut SelectSortKeys);
+    let _ = walk_mut(statement, &mut SelectSortKeys);
 }
 
 struct SelectSortKeys;
