@@ -92,7 +92,7 @@ fn summarize(
                 bytes_max = memory_bytes.max(MEMORY_TO_CUT_A_FILE_MIN);
             };
             let takes = |service: &str| names.contains(&service);
-            summarizer.add_by_row_group(entry, bytes, &takes, end_if_full)?;
+            summarizer.add_in_steps(entry, bytes, &takes, end_if_full)?;
         }
         let added = (finished + summarizer.memory_bytes() as u64).saturating_sub(used);
         memory_per_row = (added / taken.iter().map(|(_, rows)| rows).sum::<u64>()).max(100);

@@ -99,6 +99,27 @@ async fn merges_are_planned_by_what_their_inputs_decode_to() {
 }
 
 #[tokio::test]
+async fn no_job_outgrows_its_memory_on_attributes_that_each_have_a_name_of_their_own() {
+    let cluster = Cluster::start().await;
+    let line = |row: Nanos| {
+        let attribute = |at| (format!("cart.{row}.{at}.count").into(), "1".into());
+        Log {
+            attributes: (0..20).map(attribute).collect(),
+            ..cluster.line(row, String::new())
+        }
+    };
+    for file in 0..5 {
+        let rows = file * 2_000..(file + 1) * 2_000;
+        cluster.flush_logs(rows.map(line)).await;
+    }
+    let plain = |_| cluster.line(0, String::new());
+    cluster.flush_logs((0..100_000).map(plain)).await;
+    assert_eq!(cluster.settle_with_restarts().await, []);
+    let snapshot = cluster.snapshot().await;
+    assert!(entries(&snapshot, Kind::Data).all(|it| it.summarized));
+}
+
+#[tokio::test]
 async fn a_file_that_cannot_be_summarized_is_set_aside_and_the_rest_go_on() {
     let (cluster, random) = (Cluster::start().await, &mut SmallRng::seed_from_u64(0));
     let plain = |_| cluster.line(0, String::new());

@@ -51,6 +51,12 @@ const ROWS_PER_COMBINATION: usize = 8;
 /// Those that most rows have.
 const FIELDS_IN_SHAPES_MAX: usize = 32;
 
+/// Of memory, beside their texts.
+const BYTES_PER_FIELD: usize = 512;
+const BYTES_PER_VALUE: usize = 64;
+/// A value is written with its field's name: here, as a term, in a draft, and in a label.
+const COPIES: usize = 3;
+
 /// One field of a row, with the number of its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Pair(u64);
@@ -94,14 +100,23 @@ impl FieldValues {
         }
     }
 
-    /// `number` is its own.
+    /// What a field takes before it has values, until its summary is written.
+    pub fn bytes_of_name(field: &Field) -> usize {
+        BYTES_PER_FIELD + 2 * field.name().len()
+    }
+
+    /// `number` is its own. Adds what a new value takes to `memory_bytes`.
     #[inline]
-    pub fn add(&mut self, number: u32, value: &str) -> Pair {
+    pub fn add(&mut self, number: u32, value: &str, memory_bytes: &mut usize) -> Pair {
         self.rows += 1;
         if self.has_too_many || value.len() > Field::VALUE_BYTES_MAX {
             return Pair::hidden(number);
         }
+        let (known, length) = (self.values.len(), value.len());
         let value = self.values.intern(value.as_bytes());
+        if value == known {
+            *memory_bytes += BYTES_PER_VALUE + COPIES * (self.field.name().len() + length);
+        }
         self.has_too_many = value
             == if self.field.is_of_stream() {
                 STREAM_VALUES_MAX

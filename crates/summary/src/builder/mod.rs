@@ -24,7 +24,7 @@ use stratum_model::{DAY, Entry, Nanos, Part, Signal, TimeRanges};
 
 use self::{
     draft::Draft,
-    service::{Scratch, ServiceRows},
+    service::{STEP_BYTES, Scratch, ServiceRows},
 };
 use crate::{Gap, Resolution, interner::Arena, table::Writer};
 
@@ -60,17 +60,17 @@ impl Summarizer {
         bytes: &Bytes,
         takes: &dyn Fn(&str) -> bool,
     ) -> Result<(), FormatError> {
-        self.add_by_row_group(entry, bytes, takes, |_| {})
+        self.add_in_steps(entry, bytes, takes, |_| {})
     }
 
-    /// The same, with a call of `before_group` ahead of each row group. That may take what has been
-    /// counted so far.
-    pub fn add_by_row_group(
+    /// The same, with a call of `before_step` ahead of each row group, and whenever it has grown by a few
+    /// megabytes within one. That may take what has been counted so far.
+    pub fn add_in_steps(
         &mut self,
         entry: &Entry,
         bytes: &Bytes,
         takes: &dyn Fn(&str) -> bool,
-        mut before_group: impl FnMut(&mut Self),
+        mut before_step: impl FnMut(&mut Self),
     ) -> Result<(), FormatError> {
         use Fixed::*;
         let columns: &[Fixed] = match self.signal {
@@ -78,8 +78,7 @@ impl Summarizer {
             Signal::Spans => &[Time, Service, Host, Status, Name, Kind, Duration, Events],
         };
         visit_file(entry, bytes, columns, takes, |rows| {
-            before_group(self);
-            self.add(rows, takes)
+            self.add(rows, takes, &mut before_step)
         })
     }
 
@@ -89,8 +88,14 @@ impl Summarizer {
         services.map(ServiceRows::memory_bytes).sum()
     }
 
-    fn add(&mut self, rows: &Rows, takes: &dyn Fn(&str) -> bool) {
-        let since = self.keep_since;
+    fn add(
+        &mut self,
+        rows: &Rows,
+        takes: &dyn Fn(&str) -> bool,
+        before_step: &mut dyn FnMut(&mut Self),
+    ) {
+        before_step(self);
+        let (since, mut grown) = (self.keep_since, 0);
         let place = |row: stratum_format::Row<'_>| row.time().div_euclid(DAY) * DAY;
         let mut rows = rows.iter().filter(|row| row.time() >= since).peekable();
         while let Some(&first) = rows.peek() {
@@ -99,6 +104,10 @@ impl Summarizer {
                 while rows.next_if(|&row| row.service() == service).is_some() {}
                 continue;
             }
+            if grown >= STEP_BYTES {
+                before_step(self);
+                grown = 0;
+            }
             let counted = self
                 .days
                 .entry(day)
@@ -106,7 +115,9 @@ impl Summarizer {
                 .entry(service.to_owned())
                 .or_default();
             let same = || rows.next_if(|&row| row.service() == service && place(row) == day);
+            let before = counted.memory_bytes();
             counted.add(self.signal, std::iter::from_fn(same), &mut self.scratch);
+            grown += counted.memory_bytes() - before;
         }
     }
 

@@ -16,12 +16,16 @@ use crate::{
 };
 
 const TICKS_PER_DAY: usize = 8_640;
+/// A summarizer grows by about so much between two chances to end its summary.
+pub(super) const STEP_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct ServiceRows {
     pub rows: Vec<RowCode>,
     pub fields: Vec<FieldValues>,
     field_numbers: HashMap<Field, u32, RandomState>,
+    /// What the names and values of `fields` will take.
+    field_bytes: usize,
     /// The distinct sets of the rows' own fields, and of their resources'.
     pub attributes: Interner<Pair>,
     pub streams: Interner<Pair>,
@@ -64,7 +68,7 @@ pub(super) struct Scratch {
 type FieldNumbers = Vec<Option<Option<u32>>>;
 
 impl ServiceRows {
-    /// The rows are of one batch.
+    /// The rows are of one batch. Leaves the rest of them once it has grown by [`STEP_BYTES`].
     pub fn add<'a>(
         &mut self,
         signal: Signal,
@@ -89,6 +93,7 @@ impl ServiceRows {
         let (mut own_keys, mut resource_keys, mut seconds) = (Vec::new(), Vec::new(), Vec::new());
         scratch.streams.clear();
         self.ticks.resize(TICKS_PER_DAY.div_ceil(64), 0);
+        let bytes_max = self.memory_bytes() + STEP_BYTES;
         for row in rows {
             let stream = *scratch
                 .streams
@@ -126,6 +131,9 @@ impl ServiceRows {
             }
             self.rows.push(code);
             stratum_memory::job::checkpoint();
+            if self.memory_bytes() >= bytes_max {
+                break;
+            }
         }
         for (second, rows) in seconds {
             *self.seconds.entry(second).or_default() += rows;
@@ -144,7 +152,7 @@ impl ServiceRows {
         for &(column, field) in columns {
             let pair = |value: &str| match column {
                 Fixed::Events => Pair::hidden(field),
-                _ => self.fields[field as usize].add(field, value),
+                _ => self.pair(field, value),
             };
             pairs.extend(row.text(column).map(pair));
         }
@@ -153,15 +161,21 @@ impl ServiceRows {
             let number =
                 || Field::attribute(map, row.key(map, key)).map(|field| self.number(field));
             if let Some(field) = *numbers[key].get_or_insert_with(number) {
-                pairs.push(self.fields[field as usize].add(field, value));
+                pairs.push(self.pair(field, value));
             }
         }
         pairs.sort_unstable();
     }
 
+    #[inline]
+    fn pair(&mut self, field: u32, value: &str) -> Pair {
+        self.fields[field as usize].add(field, value, &mut self.field_bytes)
+    }
+
     fn number(&mut self, field: Field) -> u32 {
         *self.field_numbers.entry(field).or_insert_with_key(|field| {
             stratum_memory::job::checkpoint();
+            self.field_bytes += FieldValues::bytes_of_name(field);
             self.fields.push(FieldValues::new(field.clone()));
             self.fields.len() as u32 - 1
         })
@@ -208,14 +222,17 @@ impl ServiceRows {
     }
 
     /// With what its segments and terms will take. Measured, that is 3 kB, 85 bytes a row and 2.4
-    /// for each byte of its templates.
+    /// for each byte of its templates. That is of ordinary rows, whose fields are few and repeat.
     pub fn memory_bytes(&self) -> usize {
         const BYTES_PER_SERVICE: usize = 3 << 10;
         const BYTES_PER_ROW: usize = 88;
+        const BYTES_PER_PAIR: usize = 24;
         const BYTES_PER_TEMPLATE_BYTE: usize = 3;
+        let pairs = self.attributes.items().len() + self.streams.items().len();
         BYTES_PER_SERVICE
-            + self.rows.len() * BYTES_PER_ROW
+            + (self.rows.len() * BYTES_PER_ROW).max(pairs * BYTES_PER_PAIR)
             + self.templates.items().len() * BYTES_PER_TEMPLATE_BYTE
+            + self.field_bytes
     }
 
     /// Each second that has rows, and how many.
