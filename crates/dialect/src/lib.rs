@@ -24,7 +24,7 @@
 //! | `times` | has Arrow's intervals, zones and formats | PostgreSQL's |
 //! | `casts` | has Arrow's casts | PostgreSQL's |
 //! | `planned_types` | takes a `CASE` to have the type of its first result, until types are coerced, and gives an average few places | both get their final types as they are planned |
-//! | `like_patterns` | has only the backslash for `ESCAPE` | the pattern is rewritten |
+//! | `like_patterns` | has only the backslash for `ESCAPE`, and finds no `i` in `İ` | the operands are rewritten |
 //! | `padding` | takes `CHAR(n)` for any text | it is carried without trailing spaces, and padded where they show |
 //! | `signatures`, `cast_list` | has functions and casts that no test has compared with a reference | those that are not listed are refused |
 //! | `lists` | wraps a text in a list, and gives items Arrow's casts | `{a,b}` is read and written, and items get ours |
@@ -38,7 +38,7 @@
 //! | `nested_loops` | miscounts when a join without an equality spills | it spills only where that is right |
 //! | `grammar` | reads `^` as XOR, and binds some operators too tightly | PostgreSQL's operators |
 //! | `pattern_operands` | reads `x ~ a \|\| b` otherwise than PostgreSQL | it is refused where that has an answer |
-//! | `numbers` | has inexact literals, and cuts quotients off | they are exact, and rounded |
+//! | `numbers` | has inexact literals, cuts quotients off, and divides a sum as an integer | they are exact, and rounded; `integer_types` tells which sums are decimals |
 //! | `decimals` | makes a decimal of 15 places of a float beside a decimal | the decimal becomes the nearest float |
 //! | `literals` | makes floats of long literals | they keep their digits |
 //! | `widths` | shifts a small literal, or shows it in hex, as a `BIGINT` | as the type that it has in PostgreSQL |
@@ -86,6 +86,7 @@ mod function;
 mod grammar;
 mod grouping_sets;
 mod guards;
+mod integer_types;
 mod joins;
 mod json;
 mod keys;
@@ -147,6 +148,7 @@ pub use self::{
     joins::spell_out_joins,
     json::register_json,
     keys::FLOAT_KEY,
+    like_patterns::UNDOTTED,
     names::{Guess, Tables, resolve_names, select_sort_keys},
     operators::Operators,
     ordered_input::check_keys_past_unnest,
@@ -247,6 +249,7 @@ pub fn functions() -> impl Iterator<Item = ScalarUDF> {
         floats::WITH_PLACES,
         keys::FLOAT_KEY,
         keys::NESTED_KEY,
+        like_patterns::UNDOTTED,
         lists::EMPTY_NULLS,
         lists::ITEMS_TO_TEXT,
         lists::LIST_TO_TEXT,

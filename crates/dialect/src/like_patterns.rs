@@ -1,4 +1,8 @@
-//! `LIKE ... ESCAPE`, with any character or with none. DataFusion and the scans know only the backslash.
+//! `LIKE` and `ILIKE`, where Arrow's differ from PostgreSQL's.
+//!
+//! - `ESCAPE` takes any character, or none. DataFusion and the scans know only the backslash.
+//! - `ILIKE` takes `İ` for `i`, which is its lower case. Arrow goes by Unicode's simple case folding, in which it
+//!   is the only letter that is not equal to its lower case.
 
 use std::sync::Arc;
 
@@ -7,7 +11,8 @@ use arrow::{
     datatypes::DataType,
 };
 use datafusion::{
-    common::{Result, exec_err, plan_err},
+    common::{DFSchema, Result, exec_err, plan_err, tree_node::Transformed},
+    logical_expr::{self, BinaryExpr, Like, Operator},
     sql::sqlparser::ast::{Expr, Value},
 };
 
@@ -73,3 +78,44 @@ fn with_backslashes(pattern: &str, escape: &str) -> Result<String> {
     }
     Ok(text)
 }
+
+/// Corrects the top of `expr`, whose types are coerced.
+pub(super) fn undot(
+    mut expr: logical_expr::Expr,
+    _: &DFSchema,
+) -> Result<Transformed<logical_expr::Expr>> {
+    use logical_expr::Expr;
+    let (Expr::Like(Like {
+        case_insensitive: true,
+        expr: text,
+        pattern,
+        ..
+    })
+    | Expr::BinaryExpr(BinaryExpr {
+        op: Operator::ILikeMatch | Operator::NotILikeMatch,
+        left: text,
+        right: pattern,
+    })) = &mut expr
+    else {
+        return Ok(Transformed::no(expr));
+    };
+    for operand in [text, pattern] {
+        **operand = UNDOTTED.call([std::mem::take(&mut **operand)]);
+    }
+    Ok(Transformed::yes(expr))
+}
+
+/// A text with `i` for each `İ`. A scan's `ILIKE` needs no such help.
+pub const UNDOTTED: Function = Function {
+    name: "undotted",
+    returns: |types| Ok(types[0].clone()),
+    kernel: |arguments| {
+        let texts = converted(&arguments[0], &DataType::Utf8View)?;
+        let texts = texts.as_string_view().iter();
+        if !texts.clone().flatten().any(|it| it.contains('İ')) {
+            return Ok(arguments[0].clone());
+        }
+        let undotted = StringViewArray::from_iter(texts.map(|it| Some(it?.replace('İ', "i"))));
+        converted(&(Arc::new(undotted) as _), arguments[0].data_type())
+    },
+};

@@ -13,6 +13,7 @@ use datafusion::{
 
 use super::{
     cast_names::NAMED_CAST,
+    integer_types::is_numeric,
     planned_types::{implied, is_implied},
     powers,
 };
@@ -57,7 +58,7 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<E
     if *op != Divide {
         return None;
     }
-    let types = (left.get_type(schema).ok()?, right.get_type(schema).ok()?);
+    let mut types = (left.get_type(schema).ok()?, right.get_type(schema).ok()?);
     // The fields of a time are integers here, and decimals in PostgreSQL.
     if types.0.is_integer() && types.1.is_integer() && (has_field(left) || has_field(right)) {
         let field = if has_field(left) {
@@ -66,6 +67,12 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<E
             &mut *right
         };
         *field = cast(std::mem::take(field), DataType::Float64);
+    } else if types.0.is_integer()
+        && types.1.is_integer()
+        && (is_numeric(left, schema) || is_numeric(right, schema))
+    {
+        // So is a sum of `BIGINT`s.
+        types.0 = DataType::Decimal128(19, 0);
     }
     divide_decimals(left, right, types)
 }

@@ -11,7 +11,7 @@ use datafusion::{
 };
 use itertools::Itertools;
 
-use super::{dependencies, names, syntax, with_queries};
+use super::{dependencies, integer_types, names, syntax, with_queries};
 
 #[derive(Debug)]
 pub struct Relations {
@@ -33,7 +33,9 @@ impl RelationPlanner for Relations {
             columns: Vec::new(),
             at: None,
         });
-        let (TableFactor::Table { alias, .. } | TableFactor::Derived { alias, .. }) = &mut table
+        let (TableFactor::Table { alias, .. }
+        | TableFactor::Derived { alias, .. }
+        | TableFactor::UNNEST { alias, .. }) = &mut table
         else {
             return Ok(RelationPlanning::Original(table.into()));
         };
@@ -70,7 +72,8 @@ impl RelationPlanner for Relations {
         if is_with_query {
             plan = with_queries::mark(plan)?;
         }
-        let planned = PlannedRelation::new(names::reveal(plan)?, alias);
+        let plan = integer_types::annotate(names::reveal(plan)?)?;
+        let planned = PlannedRelation::new(plan, alias);
         Ok(RelationPlanning::Planned(planned.into()))
     }
 }

@@ -14,8 +14,8 @@ use datafusion::{
 };
 
 use super::{
-    aggregates, calls, cast_list, cast_names, casts, decimals, floats, guards, keys, lists,
-    numbers, overflow, powers, regexes, rows, signatures,
+    aggregates, calls, cast_list, cast_names, casts, decimals, floats, guards, keys, like_patterns,
+    lists, numbers, overflow, powers, regexes, rows, signatures,
     times::{arithmetic, totals},
     unions,
 };
@@ -60,6 +60,7 @@ const AFTER_COERCION: &[Correction] = &[
     floats::correct,
     numbers::keep_rounded_type,
     regexes::correct,
+    like_patterns::undot,
     calls::null_flags,
     aggregates::correct,
     guards::correct,

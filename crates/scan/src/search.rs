@@ -61,7 +61,11 @@ impl Search {
                 Ok(Self::Substring(StringViewArray::new_scalar(text)))
             }
             Pattern::Like(text) => regex(format!("(?s){}", like_as_regex(text))),
-            Pattern::LikeInAnyCase(text) => regex(format!("(?si){}", like_as_regex(text))),
+            Pattern::LikeInAnyCase(text) => {
+                // As in PostgreSQL. Simple case folding gives `İ` no partner.
+                let dotted = like_as_regex(text).replace(['i', 'I', 'İ'], "[iİ]");
+                regex(format!("(?si){dotted}"))
+            }
             Pattern::Regex(text) => regex(text.clone()),
             Pattern::Subnet(text) => Subnet::new(text).map(Self::Subnet).ok_or_else(|| {
                 QueryError::Invalid(format!("{text:?} is not a subnet such as 10.0.0.0/8"))
@@ -259,6 +263,18 @@ mod tests {
             prop_assert!(stepped.is_some() || !text.is_ascii());
             let searched = search(Pattern::Regex(pattern), &text, &patient()).unwrap();
             prop_assert!(stepped.is_none_or(|is_found| is_found == searched));
+        }
+    }
+
+    #[test]
+    fn in_any_case_each_letter_matches_its_lower_case() {
+        for upper in ('A'..=char::MAX).filter(|it| it.is_uppercase() && *it < '\u{2200}') {
+            let lower = upper.to_lowercase().next().unwrap();
+            for (pattern, text) in [(upper, lower), (lower, upper)] {
+                let pattern = Pattern::LikeInAnyCase(format!("%{pattern}"));
+                let found = search(pattern, &text.to_string(), &patient());
+                assert_eq!(found, Ok(true), "{upper}");
+            }
         }
     }
 

@@ -17,7 +17,7 @@ use datafusion::{
     },
     logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, cast},
 };
-use stratum_dialect::{FLOAT_KEY, ROUND_TIME, text_of};
+use stratum_dialect::{FLOAT_KEY, ROUND_TIME, UNDOTTED, text_of};
 use stratum_model::{DAY, HOUR, MINUTE, Nanos, SECOND, Signal};
 use stratum_plan::{
     AttributeMap, Column, Comparison, Extraction, Fixed, Literal, MemberTest, Pattern, Predicate,
@@ -145,10 +145,11 @@ pub(crate) fn predicate(signal: Signal, expr: &Expr) -> Option<Predicate> {
             } else {
                 Pattern::Like
             };
-            negated_if(
-                like.negated,
-                matched(signal, &like.expr, &like.pattern, kind)?,
-            )
+            let text = match &*like.expr {
+                Expr::ScalarFunction(call) if call.name() == UNDOTTED.name => &call.args[0],
+                other => other,
+            };
+            negated_if(like.negated, matched(signal, text, &like.pattern, kind)?)
         }
         Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
             ("has_token", [value, text]) => matched(signal, value, text, Pattern::Tokens)?,

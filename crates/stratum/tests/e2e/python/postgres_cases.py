@@ -103,6 +103,7 @@ HOURLY = "(SELECT date_trunc('hour', time) AS h, count(*) AS n FROM logs GROUP B
 LETTERS = "(SELECT body, unnest(string_to_array(body, ' ')) AS word FROM (SELECT body FROM logs GROUP BY 1) AS bodies) AS words"
 GAPS = "(SELECT i, CAST(t AS INTERVAL) AS gap FROM (VALUES (1, '1 day'), (2, '25 hours'), (3, '23 hours'), (4, '24 hours'), (5, '1 month'), (6, '40 days'), (7, NULL)) AS v(i, t)) AS gaps"
 FLOATS = "(SELECT i, i % 2 AS g, CAST(t AS FLOAT) AS x FROM (VALUES (1, '9'), (2, '1e18'), (3, 'NaN'), (4, '1'), (5, '1'), (6, '1'), (7, NULL), (8, '2'), (9, '3')) AS v(i, t)) AS floats"
+DOTTED = "(VALUES ('i'), ('I'), ('İ'), ('ı'), ('İstanbul'), ('%İ_'), (NULL))"
 NEAR = "s.time BETWEEN l.time AND l.time + INTERVAL '1 minute'"
 QUERIES = f"""
 SELECT CAST(h AS DATE), extract(hour FROM h) < 2, sum(n) FROM {HOURLY} GROUP BY 1, 2 ORDER BY 1, 2
@@ -191,6 +192,16 @@ SELECT (SELECT max(flags) FROM logs WHERE service = 'a'), (SELECT max(flags) FRO
 SELECT count(*) FROM logs WHERE time > (SELECT min(time) FROM spans WHERE flags = 1) AND time > (SELECT min(time) FROM spans WHERE flags = 17)
 SELECT count(*) FROM (SELECT * FROM generate_series(1, 3) UNION SELECT * FROM generate_series(1, 5)) AS t
 SELECT body FROM logs ORDER BY 1 LIMIT 5000 OFFSET 20
+SELECT a, b, a ILIKE b, a NOT ILIKE '%' || b, a ~~* b, a ILIKE 'i%', 'İx' ILIKE b || '%' FROM {DOTTED} AS x(a), {DOTTED} AS y(b) ORDER BY 1, 2
+SELECT service, sum(duration_ns) / 7, 1000 / (sum(duration_ns) * 2 + 1), sum(duration_ns)::bigint / 7, sum(1) / 7, sum(length(name)) / 7, count(*) / 7 FROM spans GROUP BY ROLLUP (1) ORDER BY 1
+SELECT sum(n) / 7, sum(one) / 7, sum(wide) / 7, max(total) / 7 / 3, sum(total) / 7 FROM (SELECT count(*) AS n, 1 AS one, 1::bigint AS wide, sum(duration_ns) AS total FROM spans GROUP BY service) AS t
+WITH t AS (SELECT service, sum(duration_ns) AS total, count(*) AS n FROM spans GROUP BY 1 ORDER BY 2 LIMIT 3) SELECT a.total / b.n, coalesce(a.total, 0) / 7, CASE WHEN a.n > 1 THEN a.total ELSE 0 END / 7, (SELECT a.total / 7) FROM t AS a JOIN t AS b USING (service) ORDER BY 1
+SELECT n * 100 / sum(n) OVER (), (SELECT sum(duration_ns) FROM spans) / 7 FROM ({COUNTS}) AS t ORDER BY 1
+SELECT x / 7 FROM (SELECT 1 AS x UNION ALL SELECT sum(duration_ns) FROM spans) AS t ORDER BY 1
+SELECT x / 7, count(*) FROM (SELECT DISTINCT sum(duration_ns) AS x FROM spans GROUP BY service) AS t GROUP BY x / 7 HAVING sum(x) / 7 > 0 ORDER BY x / 7
+SELECT sum(n) / 4, sum(n::bigint) / 4, sum(v) / 4, sum(u) / 4, sum(w) / 4 FROM generate_series(1, 5) AS g(n), (VALUES (1)) AS t(v), unnest(ARRAY[1]) AS a(u), unnest(ARRAY[1::bigint]) AS b(w)
+WITH RECURSIVE t AS (SELECT 1 AS n, 1::bigint AS m UNION ALL SELECT n + 1, m + 1 FROM t WHERE n < 5) SELECT sum(n) / 4, sum(m) / 4 FROM t
+SELECT service, sum(duration_ns) / 7 AS part FROM spans GROUP BY 1 UNION SELECT 'none', 1 ORDER BY part, 1
 SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY duration_ns), percentile_cont(0.99) WITHIN GROUP (ORDER BY flags DESC) FROM spans GROUP BY ROLLUP (service) ORDER BY 1, 2
 SELECT corr(DISTINCT flags, severity_number), stddev(DISTINCT flags), var_pop(DISTINCT flags), avg(DISTINCT flags), bit_xor(DISTINCT flags), count(*) FROM logs GROUP BY host IS NULL ORDER BY 6
 SELECT host, grouping(host, service), count(*) FROM logs GROUP BY GROUPING SETS ((host, service), (host), (host), ()) ORDER BY 1, 2, 3

@@ -227,7 +227,6 @@ async fn known_issue_a_short_char_that_is_mixed_with_other_texts_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "query result mismatch")]
-async fn known_issue_ilike_finds_no_i_in_a_dotted_capital() {
+async fn ilike_finds_an_i_in_a_dotted_capital() {
     run("dotted_i").await;
 }
