@@ -27,6 +27,7 @@
 //! | `like_patterns` | has only the backslash for `ESCAPE`, and finds no `i` in `İ` | the operands are rewritten |
 //! | `padding` | takes `CHAR(n)` for any text | it is carried without trailing spaces, and padded where they show |
 //! | `signatures`, `cast_list` | has functions and casts that no test has compared with a reference | those that are not listed are refused |
+//! | `type_errors` | calls an operand of the wrong type an internal error | it says what to cast |
 //! | `lists` | wraps a text in a list, and gives items Arrow's casts | `{a,b}` is read and written, and items get ours |
 //! | `dimensions` | nests lists, where PostgreSQL has arrays of several dimensions | they go by their innermost items, or are refused |
 //! | `adapted`, `unions` | has no type for `coalesce(time, '2026-08-01')`, and makes a date a time without a zone | PostgreSQL's types |
@@ -126,6 +127,7 @@ mod subqueries;
 mod syntax;
 mod table_arguments;
 mod times;
+mod type_errors;
 mod typed;
 mod unions;
 mod walk;
@@ -165,6 +167,7 @@ pub use self::{
     statistics::statistics,
     syntax::restate,
     times::fields::ROUND_TIME,
+    type_errors::reword_type_error,
     with_queries::PlanOnce,
 };
 

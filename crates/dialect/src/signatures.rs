@@ -25,7 +25,7 @@ use super::{
 };
 
 /// For each name, the lists of parameters that it has, as they are written.
-static LISTED: LazyLock<HashMap<&str, Vec<&str>>> = LazyLock::new(|| {
+pub(super) static LISTED: LazyLock<HashMap<&str, Vec<&str>>> = LazyLock::new(|| {
     let lines = include_str!("signatures.txt").lines();
     let signatures = lines.filter(|it| !it.starts_with('#'));
     (signatures.filter_map(|it| it.strip_suffix(')')?.split_once('('))).into_group_map()

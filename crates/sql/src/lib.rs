@@ -156,7 +156,7 @@ impl Planner {
         let mut state = self.state.clone();
         state.mark_start_execution();
         state.execution_props_mut().query_execution_start_time = Some(now);
-        let plan = parse::plan(&state, sql).await?;
+        let plan = parse::plan(&state, sql).await.map_err(name_fault)?;
         let physical = match self.prepare(&mut state, &host, &plan).await {
             Ok(physical) => physical,
             Err(_) => {
@@ -205,7 +205,7 @@ impl Planner {
     }
 }
 
-/// For a plan that has failed twice: names the construct, if DataFusion's words for the fault are known.
+/// For a statement that cannot be planned: names the construct, if DataFusion's words for the fault are known.
 fn name_fault(error: QueryError) -> QueryError {
     const FAULTS: [[&str; 3]; 2] = [
         [
@@ -222,7 +222,7 @@ fn name_fault(error: QueryError) -> QueryError {
     let text = error.to_string();
     match FAULTS.iter().find(|[words, ..]| text.contains(words)) {
         Some([_, construct, advice]) => dialect::unsupported(construct, advice).into(),
-        None => error,
+        None => dialect::reword_type_error(&text).map_or(error, QueryError::Invalid),
     }
 }
 
