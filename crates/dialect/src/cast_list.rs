@@ -1,6 +1,6 @@
 //! The closed list of casts, by the kinds of their types. It holds for those that are implied too.
 //!
-//! Each pair is compared with a reference on stored values. `docs/interface.md` shows the same table.
+//! Each pair is compared with a reference on stored values. `docs/sql.md` shows the same table.
 
 use arrow::datatypes::DataType;
 use datafusion::{
@@ -115,11 +115,11 @@ mod tests {
     }
 
     #[test]
-    fn the_interface_shows_the_list() {
-        let interface = read("../../docs/interface.md");
+    fn the_manual_shows_the_list() {
+        let manual = read("../../docs/sql.md");
         for (from, to) in super::CASTS {
             let row = format!("| {from} | {} |", to.join(", "));
-            assert!(interface.contains(&row), "{row}");
+            assert!(manual.contains(&row), "{row}");
         }
     }
 

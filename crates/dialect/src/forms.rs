@@ -36,7 +36,7 @@ pub(super) fn check(statement: &Statement) -> Result<()> {
         true => Flow::Continue(()),
         false => Flow::Break(unsupported(
             format_args!("{:.60} ({form})", text.to_string().trim()),
-            "see docs/interface.md for the syntax and the types that SQL has",
+            "see docs/sql.md for the syntax and the types that SQL has",
         )),
     };
     let refusal = walk(statement, &mut Forms(check)).break_value();

@@ -60,7 +60,7 @@ pub(super) fn check(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> 
     let Some(listed) = LISTED.get(&*name) else {
         return Err(unsupported(
             name,
-            "see docs/interface.md for the functions that SQL has",
+            "see docs/sql.md for the functions that SQL has",
         ));
     };
     let types: Vec<_> = arguments

@@ -1,4 +1,4 @@
-//! docs/interface.md and docs/metrics.md name everything that a node has.
+//! docs/interface.md, docs/sql.md and docs/metrics.md name everything that a node has.
 
 use std::process::Command;
 
@@ -7,7 +7,10 @@ use serde_json::Value;
 use crate::bed::{BINARY, Bed};
 use crate::records::{log, logs_of, now};
 
-const REFERENCE: &str = include_str!("../../../../docs/interface.md");
+const REFERENCE: &str = concat!(
+    include_str!("../../../../docs/interface.md"),
+    include_str!("../../../../docs/sql.md")
+);
 const METRICS: &str = include_str!("../../../../docs/metrics.md");
 
 #[tokio::test]
@@ -54,7 +57,10 @@ async fn it_has_every_flag_route_and_column() {
         .flat_map(str::split_whitespace)
         .collect();
     names.retain(|name| !quoted.contains(&name.as_str()));
-    assert!(names.is_empty(), "docs/interface.md lacks {names:?}");
+    assert!(
+        names.is_empty(),
+        "docs/interface.md and docs/sql.md lack {names:?}"
+    );
 }
 
 #[tokio::test]

@@ -37,7 +37,7 @@ def dense_times(midnight):
 
 
 def readings(body):
-    """The texts in which `has_token` looks, by docs/interface.md."""
+    """The texts in which `has_token` looks, by docs/sql.md."""
     texts = [body]
     if re.search(r'\\(["\\u]|.[^"])', body) and body[0] + body[-1] in ("{}", "[]"):
         try:

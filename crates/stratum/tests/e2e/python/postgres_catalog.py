@@ -18,7 +18,7 @@ SELECT concat_ws(';', prokind, proname, prorettype::regtype, array_to_string(pro
 WHERE provolatile <> 'v' AND pronargs > 0 AND NOT proretset AND prokind IN ('f', 'a') AND pronamespace = 'pg_catalog'::regnamespace
 UNION SELECT concat_ws(';', 'o', oprname, oprresult::regtype, nullif(oprleft, 0)::regtype, oprright::regtype) FROM pg_operator ORDER BY 1;
 """
-# Each of these has a form of its own in `postgres_cases`, with arguments that suit it, or differs as `docs/interface.md` says.
+# Each of these has a form of its own in `postgres_cases`, with arguments that suit it, or differs as `docs/sql.md` says.
 ELSEWHERE = {"array_dims", "make_date", "round", "to_char", "to_date", "to_timestamp", "date_part", "date_trunc", "timezone", "repeat", "lpad", "rpad"}
 # They are floats here, so they get moderate values, and are rounded. Rounding would refuse an infinity, so with odd values they are not.
 STATISTICS = ("avg", "corr", "covar_", "regr_", "stddev", "var")
